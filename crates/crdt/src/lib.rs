@@ -1,0 +1,1 @@
+//! Rows, operations, version vectors and their join.
