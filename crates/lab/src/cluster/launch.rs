@@ -1,0 +1,156 @@
+//! Command lines, and the order in which a cluster comes up.
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::try_join_all;
+
+use super::{Cluster, ClusterConfig, Node};
+
+impl Cluster {
+    /// Starts the store, creates and preloads the database, and waits until every node is ready.
+    pub async fn start(config: ClusterConfig) -> Result<Cluster> {
+        let cluster = Cluster::new(config)?;
+        cluster.start_store().await?;
+        cluster.init().await?;
+        if let Some(rows) = &cluster.config.import {
+            cluster.import(rows).await?;
+        }
+        cluster.start_all(cluster.compactors()).await?;
+        cluster.start_all(cluster.replicas()).await?;
+        Ok(cluster)
+    }
+
+    /// Starts the local store and waits for it. With an external bucket there is nothing to do.
+    pub async fn start_store(&self) -> Result<()> {
+        self.start_all(self.config.external.is_none().then_some(Node::Store)).await.map(drop)
+    }
+
+    /// Creates the database.
+    pub async fn init(&self) -> Result<()> {
+        let mut command = self.tool("init");
+        command.args(&self.config.init.args).envs(self.config.init.env.iter().cloned());
+        succeed(command).await.map(drop)
+    }
+
+    /// Imports a file of rows.
+    pub async fn import(&self, rows: &Path) -> Result<()> {
+        let mut command = self.tool("import");
+        command.arg(rows);
+        succeed(command).await.map(drop)
+    }
+
+    /// Starts these nodes together, and says how long each took to become ready.
+    pub async fn start_all(&self, nodes: impl IntoIterator<Item = Node>) -> Result<Vec<Duration>> {
+        try_join_all(nodes.into_iter().map(|node| async move {
+            let started = Instant::now();
+            self.spawn(node)?;
+            self.wait_ready(node).await?;
+            Ok(started.elapsed())
+        }))
+        .await
+    }
+
+    /// Starts a node that is not running, without waiting for it.
+    pub fn spawn(&self, node: Node) -> Result<()> {
+        let mut life = self.slot(node).life.lock();
+        ensure!(life.running().is_none(), "{node} is already running");
+        fs::create_dir_all(self.data_dir(node))?;
+        let log = File::options().create(true).append(true).open(self.log_path(node))?;
+        let child = self.node_command(node).stdout(log.try_clone()?).stderr(log).spawn();
+        life.begin(child.with_context(|| format!("cannot run {}", self.binary.display()))?);
+        Ok(())
+    }
+
+    /// Waits until a replica takes writes, or until another node serves. Fails if the node exits.
+    pub async fn wait_ready(&self, node: Node) -> Result<()> {
+        let deadline = Instant::now() + self.config.patience;
+        // Asking hundreds of replicas too eagerly would slow the very start that is being timed.
+        let interval = Duration::from_millis(20.max(self.config.replicas as u64 / 2));
+        while !self.is_ready(node).await {
+            if let Some(status) = self.exit_status(node) {
+                bail!("{node} ended with {status}\n{}", self.log_tail(node));
+            }
+            ensure!(Instant::now() < deadline, "{node} is not ready\n{}", self.log_tail(node));
+            tokio::time::sleep(interval).await;
+        }
+        Ok(())
+    }
+
+    /// `tidemark SUBCOMMAND --bucket URL`, set up to reach the bucket without added latency.
+    pub fn tool(&self, subcommand: &str) -> Command {
+        let mut command = self.command(subcommand);
+        self.point_at_bucket(&mut command, &format!("local.{subcommand}"));
+        command
+    }
+
+    /// Runs [`Cluster::tool`] to its end and returns what it printed, or fails with its complaint.
+    pub async fn run_tool(&self, subcommand: &str, args: &[&str]) -> Result<String> {
+        let mut command = self.tool(subcommand);
+        command.args(args);
+        succeed(command).await
+    }
+
+    /// `tidemark SUBCOMMAND`, as a process that will not outlive the cluster.
+    pub fn command(&self, subcommand: &str) -> Command {
+        let mut command = Command::new(&self.binary);
+        command.arg(subcommand).stdin(Stdio::null()).env("NO_COLOR", "1");
+        self.warden.guard(&mut command);
+        command
+    }
+
+    fn node_command(&self, node: Node) -> Command {
+        let (subcommand, extras) = match node {
+            Node::Store => ("store", &self.config.store),
+            Node::Compactor(_) => ("compactor", &self.config.compactor),
+            Node::Replica(_) => ("replica", &self.config.replica),
+        };
+        let mut command = self.command(subcommand);
+        command.arg("--listen").arg(self.address(node).to_string());
+        command.arg("--data").arg(self.data_dir(node));
+        if node == Node::Store {
+            command.args(["--latency", &self.config.latency]);
+        } else {
+            self.point_at_bucket(&mut command, &format!("{}.{node}", node.region()));
+        }
+        if let Node::Replica(_) = node {
+            command.args(["--name", &node.to_string(), "--region", node.region().name()]);
+        }
+        command.args(&extras.args).envs(extras.env.iter().cloned());
+        let own = self.slot(node).extras.lock();
+        command.args(&own.args).envs(own.env.iter().cloned());
+        command
+    }
+
+    /// The local store tells its clients and their regions apart by access key.
+    fn point_at_bucket(&self, command: &mut Command, access_key: &str) {
+        command.args(["--bucket", self.bucket_url()]);
+        match &self.config.external {
+            Some(bucket) => command.envs(bucket.env.iter().cloned()),
+            None => command
+                .env("AWS_ENDPOINT_URL", self.url(Node::Store))
+                .env("AWS_ACCESS_KEY_ID", access_key)
+                .env("AWS_SECRET_ACCESS_KEY", "unchecked")
+                .env("AWS_REGION", "us-east-1")
+                .env("AWS_ALLOW_HTTP", "true")
+                .env("NO_PROXY", "127.0.0.1"),
+        };
+    }
+}
+
+async fn succeed(command: Command) -> Result<String> {
+    let subcommand = command.get_args().next().unwrap_or_default().display().to_string();
+    let output = tokio::process::Command::from(command).kill_on_drop(true).output().await;
+    let output = output.with_context(|| format!("cannot run `tidemark {subcommand}`"))?;
+    let printed = String::from_utf8_lossy(&output.stdout);
+    ensure!(
+        output.status.success(),
+        "`tidemark {subcommand}` ended with {}\n{printed}{}",
+        output.status,
+        String::from_utf8_lossy(&output.stderr)
+    );
+    Ok(printed.into_owned())
+}

@@ -1,0 +1,262 @@
+//! A whole cluster on one machine, as real processes.
+//!
+//! [`Cluster::start`] brings up a store, a database, compactors and replicas. Each [`Node`] keeps
+//! its port, its data directory and its log file for the cluster's whole life, however often it is
+//! killed, wiped, frozen or cut off. Every method takes `&self`, so one task can offer load while
+//! another breaks things, and any number of clusters can run side by side.
+//!
+//! Dropping the cluster kills its processes and deletes its directory. The processes also die when
+//! the harness itself is killed.
+//!
+//! ```no_run
+//! # use tidemark_lab::cluster::{Cluster, ClusterConfig, Node};
+//! # async fn example() -> anyhow::Result<()> {
+//! let cluster = Cluster::start(ClusterConfig::default()).await?;
+//! cluster.wipe(Node::Replica(2)).await?;
+//! cluster.restart(Node::Replica(2)).await?;
+//! cluster.wait_ready(Node::Replica(2)).await?;
+//! # Ok(()) }
+//! ```
+
+mod config;
+mod faults;
+mod launch;
+mod ports;
+mod process;
+mod store;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::{Child, ExitStatus};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::future::join_all;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use parking_lot::Mutex;
+use serde_json::Value;
+use tempfile::TempDir;
+
+pub use config::{ClusterConfig, ExternalBucket, Extras, Node, Region, find_binary};
+pub use ports::Port;
+pub use process::Usage;
+use process::Warden;
+pub use store::{ClientStats, Requests, StoreControl, StoreStats};
+
+const LOCAL_BUCKET: &str = "s3://lab/db";
+const LOG_TAIL_LINES: usize = 30;
+
+/// A store, compactors and replicas, each a process of its own.
+#[derive(Debug)]
+pub struct Cluster {
+    config: ClusterConfig,
+    binary: PathBuf,
+    slots: BTreeMap<Node, Slot>,
+    store: Option<StoreControl>,
+    http: reqwest::Client,
+    warden: Warden,
+    dir: TempDir,
+}
+
+/// What a node keeps across restarts.
+#[derive(Debug)]
+struct Slot {
+    port: Port,
+    extras: Mutex<Extras>,
+    life: Mutex<Life>,
+}
+
+/// A node's latest process.
+#[derive(Debug, Default)]
+struct Life {
+    child: Option<Child>,
+    /// Whether the harness asked it to end, so that its exit is no crash.
+    ending: bool,
+    cpu_seconds: f64,
+    earlier_cpu_seconds: f64,
+}
+
+impl Life {
+    fn begin(&mut self, child: Child) {
+        let earlier_cpu_seconds = self.earlier_cpu_seconds + self.cpu_seconds;
+        *self = Life { child: Some(child), earlier_cpu_seconds, ..Life::default() };
+    }
+
+    fn exit_status(&mut self) -> Option<ExitStatus> {
+        self.child.as_mut()?.try_wait().ok()?
+    }
+
+    fn running(&mut self) -> Option<u32> {
+        if self.exit_status().is_some() { None } else { self.child.as_ref().map(Child::id) }
+    }
+}
+
+impl Cluster {
+    /// Reserves the ports and the directory, and starts nothing. [`Cluster::start`] shows the steps
+    /// that follow, for a caller that wants to do something between them.
+    pub fn new(config: ClusterConfig) -> Result<Cluster> {
+        raise_open_file_limit();
+        let binary = config.binary.clone().map_or_else(find_binary, Ok)?;
+        let work = config.work.clone().unwrap_or_else(std::env::temp_dir);
+        std::fs::create_dir_all(&work)
+            .with_context(|| format!("cannot make {}", work.display()))?;
+        let dir = tempfile::Builder::new().prefix("tidemark-lab-").tempdir_in(work)?;
+
+        let compactors = (0..config.compactors).map(Node::Compactor);
+        let replicas = (0..config.replicas).map(Node::Replica);
+        let mut slots = BTreeMap::new();
+        for node in [Node::Store].into_iter().chain(compactors).chain(replicas) {
+            let port = Port::reserve()?;
+            slots.insert(node, Slot { port, extras: Mutex::default(), life: Mutex::default() });
+        }
+        let store_url = format!("http://{}", slots[&Node::Store].port.address());
+        let store = config.external.is_none().then(|| StoreControl::new(&store_url)).transpose()?;
+        let http = reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(2)).build()?;
+        Ok(Cluster { config, binary, slots, store, http, warden: Warden::start()?, dir })
+    }
+
+    /// Every replica, running or not.
+    pub fn replicas(&self) -> impl Iterator<Item = Node> + use<> {
+        (0..self.config.replicas).map(Node::Replica)
+    }
+
+    /// Every compactor, running or not.
+    pub fn compactors(&self) -> impl Iterator<Item = Node> + use<> {
+        (0..self.config.compactors).map(Node::Compactor)
+    }
+
+    /// Where the node listens.
+    pub fn address(&self, node: Node) -> SocketAddr {
+        self.slot(node).port.address()
+    }
+
+    /// The node's base URL, with no slash at its end.
+    pub fn url(&self, node: Node) -> String {
+        format!("http://{}", self.address(node))
+    }
+
+    /// The database's URL, as `--bucket` takes it.
+    pub fn bucket_url(&self) -> &str {
+        self.config.external.as_ref().map_or(LOCAL_BUCKET, |bucket| &bucket.url)
+    }
+
+    /// The local store's statistics and faults.
+    pub fn store(&self) -> Result<&StoreControl> {
+        self.store.as_ref().context("an external bucket has no statistics or injected faults")
+    }
+
+    /// The directory that holds all of the cluster's data and logs.
+    pub fn dir(&self) -> &Path {
+        self.dir.path()
+    }
+
+    /// The node's `--data`.
+    pub fn data_dir(&self, node: Node) -> PathBuf {
+        self.dir().join(node.to_string())
+    }
+
+    /// The file to which all of the node's lives print.
+    pub fn log_path(&self, node: Node) -> PathBuf {
+        self.dir().join(format!("{node}.log"))
+    }
+
+    /// The last lines that the node printed.
+    pub fn log_tail(&self, node: Node) -> String {
+        let log = std::fs::read(self.log_path(node)).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        let lines: Vec<&str> = log.lines().collect();
+        lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n")
+    }
+
+    /// Copies every node's log to a directory that outlasts the cluster.
+    pub fn save_logs(&self, dir: &Path) -> Result<()> {
+        std::fs::create_dir_all(dir)?;
+        for &node in self.slots.keys().filter(|&&node| self.log_path(node).exists()) {
+            std::fs::copy(self.log_path(node), dir.join(format!("{node}.log")))?;
+        }
+        Ok(())
+    }
+
+    /// Gives one node further arguments and variables, from its next start on.
+    pub fn set_extras(&self, node: Node, extras: Extras) {
+        *self.slot(node).extras.lock() = extras;
+    }
+
+    /// The node's process id, while it runs or is paused.
+    pub fn pid(&self, node: Node) -> Option<u32> {
+        self.slot(node).life.lock().running()
+    }
+
+    /// How the node's latest process ended, if it has.
+    pub fn exit_status(&self, node: Node) -> Option<ExitStatus> {
+        self.slot(node).life.lock().exit_status()
+    }
+
+    /// The nodes that are down although nobody ended them.
+    pub fn crashed(&self) -> Vec<(Node, ExitStatus)> {
+        let crash = |(&node, slot): (&Node, &Slot)| {
+            let mut life = slot.life.lock();
+            life.exit_status().filter(|_| !life.ending).map(|status| (node, status))
+        };
+        self.slots.iter().filter_map(crash).collect()
+    }
+
+    /// The node's CPU time over all of its lives, and its resident memory now.
+    pub fn usage(&self, node: Node) -> Usage {
+        let mut life = self.slot(node).life.lock();
+        let now = life.running().and_then(Usage::of).unwrap_or_default();
+        life.cpu_seconds = life.cpu_seconds.max(now.cpu_seconds);
+        Usage { cpu_seconds: life.earlier_cpu_seconds + life.cpu_seconds, ..now }
+    }
+
+    /// Whether a replica takes writes, or another node serves, right now.
+    pub async fn is_ready(&self, node: Node) -> bool {
+        let path = match node {
+            Node::Store => "/_store/healthz",
+            Node::Compactor(_) => "/healthz",
+            Node::Replica(_) => "/readyz",
+        };
+        let answer = self.http.get(self.url(node) + path).send().await;
+        answer.is_ok_and(|answer| answer.status().is_success())
+    }
+
+    /// A replica's or compactor's `/v1/status`. A frozen node fails after two seconds.
+    pub async fn status(&self, node: Node) -> Result<Value> {
+        let answer = self.http.get(self.url(node) + "/v1/status").send().await?;
+        Ok(answer.error_for_status()?.json().await?)
+    }
+
+    /// The compactor whose status has this flag set: `gathering` or `compacting`.
+    pub async fn compactor_that_is(&self, flag: &str) -> Option<Node> {
+        let statuses = join_all(self.compactors().map(|node| self.status(node))).await;
+        let is_set = |status: &Result<Value>| status.as_ref().is_ok_and(|it| it[flag] == true);
+        statuses.iter().position(is_set).map(Node::Compactor)
+    }
+
+    fn slot(&self, node: Node) -> &Slot {
+        self.slots.get(&node).unwrap_or_else(|| panic!("this cluster has no {node}"))
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            for &node in self.slots.keys() {
+                eprintln!("--- the end of {node}'s log ---\n{}", self.log_tail(node));
+            }
+        }
+        // The directory can only be deleted for good once nobody writes to it.
+        self.warden.kill_all();
+        for mut child in self.slots.values().filter_map(|slot| slot.life.lock().child.take()) {
+            let _ = child.wait();
+        }
+    }
+}
+
+/// Lifts the soft limit on open files to the hard one, for this process and its children.
+pub fn raise_open_file_limit() {
+    if let Ok((_, hard)) = getrlimit(Resource::RLIMIT_NOFILE) {
+        let _ = setrlimit(Resource::RLIMIT_NOFILE, hard, hard);
+    }
+}

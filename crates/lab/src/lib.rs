@@ -1,0 +1,9 @@
+//! The lab: whole Tidemark clusters under load and faults, judged from the outside.
+//!
+//! Everything here treats Tidemark as a customer would. It starts real `tidemark` processes, talks
+//! to them over HTTP, and shares no code with them, so a mistake in the product cannot hide behind
+//! the same mistake in its checker.
+//!
+//! [`cluster`] starts the processes and breaks them on demand.
+
+pub mod cluster;
