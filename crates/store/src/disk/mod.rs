@@ -1,0 +1,181 @@
+//! Where the objects are kept.
+//!
+//! ```text
+//! lock               held by the store that is using the directory
+//! log/0000000017     every change, in order, with the bytes of small objects
+//! blobs/9f3c...      the bytes of one large object
+//! ```
+//!
+//! The [`log`] is the truth. The [`index`] in memory says what it adds up to, and [`recover`]
+//! rebuilds that on every start. One thread [`commit`]s all changes: it judges their conditions,
+//! appends a batch, syncs it, and only then updates the index and answers. Hence conditional
+//! writes are atomic, and nobody can read what a power cut could still take back.
+//!
+//! A large object is first written and synced as a [`blob`] on some other thread, so the committer
+//! only ever handles its name. Deleting it frees its space at once. The space of small objects
+//! comes back when the [`clean`]er removes the oldest file of the log.
+
+mod blob;
+mod clean;
+mod commit;
+mod file;
+mod format;
+mod fresh;
+mod index;
+mod log;
+mod recover;
+#[cfg(test)]
+mod tests;
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+use xxhash_rust::xxh3::xxh3_128;
+
+use self::blob::Blobs;
+use self::clean::Cleaner;
+use self::commit::{Change, Committer, Content, Queue};
+pub use self::commit::{Condition, WriteError};
+pub use self::format::Meta;
+use self::fresh::Fresh;
+use self::index::Index;
+pub use self::index::{Entry, Listing, Object, Usage};
+
+/// The most that is read or written in one go. An object no larger than this is kept in the log.
+pub const PIECE: u64 = 1 << 20;
+
+/// A durable, ordered map from keys to bytes.
+pub struct Disk {
+    index: Arc<RwLock<Index>>,
+    blobs: Arc<Blobs>,
+    fresh: Fresh,
+    queue: Queue,
+    // Fields are dropped in order: first the threads end, and then the directory is let go.
+    _cleaner: Background,
+    _committer: Background,
+    _lock: File,
+}
+
+impl Disk {
+    pub fn open(dir: &Path) -> io::Result<Self> {
+        let recover::Recovered { lock, log, blobs, index } = recover::open(dir)?;
+        let index = Arc::new(RwLock::new(index));
+        let files = log.files();
+        let (queue, committer) = Committer::start(log, index.clone())?;
+        let cleaner = Cleaner::start(files, index.clone(), queue.clone())?;
+        Ok(Self {
+            index,
+            blobs: Arc::new(blobs),
+            fresh: Fresh::default(),
+            queue,
+            _cleaner: cleaner,
+            _committer: committer,
+            _lock: lock,
+        })
+    }
+
+    pub fn get(&self, key: &str) -> Option<Object> {
+        self.index.read().get(key).cloned()
+    }
+
+    pub fn list(&self, listing: &Listing) -> Vec<Entry> {
+        self.index.read().list(listing)
+    }
+
+    pub fn usage(&self) -> Usage {
+        self.index.read().usage()
+    }
+
+    /// Reads part of an object, from memory if it was written lately.
+    pub async fn read(&self, object: &Object, range: Range<u64>) -> io::Result<Bytes> {
+        match self.fresh.get(&object.meta) {
+            Some(whole) => Ok(whole.slice(range.start as usize..range.end as usize)),
+            None => object.read(range).await,
+        }
+    }
+
+    /// Stores `bytes` under `key` if `condition` holds, and returns once that is durable.
+    pub async fn put(
+        &self,
+        key: String,
+        bytes: Bytes,
+        condition: Condition,
+    ) -> Result<Meta, WriteError> {
+        if bytes.len() as u64 > PIECE {
+            let pieces = pieces(bytes.len() as u64)
+                .map(move |piece| Ok(bytes.slice(piece.start as usize..piece.end as usize)));
+            return self.put_blob(key, pieces, condition).await;
+        }
+        let meta = Meta::written_now(bytes.len() as u64, xxh3_128(&bytes));
+        self.fresh.insert(&meta, &bytes);
+        let content = Content::Inline(bytes);
+        self.queue.commit(Change::Put { key, meta, content, condition }).await?;
+        Ok(meta)
+    }
+
+    /// Like [`Self::put`], for the bytes of `parts` one after another.
+    pub async fn put_joined(
+        &self,
+        key: String,
+        parts: Vec<Object>,
+        condition: Condition,
+    ) -> Result<Meta, WriteError> {
+        let pieces = parts
+            .into_iter()
+            .flat_map(|part| pieces(part.meta.size).map(move |piece| part.read_blocking(piece)));
+        self.put_blob(key, pieces, condition).await
+    }
+
+    /// Removes `keys`, all or none, and returns once that is durable.
+    pub async fn delete(&self, keys: Vec<String>) -> Result<(), WriteError> {
+        self.queue.commit(Change::Delete { keys }).await
+    }
+
+    async fn put_blob(
+        &self,
+        key: String,
+        pieces: impl Iterator<Item = io::Result<Bytes>> + Send + 'static,
+        condition: Condition,
+    ) -> Result<Meta, WriteError> {
+        let blobs = self.blobs.clone();
+        let (blob, meta) = file::off_thread(move || blobs.write(pieces)).await?;
+        let content = Content::Blob(blob);
+        self.queue.commit(Change::Put { key, meta, content, condition }).await?;
+        Ok(meta)
+    }
+}
+
+fn pieces(size: u64) -> impl Iterator<Item = Range<u64>> {
+    (0..size).step_by(PIECE as usize).map(move |start| start..size.min(start + PIECE))
+}
+
+/// A thread that is told to stop, and waited for, when this is dropped.
+struct Background(Option<(Stop, JoinHandle<()>)>);
+
+type Stop = Box<dyn FnOnce() + Send + Sync>;
+
+impl Background {
+    fn spawn(
+        name: &str,
+        run: impl FnOnce() + Send + 'static,
+        stop: impl FnOnce() + Send + Sync + 'static,
+    ) -> io::Result<Self> {
+        let thread = thread::Builder::new().name(name.to_owned()).spawn(run)?;
+        Ok(Self(Some((Box::new(stop), thread))))
+    }
+}
+
+impl Drop for Background {
+    fn drop(&mut self) {
+        if let Some((stop, thread)) = self.0.take() {
+            stop();
+            let _ = thread.join();
+        }
+    }
+}
