@@ -1,1 +1,80 @@
-//! Rows, operations, version vectors and their join.
+//! What Tidemark's data means: rows, operations, version vectors and the join. No I/O.
+//!
+//! A replica stamps each [`Write`] with `seen`, the last tide it had applied. The write's causal
+//! past is then *the tides up to `seen`, plus its own log so far*: two numbers, however many
+//! replicas there are. The order of tides extends causal order, so history can be cut into
+//! **layers**, each covering a [`Span`] of tides, and the state of a row is its layers joined from
+//! the oldest up.
+//!
+//! A [`Row`] is what one layer knows about one row. Three functions do all the work:
+//!
+//! - [`Row::apply`] turns operations into a layer. The gatherer makes tides with it, and a replica
+//!   shows its own writes with it.
+//! - [`Row::join`] puts one layer on top of another. It is associative, so it does not matter who
+//!   merged what, or when.
+//! - [`Row::trim`] forgets what no write still to come can depend on, as told by the tidemark.
+//!
+//! | | Rule |
+//! |---|---|
+//! | Register | The highest timestamp wins, and a write is stamped above all that it has seen. |
+//! | Counter | The exact sum of increments. |
+//! | Set | A remove takes out the adds it has seen, so a concurrent add wins. |
+//! | Row | Delete wins: an operation counts only if it has seen every delete of its row. |
+
+mod causality;
+mod clock;
+mod counter;
+mod fields;
+mod json;
+mod key;
+mod op;
+mod register;
+mod row;
+mod set;
+mod value;
+mod version;
+
+pub use causality::{Span, Tombstone};
+pub use clock::HybridClock;
+pub use json::Json;
+pub use key::{RowKey, Text, check_name};
+pub use op::{Batch, Change, JsonOp, Op, OpKind, Write};
+pub use row::{Row, Undecodable, gather};
+pub use value::RowValue;
+pub use version::{Position, VersionVector};
+
+/// Names one life of one replica. Never reused.
+pub type LogId = u32;
+/// The number of a segment in its log, from 1.
+pub type Seq = u64;
+/// The number of a tide. Numbers run on from one gatherer to the next.
+pub type TideNo = u64;
+/// A hybrid logical timestamp, close to milliseconds since 1970.
+pub type Timestamp = u64;
+
+/// The sizes beyond which input is turned away.
+pub mod limits {
+    /// Bytes in a table or field name.
+    pub const NAME: usize = 64;
+    /// Bytes in a key or a set member.
+    pub const KEY: usize = 1024;
+    /// Bytes in a register value, as compact JSON.
+    pub const VALUE: usize = 65_536;
+    /// Operations in one write.
+    pub const OPS: usize = 1000;
+    /// Bytes in one write.
+    pub const WRITE: usize = 4 << 20;
+    /// Rows in one batch read, or in one page of a scan.
+    pub const ROWS: usize = 1000;
+}
+
+/// Why input was turned away. The text says what to change.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Invalid {
+    /// It breaks a rule.
+    #[error("{0}")]
+    Malformed(String),
+    /// The write as a whole is too big.
+    #[error("{0}")]
+    TooLarge(String),
+}

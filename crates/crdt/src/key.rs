@@ -1,0 +1,105 @@
+//! The names of rows and fields.
+
+use std::borrow::Borrow;
+use std::fmt;
+use std::hash::{Hash, Hasher};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Invalid, Undecodable, limits};
+
+/// A string that needs no allocation when it is short, as most names and values are.
+pub type Text = compact_str::CompactString;
+
+/// Sorts before every character of a table name, so that a table's rows lie together.
+const SEPARATOR: char = '\0';
+
+/// A table and a key, as one string whose byte order is the order of all stored rows.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RowKey(Text);
+
+impl RowKey {
+    /// Names the row `key` of `table`.
+    pub fn new(table: &str, key: &str) -> Result<Self, Invalid> {
+        if key.is_empty() {
+            return Err(Invalid::Malformed("a key must not be empty".into()));
+        }
+        Self::prefix(table, key)
+    }
+
+    /// The first bytes of every row of `table` whose key starts with `prefix`.
+    pub fn prefix(table: &str, prefix: &str) -> Result<Self, Invalid> {
+        check_name("table", table)?;
+        check_length("key", prefix)?;
+        let mut text = Text::new(table);
+        text.push(SEPARATOR);
+        text.push_str(prefix);
+        Ok(Self(text))
+    }
+
+    /// The inverse of [`Self::as_bytes`].
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, Undecodable> {
+        Text::from_utf8(bytes).map(Self).map_err(|_| Undecodable)
+    }
+
+    /// The stored form.
+    pub fn as_bytes(&self) -> &[u8] {
+        self.0.as_bytes()
+    }
+
+    /// The row's table.
+    pub fn table(&self) -> &str {
+        self.parts().0
+    }
+
+    /// The row's key within its table.
+    pub fn key(&self) -> &str {
+        self.parts().1
+    }
+
+    fn parts(&self) -> (&str, &str) {
+        self.0.split_once(SEPARATOR).unwrap_or((&self.0, ""))
+    }
+}
+
+// Maps of rows can be searched with stored bytes, which takes hashing as those bytes do.
+impl Borrow<[u8]> for RowKey {
+    fn borrow(&self) -> &[u8] {
+        self.as_bytes()
+    }
+}
+
+impl Hash for RowKey {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.as_bytes().hash(state);
+    }
+}
+
+impl fmt::Debug for RowKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{}", self.table(), self.key().escape_debug())
+    }
+}
+
+/// Checks the name of a table or a field; `what` says which.
+pub fn check_name(what: &str, name: &str) -> Result<(), Invalid> {
+    let allowed = |byte: u8| byte.is_ascii_alphanumeric() || byte == b'_' || byte == b'-';
+    if (1..=limits::NAME).contains(&name.len()) && name.bytes().all(allowed) {
+        return Ok(());
+    }
+    Err(Invalid::Malformed(format!(
+        "a {what} name must be 1 to {} letters, digits, `_` or `-`",
+        limits::NAME
+    )))
+}
+
+pub(crate) fn check_length(what: &str, text: &str) -> Result<(), Invalid> {
+    if text.len() <= limits::KEY {
+        return Ok(());
+    }
+    Err(Invalid::Malformed(format!(
+        "a {what} may have {} bytes, and this one has {}",
+        limits::KEY,
+        text.len()
+    )))
+}

@@ -1,0 +1,54 @@
+//! Version vectors.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{LogId, Seq};
+
+/// A segment's place in history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    /// Its log.
+    pub log: LogId,
+    /// Its number in that log.
+    pub seq: Seq,
+}
+
+/// Says which segments a state includes.
+///
+/// Only live logs are listed. One below `next_log` that is not listed has been retired and is
+/// included whole, so the vector's size follows the fleet and not its history of restarts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VersionVector {
+    /// The id that the next log will get.
+    pub next_log: LogId,
+    /// The last included segment of each live log.
+    pub logs: BTreeMap<LogId, Seq>,
+}
+
+impl Default for VersionVector {
+    fn default() -> Self {
+        Self { next_log: 1, logs: BTreeMap::new() }
+    }
+}
+
+impl VersionVector {
+    /// Whether the segment at `position` is included, if there is one.
+    pub fn includes(&self, position: Position) -> bool {
+        position.log < self.next_log
+            && self.logs.get(&position.log).is_none_or(|&last| position.seq <= last)
+    }
+
+    /// Whether `log` has ended and is included whole.
+    pub fn is_retired(&self, log: LogId) -> bool {
+        log < self.next_log && !self.logs.contains_key(&log)
+    }
+
+    /// Whether this includes all that `earlier` does.
+    pub fn descends_from(&self, earlier: &Self) -> bool {
+        self.next_log >= earlier.next_log
+            && earlier.logs.iter().all(|(&log, &seq)| self.includes(Position { log, seq }))
+            && self.logs.keys().all(|&log| !earlier.is_retired(log))
+    }
+}

@@ -1,0 +1,122 @@
+//! The join's laws, and its agreement with an oracle that forgets nothing.
+
+mod oracle;
+mod world;
+
+use proptest::prelude::*;
+use tidemark_crdt::{Change, Json, Row};
+use world::{Layer, Step, World, fold, keys};
+
+/// Each history sticks to a few kinds of change, so that they collide often.
+fn change(mix: [u32; 4]) -> impl Strategy<Value = Change> {
+    let member = || prop_oneof![Just("x"), Just("y")].prop_map(Into::into);
+    let set =
+        (0..1000).prop_map(|n| Change::Set { field: "f".into(), value: Json::of(&n).unwrap() });
+    prop_oneof![
+        mix[0] => Just(Change::Delete),
+        mix[1] => prop_oneof![2 => set, 1 => Just(Change::Unset { field: "f".into() })],
+        mix[2] => any::<i64>().prop_map(|by| Change::Incr { field: "f".into(), by }),
+        mix[3] => prop_oneof![
+            member().prop_map(|member| Change::Add { field: "f".into(), member }),
+            member().prop_map(|member| Change::Remove { field: "f".into(), member }),
+        ],
+    ]
+}
+
+fn skew() -> impl Strategy<Value = u64> {
+    prop::sample::select(vec![0, 995, 1000, 1005, 2000])
+}
+
+fn step(mix: [u32; 4]) -> impl Strategy<Value = Step> {
+    let row = prop_oneof![4 => Just(0), 1 => Just(1)];
+    prop_oneof![
+        30 => (0..3usize, row, change(mix))
+            .prop_map(|(replica, row, change)| Step::Write { replica, row, change }),
+        32 => (0..3usize, 1..6usize).prop_map(|(replica, tides)| Step::Pull { replica, tides }),
+        20 => ([0..4usize, 0..4, 0..4], 0..3usize)
+            .prop_map(|(take, first)| Step::Gather { take, first }),
+        2 => (0..3usize, skew()).prop_map(|(replica, skew)| Step::Restart { replica, skew }),
+        16 => (0..9usize, 1..6usize).prop_map(|(from, count)| Step::Merge { from, count }),
+    ]
+}
+
+fn history() -> impl Strategy<Value = ([u64; 3], Vec<Step>)> {
+    let mixes = vec![[1, 0, 2, 0], [1, 3, 0, 0], [0, 1, 0, 0], [0, 0, 0, 1], [1, 0, 0, 4], [1; 4]];
+    let steps =
+        prop::sample::select(mixes).prop_flat_map(|m| prop::collection::vec(step(m), 0..90));
+    ([skew(), skew(), skew()], steps)
+}
+
+fn played((skews, steps): ([u64; 3], Vec<Step>)) -> World {
+    let mut world = World::new(skews);
+    steps.iter().for_each(|step| world.step(step));
+    world
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(3000))]
+
+    #[test]
+    fn any_gathering_merging_and_trimming_reads_like_the_oracle((skews, steps) in history()) {
+        let mut world = World::new(skews);
+        for step in &steps {
+            world.step(step);
+            world.check_reads();
+        }
+    }
+
+    #[test]
+    fn the_join_is_associative(history in history(), cuts: [prop::sample::Index; 3]) {
+        let layers: Vec<_> = played(history).tides.into_iter().map(|tide| tide.layer).collect();
+        let mut cuts = cuts.map(|cut| cut.index(layers.len()));
+        cuts.sort_unstable();
+        let [i, j, k] = cuts;
+        if i < j && j < k {
+            let (a, b, c) = (fold(&layers[i..j]), fold(&layers[j..k]), fold(&layers[k..]));
+            prop_assert_eq!(a.clone().join(&b).join(&c), a.join(&b.join(&c)));
+        }
+    }
+
+    #[test]
+    fn the_order_in_which_logs_are_gathered_does_not_show(history in history()) {
+        let world = played(history);
+        let (mut forward, mut backward) = (Vec::new(), Vec::new());
+        for tide in &world.tides {
+            let mut events = tide.events.clone();
+            events.sort_by_key(|event| std::cmp::Reverse(event.log));
+            forward.push(tide.layer.clone());
+            backward.push(Layer::of(tide.layer.span.upto, events.iter()));
+        }
+        let read = |layer: Layer| keys().map(|key| layer.rows.get(&key)?.value(&key));
+        prop_assert_eq!(read(fold(&forward)), read(fold(&backward)));
+    }
+
+    #[test]
+    fn an_empty_layer_and_a_second_trim_change_nothing(history in history(), tidemark in 0..20u64) {
+        let layers: Vec<_> = played(history).tides.into_iter().map(|tide| tide.layer).collect();
+        let state = fold(&layers).trim(tidemark);
+        let empty = Layer::of(state.span.upto + 1, [].iter());
+        prop_assert_eq!(&state.clone().join(&empty).rows, &state.rows);
+        prop_assert_eq!(&state.clone().trim(tidemark), &state);
+    }
+
+    #[test]
+    fn a_quiet_row_ends_as_bare_values(history in history()) {
+        for (key, row) in played(history).settle().rows {
+            prop_assert!(row.is_bare());
+            prop_assert_eq!(Some(row.clone()), row.value(&key).map(Row::from));
+        }
+    }
+
+    #[test]
+    fn no_bytes_make_the_row_decoder_or_the_join_panic(
+        bytes in prop::collection::vec(prop_oneof![4 => 0..3u8, 1 => any::<u8>()], 0..60),
+    ) {
+        if let Ok(row) = Row::decode(&bytes) {
+            let mut state = row.clone();
+            state.join(row, 1);
+            state.trim(1, true);
+            state.value(&keys()[0]);
+        }
+    }
+}

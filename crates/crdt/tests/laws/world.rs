@@ -1,0 +1,229 @@
+//! Three replicas with skewed clocks, a gatherer and a compactor, with no I/O between them.
+
+use std::collections::BTreeMap;
+
+use tidemark_crdt::{Batch, Change, HybridClock, LogId, Op, Row, RowKey, Span, TideNo, gather};
+
+use crate::oracle::{self, Event};
+
+pub fn keys() -> [RowKey; 2] {
+    ["a", "b"].map(|key| RowKey::new("t", key).unwrap())
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Layer {
+    pub span: Span,
+    pub rows: BTreeMap<RowKey, Row>,
+}
+
+impl Layer {
+    pub fn of<'a>(tide: TideNo, events: impl Iterator<Item = &'a Event>) -> Self {
+        let rows = gather(tide, events.map(|event| (event.log, &event.write)));
+        let rows = rows.map(|(key, row)| (key.clone(), row)).collect();
+        Self { span: Span { after: tide - 1, upto: tide }, rows }
+    }
+
+    /// The upper layer goes through its stored form, as it would in life.
+    pub fn join(mut self, upper: &Self) -> Self {
+        assert_eq!(self.span.upto, upper.span.after);
+        self.span.upto = upper.span.upto;
+        for (key, row) in &upper.rows {
+            let mut bytes = Vec::new();
+            row.encode(&mut bytes);
+            let stored = Row::decode(&bytes).unwrap();
+            self.rows.entry(key.clone()).or_default().join(stored, self.span.after);
+        }
+        self.rows.retain(|_, row| !row.is_empty());
+        self
+    }
+
+    pub fn trim(mut self, tidemark: TideNo) -> Self {
+        self.rows.retain(|_, row| {
+            row.trim(tidemark, self.span.is_bottom());
+            !row.is_empty()
+        });
+        self
+    }
+}
+
+pub fn fold(layers: &[Layer]) -> Layer {
+    layers[1..].iter().fold(layers[0].clone(), Layer::join)
+}
+
+#[derive(Clone, Debug)]
+pub enum Step {
+    Write {
+        replica: usize,
+        row: usize,
+        change: Change,
+    },
+    Pull {
+        replica: usize,
+        tides: usize,
+    },
+    /// Takes up to `take[i]` more writes of replica i, starting with replica `first`.
+    Gather {
+        take: [usize; 3],
+        first: usize,
+    },
+    Restart {
+        replica: usize,
+        skew: u64,
+    },
+    Merge {
+        from: usize,
+        count: usize,
+    },
+}
+
+pub struct Tide {
+    pub layer: Layer,
+    pub events: Vec<Event>,
+    tidemark: TideNo,
+    highest: u64,
+}
+
+struct Replica {
+    log: LogId,
+    skew: u64,
+    clock: HybridClock,
+    events: Vec<Event>,
+    gathered: usize,
+    cache: Layer,
+}
+
+pub struct World {
+    /// Tide n is at index n - 1.
+    pub tides: Vec<Tide>,
+    runs: Vec<Layer>,
+    replicas: Vec<Replica>,
+    next_log: LogId,
+    now: usize,
+}
+
+impl World {
+    pub fn new(skews: [u64; 3]) -> Self {
+        let layer = Layer::of(1, [].iter());
+        let first = Tide { layer: layer.clone(), events: vec![], tidemark: 1, highest: 0 };
+        let mut world =
+            Self { tides: vec![first], runs: vec![layer], replicas: vec![], next_log: 1, now: 0 };
+        world.replicas = skews.map(|skew| world.start(skew)).into();
+        world
+    }
+
+    fn tide(&self, number: TideNo) -> &Tide {
+        &self.tides[number as usize - 1]
+    }
+
+    /// The runs of the snapshot, then the tides after it up to `upto`.
+    fn layers(&self, upto: TideNo) -> Vec<Layer> {
+        let after = self.runs.last().unwrap().span.upto;
+        let tides = (after + 1..=upto).map(|number| self.tide(number).layer.clone());
+        self.runs.iter().cloned().chain(tides).collect()
+    }
+
+    fn newest(&self) -> TideNo {
+        self.tides.len() as TideNo
+    }
+
+    fn start(&mut self, skew: u64) -> Replica {
+        self.next_log += 1;
+        let (clock, cache) = (HybridClock::default(), fold(&self.layers(self.newest())));
+        Replica { log: self.next_log, skew, clock, events: vec![], gathered: 0, cache }
+    }
+
+    /// Everything in the tides that `replica` has applied, and then the rest of its own log.
+    fn known(&self, replica: &Replica) -> (Vec<Event>, Vec<Event>) {
+        let tides = &self.tides[..replica.cache.span.upto as usize];
+        let pulled: Vec<_> = tides.iter().flat_map(|tide| tide.events.clone()).collect();
+        let covered = pulled.iter().filter(|event| event.log == replica.log).count();
+        (pulled, replica.events[covered..].to_vec())
+    }
+
+    pub fn step(&mut self, step: &Step) {
+        self.now += 1;
+        match *step {
+            Step::Write { replica, row, ref change } => self.write(replica, row, change.clone()),
+            Step::Pull { replica, tides } => (0..tides).for_each(|_| self.pull(replica)),
+            Step::Gather { take, first } => self.gather(take, first),
+            Step::Restart { replica, skew } => {
+                let mut take = [0; 3];
+                take[replica] = usize::MAX;
+                self.gather(take, 0);
+                self.replicas[replica] = self.start(skew);
+            }
+            Step::Merge { from, count } => {
+                let mut layers = self.layers(self.newest());
+                let from = from % layers.len().min(self.runs.len() + 1);
+                let to = layers.len().min(from + count);
+                let merged = fold(&layers[from..to]);
+                let tidemark = self.tide(merged.span.upto).tidemark;
+                layers.truncate(to.max(self.runs.len()));
+                layers.splice(from..to, [merged.trim(tidemark)]);
+                self.runs = layers;
+            }
+        }
+    }
+
+    fn write(&mut self, index: usize, row: usize, change: Change) {
+        let (pulled, own) = self.known(&self.replicas[index]);
+        let past = pulled.iter().chain(&own).map(|event| event.id).collect();
+        let seen = self.replicas[index].cache.span.upto;
+        let highest = self.tide(seen).highest;
+        let replica = &mut self.replicas[index];
+        // The wall clock is coarse, so that timestamps tie.
+        let timestamp = replica.clock.stamp(self.now as u64 / 8 + replica.skew, seen, highest);
+        let batch = Batch::new(vec![Op { row: keys()[row].clone(), change }]).unwrap();
+        let write = batch.stamp(seen, timestamp);
+        replica.events.push(Event { id: self.now, log: replica.log, write, past });
+    }
+
+    fn pull(&mut self, index: usize) {
+        let cache = &mut self.replicas[index].cache;
+        if let Some(tide) = self.tides.get(cache.span.upto as usize) {
+            *cache = cache.clone().join(&tide.layer).trim(tide.tidemark);
+        }
+    }
+
+    fn gather(&mut self, take: [usize; 3], first: usize) {
+        let (mut events, mut tidemark) = (Vec::new(), TideNo::MAX);
+        for index in (0..3).map(|i| (first + i) % 3) {
+            let replica = &mut self.replicas[index];
+            let end = replica.events.len().min(replica.gathered.saturating_add(take[index]));
+            events.extend_from_slice(&replica.events[replica.gathered..end]);
+            replica.gathered = end;
+            let floor = replica.events.get(end).map(|event| event.write.seen);
+            tidemark = tidemark.min(floor.unwrap_or(replica.cache.span.upto));
+        }
+        let stamps = events.iter().map(|event| event.write.timestamp);
+        let highest = stamps.fold(self.tide(self.newest()).highest, u64::max);
+        let layer = Layer::of(self.newest() + 1, events.iter());
+        self.tides.push(Tide { layer, events, tidemark, highest });
+    }
+
+    /// Every replica reads every row, from its cache and from the snapshot, as the oracle does.
+    pub fn check_reads(&self) {
+        for replica in &self.replicas {
+            let (pulled, own) = self.known(replica);
+            let seen = replica.cache.span.upto;
+            let cold = fold(&self.layers(seen));
+            for below in [&replica.cache, &cold].into_iter().filter(|l| l.span.upto == seen) {
+                let state = below.clone().join(&Layer::of(seen + 1, own.iter()));
+                for key in keys() {
+                    let got = state.rows.get(&key).and_then(|row| row.value(&key));
+                    assert_eq!(got, oracle::read(pulled.iter().chain(&own), &key));
+                }
+            }
+        }
+    }
+
+    /// Lets everyone catch up, and compacts everything into one layer.
+    pub fn settle(&mut self) -> Layer {
+        self.gather([usize::MAX; 3], 0);
+        for replica in 0..3 {
+            self.step(&Step::Pull { replica, tides: self.tides.len() });
+        }
+        self.gather([0; 3], 0);
+        fold(&self.layers(self.newest())).trim(self.tide(self.newest()).tidemark)
+    }
+}
