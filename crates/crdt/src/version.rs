@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{LogId, Seq};
 
 /// A segment's place in history.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Position {
     /// Its log.
     pub log: LogId,

@@ -1,0 +1,151 @@
+//! The world outside the bucket: wall clock, randomness and threads.
+//!
+//! Elapsed time comes from `tokio::time`, which a simulator can pause and advance.
+
+use std::pin::Pin;
+use std::sync::{Arc, OnceLock};
+use std::task::{Context, Poll};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use futures::FutureExt;
+use futures::future::{AbortHandle, BoxFuture};
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::oneshot;
+
+/// What a process needs from its machine.
+pub trait Host: Send + Sync + 'static {
+    /// Milliseconds since 1970. It may be wrong, and it may jump.
+    fn wall_clock_ms(&self) -> u64;
+    /// 64 random bits.
+    fn random(&self) -> u64;
+    /// Runs `task` on the threads that the caller is on.
+    fn spawn(&self, task: BoxFuture<'static, ()>);
+    /// Runs `task` where heavy computing delays nobody.
+    fn spawn_bulk(&self, task: BoxFuture<'static, ()>);
+}
+
+/// A shared [`Host`].
+#[derive(Clone)]
+pub struct Env(Arc<dyn Host>);
+
+impl Env {
+    /// Runs on `host`.
+    pub fn new(host: Arc<dyn Host>) -> Self {
+        Self(host)
+    }
+
+    /// The real machine, which starts `bulk_threads` threads when it is first given bulk work.
+    pub fn system(bulk_threads: usize) -> Self {
+        Self(Arc::new(System { bulk_threads, bulk: OnceLock::new() }))
+    }
+
+    /// See [`Host::wall_clock_ms`].
+    pub fn wall_clock_ms(&self) -> u64 {
+        self.0.wall_clock_ms()
+    }
+
+    /// See [`Host::random`].
+    pub fn random(&self) -> u64 {
+        self.0.random()
+    }
+
+    /// See [`Host::spawn`].
+    pub fn spawn<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
+        let (task, future) = Task::new(work);
+        self.0.spawn(future);
+        task
+    }
+
+    /// See [`Host::spawn_bulk`].
+    pub fn spawn_bulk<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
+        let (task, future) = Task::new(work);
+        self.0.spawn_bulk(future);
+        task
+    }
+}
+
+/// A running task. Await it for its result; drop it to stop it.
+#[must_use = "dropping a task stops it"]
+pub struct Task<T> {
+    result: oneshot::Receiver<T>,
+    abort: AbortHandle,
+}
+
+impl<T: Send + 'static> Task<T> {
+    fn new(work: impl Future<Output = T> + Send + 'static) -> (Self, BoxFuture<'static, ()>) {
+        let (sender, result) = oneshot::channel();
+        let (future, abort) = futures::future::abortable(work.map(|done| sender.send(done).ok()));
+        (Self { result, abort }, future.map(drop).boxed())
+    }
+}
+
+impl<T> Future for Task<T> {
+    type Output = T;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<T> {
+        match self.result.poll_unpin(context) {
+            Poll::Ready(Ok(done)) => Poll::Ready(done),
+            // A task vanishes only when its whole process is going down.
+            Poll::Ready(Err(_)) | Poll::Pending => Poll::Pending,
+        }
+    }
+}
+
+impl<T> Drop for Task<T> {
+    fn drop(&mut self) {
+        self.abort.abort();
+    }
+}
+
+struct System {
+    bulk_threads: usize,
+    bulk: OnceLock<Runtime>,
+}
+
+#[allow(clippy::disallowed_methods, reason = "this is where the real world comes in")]
+impl Host for System {
+    fn wall_clock_ms(&self) -> u64 {
+        SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64)
+    }
+
+    fn random(&self) -> u64 {
+        rand::random()
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
+    }
+
+    fn spawn_bulk(&self, task: BoxFuture<'static, ()>) {
+        let start = || {
+            Builder::new_multi_thread()
+                .worker_threads(self.bulk_threads)
+                .thread_name("tidemark-bulk")
+                .on_thread_start(give_way)
+                .enable_all()
+                .build()
+                .expect("the system can start threads")
+        };
+        self.bulk.get_or_init(start).spawn(task);
+    }
+}
+
+impl Drop for System {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.bulk.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+/// Lowers the calling thread's priority, where priorities belong to threads.
+fn give_way() {
+    #[cfg(target_os = "linux")]
+    rustix::process::nice(5).ok();
+}

@@ -1,0 +1,134 @@
+//! The wrapping around all stored bytes.
+//!
+//! ```text
+//! envelope    "TDMK"  kind:u8  version:u8  length:u32  payload  checksum:u32
+//! compressed  size before compression:u32  zstd frame
+//! ```
+//!
+//! Integers are little-endian. Checksums are CRC-32, salted with the object's key.
+
+use std::cell::RefCell;
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use zstd::bulk::{Compressor, Decompressor};
+
+use crate::{Error, Key, Result};
+
+const MAGIC: &[u8; 4] = b"TDMK";
+const VERSION: u8 = 1;
+const HEAD: usize = 10;
+/// The bytes that an envelope adds to its payload.
+pub(crate) const OVERHEAD: usize = HEAD + 4;
+const LARGEST_INFLATED: usize = 1 << 30;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+#[repr(u8)]
+pub(crate) enum Kind {
+    Manifest = b'M',
+    Join = b'J',
+    Segment = b'S',
+    Seal = b'X',
+    Tide = b'T',
+    File = b'F',
+}
+
+impl Kind {
+    /// Whether `bytes` claim to be of this kind.
+    pub fn marks(self, bytes: &[u8]) -> bool {
+        bytes.get(MAGIC.len()) == Some(&(self as u8))
+    }
+}
+
+pub(crate) fn wrap(key: Key, kind: Kind, payload: &[u8]) -> Vec<u8> {
+    let mut out = Vec::with_capacity(payload.len() + OVERHEAD);
+    out.extend(MAGIC);
+    out.extend([kind as u8, VERSION]);
+    out.extend((payload.len() as u32).to_le_bytes());
+    out.extend(payload);
+    append_checksum(&mut out, 0, key.salt());
+    out
+}
+
+/// The payload of the envelope at the start of `bytes`.
+pub(crate) fn unwrap(key: Key, kind: Kind, bytes: &[u8]) -> Result<&[u8]> {
+    let corrupt = |why| Error::corrupt(key, why);
+    let head = bytes.first_chunk::<HEAD>().ok_or_else(|| corrupt("it is truncated"))?;
+    let [.., version, a, b, c, d] = *head;
+    if !head.starts_with(MAGIC) || !kind.marks(head) {
+        return Err(corrupt("it is not the kind of object that belongs there"));
+    }
+    let length = u32::from_le_bytes([a, b, c, d]) as usize + OVERHEAD;
+    let envelope = bytes.get(..length).ok_or_else(|| corrupt("it is truncated"))?;
+    let checked = strip_checksum(envelope, key.salt()).map_err(corrupt)?;
+    if version != VERSION {
+        return Err(Error::Misconfigured(format!("{key} has format {version}; upgrade Tidemark")));
+    }
+    Ok(&checked[HEAD..])
+}
+
+/// An envelope around `value`, compressed.
+pub(crate) fn pack(key: Key, kind: Kind, value: &impl Serialize) -> Bytes {
+    let mut payload = Vec::new();
+    compress(&postcard::to_stdvec(value).expect("a vector takes any bytes"), 1, &mut payload);
+    wrap(key, kind, &payload).into()
+}
+
+/// The value at the start of `bytes`, and the length of its envelope.
+pub(crate) fn unpack<T: DeserializeOwned>(
+    key: Key,
+    kind: Kind,
+    bytes: &[u8],
+) -> Result<(T, usize)> {
+    let payload = unwrap(key, kind, bytes)?;
+    let plain = inflate(payload).map_err(|why| Error::corrupt(key, why))?;
+    let value = postcard::from_bytes(&plain).map_err(|why| Error::corrupt(key, why))?;
+    Ok((value, payload.len() + OVERHEAD))
+}
+
+pub(crate) fn checksum(bytes: &[u8], salt: u32) -> u32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial(salt);
+    hasher.update(bytes);
+    hasher.finalize()
+}
+
+/// Appends the checksum of `out[from..]`.
+pub(crate) fn append_checksum(out: &mut Vec<u8>, from: usize, salt: u32) {
+    let sum = checksum(&out[from..], salt);
+    out.extend(sum.to_le_bytes());
+}
+
+pub(crate) fn strip_checksum(bytes: &[u8], salt: u32) -> Result<&[u8], &'static str> {
+    match bytes.split_last_chunk() {
+        Some((body, sum)) if checksum(body, salt) == u32::from_le_bytes(*sum) => Ok(body),
+        _ => Err("it fails its checksum"),
+    }
+}
+
+// Setting up a context costs more than compressing a block with it.
+thread_local! {
+    static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::default();
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+pub(crate) fn compress(plain: &[u8], level: i32, out: &mut Vec<u8>) {
+    let compressed = COMPRESSOR.with_borrow_mut(|zstd| {
+        zstd.set_compression_level(level)?;
+        zstd.compress(plain)
+    });
+    out.extend((plain.len() as u32).to_le_bytes());
+    out.extend(compressed.expect("zstd can compress any bytes"));
+}
+
+pub(crate) fn inflate(bytes: &[u8]) -> Result<Vec<u8>, &'static str> {
+    const WHY: &str = "it cannot be decompressed";
+    let (size, frame) = bytes.split_first_chunk().ok_or(WHY)?;
+    let size = u32::from_le_bytes(*size) as usize;
+    let mut plain = Vec::new();
+    plain.try_reserve_exact(size.min(LARGEST_INFLATED)).map_err(|_| WHY)?;
+    match DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress_to_buffer(frame, &mut plain)) {
+        Ok(got) if got == size => Ok(plain),
+        _ => Err(WHY),
+    }
+}

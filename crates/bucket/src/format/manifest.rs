@@ -1,0 +1,141 @@
+//! The manifest, and the snapshot that it describes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidemark_crdt::{Span, TideNo};
+
+use super::Header;
+use super::frame::{self, Kind};
+use crate::table::{KeyRange, Table, TableMeta, TableWriter};
+use crate::{FileName, Key, Nonce, Result};
+
+/// What every process of a database agrees on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// How long a log's floor may stand still before the log is sealed.
+    pub retire_after: Duration,
+    /// How often new tides are folded into the snapshot.
+    pub snapshot_every: Duration,
+    /// How long absorbed tides and replaced files stay, to save readers work.
+    pub keep: Duration,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        let [retire_after, snapshot_every, keep] = [60, 10, 300].map(Duration::from_secs);
+        Self { retire_after, snapshot_every, keep }
+    }
+}
+
+/// The root of the database. It changes only by compare-and-swap, and is never deleted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// Tells this database from every other.
+    pub database: Nonce,
+    /// Rises with every swap.
+    pub generation: u64,
+    /// Rises when a compactor takes over.
+    pub epoch: u64,
+    /// The name of the epoch's compactor, for people.
+    pub compactor: String,
+    /// Whether a replica or compactor has relied on what tide 1 holds. An import must come first.
+    pub opened: bool,
+    /// The database's settings.
+    pub settings: Settings,
+    /// That of the last tide in the snapshot.
+    pub header: Arc<Header>,
+    /// The snapshot, oldest first. For any one key, the spans of the runs whose `keys` contain it
+    /// cover every tide up to the header's, with no gap or overlap.
+    pub runs: Vec<Run>,
+}
+
+/// One layer of the snapshot, as sorted files.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    /// The tides in it.
+    pub span: Span,
+    /// The tidemark of the newest of those tides.
+    pub tidemark: TideNo,
+    /// The keys for which it counts. That is all of them, except while a merge sweeps across the
+    /// key space: then the output holds the keys so far and the inputs hold the rest. Rows in its
+    /// files that lie outside this range must be ignored.
+    pub keys: KeyRange,
+    /// In key order, not overlapping.
+    pub files: Vec<File>,
+}
+
+/// A snapshot file: an empty envelope, and then a table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct File {
+    /// Where it is.
+    pub name: FileName,
+    /// What it holds.
+    pub meta: TableMeta,
+}
+
+impl Manifest {
+    /// That of an empty database.
+    pub fn new(database: Nonce, term: Nonce, settings: Settings) -> Self {
+        let header = Arc::new(Header::first(term));
+        let span = Span { after: 0, upto: header.tide };
+        let bottom = Run { span, tidemark: header.tidemark, keys: KeyRange::ALL, files: vec![] };
+        Self {
+            database,
+            generation: 0,
+            epoch: 0,
+            compactor: String::new(),
+            opened: false,
+            settings,
+            header,
+            runs: vec![bottom],
+        }
+    }
+
+    /// Every file of the snapshot.
+    pub fn files(&self) -> impl Iterator<Item = &File> {
+        self.runs.iter().flat_map(|run| &run.files)
+    }
+
+    /// The object to store.
+    pub fn encode(&self) -> Bytes {
+        frame::pack(Key::Manifest, Kind::Manifest, self)
+    }
+
+    /// Checks and decodes the object.
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        Ok(frame::unpack(Key::Manifest, Kind::Manifest, bytes)?.0)
+    }
+}
+
+impl File {
+    /// Finishes a table that was started for `Key::File(name)`, unless it has no rows.
+    pub fn encode(name: FileName, writer: TableWriter) -> Option<(Self, Bytes)> {
+        let (meta, table) = writer.finish()?;
+        let bytes = [frame::wrap(Key::File(name), Kind::File, &[]), table].concat();
+        Some((Self { name, meta }, bytes.into()))
+    }
+
+    /// Checks every checksum in the whole object.
+    pub fn check(&self, bytes: &Bytes) -> Result<()> {
+        frame::unwrap(self.key(), Kind::File, bytes)?;
+        self.table().check(bytes)
+    }
+
+    /// Where it is.
+    pub fn key(&self) -> Key {
+        Key::File(self.name)
+    }
+
+    /// The size of the object.
+    pub fn size(&self) -> u64 {
+        frame::OVERHEAD as u64 + self.meta.size()
+    }
+
+    /// The table inside it.
+    pub fn table(&self) -> Table {
+        Table::new(self.key(), frame::OVERHEAD as u64, self.meta.clone())
+    }
+}

@@ -1,0 +1,254 @@
+//! Following the tides: from term to term, and to the snapshot when they have been swept.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{BoxFuture, OptionFuture};
+use futures::{FutureExt, Stream, StreamExt};
+use tidemark_crdt::TideNo;
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use super::{Found, Log, Probing, Tail, read_slot};
+use crate::format::{Header, Manifest, Slot, Tide};
+use crate::{Bucket, Error, Key, Nonce, Result};
+
+/// Tides fetched at once while catching up.
+const WIDEST_WINDOW: u64 = 128;
+/// After this long without a tide, a 404 is checked against the manifest.
+const SUSPECT_AFTER: Duration = Duration::from_millis(1300);
+/// After this long, an unchecked 404 no longer counts as a sign of being up to date.
+const TRUST_FOR: Duration = Duration::from_millis(2500);
+/// A silence counts only while the answers that report it are no further apart than this.
+const LONGEST_DOZE: Duration = Duration::from_millis(1500);
+
+/// What a [`Follower`] has learnt.
+pub enum Step {
+    /// The next tide.
+    Tide(Tide),
+    /// The next tides are gone, or too many to be worth reading. This snapshot is ahead, and
+    /// *replaces* all older state: the tombstones that a merge with it would need may be gone.
+    Leap(Arc<Manifest>),
+    /// Nothing is new, and [`Progress::current_at`] says as of when.
+    Current,
+}
+
+/// Where a [`Follower`] stands.
+#[derive(Clone, Debug)]
+pub struct Progress {
+    /// That of the last tide.
+    pub header: Arc<Header>,
+    /// The term in which the next tide is expected.
+    pub term: Nonce,
+    /// Whether the gatherer promised another tide straight away.
+    pub steady: bool,
+    /// The latest time at which the last tide was, as far as can be told, the newest.
+    pub current_at: Option<Instant>,
+    /// The first and the latest of an unbroken run of probes that found the next slot free.
+    pub silence: Option<(Instant, Instant)>,
+    /// The next slot, if it is damaged.
+    pub corrupt: Option<Key>,
+}
+
+enum Verdict {
+    /// The slot was really free at this time.
+    NotYet(Instant),
+    Leap(Arc<Manifest>),
+    Nothing,
+}
+
+/// Reads every tide after a given one, for ever.
+pub struct Follower {
+    bucket: Bucket,
+    tail: Tail<Tide>,
+    progress: watch::Sender<Progress>,
+    /// The latest time at which the tides are known not to have been swept from under us.
+    vouched_at: Option<Instant>,
+    /// A look at the manifest, under way.
+    check: Option<BoxFuture<'static, Verdict>>,
+    next_check: Instant,
+    longest_replay: Duration,
+}
+
+impl Follower {
+    /// Starts after the tide with `header`, and reads tides for as long as they are there.
+    pub fn new(bucket: Bucket, header: Arc<Header>) -> Self {
+        let term = header.term;
+        Self {
+            tail: Self::tail(&bucket, term, header.tide + 1),
+            bucket,
+            progress: watch::Sender::new(Progress {
+                header,
+                term,
+                steady: false,
+                current_at: None,
+                silence: None,
+                corrupt: None,
+            }),
+            vouched_at: None,
+            check: None,
+            next_check: Instant::now(),
+            longest_replay: Duration::MAX,
+        }
+    }
+
+    fn tail(bucket: &Bucket, term: Nonce, head: TideNo) -> Tail<Tide> {
+        Tail::new(bucket.clone(), Log::Term(term), head, Probing::Scouted, WIDEST_WINDOW)
+    }
+
+    /// Prefers the snapshot to the tides whenever it is further behind than `longest_replay`.
+    pub fn leap_when_behind(&mut self, longest_replay: Duration) {
+        self.longest_replay = longest_replay;
+    }
+
+    /// Where it stands, now and later.
+    pub fn progress(&self) -> watch::Receiver<Progress> {
+        self.progress.subscribe()
+    }
+
+    /// Waits for the next step. Safe to cancel.
+    pub async fn next(&mut self) -> Step {
+        loop {
+            let verdict = OptionFuture::from(self.check.as_mut());
+            let step = tokio::select! {
+                biased;
+                Some(verdict) = verdict => self.on_verdict(verdict),
+                found = self.tail.next() => self.on_found(found),
+            };
+            if let Some(step) = step {
+                return step;
+            }
+        }
+    }
+
+    fn next_slot(&self) -> Key {
+        Key::Tide(self.progress.borrow().term, self.tail.head())
+    }
+
+    fn on_found(&mut self, found: Found<Tide>) -> Option<Step> {
+        match found {
+            Found::Entry(tide, newest_until) => {
+                self.vouched_at = self.vouched_at.max(newest_until);
+                self.move_to(tide.header.clone(), tide.pulse.steady, newest_until);
+                if newest_until.is_some_and(|until| until.elapsed() > self.longest_replay) {
+                    self.start_check(look_for_shortcut(self.bucket.clone(), tide.header.tide));
+                }
+                Some(Step::Tide(tide))
+            }
+            // A false seal leads to a term that has no tides, and from there to the manifest.
+            Found::Seal(seal) => {
+                self.tail = Self::tail(&self.bucket, seal.successor, self.tail.head());
+                self.progress.send_modify(|progress| {
+                    (progress.term, progress.steady) = (seal.successor, false);
+                    (progress.silence, progress.corrupt) = (None, None);
+                });
+                None
+            }
+            Found::Nothing(asked) => {
+                let unvouched_for = self.vouched_at.map_or(Duration::MAX, |at| asked - at);
+                if unvouched_for > SUSPECT_AFTER {
+                    self.start_check(explain(self.bucket.clone(), self.next_slot(), Some(asked)));
+                }
+                let trusted = unvouched_for <= TRUST_FOR;
+                self.progress.send_modify(|progress| {
+                    let unbroken =
+                        progress.silence.filter(|&(_, last)| asked - last <= LONGEST_DOZE);
+                    progress.silence = Some((unbroken.map_or(asked, |(first, _)| first), asked));
+                    progress.current_at = progress.current_at.max(trusted.then_some(asked));
+                    progress.corrupt = None;
+                });
+                trusted.then_some(Step::Current)
+            }
+            Found::Corrupt(key) => {
+                self.start_check(explain(self.bucket.clone(), key, None));
+                self.progress.send_modify(|progress| {
+                    (progress.silence, progress.corrupt) = (None, Some(key));
+                });
+                None
+            }
+        }
+    }
+
+    fn start_check(&mut self, check: impl Future<Output = Result<Verdict>> + Send + 'static) {
+        if self.check.is_none() && Instant::now() >= self.next_check {
+            self.next_check = Instant::now() + Duration::from_millis(250);
+            let check = check.map(|verdict| verdict.unwrap_or(Verdict::Nothing));
+            self.check = Some(check.boxed());
+        }
+    }
+
+    fn on_verdict(&mut self, verdict: Verdict) -> Option<Step> {
+        self.check = None;
+        match verdict {
+            Verdict::NotYet(asked) => {
+                self.vouched_at = self.vouched_at.max(Some(asked));
+                self.progress.send_modify(|at| at.current_at = at.current_at.max(Some(asked)));
+                Some(Step::Current)
+            }
+            Verdict::Leap(manifest) if manifest.header.tide >= self.tail.head() => {
+                let header = manifest.header.clone();
+                if header.term == self.progress.borrow().term {
+                    self.tail.skip_to(header.tide + 1);
+                } else {
+                    self.tail = Self::tail(&self.bucket, header.term, header.tide + 1);
+                }
+                self.move_to(header, false, None);
+                Some(Step::Leap(manifest))
+            }
+            Verdict::Leap(_) | Verdict::Nothing => None,
+        }
+    }
+
+    fn move_to(&self, header: Arc<Header>, steady: bool, current_at: Option<Instant>) {
+        self.progress.send_modify(|progress| {
+            let (term, current_at) = (header.term, progress.current_at.max(current_at));
+            *progress = Progress { header, term, steady, current_at, silence: None, corrupt: None };
+        });
+    }
+}
+
+/// Finds out whether `slot`, which is damaged or was free at `free_at`, has been absorbed.
+async fn explain(bucket: Bucket, slot: Key, free_at: Option<Instant>) -> Result<Verdict> {
+    let manifest = bucket.manifest().await?.value;
+    if matches!(slot, Key::Tide(_, tide) if manifest.header.tide < tide) {
+        return Ok(free_at.map_or(Verdict::Nothing, Verdict::NotYet));
+    }
+    // It may have been written and absorbed since we asked, and a leap throws the caches away.
+    match read_slot::<Tide>(&bucket, slot).await {
+        Ok(Some(_)) => Ok(Verdict::Nothing),
+        Ok(None) | Err(Error::Corrupt { .. }) => Ok(Verdict::Leap(manifest)),
+        Err(error) => Err(error),
+    }
+}
+
+async fn look_for_shortcut(bucket: Bucket, tide: TideNo) -> Result<Verdict> {
+    let manifest = bucket.manifest().await?.value;
+    let far_ahead = manifest.header.tide > tide + 2 * WIDEST_WINDOW;
+    Ok(if far_ahead { Verdict::Leap(manifest) } else { Verdict::Nothing })
+}
+
+/// The tides after `header`, up to the first free slot. For one-off readers, which do not wait.
+///
+/// That slot may be free because it was swept: only a manifest read afterwards can tell.
+pub fn tides_after(bucket: &Bucket, header: &Header) -> impl Stream<Item = Result<Tide>> + use<> {
+    const AT_ONCE: usize = 32;
+    let bucket = bucket.clone();
+    let slots = move |term: Nonce, first: TideNo| {
+        let bucket = bucket.clone();
+        let read = move |tide| {
+            let bucket = bucket.clone();
+            async move { read_slot::<Tide>(&bucket, Key::Tide(term, tide)).await }
+        };
+        futures::stream::iter(first..).map(read).buffered(AT_ONCE).boxed()
+    };
+    let start = (slots(header.term, header.tide + 1), header.tide + 1, slots);
+    futures::stream::try_unfold(start, |(mut reading, next, slots)| async move {
+        loop {
+            match reading.next().await.transpose()?.flatten() {
+                Some(Slot::Filled(tide)) => return Ok(Some((tide, (reading, next + 1, slots)))),
+                Some(Slot::Sealed(seal)) => reading = slots(seal.successor, next),
+                None => return Ok(None),
+            }
+        }
+    })
+}

@@ -1,0 +1,59 @@
+//! From a URL to a store.
+
+use std::sync::Arc;
+
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
+use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
+use object_store::prefix::PrefixStore;
+use object_store::{ClientConfigKey, ObjectStore, ObjectStoreScheme, RetryConfig};
+use url::Url;
+
+use crate::{Bucket, Env, Error, Result};
+
+/// [`Bucket`] times each request by its size, so the client's own flat limit must not get there first.
+const TIMEOUT: (ClientConfigKey, &str) = (ClientConfigKey::Timeout, "1h");
+
+impl Bucket {
+    /// The database at `url`, with the credentials in its cloud's usual environment variables.
+    /// Sends nothing yet.
+    pub fn connect(url: &str, env: Env) -> Result<Self> {
+        let store = open(url).map_err(|why| {
+            Error::Misconfigured(format!(
+                "cannot use the bucket `{url}`: {why}. A bucket looks like s3://name/prefix, \
+                 gs://name/prefix or az://container/prefix"
+            ))
+        })?;
+        Ok(Self::new(store, env))
+    }
+}
+
+fn open(url: &str) -> Result<Arc<dyn ObjectStore>, Box<dyn std::error::Error>> {
+    let (scheme, prefix) = ObjectStoreScheme::parse(&Url::parse(url)?)?;
+    let no_retries = RetryConfig { max_retries: 0, ..RetryConfig::default() };
+    let store: Box<dyn ObjectStore> = match scheme {
+        ObjectStoreScheme::AmazonS3 => Box::new(
+            AmazonS3Builder::from_env()
+                .with_url(url)
+                .with_retry(no_retries)
+                .with_config(AmazonS3ConfigKey::Client(TIMEOUT.0), TIMEOUT.1)
+                .build()?,
+        ),
+        ObjectStoreScheme::GoogleCloudStorage => Box::new(
+            GoogleCloudStorageBuilder::from_env()
+                .with_url(url)
+                .with_retry(no_retries)
+                .with_config(GoogleConfigKey::Client(TIMEOUT.0), TIMEOUT.1)
+                .build()?,
+        ),
+        ObjectStoreScheme::MicrosoftAzure => Box::new(
+            MicrosoftAzureBuilder::from_env()
+                .with_url(url)
+                .with_retry(no_retries)
+                .with_config(AzureConfigKey::Client(TIMEOUT.0), TIMEOUT.1)
+                .build()?,
+        ),
+        _ => return Err("that kind of store has no compare-and-swap".into()),
+    };
+    Ok(Arc::new(PrefixStore::new(store, prefix)))
+}

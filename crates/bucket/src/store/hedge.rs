@@ -1,0 +1,163 @@
+//! Retries, hedges and timeouts.
+//!
+//! A write is visible only when the slowest of hundreds of requests has returned, so a request that
+//! takes a third longer than usual gets a twin, and the first answer wins. Twins come out of a
+//! budget, because a store that is slow for everyone is not helped by twice the load.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use metrics::Counter;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::{Error, Result};
+
+const ATTEMPTS: u32 = 4;
+/// A request gets this long, and a second more for each megabyte that it carries.
+const PATIENCE: Duration = Duration::from_secs(4);
+const LARGEST_HEDGED: usize = 4 << 20;
+/// Each request earns this share of a twin, and so many twins can be saved up.
+const TWINS_EARNED: f64 = 0.1;
+const TWINS_SAVED: f64 = 32.0;
+
+/// What is known about one kind of request.
+pub(super) struct Lane {
+    requests: Counter,
+    bytes: Counter,
+    twins: Counter,
+    failures: Counter,
+    hedged: bool,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    median: Option<Duration>,
+    twins_left: f64,
+    last_answer: Option<Instant>,
+}
+
+impl Lane {
+    pub fn remote(kind: &'static str) -> Self {
+        Self {
+            requests: metrics::counter!("tidemark_store_requests_total", "kind" => kind),
+            bytes: metrics::counter!("tidemark_store_bytes_total", "kind" => kind),
+            twins: metrics::counter!("tidemark_store_hedges_total", "kind" => kind),
+            failures: metrics::counter!("tidemark_store_failures_total", "kind" => kind),
+            hedged: true,
+            state: Mutex::new(State { twins_left: TWINS_SAVED, ..State::default() }),
+        }
+    }
+
+    pub fn local() -> Self {
+        let [requests, bytes, twins, failures] = [(); 4].map(|()| Counter::noop());
+        Self { requests, bytes, twins, failures, hedged: false, state: Mutex::default() }
+    }
+
+    pub fn usual_time(&self) -> Duration {
+        self.state.lock().median.unwrap_or(Duration::from_millis(300))
+    }
+
+    pub fn last_answer(&self) -> Option<Instant> {
+        self.state.lock().last_answer
+    }
+
+    pub fn count_requests(&self, requests: usize) {
+        self.requests.increment(requests as u64);
+    }
+
+    pub fn count_bytes(&self, bytes: usize) {
+        self.bytes.increment(bytes as u64);
+    }
+
+    /// Makes attempts one after another. Each must bound its own time.
+    pub async fn retry<T, F: Future<Output = Result<T>>>(
+        &self,
+        attempt: impl Fn() -> F,
+    ) -> Result<T> {
+        let mut made = 0;
+        loop {
+            made += 1;
+            self.count_requests(1);
+            match attempt().await.inspect_err(|_| self.failures.increment(1)) {
+                Err(Error::Unreachable(_)) if made < ATTEMPTS => sleep(backoff(made)).await,
+                result => return result,
+            }
+        }
+    }
+
+    /// Makes attempts that carry `size` bytes, overlapping them if one is slow.
+    pub async fn persist<T, F: Future<Output = Result<T>>>(
+        &self,
+        size: usize,
+        attempt: impl Fn() -> F,
+    ) -> Result<T> {
+        if !self.hedged {
+            return attempt().await;
+        }
+        if size > LARGEST_HEDGED {
+            return self.retry(|| async { within(size, attempt()).await? }).await;
+        }
+        let timed = || async {
+            let sent = Instant::now();
+            self.count_requests(1);
+            within(size, attempt()).await?.inspect(|_| self.answered(sent))
+        };
+        let slow =
+            self.usual_time().mul_f64(1.3) + Duration::from_millis(10 + size as u64 / 50_000);
+        let mut running = FuturesUnordered::from_iter([timed()]);
+        let (mut made, mut next) = (1, Instant::now() + slow);
+        loop {
+            tokio::select! {
+                biased;
+                Some(result) = running.next() => match result.inspect_err(|_| self.failures.increment(1)) {
+                    Err(Error::Unreachable(_)) if !running.is_empty() => {}
+                    Err(Error::Unreachable(_)) if made < ATTEMPTS => next = Instant::now() + backoff(made),
+                    result => return result,
+                },
+                () = sleep_until(next), if made < ATTEMPTS => {
+                    if running.is_empty() || self.afford_twin() {
+                        running.push(timed());
+                        made += 1;
+                    }
+                    next = Instant::now() + slow * made;
+                }
+            }
+        }
+    }
+
+    fn answered(&self, sent: Instant) {
+        let now = Instant::now();
+        let mut state = self.state.lock();
+        // Small steps toward each sample settle on the median, and outliers cannot drag them.
+        let took = now - sent;
+        let step = |median: Duration| took.clamp(median * 15 / 16, median * 33 / 32 + took / 64);
+        state.median = Some(state.median.map_or(took, step));
+        state.twins_left = TWINS_SAVED.min(state.twins_left + TWINS_EARNED);
+        state.last_answer = Some(now);
+    }
+
+    fn afford_twin(&self) -> bool {
+        let mut state = self.state.lock();
+        let affordable = state.twins_left >= 1.0;
+        if affordable {
+            state.twins_left -= 1.0;
+            self.twins.increment(1);
+        }
+        affordable
+    }
+}
+
+fn backoff(attempts_made: u32) -> Duration {
+    Duration::from_millis(5) * 4u32.pow(attempts_made - 1)
+}
+
+/// Gives `request`, which carries `size` bytes, its time.
+pub(super) async fn within<T>(size: usize, request: impl Future<Output = T>) -> Result<T> {
+    let limit = PATIENCE + Duration::from_micros(size as u64);
+    timeout(limit, request)
+        .await
+        .map_err(|_| Error::Unreachable(format!("no answer in {limit:.0?}")))
+}

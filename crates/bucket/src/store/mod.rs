@@ -1,0 +1,274 @@
+//! The one seam to the object store.
+//!
+//! Every call here is retried a few times and hedged when it is slow, so any request may reach the
+//! store more than once. A conditional write that reports failure may therefore have collided
+//! with *itself*. Only success is ever certain, and callers are written that way.
+
+mod connect;
+mod hedge;
+mod manifest;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use futures::{StreamExt, TryStreamExt};
+use object_store::{GetOptions, GetResult, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use self::hedge::{Lane, within};
+use crate::format::Manifest;
+use crate::{Env, Error, Folder, Key, Result};
+
+/// S3's limit on keys in one listing page, and in one bulk delete.
+const PAGE: usize = 1000;
+
+/// Identifies one state of an object, for compare-and-swap.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Revision(UpdateVersion);
+
+/// Something read from the bucket, and the revision it had.
+#[derive(Clone, Debug)]
+pub struct Versioned<T> {
+    /// What was read.
+    pub value: T,
+    /// What to name in order to replace it.
+    pub revision: Revision,
+}
+
+/// An entry of a listing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Listed {
+    /// The object.
+    pub key: Key,
+    /// Its bytes, which is how a listing tells a seal from data.
+    pub size: u64,
+}
+
+/// A database's part of an object store. Clones share connections and what they have learnt.
+#[derive(Clone)]
+pub struct Bucket(Arc<Shared>);
+
+struct Shared {
+    store: Arc<dyn ObjectStore>,
+    env: Env,
+    gets: Lane,
+    puts: Lane,
+    lists: Lane,
+    deletes: Lane,
+    /// The last manifest read, so that reading it again costs no transfer.
+    manifest: Mutex<Option<Versioned<Arc<Manifest>>>>,
+}
+
+impl Bucket {
+    /// The database at the root of `store`, across a network.
+    pub fn new(store: Arc<dyn ObjectStore>, env: Env) -> Self {
+        Self::with_lanes(store, env, Lane::remote)
+    }
+
+    /// A store on this machine's disk, whose requests are neither hedged nor counted.
+    pub fn local(store: Arc<dyn ObjectStore>, env: Env) -> Self {
+        Self::with_lanes(store, env, |_| Lane::local())
+    }
+
+    fn with_lanes(store: Arc<dyn ObjectStore>, env: Env, lane: fn(&'static str) -> Lane) -> Self {
+        let [gets, puts, lists, deletes] = ["get", "put", "list", "delete"].map(lane);
+        Self(Arc::new(Shared {
+            store,
+            env,
+            gets,
+            puts,
+            lists,
+            deletes,
+            manifest: Mutex::default(),
+        }))
+    }
+
+    /// The process's clock, dice and scheduler.
+    pub fn env(&self) -> &Env {
+        &self.0.env
+    }
+
+    /// The usual time from sending a read to hearing back.
+    pub fn round_trip(&self) -> Duration {
+        self.0.gets.usual_time()
+    }
+
+    /// When a read was last answered, if only with "no such object".
+    pub fn last_read(&self) -> Option<Instant> {
+        self.0.gets.last_answer()
+    }
+
+    /// A whole object.
+    pub async fn get(&self, key: Key) -> Result<Option<Bytes>> {
+        Ok(self.get_versioned(key).await?.map(|got| got.value))
+    }
+
+    /// A whole object and its revision.
+    pub async fn get_versioned(&self, key: Key) -> Result<Option<Versioned<Bytes>>> {
+        self.fetch(key, GetOptions::default()).await.map(Fetched::found)
+    }
+
+    /// The size of an object.
+    pub async fn head(&self, key: Key) -> Result<Option<u64>> {
+        let path = key.path();
+        let attempt = || async {
+            match self.0.store.head(&path).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                other => Ok(Some(other?.size)),
+            }
+        };
+        self.0.gets.persist(0, attempt).await
+    }
+
+    /// Part of an object that should be there.
+    pub async fn get_range(&self, key: Key, range: Range<u64>) -> Result<Bytes> {
+        let options = GetOptions { range: Some(range.clone().into()), ..GetOptions::default() };
+        let truncated = || Error::corrupt(key, "it is truncated");
+        match self.fetch(key, options).await.map(Fetched::found) {
+            Ok(Some(got)) if got.value.len() as u64 == range.end - range.start => Ok(got.value),
+            Ok(Some(_)) => Err(truncated()),
+            Ok(None) => Err(Error::Gone(key)),
+            // A range that starts past the end fails just as a broken connection does.
+            Err(error) => match self.head(key).await? {
+                Some(size) if size < range.end => Err(truncated()),
+                _ => Err(error),
+            },
+        }
+    }
+
+    async fn fetch(&self, key: Key, options: GetOptions) -> Result<Fetched> {
+        let path = key.path();
+        let attempt = || async {
+            match self.0.store.get_opts(&path, options.clone()).await {
+                Ok(answer) => Ok(Ok(answer)),
+                Err(object_store::Error::NotFound { .. }) => Ok(Err(Fetched::Missing)),
+                Err(object_store::Error::NotModified { .. }) => Ok(Err(Fetched::Unchanged)),
+                Err(error) => Err(error.into()),
+            }
+        };
+        // Only the wait for the first byte is hedged, so a large body is never fetched twice.
+        let once = || async {
+            match self.0.gets.persist(0, attempt).await? {
+                Ok(answer) => Ok(self.download(answer).await),
+                Err(nothing) => Ok::<_, Error>(Ok(nothing)),
+            }
+        };
+        match once().await? {
+            Err(_) => once().await?,
+            fetched => fetched,
+        }
+    }
+
+    async fn download(&self, answer: GetResult) -> Result<Fetched> {
+        let (e_tag, version) = (answer.meta.e_tag.clone(), answer.meta.version.clone());
+        // Copied, since a slice of the connection's buffer would keep all of that buffer alive.
+        let expected = answer.range.end - answer.range.start;
+        let mut body = BytesMut::with_capacity(expected.min(1 << 28) as usize);
+        let mut chunks = answer.into_stream();
+        while let Some(chunk) = within(0, chunks.try_next()).await?? {
+            body.extend_from_slice(&chunk);
+        }
+        self.0.gets.count_bytes(body.len());
+        let revision = Revision(UpdateVersion { e_tag, version });
+        Ok(Fetched::Found(Versioned { value: body.freeze(), revision }))
+    }
+
+    /// Stores an object whatever is there. For keys that only ever get these bytes.
+    pub async fn put(&self, key: Key, body: Bytes) -> Result<()> {
+        self.store(key, body, PutMode::Overwrite).await.map(drop)
+    }
+
+    /// Stores an object if there is none. `false` means that the store said there was one.
+    pub async fn create(&self, key: Key, body: Bytes) -> Result<bool> {
+        Ok(self.store(key, body, PutMode::Create).await?.is_some())
+    }
+
+    /// Replaces an object if it is still at `revision`. `None` means that the store said it was not.
+    pub async fn swap(&self, key: Key, body: Bytes, old: &Revision) -> Result<Option<Revision>> {
+        self.store(key, body, PutMode::Update(old.0.clone())).await
+    }
+
+    async fn store(&self, key: Key, body: Bytes, mode: PutMode) -> Result<Option<Revision>> {
+        self.0.puts.persist(body.len(), || self.store_once(key, &body, mode.clone())).await
+    }
+
+    async fn store_once(&self, key: Key, body: &Bytes, mode: PutMode) -> Result<Option<Revision>> {
+        use object_store::Error::{AlreadyExists, Precondition};
+        self.0.puts.count_bytes(body.len());
+        let conditional = mode != PutMode::Overwrite;
+        match self.0.store.put_opts(&key.path(), body.clone().into(), mode.into()).await {
+            Ok(stored) => Ok(Some(Revision(stored.into()))),
+            Err(AlreadyExists { .. } | Precondition { .. }) if conditional => Ok(None),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Stores an object if there is none, and returns whichever bytes hold the key.
+    pub(crate) async fn create_or_get(&self, key: Key, body: &Bytes) -> Result<Bytes> {
+        // One attempt is both steps, so that a hedge which collides with its slow twin does not
+        // cancel it.
+        let attempt = || async {
+            if self.store_once(key, body, PutMode::Create).await?.is_some() {
+                return Ok(body.clone());
+            }
+            let conflict = || Error::Unreachable(format!("a conflict at {key} stored nothing"));
+            self.get(key).await?.ok_or_else(conflict)
+        };
+        self.0.puts.persist(body.len(), attempt).await
+    }
+
+    /// Up to `limit` of Tidemark's objects in `folder`, in no promised order.
+    pub async fn list(&self, folder: Folder, limit: usize) -> Result<Vec<Listed>> {
+        let prefix = folder.path();
+        let attempt = || async {
+            let mut listing = self.0.store.list(Some(&prefix));
+            let mut found = Vec::new();
+            while found.len() < limit
+                && let Some(object) = within(0, listing.try_next()).await??
+            {
+                let key = Key::parse(object.location.as_ref());
+                found.extend(key.map(|key| Listed { key, size: object.size }));
+            }
+            self.0.lists.count_requests(found.len() / PAGE);
+            Ok(found)
+        };
+        self.0.lists.retry(attempt).await
+    }
+
+    /// Deletes objects, in bulk. One that is not there counts as deleted.
+    pub async fn delete(&self, keys: &[Key]) -> Result<()> {
+        for keys in keys.chunks(PAGE) {
+            let attempt = || async {
+                let paths: Vec<_> = keys.iter().map(|key| Ok(key.path())).collect();
+                let mut results = self.0.store.delete_stream(futures::stream::iter(paths).boxed());
+                while let Some(result) = within(keys.len() << 14, results.next()).await? {
+                    match result {
+                        Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
+                        Err(error) => return Err(error.into()),
+                    }
+                }
+                Ok(())
+            };
+            self.0.deletes.retry(attempt).await?;
+        }
+        Ok(())
+    }
+}
+
+enum Fetched {
+    Found(Versioned<Bytes>),
+    Missing,
+    Unchanged,
+}
+
+impl Fetched {
+    fn found(self) -> Option<Versioned<Bytes>> {
+        match self {
+            Self::Found(found) => Some(found),
+            Self::Missing | Self::Unchanged => None,
+        }
+    }
+}
