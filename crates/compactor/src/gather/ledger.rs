@@ -1,0 +1,124 @@
+//! What the next tide's header will say. No I/O.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use tidemark_bucket::Nonce;
+use tidemark_bucket::format::{Gatherer, Header, Join, Owner, Segment};
+use tidemark_crdt::{LogId, TideNo};
+
+/// A listing of joins can be older than a retirement, so this many retired nonces are remembered.
+const RETIRED_REMEMBERED: usize = 1024;
+
+pub(super) struct Ledger {
+    /// Numbered as the tide being made.
+    next: Header,
+    /// How long each log's floor has stood still, counting only time in which tides were stored.
+    still_for: BTreeMap<LogId, Duration>,
+    retired: VecDeque<Nonce>,
+    drain: Option<Drain>,
+}
+
+/// A round of reading every log to its end.
+struct Drain {
+    /// The round began after this tide was cut.
+    after: TideNo,
+    unread: BTreeSet<LogId>,
+}
+
+impl Ledger {
+    /// Goes on from `last`, in a new term.
+    pub fn new(last: &Header, term: Nonce, gatherer: Gatherer) -> Self {
+        Self {
+            next: Header { term, gatherer, tide: last.tide + 1, ..last.clone() },
+            still_for: last.owners.keys().map(|&log| (log, Duration::ZERO)).collect(),
+            retired: VecDeque::new(),
+            drain: None,
+        }
+    }
+
+    /// Gives the replica that joined with `nonce` a log, unless it has had one.
+    pub fn admit(&mut self, nonce: Nonce, join: Join) -> Option<LogId> {
+        if self.next.log_of(nonce).is_some() || self.retired.contains(&nonce) {
+            return None;
+        }
+        let log = self.next.vector.next_log;
+        self.next.vector.next_log += 1;
+        self.next.vector.logs.insert(log, 0);
+        // It learns its id from this tide, so it will write nothing that has not seen it.
+        self.next.owners.insert(log, Owner { floor: self.next.tide, nonce, join });
+        self.still_for.insert(log, Duration::ZERO);
+        Some(log)
+    }
+
+    /// Includes the next segment of `log`.
+    pub fn include(&mut self, log: LogId, segment: &Segment) {
+        *self.next.vector.logs.get_mut(&log).expect("only live logs are read") += 1;
+        let owner = self.next.owners.get_mut(&log).expect("every live log has an owner");
+        if segment.floor > owner.floor {
+            owner.floor = segment.floor;
+            self.still_for.insert(log, Duration::ZERO);
+        }
+        let timestamps = segment.writes.iter().map(|write| write.timestamp);
+        self.next.highest = timestamps.fold(self.next.highest, u64::max);
+        if segment.wants_drain {
+            self.next.drain_asked = self.next.tide;
+        }
+    }
+
+    /// Drops `log`, all of which up to its seal has been included.
+    pub fn retire(&mut self, log: LogId) {
+        self.next.vector.logs.remove(&log);
+        self.still_for.remove(&log);
+        self.retired.extend(self.next.owners.remove(&log).map(|owner| owner.nonce));
+        if self.retired.len() > RETIRED_REMEMBERED {
+            self.retired.pop_front();
+        }
+        self.read_to_end(log, TideNo::MAX);
+    }
+
+    /// Notes that tides have been flowing for `elapsed` more.
+    pub fn age(&mut self, elapsed: Duration) {
+        self.still_for.values_mut().for_each(|still_for| *still_for += elapsed);
+    }
+
+    /// Whether `log` has held the tidemark back for `retire_after`, and should be sealed.
+    pub fn is_overdue(&self, log: LogId, retire_after: Duration) -> bool {
+        self.still_for.get(&log).is_some_and(|&still_for| still_for >= retire_after)
+    }
+
+    /// Begins a drain if one is wanted and none is under way. Returns the last tide cut.
+    pub fn begin_drain(&mut self) -> Option<TideNo> {
+        if self.drain.is_some() || self.next.drain_asked <= self.next.drained {
+            return None;
+        }
+        let after = self.next.tide - 1;
+        self.drain = Some(Drain { after, unread: self.next.owners.keys().copied().collect() });
+        Some(after)
+    }
+
+    /// Notes that `log` was read to its end, by a probe sent after tide `after` was cut.
+    pub fn read_to_end(&mut self, log: LogId, after: TideNo) {
+        if let Some(drain) = self.drain.as_mut().filter(|drain| drain.after <= after) {
+            drain.unread.remove(&log);
+        }
+    }
+
+    /// Whether a strong read is waiting for the next tide.
+    pub fn is_awaited(&self) -> bool {
+        self.next.drain_asked == self.next.tide
+            || self.drain.as_ref().is_some_and(|drain| drain.unread.is_empty())
+    }
+
+    /// The header of the tide that holds all that has been noted. Starts on the next.
+    pub fn cut(&mut self) -> Header {
+        if let Some(drain) = self.drain.take_if(|drain| drain.unread.is_empty()) {
+            self.next.drained = drain.after;
+        }
+        let floors = self.next.owners.values().map(|owner| owner.floor);
+        self.next.tidemark = floors.min().unwrap_or(self.next.tide);
+        let header = self.next.clone();
+        self.next.tide += 1;
+        header
+    }
+}

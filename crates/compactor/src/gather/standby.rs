@@ -1,0 +1,97 @@
+//! Waiting for the gatherer to fall silent, and taking over.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use tidemark_bucket::format::{Role, Seal};
+use tidemark_bucket::log::{Holder, Progress, fill};
+use tidemark_bucket::{Bucket, Key, Nonce};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+use super::Config;
+use super::reign::Reign;
+use super::rhythm::HEARTBEAT;
+
+/// How overdue a tide must be for a compactor to take over. A needless takeover is only a hiccup.
+const COMPACTOR_PATIENCE: Duration = Duration::from_millis(700);
+/// A replica waits until any compactor has had its turn, and then for a random part of `STAGGER`.
+const REPLICA_PATIENCE: Duration = Duration::from_millis(3000);
+const STAGGER: Duration = Duration::from_millis(1500);
+const ASK_FOR_HANDOVER_EVERY: Duration = Duration::from_secs(2);
+
+pub(super) struct Standby {
+    pub bucket: Bucket,
+    pub progress: watch::Receiver<Progress>,
+    pub config: Config,
+    pub active: Arc<AtomicBool>,
+}
+
+impl Standby {
+    pub async fn run(self) {
+        loop {
+            let silent = self.wait_for_silence().await;
+            let Some(term) = self.seal(&silent).await else { continue };
+            tracing::info!(%term, after_tide = silent.header.tide, "gathering");
+            metrics::counter!("tidemark_takeovers_total").increment(1);
+            self.set_active(true);
+            let why = Reign::new(&self, term, silent).run().await;
+            self.set_active(false);
+            tracing::info!(%term, why, "no longer gathering");
+        }
+    }
+
+    fn set_active(&self, active: bool) {
+        self.active.store(active, Ordering::Relaxed);
+        metrics::gauge!("tidemark_gathering").set(f64::from(active));
+    }
+
+    async fn wait_for_silence(&self) -> Progress {
+        let role = self.config.gatherer.role;
+        let look_every = Duration::from_millis(if role == Role::Compactor { 50 } else { 250 });
+        let luck = (self.bucket.env().random() % 1000) as f64 / 1000.0;
+        let mut next_request = Instant::now();
+        loop {
+            sleep(look_every).await;
+            let at = self.progress.borrow().clone();
+            // Silence is what answered probes report. Being cut off is not silence.
+            if at.silence.is_some_and(|(first, last)| last - first >= self.patience(&at, luck)) {
+                return at;
+            }
+            let replica_gathers =
+                at.header.gatherer.role == Role::Replica && at.term == at.header.term;
+            if role == Role::Compactor && replica_gathers && Instant::now() >= next_request {
+                next_request = Instant::now() + ASK_FOR_HANDOVER_EVERY;
+                // A busy log is hard to seal from outside, so its owner is asked to stop.
+                self.bucket.put(Key::Handover(at.term), "step down".into()).await.ok();
+            }
+        }
+    }
+
+    fn patience(&self, at: &Progress, luck: f64) -> Duration {
+        let never_gathered = at.header.tide == 1 && at.term == at.header.term;
+        match self.config.gatherer.role {
+            Role::Compactor if never_gathered => Duration::ZERO,
+            Role::Compactor if at.steady => COMPACTOR_PATIENCE,
+            Role::Compactor => HEARTBEAT + COMPACTOR_PATIENCE,
+            // The nearer to the bucket, the better the gatherer.
+            Role::Replica => {
+                let distance = self.bucket.round_trip().min(Duration::from_millis(500));
+                REPLICA_PATIENCE + distance + STAGGER.mul_f64(luck)
+            }
+        }
+    }
+
+    /// Ends the silent term at its first free slot. Returns our own term if that succeeded.
+    async fn seal(&self, at: &Progress) -> Option<Nonce> {
+        let (term, next) = (Nonce(self.bucket.env().random()), at.header.tide + 1);
+        let key = Key::Tide(at.term, next);
+        if fill(&self.bucket, key, Seal { successor: term }.encode(key)).await != Holder::Us {
+            return None;
+        }
+        // If we slept, the slot may have been filled, absorbed and swept, and our seal be false.
+        let manifest = self.bucket.manifest().await.ok()?.value;
+        (manifest.header.tide < next).then_some(term)
+    }
+}

@@ -1,0 +1,3 @@
+//! Compaction, in its three stages: gather, fold and sweep.
+
+pub mod gather;
