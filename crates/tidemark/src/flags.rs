@@ -1,0 +1,49 @@
+//! Flags, and kinds of value, that several commands share.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use tidemark_bucket::{Bucket, Env};
+
+/// Which database a command is about.
+#[derive(Clone, Debug, clap::Args)]
+pub struct BucketFlag {
+    /// The database: s3://name/prefix, gs://name/prefix or az://container/prefix
+    ///
+    /// Credentials and the endpoint come from the cloud's usual variables, such as
+    /// AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_REGION and AWS_ENDPOINT_URL.
+    #[arg(long = "bucket", env = "TIDEMARK_BUCKET", value_name = "URL")]
+    pub url: String,
+}
+
+impl BucketFlag {
+    /// The bucket, with a pool of connections of its own. Sends nothing yet.
+    pub fn connect(&self, env: Env) -> Result<Bucket> {
+        Ok(Bucket::connect(&self.url, env)?)
+    }
+}
+
+/// Parses a duration such as `500ms`, `10s` or `5m`.
+pub fn duration(text: &str) -> Result<Duration, String> {
+    const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
+    match humantime::parse_duration(text) {
+        Ok(duration) if duration <= YEAR => Ok(duration),
+        Ok(_) => Err("it may be a year at most".into()),
+        Err(error) => Err(format!("{error}; a duration looks like 500ms, 10s or 5m")),
+    }
+}
+
+/// Parses a [`duration`] that is more than nothing.
+pub fn period(text: &str) -> Result<Duration, String> {
+    match duration(text)? {
+        Duration::ZERO => Err("it must be longer than zero".into()),
+        period => Ok(period),
+    }
+}
+
+/// Parses a number of bytes such as `256MiB` or `2GiB`.
+#[allow(dead_code)]
+pub fn size(text: &str) -> Result<u64, String> {
+    let size: Result<bytesize::ByteSize, _> = text.parse();
+    size.map(|size| size.as_u64()).map_err(|_| "a size looks like 256MiB or 2GiB".into())
+}

@@ -1,0 +1,70 @@
+//! The `tidemark` program: every role of a cluster, and the tools that go with them.
+//!
+//! The database itself lives in the other crates. This one gives it a command line and a socket:
+//!
+//! - [`commands`] has one module for each subcommand, and [`flags`] what they have in common.
+//! - [`logging`] and [`process`] set up what every command runs in.
+
+mod commands;
+mod flags;
+mod logging;
+mod process;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use crate::commands::Command;
+use crate::logging::LogFlags;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A database that lets distant regions write locally and meet only in an object store
+#[derive(Debug, Parser)]
+#[command(
+    name = "tidemark",
+    version,
+    max_term_width = 100,
+    after_help = "New here? `tidemark dev` starts three regions on this machine.\n\
+                  Every flag can also be set in the environment, as TIDEMARK_<FLAG>."
+)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    logs: LogFlags,
+}
+
+fn main() -> ExitCode {
+    let Cli { command, logs } = Cli::parse();
+    logs.install();
+    process::raise_open_file_limit();
+    match command.run() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            logs.report(&error);
+            ExitCode::FAILURE
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    use super::*;
+
+    #[test]
+    fn every_flag_can_be_set_in_the_environment() {
+        let cli = Cli::command();
+        cli.clone().debug_assert();
+        for command in cli.get_subcommands().chain([&cli]) {
+            for flag in command.get_arguments() {
+                let Some(long) = flag.get_long() else { continue };
+                let expected = format!("TIDEMARK_{}", long.to_uppercase().replace('-', "_"));
+                assert_eq!(flag.get_env(), Some(expected.as_ref()), "{}", command.get_name());
+            }
+        }
+    }
+}

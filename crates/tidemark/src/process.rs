@@ -1,0 +1,48 @@
+//! What a command needs from the operating system: threads, signals and file descriptors.
+
+use anyhow::{Context, Result};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::runtime::Builder;
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Runs `work` to its end on `threads` threads.
+///
+/// One thread is a runtime of its own kind, which never has to wake another thread or steal from
+/// one. That makes it much the cheapest for as long as one core is enough.
+pub fn run(threads: usize, work: impl Future<Output = Result<()>>) -> Result<()> {
+    let mut builder = if threads > 1 {
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(threads);
+        builder
+    } else {
+        Builder::new_current_thread()
+    };
+    let runtime = builder.enable_all().build().context("cannot start threads")?;
+    let result = runtime.block_on(work);
+    // The work is done, so a thread that is still blocked on a read must not delay the exit.
+    runtime.shutdown_background();
+    result
+}
+
+/// Completes on SIGTERM or SIGINT. They are caught from this call on, not from the first poll.
+pub fn told_to_stop() -> Result<impl Future<Output = ()>> {
+    let catch = |kind| signal(kind).context("cannot catch signals");
+    let mut terminate = catch(SignalKind::terminate())?;
+    let mut interrupt = catch(SignalKind::interrupt())?;
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}
+
+/// Every request in flight to the bucket holds a connection, and the usual limit is only 1,024.
+pub fn raise_open_file_limit() {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    // Where the hard limit is "unlimited", that is not accepted as a soft limit.
+    let current = maximum.or(Some(10_240));
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}
