@@ -5,5 +5,7 @@
 //! the same mistake in its checker.
 //!
 //! [`cluster`] starts the processes and breaks them on demand.
+//! [`torture`] records what clients see meanwhile, and checks it against every promise.
 
 pub mod cluster;
+pub mod torture;

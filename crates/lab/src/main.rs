@@ -19,12 +19,15 @@ enum Command {
         #[arg(long, default_value_t = 3, env = "TIDEMARK_REPLICAS")]
         replicas: usize,
     },
+    #[command(flatten)]
+    Torture(tidemark_lab::torture::Command),
 }
 
 #[tokio::main(worker_threads = 2)]
 async fn main() -> anyhow::Result<()> {
     match Cli::parse().command {
         Command::Cluster { replicas } => hold_cluster(replicas).await,
+        Command::Torture(command) => command.run().await,
     }
 }
 

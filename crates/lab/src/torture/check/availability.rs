@@ -1,0 +1,76 @@
+//! Judges what replicas did while they were cut off from the bucket, and after.
+
+use crate::torture::api::{Outcome, Pull};
+use crate::torture::history::{Call, Cut, Event, Exchange, History, Micros, SECOND};
+use crate::torture::promise::{Promise, Violation};
+
+/// How long a replica has to notice that it has lost the bucket.
+const NOTICE_WITHIN: Micros = 5 * SECOND;
+/// How long "at once" may take, on a machine that is busy.
+const AT_ONCE: Micros = SECOND;
+/// How long a replica has to save again.
+const RECOVER_WITHIN: Micros = 10 * SECOND;
+
+pub fn check(history: &History) -> Vec<Violation> {
+    let judge = |event: &Event| match *event {
+        Event::Cut(cut) => during(history, cut),
+        Event::Healed { replica, at } => recovery(history, replica, at),
+        _ => None,
+    };
+    history.events.iter().filter_map(judge).collect()
+}
+
+fn during(history: &History, cut: Cut) -> Option<Violation> {
+    let within = |call: &Call| call.replica == cut.replica && call.sent > cut.from;
+    let mut calls = history.calls.iter().enumerate().filter(|(_, call)| within(call));
+    calls.find_map(|(number, call)| {
+        let (promise, what) = misconduct(call, cut)?;
+        let seconds = (call.sent - cut.from) as f64 / SECOND as f64;
+        let detail = format!("{seconds:.1} s into a cut, replica {} {what}", cut.replica);
+        Some(promise.broken(detail, [number]))
+    })
+}
+
+fn misconduct(call: &Call, cut: Cut) -> Option<(Promise, &'static str)> {
+    let answered_while_cut = call.answered < cut.until;
+    let noticed = call.sent > cut.from + NOTICE_WITHIN && call.sent + AT_ONCE < cut.until;
+    let at_once = call.answered - call.sent <= AT_ONCE;
+
+    match &call.exchange {
+        Exchange::Write(_, Outcome::Saved(_)) if cut.writes && answered_while_cut => {
+            Some((Promise::Saved, "called a write saved that cannot be in the bucket"))
+        }
+        Exchange::Write(_, Outcome::Refused(_)) if at_once => None,
+        Exchange::Write(..) if noticed => Some((Promise::CutOff, "did not refuse a write at once")),
+        Exchange::Ready(true) if noticed && answered_while_cut => {
+            Some((Promise::CutOff, "said that it was ready"))
+        }
+        Exchange::Read(_, pull, Ok(answer)) if cut.reads && answered_while_cut => match pull {
+            Pull::Strong => Some((Promise::Strong, "answered a strong read")),
+            Pull::Recent if noticed && !answer.stale => {
+                Some((Promise::CutOff, "did not mark a read stale"))
+            }
+            _ => None,
+        },
+        _ => None,
+    }
+}
+
+fn recovery(history: &History, replica: usize, healed: Micros) -> Option<Violation> {
+    let mut attempts = Vec::new();
+    for (number, call) in history.calls.iter().enumerate() {
+        if call.replica != replica || call.sent < healed || call.sent > healed + RECOVER_WITHIN {
+            continue;
+        }
+        match call.exchange {
+            Exchange::Write(_, Outcome::Saved(_)) if call.answered <= healed + RECOVER_WITHIN => {
+                return None;
+            }
+            Exchange::Write(..) => attempts.push(number),
+            _ => {}
+        }
+    }
+    let at = healed as f64 / SECOND as f64;
+    let detail = format!("replica {replica} saved nothing in the 10 s after healing at {at:.1} s");
+    Some(Promise::Recovery.broken(detail, attempts.into_iter().rev().take(3)))
+}

@@ -1,0 +1,113 @@
+//! The clients that keep a cluster busy while things happen to it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+use super::api::Pull;
+use super::recorder::Recorder;
+use super::workload::Workload;
+
+const PROBE_EVERY: Duration = Duration::from_millis(400);
+
+/// Running clients, of two kinds. Roaming sessions do the work, and hop between replicas. They
+/// leave a broken replica, so each replica is also probed at a steady pace whatever it answers.
+#[derive(Debug)]
+pub struct Load {
+    stop: CancellationToken,
+    clients: JoinSet<()>,
+}
+
+#[derive(Clone)]
+struct Client {
+    recorder: Arc<Recorder>,
+    workload: Arc<Workload>,
+    stop: CancellationToken,
+}
+
+impl Load {
+    pub(super) fn start(
+        recorder: &Arc<Recorder>,
+        workload: &Arc<Workload>,
+        sessions: usize,
+        rng: &mut StdRng,
+    ) -> Self {
+        let stop = CancellationToken::new();
+        let client =
+            Client { recorder: recorder.clone(), workload: workload.clone(), stop: stop.clone() };
+        let mut clients = JoinSet::new();
+        for _ in 0..sessions {
+            clients.spawn(client.clone().roam(StdRng::from_rng(rng)));
+        }
+        for replica in 0..recorder.replicas.len() {
+            clients.spawn(client.clone().probe(replica, StdRng::from_rng(rng)));
+        }
+        Self { stop, clients }
+    }
+
+    /// Starts no more calls, and waits for those under way, so that each one is in the history.
+    pub async fn stop(mut self) {
+        self.stop.cancel();
+        std::mem::take(&mut self.clients).join_all().await;
+    }
+}
+
+/// A call that is abandoned halfway would be missing from the history, and make right answers
+/// look wrong. So clients are only ever asked to stop.
+impl Drop for Load {
+    fn drop(&mut self) {
+        self.stop.cancel();
+        self.clients.detach_all();
+    }
+}
+
+impl Client {
+    async fn roam(self, mut rng: StdRng) {
+        let replicas = self.recorder.replicas.len();
+        let mut replica = rng.random_range(0..replicas);
+        let mut session = self.recorder.session();
+        while !self.stop.is_cancelled() {
+            if rng.random_bool(0.01) {
+                session = self.recorder.session();
+            }
+            // Most callers soon give up on a frozen replica. Some hear what it says on waking.
+            session.timeout = Duration::from_secs(3);
+            session.patience = Duration::from_secs(if rng.random_bool(0.25) { 15 } else { 4 });
+
+            let succeeded = if rng.random_bool(0.4) {
+                session.write(replica, self.workload.write(&mut rng)).await.saved().is_ok()
+            } else {
+                let (query, pull) = self.workload.read(&mut rng);
+                session.read(replica, query, pull).await.is_ok()
+            };
+            if rng.random_bool(if succeeded { 0.1 } else { 0.6 }) {
+                replica = rng.random_range(0..replicas);
+            }
+            sleep(Duration::from_millis(rng.random_range(0..60))).await;
+        }
+    }
+
+    /// Each probe is a new session, so that no token can be the reason for a refusal.
+    async fn probe(self, replica: usize, mut rng: StdRng) {
+        let mut probes = JoinSet::new();
+        while !self.stop.is_cancelled() {
+            let (mut writer, mut reader) = (self.recorder.session(), self.recorder.session());
+            let write = self.workload.probe();
+            let (query, _) = self.workload.read(&mut rng);
+            let pull = if rng.random() { Pull::Recent } else { Pull::None };
+            probes.spawn(async move { drop(writer.write(replica, write).await) });
+            probes.spawn(async move {
+                reader.is_ready(replica).await;
+                drop(reader.read(replica, query, pull).await);
+            });
+            sleep(PROBE_EVERY).await;
+            while probes.try_join_next().is_some() {}
+        }
+        probes.join_all().await;
+    }
+}

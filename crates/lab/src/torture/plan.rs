@@ -1,0 +1,169 @@
+//! The faults that a seed stands for.
+//!
+//! They come in storms. The strikes of one storm overlap in time but hit different nodes, and the
+//! calm after it is where the deadline for recovering can fairly be held against every replica.
+
+use std::fmt;
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::rngs::StdRng;
+
+use crate::cluster::Node;
+
+/// What a calm is expected to take, for fitting storms into a run's length.
+const TYPICAL_CALM: Duration = Duration::from_secs(2);
+
+/// Strikes that begin at about the same time.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Storm(pub Vec<Strike>);
+
+/// One fault on some nodes. Compactors are numbered by rank: 0 is whichever is gathering when the
+/// storm begins.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Strike {
+    pub nodes: Vec<Node>,
+    pub fault: Fault,
+    pub after: Duration,
+    pub lasts: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fault {
+    /// SIGKILL, and a restart at the end.
+    Kill(Disk),
+    /// SIGKILL, and a restart at once, with no way to the bucket until the end.
+    RestartCutOff(Disk),
+    /// SIGTERM, and a restart at the end.
+    Stop,
+    /// SIGSTOP, and SIGCONT at the end.
+    Pause,
+    /// No request of some kind gets through.
+    Cut(Severance),
+    /// Requests go wrong with these probabilities.
+    Flaky { lose_answer: f64, land_late: f64, late_ms: u64, unavailable: f64, conflict: f64 },
+}
+
+/// How a node is cut off from the bucket.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Severance {
+    /// Whether its requests vanish, rather than have their connections reset.
+    pub vanish: bool,
+    /// Whether GET and LIST are cut.
+    pub reads: bool,
+    /// Whether PUT and DELETE are cut.
+    pub writes: bool,
+}
+
+impl Severance {
+    /// Every request vanishes.
+    pub const TOTAL: Self = Self { vanish: true, reads: true, writes: true };
+}
+
+/// The disk that a killed node comes back with.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Disk {
+    Same,
+    Empty,
+    Old,
+}
+
+/// Storms that take about `length` in all.
+pub fn storms(rng: &mut StdRng, replicas: usize, length: Duration) -> Vec<Storm> {
+    let (mut storms, mut planned) = (Vec::new(), Duration::ZERO);
+    while planned < length {
+        let storm = Storm::draw(rng, replicas);
+        let ends = storm.0.iter().map(|strike| strike.after + strike.lasts);
+        planned += ends.max().unwrap_or_default() + TYPICAL_CALM;
+        storms.push(storm);
+    }
+    storms
+}
+
+impl Storm {
+    fn draw(rng: &mut StdRng, replicas: usize) -> Self {
+        // The store keeps the bucket's faults in memory, so a storm has either those or its death.
+        let hits_store = rng.random_bool(0.12);
+        let mut storm = Self(Vec::new());
+        if hits_store {
+            let fault = if rng.random() { Fault::Kill(Disk::Same) } else { Fault::Pause };
+            storm.add(rng, vec![Node::Store], fault);
+        }
+        for _ in 0..rng.random_range(2..=4) {
+            let nodes = victims(rng, replicas);
+            let on_process = hits_store || rng.random_bool(0.5);
+            let fault = if on_process { process_fault(rng) } else { bucket_fault(rng) };
+            storm.add(rng, nodes, fault);
+        }
+        storm
+    }
+
+    fn add(&mut self, rng: &mut StdRng, mut nodes: Vec<Node>, fault: Fault) {
+        nodes.retain(|node| !self.hits(*node));
+        let after = Duration::from_millis(rng.random_range(0..2500));
+        let lasts = Duration::from_millis(match rng.random_range(0..10) {
+            0..2 => rng.random_range(50..1000),
+            2..5 => rng.random_range(1000..6000),
+            // Long enough to be retired, and for what it missed to be swept.
+            _ => rng.random_range(6500..11_000),
+        });
+        if !nodes.is_empty() {
+            self.0.push(Strike { nodes, fault, after, lasts });
+        }
+    }
+
+    pub fn hits(&self, node: Node) -> bool {
+        self.0.iter().any(|strike| strike.nodes.contains(&node))
+    }
+}
+
+fn victims(rng: &mut StdRng, replicas: usize) -> Vec<Node> {
+    let one = Node::Replica(rng.random_range(0..replicas));
+    let (replicas, compactors) = ((0..replicas).map(Node::Replica), (0..2).map(Node::Compactor));
+    match rng.random_range(0..100) {
+        0..48 => vec![one],
+        48..58 => replicas.filter(|node| node.region() == one.region()).collect(),
+        58..76 => vec![Node::Compactor(0)],
+        76..80 => vec![Node::Compactor(1)],
+        80..92 => compactors.collect(),
+        _ => compactors.chain(replicas).collect(),
+    }
+}
+
+fn process_fault(rng: &mut StdRng) -> Fault {
+    let disk = [Disk::Same, Disk::Empty, Disk::Old][rng.random_range(0..3)];
+    match rng.random_range(0..10) {
+        0..5 => Fault::Kill(disk),
+        5 => Fault::Stop,
+        _ => Fault::Pause,
+    }
+}
+
+fn bucket_fault(rng: &mut StdRng) -> Fault {
+    let vanish = rng.random();
+    match rng.random_range(0..12) {
+        0..2 => Fault::Cut(Severance { vanish, reads: true, writes: true }),
+        2..4 => Fault::Cut(Severance { vanish, reads: true, writes: false }),
+        4..6 => Fault::Cut(Severance { vanish, reads: false, writes: true }),
+        6 => Fault::RestartCutOff(if rng.random() { Disk::Old } else { Disk::Empty }),
+        _ => {
+            let late_ms = [300, 2000, 8000][rng.random_range(0..3)];
+            let mut chance = || [0.0, 0.05, 0.3][rng.random_range(0..3)];
+            let (lose_answer, land_late) = (chance(), chance());
+            Fault::Flaky {
+                lose_answer,
+                land_late,
+                late_ms,
+                unavailable: chance(),
+                conflict: chance(),
+            }
+        }
+    }
+}
+
+impl fmt::Display for Strike {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let nodes: Vec<String> = self.nodes.iter().map(Node::to_string).collect();
+        write!(f, "{:?} on {} for {:.1?}", self.fault, nodes.join(", "), self.lasts)
+    }
+}

@@ -1,0 +1,58 @@
+//! The clock and the notebook that all clients of one run share.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
+
+use anyhow::Result;
+use parking_lot::{Mutex, MutexGuard};
+use reqwest::Url;
+
+use super::history::{Event, History, Micros};
+use super::session::Session;
+use crate::cluster::Cluster;
+
+/// Hands out sessions, and collects what they say and hear into one [`History`].
+#[derive(Debug)]
+pub struct Recorder {
+    pub(super) http: reqwest::Client,
+    pub(super) replicas: Vec<Url>,
+    began: Instant,
+    sessions: AtomicU64,
+    history: Mutex<History>,
+}
+
+impl Recorder {
+    /// Starts an empty history of calls to this cluster's replicas.
+    pub fn new(cluster: &Cluster) -> Result<Arc<Self>> {
+        let replicas = cluster.replicas().map(|node| cluster.url(node).parse());
+        Ok(Arc::new(Self {
+            // A retry out of sight would send a write twice and record it once.
+            http: reqwest::Client::builder().no_proxy().retry(reqwest::retry::never()).build()?,
+            replicas: replicas.collect::<Result<_, _>>()?,
+            began: Instant::now(),
+            sessions: AtomicU64::new(0),
+            history: Mutex::default(),
+        }))
+    }
+
+    /// A new client, which has no token yet.
+    pub fn session(self: &Arc<Self>) -> Session {
+        Session::new(self.clone(), self.sessions.fetch_add(1, Ordering::Relaxed))
+    }
+
+    /// The time since the run began.
+    pub fn now(&self) -> Micros {
+        self.began.elapsed().as_micros() as Micros
+    }
+
+    /// Adds an event to the history.
+    pub fn record(&self, event: Event) {
+        self.history().events.push(event);
+    }
+
+    /// The history so far. Sessions wait while it is held.
+    pub fn history(&self) -> MutexGuard<'_, History> {
+        self.history.lock()
+    }
+}

@@ -1,0 +1,109 @@
+# Torture: checking the promises from outside
+
+## The problem
+
+Tidemark promises that a fault may cost time, but never a right answer. The simulator checks that on
+virtual time, from the inside. It cannot see a real socket that holds a request through a freeze, a
+real SIGKILL between a write and its `fsync`, or an HTTP layer that reports the wrong outcome. So a
+second instrument runs real processes and believes only what their clients hear.
+
+It was written from the design and the interface alone, without reading the product's code, and it
+shares no type with the product.
+
+```
+tidemark-lab torture --seed 7 --seconds 120   # storms of faults under load
+tidemark-lab pause                            # the ten-minute freeze, at default settings
+tidemark-lab check DIR                        # judge a failed run's history again
+cargo test -p tidemark-lab --test stories     # the named stories
+```
+
+A failure names the promise, prints the calls that show it, and leaves `calls.jsonl`,
+`events.jsonl`, each node's log and status, and a listing of the bucket in a directory.
+
+## The promises, and what checks each
+
+Names ending in `.rs` are in `crates/lab/src/torture`. The checks under `check/` run at the end of
+every story and every torture run. Stories are in `crates/lab/tests/stories`.
+
+| Promise | Check |
+|---|---|
+| **P1** Saved means durably in the bucket | No write is called saved while its replica cannot PUT (`check/availability.rs`), or in a slot that a version had already passed (`check/versions.rs`). The `failover` story wipes a replica straight after it saves. |
+| **P1** Never lose data that was confirmed as saved | Every read whose version includes a write shows it, unless a delete overrules it (`check/rows.rs`). In the end every replica's version includes every saved write, and every row is read from each (`settle.rs`). |
+| **P1** It counts exactly once; an unknown write at most once | Marks, below (`check/rows.rs`). An unknown write that has appeared is in every later version (`check/causality.rs`). |
+| **P2** A session reads its own writes and never goes backward, also after failing over | Each read includes all that its session saved or read before (`check/versions.rs`). The `failover` story moves at every step to a replica that is behind, restarted, wiped or on an old disk. |
+| **P2** A write has seen all that its token covers | Whatever shows the write shows all of that (`check/versions.rs`), and the data rules count it as seen. |
+| **P3** A refused write never appears | Its mark and its values are in no read (`check/rows.rs`). |
+| **P3** Within 5 s of a cut, writes are refused at once and `/readyz` fails | Each replica is probed every 400 ms. "At once" is taken as 1 s. Cuts of only PUTs or only GETs count, and so does a dead or frozen store (`check/availability.rs`). |
+| **P3** Reads go on, marked stale, with their vector | `check/availability.rs`, and the `cut_off` stories. A replica that holds all rows must serve all; one that holds hot rows may fail, but never deny a row. |
+| **P3** It saves again within 10 s of healing | Demanded of every replica after every storm (`check/availability.rs`). |
+| **P4** Compaction never changes what a read returns | Two reads of a row, or two digests, that include the same writes are equal, however far apart their tides (`check/rows.rs`, `check/versions.rs`). |
+| **P4** Deleted rows stay deleted | A write that has not seen an included delete does not count. One that a delete hides in one read is hidden in all (`check/rows.rs`). The paused replica wakes after the tombstones are gone. |
+| **P5** Identical state within 10 s, with every compactor dead | Equal digests that include every saved write (`settle.rs`). Half of the seeds end with no compactor. The `gatherer` stories add only Sydney alive, and handing the job back. |
+| Changes flow within 3 s of the gatherer dying or freezing | The `gatherer` stories, timed to the last region. |
+| **P6** The bucket follows the live data | Segments and tides are seen to go under load. Within 15 s of deleting every row the bucket has at most 64 KiB, and the snapshot 4 KiB, which is less than the deleted keys take (`settle.rs`). |
+| A read is a function of its version vector | Equal vectors give equal rows and digests. A read shows no write outside its vector and lacks none inside it. A scan speaks for every row in its range, also by leaving it out. |
+| A write's operations apply in order and become visible together | A write leaves marks in several rows, which batches and scans read at one version (`check/rows.rs`, `check/effect.rs`). |
+| Register: a write beats all that it has seen; `unset` is a write | The value is that of a write that no counting write has seen, and no two writes take turns winning (`check/fields.rs`). |
+| Counter: the exact sum, beyond 64 bits; it exists even at 0 | `check/fields.rs`. Some increments are the largest and smallest allowed. |
+| Set: a concurrent add wins; sorted; never empty | `check/fields.rs`, `check/answers.rs`. |
+| Delete wins; a write that has seen it starts an empty row; a row with no field does not exist | `check/rows.rs`, `check/answers.rs`. The `notes` table has no marks, so that its rows can run empty. |
+| The three kinds of field have separate name spaces | The workload gives them the same names. |
+| `if_exists` never re-creates a row, and refuses only for a missing one | `check/guards.rs`. |
+| A strong read sees every write saved before it began, or fails | `check/versions.rs`. None may succeed without the bucket, or past a corrupt segment. |
+| A node that comes back with an old or empty disk catches up before it answers | After a restart, no answer is from a tide older than one that any client had seen by then, even with `pull=none` (`check/versions.rs`). Nodes do not vote; what a compactor does on such a disk is judged by the reads and by `verify`. |
+| A woken replica refuses what waited in its sockets | The paused replica's queued writes leave no mark. |
+| Bad bytes give an error and an alarm, or a silent refetch | The `corruption` stories: snapshot files, tides, segments, seals, joins, the manifest and cache files. `verify` names the object, the owner writes a segment again, and `repair` gets past one whose owner is gone. |
+| Errors have a documented status, `code` and `outcome`; no input gives a 500 | `check/answers.rs`, and the `bad_input` story. A process that exits or panics by itself fails the run. |
+| Scans are in key order, within `prefix`, `after` and `limit` | `check/answers.rs`. |
+
+Not checked here: `watch`, `vector=short`, `age_ms`, tokens of another database, authentication,
+TLS, `import`, `export`, and the counting of overruled writes. All processes share one clock, so
+skew is the simulator's to test. A killed process leaves the kernel's page cache behind, so this
+cannot show that an `fsync` is missing.
+
+## How to judge a read without seeing inside
+
+A saved write says where it was saved, and a read says which slots it includes. That would be enough
+to compute every answer, but for two things that clients are not told: where a write of unknown
+outcome landed, if it did, and which writes had seen which.
+
+Three ways were weighed, on paper; only the third was built.
+
+1. **Compare only the final state.** It misses all that heals: a session that steps back, half a
+   write, a deleted row that shows for a second.
+2. **Search for a causal order that explains the history**, as linearizability checkers do. The
+   search is exponential in the number of unknown writes, which is just what faults produce.
+3. **Bound the hidden facts, and design the workload to keep the bounds narrow.** A write has
+   certainly seen what its token covered, and earlier segments of its log. It has certainly not seen
+   what was sent after it was saved, or what is missing from a version that includes it. Between
+   those the answer is "maybe", and the data rules are evaluated in three-valued logic. A read is
+   faulted only if nothing within the bounds explains it.
+
+**Marks** narrow the bounds. Each write adds a different power of four to a counter in the row, so
+the sum, in base 4, says of every write whether it counts there zero times, once or twice. Powers of
+two would not do: a write counted twice would pass for its neighbour. Each write also marks a ledger
+row that is not deleted, which settles whether an unknown write is included even when a delete has
+hidden its other effects.
+
+What the method gives up: when a write may or may not have seen a delete or an add, either answer is
+accepted, so long as reads agree. And of two concurrent register writes either may win, so long as
+it always does.
+
+## Can the checker fail?
+
+Thirty histories written by hand each break one promise, and the checker must name that one and no
+other. Then the real workload is played against a naive database with lagging replicas, retired logs
+and unknown outcomes. Ten seeds of 3,000 calls raise no false alarm, and each of eleven bugs planted
+in that database (lost, repeated and torn writes, expiring tombstones, ignored tokens and so on) is
+caught by both seeds tried. These are the unit tests in `check/tests`.
+
+## Storms
+
+Faults come in storms: two to five overlapping strikes on different nodes, then a calm that lasts
+until every replica has saved a write. Faults that never let up would be simpler, but then no
+deadline could be held against anyone, since some other fault could always be blamed. Half of the
+strikes outlast `retire-after` (5 s here), so logs are sealed and history is swept behind a node's
+back all the time.
+
+A seed fixes the storms and each client's dice, not how real processes interleave. That is why a
+failure keeps its history.
