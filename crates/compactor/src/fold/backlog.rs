@@ -1,0 +1,133 @@
+//! The tides that wait to be folded.
+//!
+//! The follower has read them all already, so it leaves the newest here. A backlog that does not
+//! fit is read from the bucket again, a batch at a time.
+
+use std::collections::VecDeque;
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures::StreamExt;
+use parking_lot::Mutex;
+use tidemark_bucket::format::{Header, Tide};
+use tidemark_bucket::log::tides_after;
+use tidemark_bucket::table::Layer;
+use tidemark_bucket::{Bucket, Result};
+use tidemark_crdt::TideNo;
+
+const RECENT_MEMORY: usize = 256 << 20;
+const BATCH_MEMORY: usize = 128 << 20;
+/// A fold holds a decoded block of each tide, and compares each row with a share of them.
+const BATCH_TIDES: usize = 1024;
+
+/// The last tides that the follower has read, without a gap.
+#[derive(Clone)]
+pub(crate) struct Recent(Arc<Mutex<Window>>);
+
+struct Window {
+    tides: VecDeque<Tide>,
+    memory: usize,
+    newest: TideNo,
+}
+
+/// The input of one fold.
+pub(super) struct Batch {
+    /// The tides that have rows.
+    pub tides: Vec<Layer>,
+    /// That of the last tide.
+    pub header: Arc<Header>,
+    memory: usize,
+}
+
+impl Recent {
+    pub fn new(header: &Header) -> Self {
+        let window = Window { tides: VecDeque::new(), memory: 0, newest: header.tide };
+        Self(Arc::new(Mutex::new(window)))
+    }
+
+    pub fn push(&self, tide: Tide) {
+        let mut window = self.0.lock();
+        window.newest = tide.header.tide;
+        window.memory += memory(&tide);
+        window.tides.push_back(tide);
+        while window.memory > RECENT_MEMORY {
+            window.forget_oldest();
+        }
+    }
+
+    pub fn leap_to(&self, header: &Header) {
+        *self.0.lock() = Window { tides: VecDeque::new(), memory: 0, newest: header.tide };
+    }
+
+    pub fn forget_up_to(&self, tide: TideNo) {
+        let mut window = self.0.lock();
+        while window.tides.front().is_some_and(|oldest| oldest.header.tide <= tide) {
+            window.forget_oldest();
+        }
+    }
+
+    /// The next tides after `header`, as many as suit one fold. The caller must be the one who
+    /// folds, for then they cannot have been swept.
+    pub(super) async fn batch_after(self, bucket: Bucket, header: Arc<Header>) -> Result<Batch> {
+        let mut batch = Batch { tides: Vec::new(), header, memory: 0 };
+        if !self.fill(&mut batch) {
+            batch.read(&bucket).await?;
+        }
+        Ok(batch)
+    }
+
+    /// Says whether the tides that `batch` needs were here.
+    fn fill(&self, batch: &mut Batch) -> bool {
+        self.forget_up_to(batch.header.tide);
+        let window = self.0.lock();
+        let oldest = window.tides.front().map_or(window.newest + 1, |tide| tide.header.tide);
+        if oldest > batch.header.tide + 1 {
+            return false;
+        }
+        for tide in &window.tides {
+            if batch.is_full() {
+                break;
+            }
+            batch.push(tide.clone());
+        }
+        true
+    }
+}
+
+impl Window {
+    fn forget_oldest(&mut self) {
+        self.memory -= self.tides.pop_front().as_ref().map_or(0, memory);
+    }
+}
+
+impl Batch {
+    /// Whether there may be more tides than it could take.
+    pub fn is_full(&self) -> bool {
+        self.memory >= BATCH_MEMORY || self.tides.len() >= BATCH_TIDES
+    }
+
+    fn push(&mut self, tide: Tide) {
+        self.memory += memory(&tide);
+        self.tides.extend(tide.rows.map(|rows| Layer::of_table(rows)));
+        self.header = tide.header;
+    }
+
+    async fn read(&mut self, bucket: &Bucket) -> Result<()> {
+        let mut tides = pin!(tides_after(bucket, &self.header));
+        while !self.is_full() {
+            match tides.next().await {
+                Some(Ok(tide)) => self.push(tide),
+                Some(Err(error)) if self.memory == 0 => return Err(error),
+                // What lies before a bad tide can be folded. The next batch meets it again.
+                Some(Err(_)) | None => break,
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Roughly what `tide` takes. With hundreds of live logs, its header is no small part.
+fn memory(tide: &Tide) -> usize {
+    let rows = tide.rows.as_ref().map_or(0, |rows| rows.object().len());
+    rows + 1024 + 160 * tide.header.owners.len()
+}

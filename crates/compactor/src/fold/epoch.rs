@@ -1,0 +1,169 @@
+//! One epoch of folding and publishing.
+//!
+//! Every replica fetches every manifest, so there is one for each beat, and it brings whatever the
+//! merges have done since the last. It comes even if nothing has changed: it is also the sign of
+//! life that keeps the standbys waiting.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::OptionFuture;
+use tidemark_bucket::format::Manifest;
+use tidemark_bucket::{Error, Result, Task, Versioned};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::Folding;
+use super::backlog::Batch;
+use crate::sweep::Sweeper;
+use crate::tree::{Totals, Tree};
+
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+/// With this many runs, a backlog is folded only at the beat, so that merges can keep pace.
+const CROWDED: usize = 48;
+
+pub(super) struct Epoch<'a> {
+    process: &'a Folding,
+    published: Versioned<Arc<Manifest>>,
+    tree: Tree,
+    counted: Totals,
+    sweeper: Sweeper,
+    next_beat: Instant,
+    /// While a beat's manifest waits for its fold, the time at which to go without it.
+    publish_by: Option<Instant>,
+    fetching: Option<Task<Result<Batch>>>,
+    /// Whether the last batch left tides behind.
+    behind: bool,
+}
+
+impl<'a> Epoch<'a> {
+    pub fn new(process: &'a Folding, claimed: Versioned<Arc<Manifest>>) -> Self {
+        let Folding { bulk_bucket, effort, board, .. } = process;
+        let Manifest { epoch, header, runs, .. } = &*claimed.value;
+        let tree = Tree::new(bulk_bucket.clone(), *epoch, header.clone(), runs.clone(), *effort);
+        Self {
+            process,
+            sweeper: Sweeper::start(bulk_bucket, claimed.value.clone(), tree.holdings(), board),
+            published: claimed,
+            tree,
+            counted: Totals::default(),
+            next_beat: Instant::now(),
+            publish_by: None,
+            fetching: None,
+            behind: false,
+        }
+    }
+
+    /// Works until a rival has swapped the manifest, or `stopping` is true.
+    pub async fn run(mut self, stopping: &mut watch::Receiver<bool>) {
+        loop {
+            let publish_by = OptionFuture::from(self.publish_by.map(sleep_until));
+            tokio::select! {
+                biased;
+                () = async { drop(stopping.wait_for(|&stop| stop).await) } => break,
+                Some(()) = publish_by => {
+                    self.publish_by = None;
+                    if !self.publish(&self.process.name).await {
+                        return;
+                    }
+                }
+                () = sleep_until(self.next_beat) => self.on_beat(),
+                Some(batch) = OptionFuture::from(self.fetching.as_mut()) => self.on_batch(batch),
+                change = self.tree.changed() => self.on_change(change),
+            }
+        }
+        self.publish("").await;
+    }
+
+    fn on_beat(&mut self) {
+        let every = self.published.value.settings.snapshot_every;
+        self.next_beat = (self.next_beat + every).max(Instant::now() + every / 2);
+        self.publish_by.get_or_insert(Instant::now() + every / 2);
+        self.fetch();
+    }
+
+    fn is_busy(&self) -> bool {
+        self.fetching.is_some() || self.tree.is_folding()
+    }
+
+    fn fetch(&mut self) {
+        if !self.is_busy() {
+            let Folding { bulk_bucket, recent, .. } = self.process;
+            let batch = recent.clone().batch_after(bulk_bucket.clone(), self.tree.header().clone());
+            self.fetching = Some(bulk_bucket.env().spawn_bulk(batch));
+        }
+    }
+
+    fn on_batch(&mut self, batch: Result<Batch>) {
+        self.fetching = None;
+        self.behind = batch.as_ref().is_ok_and(Batch::is_full);
+        match batch {
+            Ok(batch) => self.tree.fold(batch.tides, batch.header),
+            Err(error) => complain(&error),
+        }
+        self.go_on();
+    }
+
+    fn on_change(&mut self, change: Result<()>) {
+        change.inspect_err(complain).ok();
+        self.process.board.count_work(self.counted, self.tree.totals());
+        self.counted = self.tree.totals();
+        self.go_on();
+    }
+
+    /// Once a fold is over, publishes it if a beat is waiting, and starts on any backlog.
+    fn go_on(&mut self) {
+        if self.is_busy() {
+            return;
+        }
+        self.publish_by = self.publish_by.map(|_| Instant::now());
+        if self.behind && self.tree.runs().len() < CROWDED {
+            self.fetch();
+        }
+    }
+
+    /// Publishes the tree under the name `compactor`, and says whether the epoch is still ours.
+    ///
+    /// The tree stands still meanwhile. So whatever a swap in flight names is among its holdings,
+    /// and safe from the sweeper, however the swap ends.
+    async fn publish(&mut self, compactor: &str) -> bool {
+        let new = Manifest {
+            generation: self.published.value.generation + 1,
+            compactor: compactor.into(),
+            header: self.tree.header().clone(),
+            runs: self.tree.runs().to_vec(),
+            ..*self.published.value
+        };
+        let Some(published) = self.swap(new).await else { return false };
+        self.process.board.saw_manifest(&published.value);
+        self.sweeper.published(published.value.clone());
+        self.published = published;
+        true
+    }
+
+    /// Keeps at it until `new` is known to have been published, or a rival's manifest is found.
+    async fn swap(&self, new: Manifest) -> Option<Versioned<Arc<Manifest>>> {
+        let bucket = &self.process.bucket;
+        loop {
+            if let Ok(Some(swapped)) = bucket.swap_manifest(&self.published, new.clone()).await {
+                return Some(swapped);
+            }
+            // It may have collided with itself. Unlike a claim, this can be proven: nobody else
+            // publishes in an epoch that was clearly won.
+            match bucket.manifest().await {
+                Ok(found) if *found.value == new => return Some(found),
+                Ok(found) if found.value.generation >= new.generation => return None,
+                Ok(_) | Err(_) => sleep(RETRY_AFTER).await,
+            }
+        }
+    }
+}
+
+/// Nothing is skipped: the job that failed is tried again, and the others go on.
+fn complain(error: &Error) {
+    metrics::counter!("tidemark_compaction_failures_total").increment(1);
+    match error {
+        Error::Corrupt { .. } => error.raise_alarm(),
+        _ => tracing::warn!(%error, "a compaction failed, and will be tried again"),
+    }
+}
