@@ -13,8 +13,6 @@ use super::{Found, Log, Probing, Tail, read_slot};
 use crate::format::{Header, Manifest, Slot, Tide};
 use crate::{Bucket, Error, Key, Nonce, Result};
 
-/// Tides fetched at once while catching up.
-const WIDEST_WINDOW: u64 = 128;
 /// After this long without a tide, a 404 is checked against the manifest.
 const SUSPECT_AFTER: Duration = Duration::from_millis(1300);
 /// After this long, an unchecked 404 no longer counts as a sign of being up to date.
@@ -50,6 +48,15 @@ pub struct Progress {
     pub corrupt: Option<Key>,
 }
 
+/// How a [`Follower`] that is behind gets back to the front.
+#[derive(Clone, Copy, Debug)]
+pub struct CatchUp {
+    /// The most tides to fetch at once.
+    pub window: u64,
+    /// If it is further behind than this, it leaps to the snapshot even though the tides are there.
+    pub longest_replay: Duration,
+}
+
 enum Verdict {
     /// The slot was really free at this time.
     NotYet(Instant),
@@ -67,15 +74,20 @@ pub struct Follower {
     /// A look at the manifest, under way.
     check: Option<BoxFuture<'static, Verdict>>,
     next_check: Instant,
-    longest_replay: Duration,
+    catch_up: CatchUp,
 }
 
 impl Follower {
     /// Starts after the tide with `header`, and reads tides for as long as they are there.
     pub fn new(bucket: Bucket, header: Arc<Header>) -> Self {
+        Self::catching_up(bucket, header, CatchUp { window: 128, longest_replay: Duration::MAX })
+    }
+
+    /// Starts after the tide with `header`.
+    pub fn catching_up(bucket: Bucket, header: Arc<Header>, catch_up: CatchUp) -> Self {
         let term = header.term;
         Self {
-            tail: Self::tail(&bucket, term, header.tide + 1),
+            tail: Self::tail(&bucket, term, header.tide + 1, catch_up),
             bucket,
             progress: watch::Sender::new(Progress {
                 header,
@@ -88,17 +100,12 @@ impl Follower {
             vouched_at: None,
             check: None,
             next_check: Instant::now(),
-            longest_replay: Duration::MAX,
+            catch_up,
         }
     }
 
-    fn tail(bucket: &Bucket, term: Nonce, head: TideNo) -> Tail<Tide> {
-        Tail::new(bucket.clone(), Log::Term(term), head, Probing::Scouted, WIDEST_WINDOW)
-    }
-
-    /// Prefers the snapshot to the tides whenever it is further behind than `longest_replay`.
-    pub fn leap_when_behind(&mut self, longest_replay: Duration) {
-        self.longest_replay = longest_replay;
+    fn tail(bucket: &Bucket, term: Nonce, head: TideNo, catch_up: CatchUp) -> Tail<Tide> {
+        Tail::new(bucket.clone(), Log::Term(term), head, Probing::Scouted, catch_up.window)
     }
 
     /// Where it stands, now and later.
@@ -128,16 +135,21 @@ impl Follower {
     fn on_found(&mut self, found: Found<Tide>) -> Option<Step> {
         match found {
             Found::Entry(tide, newest_until) => {
+                // The tail's sense of time rests on a 404, which needs to have been checked.
+                let newest_until = newest_until.filter(|_| self.vouched_at.is_some());
                 self.vouched_at = self.vouched_at.max(newest_until);
                 self.move_to(tide.header.clone(), tide.pulse.steady, newest_until);
-                if newest_until.is_some_and(|until| until.elapsed() > self.longest_replay) {
-                    self.start_check(look_for_shortcut(self.bucket.clone(), tide.header.tide));
+                if newest_until.is_some_and(|until| until.elapsed() > self.catch_up.longest_replay)
+                {
+                    let worthwhile = tide.header.tide + 4 * self.catch_up.window;
+                    self.start_check(look_for_shortcut(self.bucket.clone(), worthwhile));
                 }
                 Some(Step::Tide(tide))
             }
             // A false seal leads to a term that has no tides, and from there to the manifest.
             Found::Seal(seal) => {
-                self.tail = Self::tail(&self.bucket, seal.successor, self.tail.head());
+                self.tail =
+                    Self::tail(&self.bucket, seal.successor, self.tail.head(), self.catch_up);
                 self.progress.send_modify(|progress| {
                     (progress.term, progress.steady) = (seal.successor, false);
                     (progress.silence, progress.corrupt) = (None, None);
@@ -187,10 +199,11 @@ impl Follower {
             }
             Verdict::Leap(manifest) if manifest.header.tide >= self.tail.head() => {
                 let header = manifest.header.clone();
-                if header.term == self.progress.borrow().term {
+                if header.term == self.progress.borrow().term && self.vouched_at.is_some() {
                     self.tail.skip_to(header.tide + 1);
                 } else {
-                    self.tail = Self::tail(&self.bucket, header.term, header.tide + 1);
+                    self.tail =
+                        Self::tail(&self.bucket, header.term, header.tide + 1, self.catch_up);
                 }
                 self.move_to(header, false, None);
                 Some(Step::Leap(manifest))
@@ -221,10 +234,9 @@ async fn explain(bucket: Bucket, slot: Key, free_at: Option<Instant>) -> Result<
     }
 }
 
-async fn look_for_shortcut(bucket: Bucket, tide: TideNo) -> Result<Verdict> {
+async fn look_for_shortcut(bucket: Bucket, beyond: TideNo) -> Result<Verdict> {
     let manifest = bucket.manifest().await?.value;
-    let far_ahead = manifest.header.tide > tide + 2 * WIDEST_WINDOW;
-    Ok(if far_ahead { Verdict::Leap(manifest) } else { Verdict::Nothing })
+    Ok(if manifest.header.tide > beyond { Verdict::Leap(manifest) } else { Verdict::Nothing })
 }
 
 /// The tides after `header`, up to the first free slot. For one-off readers, which do not wait.

@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-pub use self::follower::{Follower, Progress, Step, tides_after};
+pub use self::follower::{CatchUp, Follower, Progress, Step, tides_after};
 pub use self::schedule::Probing;
 pub use self::tail::{Found, Log, Tail, read_slot};
 use crate::format::Seal;

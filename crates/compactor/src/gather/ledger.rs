@@ -1,21 +1,22 @@
 //! What the next tide's header will say. No I/O.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_bucket::Nonce;
 use tidemark_bucket::format::{Gatherer, Header, Join, Owner, Segment};
 use tidemark_crdt::{LogId, TideNo};
 
-/// A listing of joins can be older than a retirement, so this many retired nonces are remembered.
-const RETIRED_REMEMBERED: usize = 1024;
+/// A listing of joins can be older than a retirement, so a retired nonce is not admitted again for
+/// this long. After that it must be: its replica may have slept through its whole log.
+const RETIRED_REMEMBERED: Duration = Duration::from_secs(2);
 
 pub(super) struct Ledger {
     /// Numbered as the tide being made.
     next: Header,
     /// How long each log's floor has stood still, counting only time in which tides were stored.
     still_for: BTreeMap<LogId, Duration>,
-    retired: VecDeque<Nonce>,
+    retired: BTreeMap<Nonce, Duration>,
     drain: Option<Drain>,
 }
 
@@ -32,14 +33,14 @@ impl Ledger {
         Self {
             next: Header { term, gatherer, tide: last.tide + 1, ..last.clone() },
             still_for: last.owners.keys().map(|&log| (log, Duration::ZERO)).collect(),
-            retired: VecDeque::new(),
+            retired: BTreeMap::new(),
             drain: None,
         }
     }
 
     /// Gives the replica that joined with `nonce` a log, unless it has had one.
     pub fn admit(&mut self, nonce: Nonce, join: Join) -> Option<LogId> {
-        if self.next.log_of(nonce).is_some() || self.retired.contains(&nonce) {
+        if self.next.log_of(nonce).is_some() || self.retired.contains_key(&nonce) {
             return None;
         }
         let log = self.next.vector.next_log;
@@ -70,16 +71,18 @@ impl Ledger {
     pub fn retire(&mut self, log: LogId) {
         self.next.vector.logs.remove(&log);
         self.still_for.remove(&log);
-        self.retired.extend(self.next.owners.remove(&log).map(|owner| owner.nonce));
-        if self.retired.len() > RETIRED_REMEMBERED {
-            self.retired.pop_front();
-        }
+        self.retired
+            .extend(self.next.owners.remove(&log).map(|owner| (owner.nonce, Duration::ZERO)));
         self.read_to_end(log, TideNo::MAX);
     }
 
     /// Notes that tides have been flowing for `elapsed` more.
     pub fn age(&mut self, elapsed: Duration) {
-        self.still_for.values_mut().for_each(|still_for| *still_for += elapsed);
+        self.still_for
+            .values_mut()
+            .chain(self.retired.values_mut())
+            .for_each(|age| *age += elapsed);
+        self.retired.retain(|_, age| *age < RETIRED_REMEMBERED);
     }
 
     /// Whether `log` has held the tidemark back for `retire_after`, and should be sealed.

@@ -1,0 +1,117 @@
+//! What every call takes, and what every read returns.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidemark_bucket::format::Header;
+use tidemark_crdt::{LogId, Position, Seq, TideNo, VersionVector};
+use tokio::time::Instant;
+
+use crate::Session;
+
+const LONGEST_TIMEOUT: Duration = Duration::from_secs(86_400);
+
+/// How new a read must be.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Pull {
+    /// Pulled within the last second if the bucket can be reached, and otherwise marked stale.
+    #[default]
+    Recent,
+    /// Includes every write that was saved anywhere before the read began, or fails.
+    Strong,
+    /// Whatever is here.
+    None,
+}
+
+/// The circumstances of a call.
+#[derive(Clone, Debug)]
+pub struct Call {
+    /// The token from the client's latest answer, from any replica.
+    pub session: Option<Session>,
+    /// How long it may take.
+    pub timeout: Duration,
+    /// How new it must be, if it is a read.
+    pub pull: Pull,
+}
+
+impl Default for Call {
+    fn default() -> Self {
+        Self { session: None, timeout: Duration::from_secs(5), pull: Pull::Recent }
+    }
+}
+
+impl Call {
+    pub(crate) fn deadline(&self) -> Instant {
+        Instant::now() + self.timeout.min(LONGEST_TIMEOUT)
+    }
+}
+
+/// The result of a read.
+#[derive(Clone, Debug)]
+pub struct Answer<T> {
+    /// What was read.
+    pub value: T,
+    /// Exactly which writes it reflects.
+    pub version: Version,
+    /// Whether the last pull was more than a second ago.
+    pub stale: bool,
+    /// The time since the last pull.
+    pub age: Duration,
+    /// The token for the client's next call.
+    pub session: Session,
+    /// Whether the read had to wait for the bucket: for rows, or for tides that it needed.
+    pub cold: bool,
+}
+
+impl<T> Answer<T> {
+    pub(crate) fn map<U>(self, with: impl FnOnce(T) -> U) -> Answer<U> {
+        let Self { value, version, stale, age, session, cold } = self;
+        Answer { value: with(value), version, stale, age, session, cold }
+    }
+}
+
+/// A state of the database: all that is in the tides up to one, plus a replica's newer segments.
+#[derive(Clone, Debug)]
+pub struct Version {
+    pub(crate) header: Arc<Header>,
+    pub(crate) plus: Option<Position>,
+}
+
+impl Version {
+    /// The last tide included.
+    pub fn tide(&self) -> TideNo {
+        self.header.tide
+    }
+
+    /// The version vector.
+    pub fn vector(&self) -> VersionVector {
+        let mut vector = self.header.vector.clone();
+        vector.logs.extend(self.plus.map(|plus| (plus.log, plus.seq)));
+        vector
+    }
+
+    /// `{"tide":1234,"next_log":9,"logs":{"3":88,"7":42}}`
+    pub fn full(&self) -> impl Serialize + use<> {
+        #[derive(Serialize)]
+        struct Full {
+            tide: TideNo,
+            next_log: LogId,
+            logs: BTreeMap<LogId, Seq>,
+        }
+        let VersionVector { next_log, logs } = self.vector();
+        Full { tide: self.tide(), next_log, logs }
+    }
+
+    /// `{"tide":1234,"plus":{"7":42}}`
+    pub fn short(&self) -> impl Serialize + use<> {
+        #[derive(Serialize)]
+        struct Short {
+            tide: TideNo,
+            plus: BTreeMap<LogId, Seq>,
+        }
+        Short { tide: self.tide(), plus: self.plus.iter().map(|at| (at.log, at.seq)).collect() }
+    }
+}

@@ -1,0 +1,64 @@
+//! Failures, sorted by what the caller does next.
+
+use serde::Serialize;
+use tidemark_crdt::{Invalid, RowKey};
+
+/// Why a call failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The request is wrong, and will be wrong anywhere.
+    #[error("{0}")]
+    Invalid(String),
+    /// `if_exists` named a row that is not there.
+    #[error("the row {0:?} does not exist; leave out `if_exists` to create it")]
+    NoSuchRow(RowKey),
+    /// Too many writes are waiting.
+    #[error("this replica has too many writes in hand; retry shortly, or use another")]
+    Overloaded,
+    /// The replica is cut off.
+    #[error("this replica cannot reach the bucket; use another, or retry later")]
+    BucketUnreachable,
+    /// The replica is starting, catching up or stopping.
+    #[error("this replica is starting, catching up or stopping; use another, or retry shortly")]
+    NotReady,
+    /// The replica has not seen all that the session has.
+    #[error("this replica has not caught up with the session yet; use another, or retry")]
+    BehindSession,
+    /// A row is not held here and cannot be fetched.
+    #[error(
+        "the rows are not held here and cannot be fetched ({0}); use another replica, or retry"
+    )]
+    Unavailable(String),
+    /// An object that the answer depends on is damaged.
+    #[error("{0}; have an operator run `tidemark verify`")]
+    Corrupt(String),
+    /// The deadline came first.
+    #[error("the time allowed ran out; allow more with `timeout_ms`")]
+    Timeout,
+}
+
+impl From<Invalid> for Error {
+    fn from(invalid: Invalid) -> Self {
+        Self::Invalid(invalid.to_string())
+    }
+}
+
+/// What became of a write that was not reported saved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Outcome {
+    /// It will never appear, so it is safe to send again.
+    Refused,
+    /// It may appear, once.
+    Unknown,
+}
+
+/// Why a write was not reported saved, and what became of it.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{error}")]
+pub struct WriteError {
+    /// What became of it.
+    pub outcome: Outcome,
+    /// Why.
+    pub error: Error,
+}

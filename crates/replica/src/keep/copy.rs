@@ -1,0 +1,213 @@
+//! A whole copy of the database on the replica's disk.
+//!
+//! It has the bucket's own layout, with a manifest of its own, and is compacted by the compactor's
+//! own code. Nothing is synced: every part is checksummed, and a copy that fails is thrown away.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use tidemark_bucket::format::{File, Manifest};
+use tidemark_bucket::table::{Layer, Source};
+use tidemark_bucket::{Bucket, Error, Folder, Key, Result};
+use tidemark_compactor::tree::Tree;
+use tokio::time::{Instant, sleep};
+
+use super::aids;
+use crate::Hold;
+use crate::layers::{Handle, Snapshot};
+use crate::state::Shared;
+
+/// A copy further behind the bucket's snapshot than this many tides is not worth catching up.
+const FURTHEST_BEHIND: u64 = 1500;
+/// Downloading stops this often, so that reads can move on to a newer snapshot.
+const DOWNLOAD_FOR: Duration = Duration::from_secs(3);
+const BYTES_AT_ONCE: u64 = 32 << 20;
+const FILES_AT_ONCE: usize = 16;
+const FOLD_EVERY: Duration = Duration::from_secs(10);
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// No compactor has this epoch, so the files written here cannot clash with those downloaded.
+const LOCAL_EPOCH: u64 = 0;
+
+pub(super) struct LocalCopy {
+    shared: Arc<Shared>,
+    disk: Bucket,
+    /// The files on disk, each with the handle through which a read may still be using it.
+    files: BTreeMap<Key, Weak<Handle>>,
+    /// Whether the disk may hold anything of a copy.
+    dirty: bool,
+}
+
+impl LocalCopy {
+    /// Takes stock of the disk. Returns the manifest of the copy there, if it is fit to use.
+    pub async fn recover(shared: Arc<Shared>) -> (Self, Option<Arc<Manifest>>) {
+        let disk = shared.caches.disk.clone();
+        delete_all(&disk, Folder::Scratch, |_| true).await;
+        let listed = disk.list(Folder::Snapshots, usize::MAX).await.unwrap_or_default();
+        let sizes: BTreeMap<_, _> = listed.iter().map(|file| (file.key, file.size)).collect();
+        let whole = |file: &File| sizes.get(&file.key()) == Some(&file.size());
+
+        let newest = shared.lock().manifest.0.clone();
+        let saved = disk.get(Key::Manifest).await.ok().flatten();
+        let saved = saved.and_then(|bytes| Manifest::decode(&bytes).ok()).filter(|saved| {
+            saved.database == shared.database
+                && saved.header.tide + FURTHEST_BEHIND >= newest.header.tide
+                && saved.files().all(whole)
+                && shared.wants_copy(saved.files().map(File::size).sum())
+        });
+        // Files never change, so those that the bucket still names need no downloading.
+        let known = newest.files().chain(saved.iter().flat_map(Manifest::files));
+        let files =
+            known.filter(|file| whole(file)).map(|file| (file.key(), Weak::new())).collect();
+        let copy = Self { shared, disk, files, dirty: true };
+        copy.delete_strays().await;
+        (copy, saved.map(Arc::new))
+    }
+
+    /// Deletes the copy, if there is one.
+    pub async fn wipe(&mut self) {
+        if std::mem::take(&mut self.dirty) {
+            self.files.clear();
+            self.disk.delete(&[Key::Manifest]).await.ok();
+            self.delete_strays().await;
+        }
+        self.shared.caches.copy_is_damaged.store(false, Ordering::Relaxed);
+    }
+
+    async fn delete_strays(&self) {
+        delete_all(&self.disk, Folder::Snapshots, |key| !self.files.contains_key(key)).await;
+    }
+
+    /// Downloads files of `manifest` for a while, and says whether it now has them all. The outer
+    /// error is the bucket's, and the inner is the disk's.
+    pub async fn download(&mut self, manifest: &Manifest) -> Result<Result<bool>> {
+        self.dirty = true;
+        self.delete_unused(manifest).await;
+        let missing: Vec<_> =
+            manifest.files().filter(|file| !self.files.contains_key(&file.key())).collect();
+        let (mut missing, began) = (&missing[..], Instant::now());
+        while !missing.is_empty() && began.elapsed() < DOWNLOAD_FOR {
+            let mut size = 0;
+            let fits = missing.iter().take(FILES_AT_ONCE).take_while(|file| {
+                size += file.size();
+                size <= BYTES_AT_ONCE
+            });
+            let batch;
+            (batch, missing) = missing.split_at(fits.count().max(1));
+            let fetches: Vec<_> =
+                batch.iter().map(|file| fetch(&self.shared.bucket, file)).collect();
+            for (file, bytes) in batch.iter().zip(try_join_all(fetches).await?) {
+                if let Err(error) = self.disk.put(file.key(), bytes).await {
+                    return Ok(Err(error));
+                }
+                self.files.insert(file.key(), Weak::new());
+            }
+        }
+        Ok(Ok(missing.is_empty()))
+    }
+
+    /// Serves reads from the copy that `held` describes, and folds new tides into it. Returns when
+    /// the replica has leapt past it, or it has outgrown the disk, or it has failed.
+    pub async fn maintain(&mut self, held: Arc<Manifest>) -> Result<()> {
+        let shared = self.shared.clone();
+        let (header, runs) = (held.header.clone(), held.runs.clone());
+        let mut tree =
+            Tree::new(self.disk.clone(), LOCAL_EPOCH, header, runs, shared.config.effort);
+        let (mut fits, mut last_fold) = (self.publish(&held, &tree).await?, Instant::now());
+        let mut refreshing = None;
+        while fits {
+            tokio::select! {
+                biased;
+                changed = tree.changed() => {
+                    changed?;
+                    fits = self.publish(&held, &tree).await?;
+                }
+                () = sleep(LOOK_EVERY) => {}
+                // It may be the status page, asking about the bucket's snapshot.
+                () = shared.upkeep_wanted.notified() => {
+                    let shared = shared.clone();
+                    let env = self.disk.env();
+                    refreshing.replace(env.spawn(async move { shared.refresh_manifest().await.ok() }));
+                }
+            }
+            if shared.caches.copy_is_damaged.load(Ordering::Relaxed) {
+                return Err(Error::corrupt(
+                    Key::Manifest,
+                    "a file that it names could not be read",
+                ));
+            }
+            let state = shared.lock();
+            let tides = state
+                .layers
+                .tides_after(tree.header().tide)
+                .filter(|_| state.layers.snapshot().on_disk);
+            let Some(tides) = tides else { break };
+            let tides: Vec<_> = tides.map(|(_, tide)| tide.clone()).collect();
+            let size: u64 = tides.iter().map(|tide| tide.table().meta.size()).sum();
+            let due = last_fold.elapsed() >= FOLD_EVERY.min(shared.settings.snapshot_every)
+                || size as usize > shared.budget.tides / 4;
+            if due && !tree.is_folding() && state.header.tide > tree.header().tide {
+                last_fold = Instant::now();
+                let layers = tides.into_iter().map(|tide| Layer::of_table(tide)).collect();
+                tree.fold(layers, state.header.clone());
+            }
+        }
+        drop(tree);
+        self.delete_strays().await;
+        Ok(())
+    }
+
+    /// Sends reads to the tree as it now is. Says whether the copy can go on.
+    async fn publish(&mut self, held: &Manifest, tree: &Tree) -> Result<bool> {
+        let shared = self.shared.clone();
+        let manifest =
+            Manifest { header: tree.header().clone(), runs: tree.runs().to_vec(), ..held.clone() };
+        self.disk.put(Key::Manifest, manifest.encode()).await?;
+
+        let previous = shared.lock().layers.snapshot().clone();
+        let snapshot = Snapshot::new(
+            manifest.header.tide,
+            &manifest.runs,
+            true,
+            &shared.caches,
+            Some(&previous),
+        );
+        let snapshot = Arc::new(snapshot);
+        drop(previous);
+        self.files.extend(snapshot.files().map(|file| (file.table().key, Arc::downgrade(file))));
+        aids::balance(shared.clone(), snapshot.clone()).await;
+        let installed = {
+            let state = &mut *shared.lock();
+            let installed = state.layers.install(snapshot, state.header.tide);
+            state.layers.shed(shared.budget.tides);
+            installed
+        };
+        shared.announce();
+        self.delete_unused(&manifest).await;
+        let size: u64 = manifest.files().map(File::size).sum();
+        Ok(installed && (shared.config.hold == Hold::All || size <= shared.config.disk / 8 * 7))
+    }
+
+    /// Deletes the files that `manifest` does not name and that no read is using.
+    async fn delete_unused(&mut self, manifest: &Manifest) {
+        let named: std::collections::BTreeSet<_> = manifest.files().map(File::key).collect();
+        let unused = self
+            .files
+            .extract_if(.., |key, handle| !named.contains(key) && handle.strong_count() == 0);
+        let unused: Vec<_> = unused.map(|(key, _)| key).collect();
+        self.disk.delete(&unused).await.ok();
+    }
+}
+
+async fn fetch(bucket: &Bucket, file: &File) -> Result<bytes::Bytes> {
+    let check = |bytes| file.check(&bytes).map(|()| bytes);
+    file.table().fetch(bucket, 0..file.size(), check).await
+}
+
+async fn delete_all(disk: &Bucket, folder: Folder, unwanted: impl Fn(&Key) -> bool) {
+    let listed = disk.list(folder, usize::MAX).await.unwrap_or_default();
+    let keys: Vec<_> = listed.iter().map(|object| object.key).filter(unwanted).collect();
+    disk.delete(&keys).await.ok();
+}

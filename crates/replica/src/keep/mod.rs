@@ -1,0 +1,189 @@
+//! Upkeep of the snapshot that reads go to.
+//!
+//! A replica that holds only hot rows follows the manifest: it loads the indexes of new files, moves
+//! to the new snapshot, and lets go of the tides that this covers. One that holds everything
+//! downloads the snapshot once and then folds the tides into its own `copy`, so that it never pays
+//! to download the compactor's rewrites. If that copy fails in any way, it goes back to the bucket
+//! and starts another.
+//!
+//! None of this changes what a read returns, and reads never wait for it unless a file is gone.
+
+mod aids;
+mod copy;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use tidemark_bucket::format::Manifest;
+use tidemark_bucket::log::tides_after;
+use tidemark_bucket::{Result, Task};
+use tokio::time::{Instant, sleep, timeout};
+
+use self::copy::LocalCopy;
+use crate::Hold;
+use crate::layers::{Handle, Snapshot};
+use crate::state::Shared;
+
+/// A new snapshot is put to use after this long even if its indexes are not all loaded.
+const WARM_UP_FOR: Duration = Duration::from_secs(2);
+const SHORTEST_POLL: Duration = Duration::from_millis(200);
+/// After the disk has failed, it is left alone for twice as long each time, between these two.
+const DISK_REST: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(600));
+
+pub(crate) struct Keeper {
+    shared: Arc<Shared>,
+    copy: LocalCopy,
+    /// The manifest of the copy on disk, while reads go to that.
+    held: Option<Arc<Manifest>>,
+    /// The generation of the manifest that reads go to, if it is known.
+    generation: Option<u64>,
+    warming: Option<Task<()>>,
+    disk_rest: Duration,
+    disk_rests_until: Instant,
+}
+
+impl Keeper {
+    /// Looks at what an earlier life left on the disk, and starts from it if that is worthwhile.
+    pub async fn recover(shared: Arc<Shared>) -> Self {
+        let (copy, held) = LocalCopy::recover(shared.clone()).await;
+        if let Some(held) = &held {
+            let snapshot = Snapshot::new(held.header.tide, &held.runs, true, &shared.caches, None);
+            shared.lock().start_over(held.header.clone(), snapshot);
+        }
+        let (disk_rest, disk_rests_until) = (DISK_REST.0, Instant::now());
+        Self { shared, copy, held, generation: None, warming: None, disk_rest, disk_rests_until }
+    }
+
+    pub async fn run(mut self) {
+        let settings = self.shared.settings;
+        let poll = (settings.snapshot_every / 2).min(settings.keep / 3).max(SHORTEST_POLL);
+        loop {
+            if let Some(held) = self.held.take() {
+                (self.generation, self.warming) = (None, None);
+                if let Err(error) = self.copy.maintain(held).await {
+                    self.rest_disk(&error);
+                }
+            }
+            let pause = match self.follow_manifest().await {
+                Ok(true) => continue,
+                Ok(false) => poll,
+                Err(error) => {
+                    tracing::debug!(%error, "cannot move to the newest snapshot yet");
+                    SHORTEST_POLL
+                }
+            };
+            self.shared.lock().layers.shed(self.shared.budget.tides);
+            sleep(SHORTEST_POLL / 4).await;
+            timeout(pause, self.shared.upkeep_wanted.notified()).await.ok();
+        }
+    }
+
+    fn rest_disk(&mut self, error: &tidemark_bucket::Error) {
+        tracing::warn!(%error, "giving up the copy on disk; reading from the bucket for now");
+        metrics::counter!("tidemark_local_copy_failures_total").increment(1);
+        self.shared.caches.copy_is_damaged.store(true, Ordering::Relaxed);
+        self.disk_rests_until = Instant::now() + self.disk_rest;
+        self.disk_rest = DISK_REST.1.min(2 * self.disk_rest);
+    }
+
+    /// Moves to the bucket's newest snapshot, and goes on copying it if it is to be held. Says
+    /// whether there is more to do straight away.
+    async fn follow_manifest(&mut self) -> Result<bool> {
+        let manifest = self.shared.refresh_manifest().await?;
+        if self.generation != Some(manifest.generation) {
+            if !self.adopt(&manifest).await? {
+                return Ok(false);
+            }
+            self.generation = Some(manifest.generation);
+        }
+        let size = manifest.files().map(|file| file.size()).sum();
+        let wanted = self.shared.wants_copy(size);
+        self.shared.caches.disk_cache.set_enabled(!wanted);
+        if !wanted || self.shared.caches.copy_is_damaged.load(Ordering::Relaxed) {
+            self.copy.wipe().await;
+        }
+        if !wanted || Instant::now() < self.disk_rests_until {
+            return Ok(false);
+        }
+        match self.copy.download(&manifest).await? {
+            Ok(complete) => self.held = complete.then_some(manifest),
+            Err(error) => self.rest_disk(&error),
+        }
+        Ok(true)
+    }
+
+    /// Sends reads to the snapshot of `manifest`, unless the tides pulled have yet to reach it.
+    async fn adopt(&mut self, manifest: &Manifest) -> Result<bool> {
+        let shared = &self.shared;
+        let previous = shared.lock().layers.snapshot().clone();
+        let snapshot = Arc::new(Snapshot::in_bucket(manifest, &shared.caches, Some(&previous)));
+        let mut warming =
+            shared.bucket.env().spawn(aids::balance(shared.clone(), snapshot.clone()));
+        self.warming = None;
+        // The first snapshot is in use already, and one that replaces a failed copy is urgent.
+        let eager = self.generation.is_none();
+        if eager || timeout(WARM_UP_FOR.min(shared.settings.keep / 4), &mut warming).await.is_err()
+        {
+            self.warming = Some(warming);
+        }
+        let reached =
+            |state: &mut crate::state::State| (state.header.tide >= snapshot.tide).then_some(());
+        shared.wait_until(Instant::now() + WARM_UP_FOR, reached).await;
+
+        // A copy on disk can be ahead of the bucket's snapshot, and have absorbed the tides between.
+        let known_after = shared.lock().layers.known_after();
+        let older = if previous.on_disk && snapshot.tide < known_after {
+            Some(self.tides_between(manifest, known_after).await?)
+        } else {
+            None
+        };
+        let state = &mut *shared.lock();
+        if let Some(older) = older.filter(|_| state.layers.known_after() == known_after) {
+            state.layers.extend_back(snapshot.tide, older);
+        }
+        let installed = state.layers.install(snapshot, state.header.tide);
+        shared.announce();
+        Ok(installed)
+    }
+
+    /// The tides with rows after the snapshot of `manifest`, up to `upto`, left in the bucket.
+    async fn tides_between(
+        &self,
+        manifest: &Manifest,
+        upto: u64,
+    ) -> Result<Vec<(u64, Arc<Handle>)>> {
+        let mut tides = std::pin::pin!(tides_after(&self.shared.bucket, &manifest.header));
+        let mut handles = Vec::new();
+        for number in manifest.header.tide + 1..=upto {
+            let swept = tidemark_bucket::Error::Gone(tidemark_bucket::Key::Tide(
+                manifest.header.term,
+                number,
+            ));
+            if let Some(rows) = tides.try_next().await?.ok_or(swept)?.rows {
+                let handle = Handle::of_tide(rows, &self.shared.caches);
+                handle.release();
+                handles.push((number, handle));
+            }
+        }
+        Ok(handles)
+    }
+}
+
+impl Shared {
+    async fn refresh_manifest(&self) -> Result<Arc<Manifest>> {
+        let manifest = self.bucket.manifest().await?.value;
+        self.lock().manifest = (manifest.clone(), Instant::now());
+        Ok(manifest)
+    }
+
+    /// Whether to start a copy of a snapshot of `size` bytes. A quarter is left for merging.
+    fn wants_copy(&self, size: u64) -> bool {
+        match self.config.hold {
+            Hold::All => true,
+            Hold::Auto => size <= self.config.disk / 4 * 3,
+            Hold::Hot => false,
+        }
+    }
+}

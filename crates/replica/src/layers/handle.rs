@@ -1,0 +1,217 @@
+//! One table, wherever its bytes are.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use tidemark_bucket::format::File;
+use tidemark_bucket::table::{Block, Filter, Index, KeyHash, Resident, Source, Table};
+use tidemark_bucket::{Error, Result};
+use tidemark_crdt::{Row, RowKey};
+
+use super::Caches;
+
+/// A read of more blocks than this is sweeping through, and would only flush the caches.
+const LONGEST_CACHED: usize = 16;
+
+/// Which of a table's aids to keep in memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Parts {
+    pub index: bool,
+    pub filter: bool,
+}
+
+pub(crate) struct Handle {
+    table: Table,
+    on_disk: bool,
+    caches: Arc<Caches>,
+    held: Mutex<Held>,
+    /// So that many readers who need the index fetch it once.
+    loading: tokio::sync::Mutex<()>,
+}
+
+#[derive(Default)]
+struct Held {
+    resident: Option<Arc<Resident>>,
+    index: Option<Arc<Index>>,
+    filter: Option<Filter>,
+}
+
+impl Handle {
+    pub fn of_file(file: &File, on_disk: bool, caches: &Arc<Caches>) -> Arc<Self> {
+        Self::new(file.table(), on_disk, caches, Held::default())
+    }
+
+    pub fn of_tide(rows: Arc<Resident>, caches: &Arc<Caches>) -> Arc<Self> {
+        let (index, filter) = (Some(rows.resident_index().clone()), rows.filter().unwrap_or(None));
+        Self::new(rows.table().clone(), false, caches, Held { resident: Some(rows), index, filter })
+    }
+
+    fn new(table: Table, on_disk: bool, caches: &Arc<Caches>, held: Held) -> Arc<Self> {
+        let (caches, held) = (caches.clone(), Mutex::new(held));
+        Arc::new(Self { table, on_disk, caches, held, loading: Default::default() })
+    }
+
+    /// The memory that holding the whole object takes, with its aids; 0 if it is not held.
+    pub fn resident_size(&self) -> usize {
+        let overhead = 1000 + self.table.meta.filter_size as usize;
+        self.held.lock().resident.as_ref().map_or(0, |rows| rows.object().len() + overhead)
+    }
+
+    /// Lets go of the whole object, and returns its [`Self::resident_size`].
+    pub fn release(&self) -> usize {
+        let size = self.resident_size();
+        self.held.lock().resident = None;
+        size
+    }
+
+    /// The memory that the index takes, or would.
+    pub fn index_memory(&self) -> usize {
+        let guess = 3 * self.table.meta.index_size as usize;
+        self.held.lock().index.as_ref().map_or(guess, |index| index.memory())
+    }
+
+    /// Drops the aids that are not `wanted`, and says whether any that are must still be loaded.
+    pub fn keep_only(&self, wanted: Parts) -> bool {
+        let mut held = self.held.lock();
+        held.index.take_if(|_| !wanted.index);
+        held.filter.take_if(|_| !wanted.filter);
+        wanted.index && held.index.is_none() || wanted.filter && held.filter.is_none()
+    }
+
+    /// Fetches the index, and with it the filter if that is wanted too.
+    pub async fn load(&self, with_filter: bool) -> Result<Arc<Index>> {
+        let _only_one = self.loading.lock().await;
+        let loaded =
+            |held: &Held| held.index.clone().filter(|_| !with_filter || held.filter.is_some());
+        if let Some(index) = loaded(&self.held.lock()) {
+            return Ok(index);
+        }
+        let (index, filter) = (self.table.index_range(), self.table.filter_range());
+        let decode = |bytes: Bytes| {
+            let (index, filter) = bytes.split_at((index.end - index.start) as usize);
+            let filter = (!filter.is_empty()).then(|| self.table.decode_filter(filter));
+            Ok((Arc::new(self.table.decode_index(index)?), filter.transpose()?))
+        };
+        let range = index.start..if with_filter { filter.end } else { index.end };
+        let (index, filter) = self.caches.fetch(&self.table, self.on_disk, range, decode).await?;
+        let mut held = self.held.lock();
+        held.index = Some(index.clone());
+        held.filter = filter.or(held.filter.take());
+        Ok(index)
+    }
+
+    /// False only if the table does not have `key`.
+    pub fn may_contain(&self, key: &RowKey, hash: KeyHash) -> bool {
+        self.held.lock().filter.as_ref().is_none_or(|filter| filter.may_contain(hash))
+            && self.table.meta.spans(key.as_bytes())
+    }
+
+    /// What the table has for `key`, if the whole object is in memory.
+    pub fn resident_row(&self, key: &RowKey) -> Option<Result<Option<Row>>> {
+        let rows = self.held.lock().resident.clone()?;
+        let block = self.resident_block(&rows, rows.resident_index().find(key.as_bytes()));
+        Some(block.and_then(|block| self.row_in(&block, key)))
+    }
+
+    /// Every block, if the whole object is in memory.
+    pub fn resident_blocks(&self) -> Option<Vec<Arc<Block>>> {
+        self.held.lock().resident.as_ref()?.decode_all().ok()
+    }
+
+    fn resident_block(&self, rows: &Resident, number: usize) -> Result<Arc<Block>> {
+        let id = (self.table.key, number);
+        if let Some(block) = self.caches.block(id) {
+            return Ok(block);
+        }
+        let block = rows.decode(number..number + 1)?.remove(0);
+        self.caches.offer(id, &block, None);
+        Ok(block)
+    }
+
+    fn row_in(&self, block: &Block, key: &RowKey) -> Result<Option<Row>> {
+        let row = block.get(key.as_bytes()).map(Row::decode).transpose();
+        row.map_err(|why| Error::corrupt(self.table.key, why))
+    }
+
+    /// What the table has for the `wanted` keys, each under the number that it came with.
+    pub async fn rows(&self, wanted: Vec<(usize, &RowKey)>) -> Result<Vec<(usize, Row)>> {
+        let index = &self.index().await?;
+        let mut by_block: BTreeMap<usize, Vec<_>> = BTreeMap::new();
+        for (at, key) in wanted {
+            by_block.entry(index.find(key.as_bytes())).or_default().push((at, key));
+        }
+        let fetches: Vec<_> =
+            by_block.keys().map(|&block| self.blocks(index, block..block + 1)).collect();
+        let mut rows = Vec::new();
+        for (blocks, wanted) in try_join_all(fetches).await?.iter().zip(by_block.values()) {
+            for &(at, key) in wanted {
+                rows.extend(self.row_in(&blocks[0], key)?.map(|row| (at, row)));
+            }
+        }
+        Ok(rows)
+    }
+
+    /// The first of `blocks` that the caches have, up to one that they do not.
+    async fn cached_blocks(&self, index: &Index, blocks: Range<usize>) -> Vec<Arc<Block>> {
+        let mut found = Vec::new();
+        for number in blocks {
+            let id = (self.table.key, number);
+            if let Some(block) = self.caches.block(id) {
+                found.push(block);
+                continue;
+            }
+            // Damage on the disk is only a miss.
+            let Some(stored) = self.caches.stored_block(id).await else { break };
+            let Ok(decoded) = self.table.decode_blocks(index, number..number + 1, &stored) else {
+                break;
+            };
+            self.caches.offer(id, &decoded[0], None);
+            found.extend(decoded);
+        }
+        found
+    }
+}
+
+#[async_trait]
+impl Source for Handle {
+    fn table(&self) -> &Table {
+        &self.table
+    }
+
+    async fn index(&self) -> Result<Arc<Index>> {
+        let index = self.held.lock().index.clone();
+        match index {
+            Some(index) => Ok(index),
+            None => self.load(false).await,
+        }
+    }
+
+    async fn blocks(&self, index: &Index, blocks: Range<usize>) -> Result<Vec<Arc<Block>>> {
+        let resident = self.held.lock().resident.clone();
+        if let Some(rows) = resident {
+            return blocks.map(|number| self.resident_block(&rows, number)).collect();
+        }
+        let mut found = self.cached_blocks(index, blocks.clone()).await;
+        let rest = blocks.start + found.len()..blocks.end;
+        if rest.is_empty() {
+            return Ok(found);
+        }
+        let range = self.table.blocks_range(index, rest.clone());
+        let decode =
+            |bytes: Bytes| Ok((self.table.decode_blocks(index, rest.clone(), &bytes)?, bytes));
+        let (fetched, bytes) =
+            self.caches.fetch(&self.table, self.on_disk, range.clone(), decode).await?;
+        for (number, block) in rest.zip(&fetched).filter(|_| blocks.len() <= LONGEST_CACHED) {
+            let at = self.table.blocks_range(index, number..number + 1);
+            let stored = &bytes[(at.start - range.start) as usize..(at.end - range.start) as usize];
+            self.caches.offer((self.table.key, number), block, (!self.on_disk).then_some(stored));
+        }
+        found.extend(fetched);
+        Ok(found)
+    }
+}

@@ -1,0 +1,159 @@
+//! A replica: takes writes, pulls everyone else's, and answers reads.
+//!
+//! Its state is always
+//!
+//! ```text
+//! a snapshot  ⊔  the tides after it  ⊔  its own saved segments that no tide covers yet
+//! ```
+//!
+//! and all of that is in the bucket, so its memory and its disk are only caches. What a read
+//! returns depends on the [`Version`] that it reports, and on nothing else.
+//!
+//! One lock guards the `state`, and is never held across a wait. Around it:
+//!
+//! - `write` stamps a write, pushes it in a segment, and answers once that is in the bucket.
+//! - `pull` applies each tide as it comes.
+//! - `read` waits until the replica is new enough for the caller, then joins the layers.
+//! - `layers` has the snapshot and the tides, and the caches in front of them.
+//! - `keep` moves on to newer snapshots, and maintains the copy on disk of `--hold all`.
+//! - `watch` turns tides into a stream of changed rows.
+//!
+//! Every replica also stands by to gather, in case no compactor is alive.
+
+mod call;
+mod config;
+mod error;
+mod health;
+mod keep;
+mod layers;
+mod pull;
+mod read;
+mod session;
+mod state;
+mod status;
+mod watch;
+mod write;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use object_store::local::LocalFileSystem;
+use parking_lot::Mutex;
+use tidemark_bucket::format::{Gatherer, Manifest, Role};
+use tidemark_bucket::{Bucket, Env, Task};
+use tidemark_compactor::gather::{self, Gathering};
+
+pub use self::call::{Answer, Call, Pull, Version};
+pub use self::config::{Config, Hold};
+pub use self::error::{Error, Outcome, WriteError};
+pub use self::read::{Digest, Page, Scan};
+pub use self::session::Session;
+use self::state::Shared;
+pub use self::status::{LogStatus, SnapshotStatus, Status};
+pub use self::watch::{Bookmark, Event, Watch};
+pub use self::write::Saved;
+
+/// A clean shutdown is a courtesy to the others, and is given up after this long.
+const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(4);
+
+/// A running replica. Clones share it, and dropping the last one stops it as a crash would.
+#[derive(Clone)]
+pub struct Replica {
+    shared: Arc<Shared>,
+    tasks: Arc<Tasks>,
+}
+
+struct Tasks {
+    gathering: Gathering,
+    pushing: Mutex<Option<Task<()>>>,
+    _others: [Task<()>; 3],
+}
+
+impl Replica {
+    /// Starts a replica of the database at `bucket_url`, with its caches in the folder `data`.
+    ///
+    /// It keeps trying while the bucket is unreachable, and returns before the replica has caught
+    /// up: see [`Self::ready`].
+    pub async fn open(
+        bucket_url: &str,
+        data: &Path,
+        config: Config,
+    ) -> tidemark_bucket::Result<Self> {
+        let env = Env::system(1);
+        let unusable = |why: &dyn std::error::Error| {
+            let data = data.display();
+            tidemark_bucket::Error::Misconfigured(format!("cannot keep data in {data}: {why}"))
+        };
+        // A folder of our own, since whatever is in it may be deleted.
+        let folder = data.join("cache");
+        std::fs::create_dir_all(&folder).map_err(|why| unusable(&why))?;
+        let disk = LocalFileSystem::new_with_prefix(folder).map_err(|why| unusable(&why))?;
+        let disk = Bucket::local(Arc::new(disk.with_automatic_cleanup(false)), env.clone());
+        Self::start(Bucket::connect(bucket_url, env)?, disk, config).await
+    }
+
+    /// As [`Self::open`], with any store for a bucket and any for a disk.
+    pub async fn start(
+        bucket: Bucket,
+        disk: Bucket,
+        config: Config,
+    ) -> tidemark_bucket::Result<Self> {
+        let manifest = first_manifest(&bucket).await?;
+        let shared = Arc::new(Shared::new(bucket.clone(), disk, config, manifest));
+        let keeper = keep::Keeper::recover(shared.clone()).await;
+        let follower = pull::follower(&shared);
+
+        let gather = gather::Config {
+            gatherer: Gatherer { role: Role::Replica, name: shared.config.name.as_str().into() },
+            settings: shared.settings,
+            tide_gap: shared.config.tide_gap,
+        };
+        let env = bucket.env();
+        let tasks = Tasks {
+            gathering: Gathering::start(bucket.clone(), follower.progress(), gather),
+            pushing: Mutex::new(Some(env.spawn(write::push_for_ever(shared.clone())))),
+            _others: [
+                env.spawn(pull::pull_for_ever(shared.clone(), follower)),
+                env.spawn(keeper.run()),
+                env.spawn(health::tick_for_ever(shared.clone())),
+            ],
+        };
+        Ok(Self { shared, tasks: Arc::new(tasks) })
+    }
+
+    /// Whether it is caught up and taking writes.
+    pub fn is_ready(&self) -> bool {
+        self.shared.may_write(&mut self.shared.lock(), tokio::time::Instant::now()).is_ok()
+    }
+
+    /// Waits until it is caught up and taking writes.
+    pub async fn ready(&self) {
+        let now = tokio::time::Instant::now;
+        self.shared.wait(|state| self.shared.may_write(state, now()).ok()).await;
+    }
+
+    /// Saves the writes in hand, refuses more, and seals its log, so that it neither holds the
+    /// tidemark back nor leaves anything in the bucket.
+    pub async fn shutdown(&self) {
+        self.shared.lock().closing = true;
+        self.shared.announce();
+        self.shared.push_wanted.notify_one();
+        let pushing = self.tasks.pushing.lock().take();
+        if let Some(pushing) = pushing {
+            tokio::time::timeout(SHUTDOWN_PATIENCE, pushing).await.ok();
+        }
+    }
+}
+
+async fn first_manifest(bucket: &Bucket) -> tidemark_bucket::Result<Arc<Manifest>> {
+    loop {
+        match bucket.open_manifest().await {
+            Err(error @ tidemark_bucket::Error::Unreachable(_)) => {
+                tracing::warn!(%error, "waiting for the bucket");
+                tokio::time::sleep(Duration::from_millis(500)).await;
+            }
+            result => return result.map(|manifest| manifest.value),
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! The read path.
+//!
+//! A read first waits until the replica is new enough for it (`freshness`). It then takes its rows
+//! and its version under one hold of the lock, which is why the two always agree.
+//!
+//! A row that is not cached is fetched as of some tide, with the lock released. By then newer tides
+//! have come, so it is joined with those too before it is cached and shown.
+
+mod freshness;
+mod scan;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_crdt::{Row, RowKey, RowValue, TideNo, limits};
+use tokio::time::{Instant, timeout_at};
+
+pub use self::scan::{Digest, Page, Scan};
+use crate::health::RECENT;
+use crate::layers::{View, noting_fetches};
+use crate::state::{Shared, State};
+use crate::write::OwnOp;
+use crate::{Answer, Call, Error, Replica, Session};
+
+/// A replica that is cut off gives its own disk this long before it calls a row unavailable.
+const PATIENCE_WHEN_CUT_OFF: Duration = Duration::from_millis(500);
+/// After a file was swept from under a read, it tries again this often until a newer snapshot is in.
+const RETRY_EVERY: Duration = Duration::from_millis(250);
+
+/// Some of a read's rows, as they were at the end of `tide`.
+struct InHand {
+    tide: TideNo,
+    rows: Vec<Option<Arc<Row>>>,
+}
+
+impl Replica {
+    /// The rows `keys`, all at one version.
+    pub async fn read(
+        &self,
+        keys: &[RowKey],
+        call: &Call,
+    ) -> Result<Answer<Vec<Option<RowValue>>>, Error> {
+        if keys.len() > limits::ROWS {
+            return Err(Error::Invalid(format!("a read takes up to {} rows", limits::ROWS)));
+        }
+        let (shared, deadline) = (&*self.shared, call.deadline());
+        let attempt = || {
+            shared.with_rows(keys, deadline, |state, mut rows| {
+                if let Some(own) = &state.own {
+                    let overlaid =
+                        |(row, key)| OwnOp::apply_all(row, own.shown_ops(key), state.header.tide);
+                    rows = rows.into_iter().zip(keys).map(overlaid).collect();
+                }
+                shared.answer(state, call, rows)
+            })
+        };
+        let answer = shared.read_when_fresh(call, deadline, attempt).await?;
+        Ok(answer.map(|rows| rows.iter().zip(keys).map(|(row, key)| row.value(key)).collect()))
+    }
+}
+
+impl Shared {
+    /// Runs `attempt` once the replica is new enough for `call`, and again if it gives no answer.
+    async fn read_when_fresh<T, F: Future<Output = Result<Option<Answer<T>>, Error>>>(
+        &self,
+        call: &Call,
+        deadline: Instant,
+        attempt: impl Fn() -> F,
+    ) -> Result<Answer<T>, Error> {
+        let mut cold = false;
+        loop {
+            cold |= self.freshen(call, deadline).await?;
+            let (answer, fetched) = noting_fetches(attempt()).await;
+            cold |= fetched;
+            if let Some(answer) = answer? {
+                return Ok(Answer { cold, ..answer });
+            }
+        }
+    }
+
+    /// Labels `value` as read from `state`. There is no answer if the session is ahead again, as
+    /// it is when the own log that it was shown has just been sealed.
+    fn answer<T>(&self, state: &State, call: &Call, value: T) -> Option<Answer<T>> {
+        let (version, age) = (state.version(), state.health.age()?);
+        let session = Session { database: self.database, tide: version.tide(), plus: version.plus };
+        let answer = Answer { value, version, stale: age > RECENT, age, session, cold: false };
+        state.has_reached(call.session).then_some(answer)
+    }
+
+    /// Calls `finish` under the lock, with the rows `keys` as the tides applied leave them.
+    pub(crate) async fn with_rows<T>(
+        &self,
+        keys: &[RowKey],
+        deadline: Instant,
+        finish: impl FnOnce(&mut State, Vec<Arc<Row>>) -> T,
+    ) -> Result<T, Error> {
+        let mut in_hand = InHand { tide: 0, rows: vec![None; keys.len()] };
+        loop {
+            let view = {
+                let mut state = self.lock();
+                in_hand.refresh(&mut state, keys);
+                if in_hand.rows.iter().all(Option::is_some) {
+                    return Ok(finish(&mut state, in_hand.rows.into_iter().flatten().collect()));
+                }
+                state.layers.view()
+            };
+            // Boxed, so that the warm path does not carry the cold path's state around.
+            Box::pin(self.fetch_missing(&view, keys, &mut in_hand, deadline)).await?;
+        }
+    }
+
+    async fn fetch_missing(
+        &self,
+        view: &View,
+        keys: &[RowKey],
+        in_hand: &mut InHand,
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        let (missing, slots): (Vec<_>, Vec<_>) =
+            keys.iter().zip(&mut in_hand.rows).filter(|(_, row)| row.is_none()).unzip();
+        let fetched = self.read_view(view, deadline, view.rows(&missing)).await?;
+        for (slot, row) in slots.into_iter().zip(fetched.into_iter().flatten()) {
+            *slot = Some(Arc::new(row));
+        }
+        Ok(())
+    }
+
+    /// Runs `read`, which reads from `view`. `None` means that it should be tried with a new view.
+    async fn read_view<T>(
+        &self,
+        view: &View,
+        deadline: Instant,
+        read: impl Future<Output = tidemark_bucket::Result<T>>,
+    ) -> Result<Option<T>, Error> {
+        let hopeless = !view.snapshot.on_disk && self.is_cut_off(&mut self.lock());
+        let limit =
+            if hopeless { deadline.min(Instant::now() + PATIENCE_WHEN_CUT_OFF) } else { deadline };
+        let error = match timeout_at(limit, read).await {
+            Ok(Ok(value)) => return Ok(Some(value)),
+            Ok(Err(error)) => error,
+            Err(_) if !view.snapshot.on_disk && self.is_cut_off(&mut self.lock()) => {
+                return Err(Error::Unavailable("the bucket cannot be reached".into()));
+            }
+            Err(_) => return Err(Error::Timeout),
+        };
+        match error {
+            tidemark_bucket::Error::Gone(_) => self.upkeep_wanted.notify_one(),
+            tidemark_bucket::Error::Corrupt { .. } => {
+                return Err(Error::Corrupt(error.to_string()));
+            }
+            _ => {}
+        }
+        let replaced = |state: &mut State| {
+            (!Arc::ptr_eq(state.layers.snapshot(), &view.snapshot)).then_some(())
+        };
+        self.wait_until(limit.min(Instant::now() + RETRY_EVERY), replaced).await;
+        if Instant::now() >= limit {
+            return Err(Error::Unavailable(error.to_string()));
+        }
+        Ok(None)
+    }
+}
+
+impl InHand {
+    /// Moves to the present: from the cache where it has the row, and otherwise through the tides.
+    fn refresh(&mut self, state: &mut State, keys: &[RowKey]) {
+        for (slot, key) in self.rows.iter_mut().zip(keys) {
+            let older = slot.take();
+            *slot = state.rows.get(key).or_else(|| {
+                let row = state.layers.catch_up(key, older?, self.tide)?;
+                state.rows.insert(key.clone(), row.clone());
+                Some(row)
+            });
+        }
+        self.tide = state.header.tide;
+    }
+}

@@ -1,0 +1,76 @@
+//! Session tokens.
+
+use std::fmt;
+use std::str::FromStr;
+
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use serde::{Serialize, Serializer};
+use tidemark_bucket::Nonce;
+use tidemark_crdt::{Position, TideNo};
+
+use crate::Error;
+
+/// All that a client has written or been shown, in a few dozen characters.
+///
+/// One position is enough. A replica answers only once it has all that the old token names, and
+/// if that was in another's log, it got it from a tide, which the new token covers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Session {
+    pub(crate) database: Nonce,
+    pub(crate) tide: TideNo,
+    /// The last segment shown that the tide does not cover.
+    pub(crate) plus: Option<Position>,
+}
+
+impl fmt::Display for Session {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut bytes = [0; 48];
+        let fields = (self.database, self.tide, self.plus);
+        let length = postcard::to_slice(&fields, &mut bytes).map_err(|_| fmt::Error)?.len();
+        let checksum = crc32fast::hash(&bytes[..length]);
+        bytes[length..][..4].copy_from_slice(&checksum.to_le_bytes());
+        f.write_str(&URL_SAFE_NO_PAD.encode(&bytes[..length + 4]))
+    }
+}
+
+impl FromStr for Session {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let decode = || {
+            let bytes = URL_SAFE_NO_PAD.decode(text).ok()?;
+            let (fields, checksum) = bytes.split_last_chunk()?;
+            let (database, tide, plus) = postcard::from_bytes(fields).ok()?;
+            let intact = crc32fast::hash(fields) == u32::from_le_bytes(*checksum);
+            intact.then_some(Self { database, tide, plus })
+        };
+        let advice =
+            "this is not a session token; send the `session` of the latest answer, unchanged";
+        decode().ok_or_else(|| Error::Invalid(advice.into()))
+    }
+}
+
+impl Serialize for Session {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_token_survives_the_trip_and_notices_tampering() {
+        let plus = Some(Position { log: u32::MAX, seq: u64::MAX });
+        let session = Session { database: Nonce(u64::MAX), tide: u64::MAX, plus };
+        let text = session.to_string();
+        assert_eq!(text.parse(), Ok(session));
+        for at in 0..text.len() {
+            let mut changed = text.clone();
+            changed.replace_range(at..=at, if &text[at..=at] == "A" { "B" } else { "A" });
+            assert!(changed.parse::<Session>().is_err(), "{changed}");
+        }
+    }
+}

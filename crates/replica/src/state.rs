@@ -1,0 +1,160 @@
+//! What a replica's tasks and calls share.
+
+use std::sync::Arc;
+
+use parking_lot::{Mutex, MutexGuard};
+use tidemark_bucket::format::{Header, Manifest, Settings};
+use tidemark_bucket::{Bucket, Nonce};
+use tidemark_crdt::HybridClock;
+use tokio::sync::{Notify, Semaphore};
+use tokio::time::Instant;
+
+use crate::config::Budget;
+use crate::health::Health;
+use crate::layers::{Barrens, Caches, Layers, RowCache, Snapshot};
+use crate::write::OwnLog;
+use crate::{Call, Config, Error, Session, Version};
+
+/// A digest reads every row, so only this many run at once.
+const DIGESTS: usize = 2;
+
+pub(crate) struct Shared {
+    pub bucket: Bucket,
+    pub config: Config,
+    pub budget: Budget,
+    pub database: Nonce,
+    pub settings: Settings,
+    pub caches: Arc<Caches>,
+    state: Mutex<State>,
+    changed: Notify,
+    /// There is something for the next segment.
+    pub push_wanted: Notify,
+    /// The snapshot in use should be looked at now.
+    pub upkeep_wanted: Notify,
+    pub digests: Semaphore,
+}
+
+/// Everything in here describes the same moment: the end of the tide in `header`.
+pub(crate) struct State {
+    pub header: Arc<Header>,
+    pub layers: Layers,
+    pub rows: RowCache,
+    pub barrens: Barrens,
+    /// Absent while joining.
+    pub own: Option<OwnLog>,
+    pub clock: HybridClock,
+    pub health: Health,
+    /// The newest manifest seen, and when. It may be ahead of `header`, or behind `layers`.
+    pub manifest: (Arc<Manifest>, Instant),
+    pub overruled: u64,
+    pub closing: bool,
+}
+
+impl Shared {
+    pub fn new(bucket: Bucket, disk: Bucket, config: Config, manifest: Arc<Manifest>) -> Self {
+        let budget = Budget::of(config.memory);
+        let caches = Arc::new(Caches::new(bucket.clone(), disk, &config, budget));
+        Self {
+            bucket,
+            config,
+            budget,
+            database: manifest.database,
+            settings: manifest.settings,
+            state: Mutex::new(State {
+                header: manifest.header.clone(),
+                layers: Layers::new(Snapshot::in_bucket(&manifest, &caches, None)),
+                rows: RowCache::new(budget.rows),
+                barrens: Barrens::default(),
+                own: None,
+                clock: HybridClock::default(),
+                health: Health::new(),
+                manifest: (manifest, Instant::now()),
+                overruled: 0,
+                closing: false,
+            }),
+            caches,
+            changed: Notify::new(),
+            push_wanted: Notify::new(),
+            upkeep_wanted: Notify::new(),
+            digests: Semaphore::new(DIGESTS),
+        }
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock()
+    }
+
+    /// Tells whoever is in [`Self::wait`] that the state has changed.
+    pub fn announce(&self) {
+        self.changed.notify_waiters();
+    }
+
+    /// Waits until `check` has something to say about the state.
+    pub async fn wait<T>(&self, mut check: impl FnMut(&mut State) -> Option<T>) -> T {
+        loop {
+            let changed = self.changed.notified();
+            if let Some(result) = check(&mut self.lock()) {
+                return result;
+            }
+            changed.await;
+        }
+    }
+
+    /// As [`Self::wait`], giving up at `deadline`.
+    pub async fn wait_until<T>(
+        &self,
+        deadline: Instant,
+        check: impl FnMut(&mut State) -> Option<T>,
+    ) -> Option<T> {
+        tokio::time::timeout_at(deadline, self.wait(check)).await.ok()
+    }
+
+    pub fn is_cut_off(&self, state: &mut State) -> bool {
+        state.health.is_cut_off(self.bucket.last_read())
+    }
+
+    pub fn check_session(&self, call: &Call) -> Result<(), Error> {
+        if call.session.is_some_and(|session| session.database != self.database) {
+            let advice = "this session token is from another database; start a new session";
+            return Err(Error::Invalid(advice.into()));
+        }
+        Ok(())
+    }
+}
+
+impl State {
+    /// What a read would reflect now.
+    pub fn version(&self) -> Version {
+        Version { header: self.header.clone(), plus: self.own.as_ref().and_then(OwnLog::shown) }
+    }
+
+    /// Whether the replica has all that `session` has been shown.
+    pub fn has_reached(&self, session: Option<Session>) -> bool {
+        let Some(session) = session else { return true };
+        let has = |position| {
+            self.header.vector.includes(position)
+                || self.own.as_ref().is_some_and(|own| own.has_saved(position))
+        };
+        self.header.tide >= session.tide && session.plus.is_none_or(has)
+    }
+
+    /// Forgets all but the own log, and goes on from `snapshot`, whose last tide has `header`.
+    ///
+    /// Nothing cached may stay. A row that was deleted in the tides skipped would come back, since
+    /// its tombstone may be gone from the snapshot.
+    pub fn start_over(&mut self, header: Arc<Header>, snapshot: Snapshot) {
+        self.layers = Layers::new(snapshot);
+        self.rows.clear();
+        self.barrens = Barrens::default();
+        self.move_to(header);
+    }
+
+    /// Makes `header` the present, and lets go of the own segments that it covers.
+    pub fn move_to(&mut self, header: Arc<Header>) {
+        self.own.take_if(|own| header.vector.is_retired(own.id()));
+        if let Some(own) = &mut self.own {
+            own.on_tide(&header);
+        }
+        self.header = header;
+    }
+}

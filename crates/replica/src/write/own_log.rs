@@ -1,0 +1,266 @@
+//! The replica's own log, from stamping a write until the tidemark has passed it. No I/O.
+//!
+//! ```text
+//!  … covered by a tide │ saved, and shown on top of the tides │ being pushed │ open
+//!               `covered`                                `saved`
+//! ```
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidemark_bucket::format::{Header, Pulse, Segment};
+use tidemark_bucket::table::KeyRange;
+use tidemark_crdt::{Batch, Change, LogId, Op, Position, RowKey, Seq, TideNo, Tombstone, Write};
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use super::overlay::{Overlay, OwnOp};
+use crate::health::CAUGHT_UP;
+
+/// The memory that an operation takes here, besides its text.
+const OP_OVERHEAD: usize = 300;
+/// Covered writes are remembered only in order to report those overruled, and only up to this.
+const REMEMBERED: usize = 8 << 20;
+
+/// What became of a stamped write. If the sender is dropped instead, nobody knows.
+pub(crate) enum Fate {
+    Saved,
+    Refused,
+}
+
+pub(crate) struct Receipt {
+    pub position: Position,
+    pub seen: TideNo,
+    pub fate: oneshot::Receiver<Fate>,
+}
+
+#[derive(Default)]
+struct OwnSegment {
+    writes: Vec<Arc<Write>>,
+    waiters: Vec<oneshot::Sender<Fate>>,
+    memory: usize,
+    /// When it was sent and what was sent, until a tide covers it.
+    sent: Option<(Instant, Bytes)>,
+    /// The tide that covered it.
+    landed: Option<TideNo>,
+}
+
+impl OwnSegment {
+    fn settle(&mut self, fate: fn() -> Fate) {
+        for waiter in self.waiters.drain(..) {
+            waiter.send(fate()).ok();
+        }
+    }
+}
+
+pub(crate) struct OwnLog {
+    id: LogId,
+    /// The segments sent and still remembered, the first of which is number `oldest`.
+    segments: VecDeque<OwnSegment>,
+    oldest: Seq,
+    open: OwnSegment,
+    wants_drain: bool,
+    covered: Seq,
+    saved: Seq,
+    /// The last saved segment that had any writes.
+    last_with_writes: Seq,
+    overlay: Overlay,
+    uncovered_memory: usize,
+    covered_memory: usize,
+    /// The remembered writes that were already reported as overruled.
+    overruled: Vec<(Seq, Arc<Write>)>,
+}
+
+impl OwnLog {
+    pub fn new(id: LogId) -> Self {
+        Self {
+            id,
+            segments: VecDeque::new(),
+            oldest: 1,
+            open: OwnSegment::default(),
+            wants_drain: false,
+            covered: 0,
+            saved: 0,
+            last_with_writes: 0,
+            overlay: Overlay::default(),
+            uncovered_memory: 0,
+            covered_memory: 0,
+            overruled: Vec::new(),
+        }
+    }
+
+    pub fn id(&self) -> LogId {
+        self.id
+    }
+
+    /// Where the open segment will go.
+    pub fn next_position(&self) -> Position {
+        Position { log: self.id, seq: self.oldest + self.segments.len() as Seq }
+    }
+
+    fn segment(&self, seq: Seq) -> Option<&OwnSegment> {
+        self.segments.get(seq.checked_sub(self.oldest)? as usize)
+    }
+
+    fn segment_mut(&mut self, seq: Seq) -> &mut OwnSegment {
+        &mut self.segments[(seq - self.oldest) as usize]
+    }
+
+    pub fn has_room_for(&self, batch: &Batch, budget: usize) -> bool {
+        self.uncovered_memory + memory_of(batch.ops()) <= budget
+    }
+
+    pub fn append(&mut self, write: Write) -> Receipt {
+        let (position, write) = (self.next_position(), Arc::new(write));
+        let (waiter, fate) = oneshot::channel();
+        let receipt = Receipt { position, seen: write.seen, fate };
+        self.overlay.add(position, &write);
+        self.open.memory += memory_of(&write.ops);
+        self.uncovered_memory += memory_of(&write.ops);
+        self.open.writes.push(write);
+        self.open.waiters.push(waiter);
+        receipt
+    }
+
+    /// Has the next segment ask the gatherer for a drain, and says where that will be.
+    pub fn ask_for_drain(&mut self) -> Position {
+        self.wants_drain = true;
+        self.next_position()
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        self.wants_drain || !self.open.writes.is_empty()
+    }
+
+    /// Closes the open segment. `floor` is the last tide applied: every write stamped so far is in
+    /// this segment or before it, and every later one will have seen that tide.
+    pub fn cut(&mut self, floor: TideNo, pulse: Pulse) -> (Position, Bytes) {
+        let position = self.next_position();
+        let mut segment = std::mem::take(&mut self.open);
+        let (writes, wants_drain) = (segment.writes.clone(), std::mem::take(&mut self.wants_drain));
+        let bytes = Segment { pulse, floor, wants_drain, writes }.encode(position);
+        segment.sent = Some((Instant::now(), bytes.clone()));
+        self.segments.push_back(segment);
+        (position, bytes)
+    }
+
+    /// Notes that every segment up to `upto` is in the bucket, and tells their writers.
+    pub fn acknowledge(&mut self, upto: Seq) {
+        for seq in self.saved + 1..=upto {
+            self.saved = seq;
+            let segment = self.segment_mut(seq);
+            segment.settle(|| Fate::Saved);
+            if !segment.writes.is_empty() {
+                self.last_with_writes = seq;
+            }
+        }
+    }
+
+    pub fn has_saved(&self, position: Position) -> bool {
+        position.log == self.id && position.seq <= self.saved
+    }
+
+    /// Whether a segment has gone unanswered for so long that more writes would only pile up.
+    pub fn is_stuck(&self) -> bool {
+        let sent = self.segment(self.saved + 1).and_then(|segment| segment.sent.as_ref());
+        sent.is_some_and(|(at, _)| at.elapsed() > CAUGHT_UP)
+    }
+
+    /// The saved segment that the gatherer needs next, when it was sent, and its bytes.
+    pub fn first_uncovered(&self) -> Option<(Position, Instant, Bytes)> {
+        let position = Position { log: self.id, seq: self.covered + 1 };
+        let (sent, bytes) = self.segment(position.seq)?.sent.clone()?;
+        self.has_saved(position).then_some((position, sent, bytes))
+    }
+
+    /// Notes which segments are in the tide with `header`, or before it.
+    pub fn note_landed(&mut self, header: &Header) {
+        let Some(&covered) = header.vector.logs.get(&self.id) else { return };
+        // A tide can overtake the answer to a PUT, and is just as good a proof.
+        self.acknowledge(covered);
+        for seq in self.covered + 1..=covered {
+            let segment = self.segment_mut(seq);
+            (segment.landed, segment.sent) = (Some(header.tide), None);
+            let memory = segment.memory;
+            self.uncovered_memory -= memory;
+            self.covered_memory += memory;
+        }
+        self.covered = covered;
+    }
+
+    /// Stops showing what `header` covers, and forgets what no delete can still be concurrent with.
+    pub fn on_tide(&mut self, header: &Header) {
+        self.note_landed(header);
+        while let Some(segment) = self.segments.pop_front_if(|segment| {
+            segment
+                .landed
+                .is_some_and(|at| at <= header.tidemark || self.covered_memory > REMEMBERED)
+        }) {
+            segment.writes.iter().for_each(|write| self.overlay.forget(write));
+            self.covered_memory -= segment.memory;
+            self.oldest += 1;
+        }
+        self.overruled.retain(|(seq, _)| *seq >= self.oldest);
+    }
+
+    /// The last segment that reads show on top of the tides, if any.
+    pub fn shown(&self) -> Option<Position> {
+        let seq = self.last_with_writes;
+        (seq > self.covered).then_some(Position { log: self.id, seq })
+    }
+
+    /// The operations on `key` that reads show on top of the tides.
+    pub fn shown_ops(&self, key: &RowKey) -> impl Iterator<Item = &OwnOp> + use<'_> {
+        self.overlay.ops(key.as_bytes(), self.covered, self.saved)
+    }
+
+    /// The same, for the rows within `keys`, leaving out the segments up to `after`.
+    pub fn shown_rows(&self, keys: &KeyRange, after: Seq) -> Vec<(RowKey, Vec<OwnOp>)> {
+        self.overlay.rows(keys, self.covered.max(after), self.saved)
+    }
+
+    /// The operations on `key` that the next write has seen besides the tides, saved or not.
+    pub fn stamped_ops(&self, key: &RowKey) -> impl Iterator<Item = &OwnOp> + use<'_> {
+        self.overlay.ops(key.as_bytes(), self.covered, Seq::MAX)
+    }
+
+    /// Logs each write to `key` that a new tide's `tombstone` overrules, and counts them.
+    pub fn report_overruled(&mut self, key: &[u8], tombstone: Tombstone) -> u64 {
+        if tombstone.log == self.id && tombstone.other_tide == 0 {
+            return 0;
+        }
+        // No write stamped so far has seen this tide. What is left is whether the delete saw it.
+        let before = self.overruled.len();
+        for op in self.overlay.ops(key, 0, Seq::MAX) {
+            let landed = self.segment(op.position.seq).and_then(|segment| segment.landed);
+            let concurrent = landed.is_none_or(|landed| landed > tombstone.least_seen);
+            let reported = || self.overruled.iter().rev().any(|(_, w)| Arc::ptr_eq(w, &op.write));
+            if concurrent && *op.change() != Change::Delete && !reported() {
+                let (row, seq) = (RowKey::from_bytes(key).ok(), op.position.seq);
+                tracing::info!(?row, log = self.id, seq, "a concurrent delete overruled a write");
+                self.overruled.push((seq, op.write.clone()));
+            }
+        }
+        (self.overruled.len() - before) as u64
+    }
+
+    /// Tells the writers of segment `first` and all after it that their writes will never appear.
+    pub fn refuse_from(&mut self, first: Seq) {
+        let skipped = first.saturating_sub(self.oldest) as usize;
+        for segment in self.segments.iter_mut().skip(skipped).chain([&mut self.open]) {
+            segment.settle(|| Fate::Refused);
+        }
+    }
+}
+
+/// However a log ends, what was never sent is refused, and the rest is unknown.
+impl Drop for OwnLog {
+    fn drop(&mut self) {
+        self.refuse_from(self.next_position().seq);
+    }
+}
+
+fn memory_of(ops: &[Op]) -> usize {
+    ops.iter().map(|op| op.size() + OP_OVERHEAD).sum()
+}

@@ -1,0 +1,239 @@
+//! The life of a log: join, push segments until a seal ends it, tidy up, and join again.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::{FuturesOrdered, FuturesUnordered};
+use futures::{FutureExt, StreamExt};
+use tidemark_bucket::format::{Join, Pulse, Seal};
+use tidemark_bucket::log::{Holder, fill};
+use tidemark_bucket::{Bucket, Folder, Key, Nonce, Result};
+use tidemark_crdt::{LogId, Position, TideNo};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::OwnLog;
+use crate::health::CAUGHT_UP;
+use crate::state::Shared;
+
+const PUSH_GAP: Duration = Duration::from_millis(100);
+/// Segments being stored at once.
+const PIPELINE: usize = 32;
+/// After this many segments with no pause between them, the log calls itself steady.
+const STEADY_AFTER: u32 = 5;
+const REPEAT_JOIN_EVERY: Duration = Duration::from_secs(2);
+/// A saved segment that no tide has covered after this long is checked for damage.
+const SUSPECT_AFTER: Duration = Duration::from_secs(2);
+const LONGEST_HEARTBEAT: Duration = Duration::from_secs(10);
+
+/// Returns only after a clean shutdown.
+pub(crate) async fn push_for_ever(shared: Arc<Shared>) {
+    let mut tidying = FuturesUnordered::new();
+    while !shared.lock().closing {
+        let life = async {
+            let (log, nonce) = join(&shared).await?;
+            let join = [Key::Join(nonce)];
+            // Left lying, the join could be admitted a second time.
+            futures::join!(Pusher::new(&shared).run(), shared.bucket.delete(&join).map(drop));
+            Some(log)
+        };
+        let mut life = std::pin::pin!(life);
+        let ended = loop {
+            tokio::select! {
+                biased;
+                ended = &mut life => break ended,
+                Some(()) = tidying.next() => {}
+            }
+        };
+        tidying.extend(ended.map(|log| delete_seals(&shared, log)));
+    }
+    tidying.count().await;
+}
+
+/// Asks for a log until a tide grants one, or the replica shuts down.
+async fn join(shared: &Shared) -> Option<(LogId, Nonce)> {
+    let nonce = Nonce(shared.bucket.env().random());
+    let config = &shared.config;
+    let join = Join { name: config.name.as_str().into(), region: config.region.as_str().into() };
+    let ask = async {
+        loop {
+            let asked = shared.bucket.put(Key::Join(nonce), join.encode(nonce)).await.is_ok();
+            sleep(if asked { REPEAT_JOIN_EVERY } else { REPEAT_JOIN_EVERY / 10 }).await;
+            // While behind, we cannot tell whether we have been admitted already.
+            shared.wait(|state| state.health.age().filter(|&age| age <= CAUGHT_UP)).await;
+        }
+    };
+    let admitted = shared.wait(|state| {
+        let log = state.header.log_of(nonce);
+        state.own = log.map(OwnLog::new);
+        (log.is_some() || state.closing).then_some(log)
+    });
+    let log = tokio::select! {
+        biased;
+        log = admitted => log,
+        never = ask => never,
+    };
+    match log {
+        Some(log) => tracing::info!(log, "joined"),
+        None => shared.bucket.delete(&[Key::Join(nonce)]).await.unwrap_or(()),
+    }
+    shared.announce();
+    Some((log?, nonce))
+}
+
+/// Pushes the segments of one log.
+struct Pusher<'a> {
+    shared: &'a Shared,
+    gap: Duration,
+    origin: Instant,
+    last_push: Option<Instant>,
+    back_to_back: u32,
+    /// When an idle log next pushes an empty segment, to raise its floor from `floor`.
+    heartbeat: Instant,
+    floor: TideNo,
+}
+
+impl<'a> Pusher<'a> {
+    fn new(shared: &'a Shared) -> Self {
+        let (gap, origin) = (shared.config.push_gap.unwrap_or(PUSH_GAP), Instant::now());
+        let heartbeat = origin + Self::heartbeat_every(shared);
+        Self { shared, gap, origin, last_push: None, back_to_back: 0, heartbeat, floor: 0 }
+    }
+
+    fn heartbeat_every(shared: &Shared) -> Duration {
+        LONGEST_HEARTBEAT.min(shared.settings.retire_after / 6)
+    }
+
+    /// Returns when the log has ended, and no write of it will ever be acknowledged again.
+    async fn run(mut self) {
+        let (shared, bucket) = (self.shared, &self.shared.bucket);
+        let mut storing = FuturesOrdered::new();
+        let mut mending = std::pin::pin!(mend_for_ever(shared));
+        loop {
+            let (unsent, closing) = {
+                let state = shared.lock();
+                let Some(own) = &state.own else {
+                    return tracing::warn!("this replica's log was retired");
+                };
+                (own.has_unsent(), state.closing)
+            };
+            if closing && !unsent && storing.is_empty() {
+                return seal_own_log(shared).await;
+            }
+            let earliest = self.last_push.map_or(self.origin, |last| last + self.gap);
+            let due = if unsent { earliest } else { earliest.max(self.heartbeat) };
+            let may_push = storing.len() < PIPELINE;
+            tokio::select! {
+                biased;
+                // In order: a slot counts only when all before it do.
+                Some((position, holder)) = storing.next() => {
+                    if !on_stored(shared, position, holder) {
+                        drop(storing);
+                        return end_at(shared, position, holder).await;
+                    }
+                }
+                // A timer would round a push that is already due up to the next millisecond.
+                () = async { if due > Instant::now() { sleep_until(due).await } }, if may_push => {
+                    if let Some((position, bytes)) = self.cut(due) {
+                        let store = fill(bucket, Key::Segment(position), bytes);
+                        storing.push_back(store.map(move |holder| (position, holder)));
+                    }
+                }
+                () = shared.push_wanted.notified() => {}
+                () = &mut mending => {}
+            }
+        }
+    }
+
+    fn cut(&mut self, due: Instant) -> Option<(Position, Bytes)> {
+        let now = Instant::now();
+        let mut state = self.shared.lock();
+        let floor = state.header.tide;
+        let own = state.own.as_mut()?;
+        self.heartbeat = now + Self::heartbeat_every(self.shared);
+        if !own.has_unsent() && floor == self.floor {
+            return None;
+        }
+        // Pushes that follow one another keep to an exact beat, for the gatherer to time its probes by.
+        let on_the_beat = own.has_unsent() && self.last_push.is_some() && now - due < self.gap / 10;
+        let at = if on_the_beat { due } else { now };
+        self.back_to_back = if on_the_beat { self.back_to_back + 1 } else { self.back_to_back / 2 };
+        self.back_to_back = self.back_to_back.min(2 * STEADY_AFTER);
+        (self.last_push, self.floor) = (Some(at), floor);
+        let pulse = Pulse {
+            at_ms: (at - self.origin).as_millis() as u64,
+            gap_ms: self.gap.as_millis().try_into().unwrap_or(u16::MAX),
+            steady: self.back_to_back >= STEADY_AFTER,
+            spread_ms: 0,
+        };
+        Some(own.cut(floor, pulse))
+    }
+}
+
+/// Says whether the log goes on.
+fn on_stored(shared: &Shared, position: Position, holder: Holder) -> bool {
+    let mut state = shared.lock();
+    let Some(own) = &mut state.own else { return false };
+    if holder == Holder::Us {
+        own.acknowledge(position.seq);
+        shared.announce();
+    }
+    // If a tide has covered the slot, whatever is in it now came after our segment was swept.
+    own.has_saved(position)
+}
+
+/// Ends the log at a slot that something else holds, and tells the waiting writes what is known.
+async fn end_at(shared: &Shared, position: Position, holder: Holder) {
+    let Some(mut own) = shared.lock().own.take() else { return };
+    tracing::warn!(log = position.log, seq = position.seq, "this replica's log was sealed");
+    own.refuse_from(own.next_position().seq);
+    // The seal may be false: put there by a sleeper, after our segment was absorbed and swept.
+    if let Holder::Seal(_) = holder
+        && let Ok(manifest) = shared.bucket.manifest().await
+        && !manifest.value.header.vector.includes(position)
+    {
+        own.refuse_from(position.seq);
+    }
+}
+
+async fn seal_own_log(shared: &Shared) {
+    let Some(own) = shared.lock().own.take() else { return };
+    let key = Key::Segment(own.next_position());
+    fill(&shared.bucket, key, Seal::FINAL.encode(key)).await;
+}
+
+/// A seal is there to stop the log's owner, so only the owner can tell when it is needed no more:
+/// once it has stopped acknowledging, and the gatherer has read the seal.
+async fn delete_seals(shared: &Shared, log: LogId) {
+    shared.wait(|state| state.header.vector.is_retired(log).then_some(())).await;
+    let attempt = async || {
+        let objects = shared.bucket.list(Folder::Log(log), usize::MAX).await?;
+        let seals = objects.iter().filter(|object| object.size <= Seal::SIZE);
+        shared.bucket.delete(&seals.map(|seal| seal.key).collect::<Vec<_>>()).await
+    };
+    while attempt().await.is_err() {
+        sleep(Duration::from_secs(1)).await;
+    }
+}
+
+/// A damaged segment stops its log, and until a tide covers it we have the only good copy.
+async fn mend_for_ever(shared: &Shared) {
+    loop {
+        sleep(SUSPECT_AFTER / 2).await;
+        let waiting = shared.lock().own.as_ref().and_then(OwnLog::first_uncovered);
+        if let Some((position, sent, bytes)) = waiting
+            && sent.elapsed() > SUSPECT_AFTER
+        {
+            mend(&shared.bucket, Key::Segment(position), bytes).await.ok();
+        }
+    }
+}
+
+async fn mend(bucket: &Bucket, key: Key, bytes: Bytes) -> Result<()> {
+    let Some(held) = bucket.get_versioned(key).await? else { return Ok(()) };
+    if held.value != bytes && Seal::decode(key, &held.value).is_err() {
+        tracing::warn!(%key, "writing a damaged segment again");
+        bucket.swap(key, bytes, &held.revision).await?;
+    }
+    Ok(())
+}
