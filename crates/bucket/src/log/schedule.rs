@@ -306,3 +306,6 @@ impl Schedule {
         *self = Self { offset, ..Self::new(head, self.probing, self.widest_window) };
     }
 }
+
+#[cfg(test)]
+mod tests;

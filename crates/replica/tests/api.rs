@@ -1,0 +1,137 @@
+//! The embedded API, with no compactor, on a distant in-memory bucket and a virtual clock.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
+use serde_json::{Value, json};
+use tidemark_bucket::format::Settings;
+use tidemark_bucket::{Bucket, Env, Folder};
+use tidemark_crdt::{Batch, JsonOp, RowKey};
+use tidemark_replica::{Call, Config, Error, Event, Hold, Outcome, Pull, Replica, Scan, Session};
+
+async fn two_replicas() -> (Bucket, [Replica; 2]) {
+    let store = InMemory::new();
+    let connect = |millis| {
+        let wait = Duration::from_millis(millis);
+        let delays = ThrottleConfig {
+            wait_get_per_call: wait,
+            wait_put_per_call: wait,
+            ..Default::default()
+        };
+        Bucket::new(Arc::new(ThrottledStore::new(store.clone(), delays)), Env::system(1))
+    };
+    tidemark_bucket::init(&connect(0), Settings::default()).await.unwrap();
+    let start = async |millis| {
+        let disk = Bucket::local(Arc::new(InMemory::new()), Env::system(1));
+        let config = Config { hold: Hold::Hot, ..Config::default() };
+        Replica::start(connect(millis), disk, config).await.unwrap()
+    };
+    let replicas = [start(80).await, start(300).await];
+    for replica in &replicas {
+        replica.ready().await;
+    }
+    (connect(0), replicas)
+}
+
+fn batch(ops: Value) -> Batch {
+    let ops: Vec<JsonOp> = serde_json::from_str(&ops.to_string()).unwrap();
+    Batch::new(ops.into_iter().map(|op| op.try_into().unwrap()).collect()).unwrap()
+}
+
+fn incr(key: &str) -> Value {
+    json!({"op": "incr", "table": "t", "key": key, "field": "n", "by": 1})
+}
+
+fn delete(key: &str) -> Value {
+    json!({"op": "delete", "table": "t", "key": key})
+}
+
+fn after(session: Session) -> Call {
+    Call { session: Some(session), ..Call::default() }
+}
+
+async fn save(replica: &Replica, ops: Value, call: &Call) -> Call {
+    after(replica.write(batch(ops), false, call).await.unwrap().session)
+}
+
+async fn count(replica: &Replica, key: &str, call: &Call) -> Option<i128> {
+    let mut rows = replica.read(&[RowKey::new("t", key).unwrap()], call).await.unwrap().value;
+    rows.remove(0).map(|row| row.counters["n"])
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_session_and_a_strong_read_both_see_a_write_from_elsewhere() {
+    let (_, [near, far]) = two_replicas().await;
+    let session = save(&far, json!([incr("a")]), &Call::default()).await;
+    assert_eq!(count(&near, "a", &session).await, Some(1));
+
+    save(&near, json!([incr("a")]), &Call::default()).await;
+    assert_eq!(count(&far, "a", &Call { pull: Pull::Strong, ..Call::default() }).await, Some(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_overrules_a_concurrent_write_and_if_exists_cannot_undo_it() {
+    let (_, [near, far]) = two_replicas().await;
+    let fresh = Call::default();
+    let (deleted, overruled) = tokio::join!(
+        save(&near, json!([delete("a")]), &fresh),
+        save(&far, json!([incr("a")]), &fresh)
+    );
+    assert_eq!(count(&near, "a", &overruled).await, None);
+    assert_eq!(count(&far, "a", &deleted).await, None);
+    assert_eq!(far.status().overruled_writes, 1);
+
+    let failure = far.write(batch(json!([incr("a")])), true, &deleted).await.unwrap_err();
+    assert!(matches!((failure.outcome, failure.error), (Outcome::Refused, Error::NoSuchRow(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scan_finds_a_row_that_is_written_among_many_deleted_ones() {
+    let (_, [near, far]) = two_replicas().await;
+    let keys: Vec<_> = (0..1000).map(|n| format!("k{n:04}")).collect();
+    let session = save(&near, keys.iter().map(|key| incr(key)).collect(), &Call::default()).await;
+    let session = save(&near, keys[..998].iter().map(|key| delete(key)).collect(), &session).await;
+    let scan = Scan { prefix: RowKey::prefix("t", "k").unwrap(), after: None, limit: 1 };
+    let first = async |call| far.scan(&scan, call).await.unwrap().value.next.unwrap();
+    assert_eq!(first(&session).await, "k0998");
+    assert_eq!(first(&session).await, "k0998");
+
+    let from_elsewhere = save(&near, json!([incr("k0700")]), &session).await;
+    assert_eq!(first(&from_elsewhere).await, "k0700");
+    let from_here = save(&far, json!([incr("k0300")]), &from_elsewhere).await;
+    assert_eq!(first(&from_here).await, "k0300");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_resumes_on_another_replica() {
+    let (_, [near, far]) = two_replicas().await;
+    let (prefix, fresh) = (RowKey::prefix("t", "").unwrap(), Call::default());
+    let next_change = async |watch: &mut tidemark_replica::Watch| loop {
+        match watch.next().await.unwrap() {
+            Event::Change { key, bookmark, .. } => break (key, bookmark),
+            Event::Reset { .. } => panic!("nothing was missed"),
+            _ => {}
+        }
+    };
+    let mut watch = near.watch(prefix.clone(), None, &fresh).await.unwrap();
+    save(&far, json!([incr("first")]), &fresh).await;
+    let (key, bookmark) = next_change(&mut watch).await;
+    assert_eq!(key.key(), "first");
+
+    save(&near, json!([incr("second")]), &fresh).await;
+    let mut watch = far.watch(prefix, Some(bookmark), &fresh).await.unwrap();
+    assert_eq!(next_change(&mut watch).await.0.key(), "second");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_clean_shutdown_leaves_neither_a_log_nor_a_seal() {
+    let (bucket, [near, far]) = two_replicas().await;
+    let (leaver, stayer) = if near.status().gathering { (far, near) } else { (near, far) };
+    leaver.shutdown().await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(stayer.status().logs.len(), 1);
+    let objects = bucket.list(Folder::Logs, 100).await.unwrap();
+    assert!(objects.iter().all(|object| object.size > tidemark_bucket::format::Seal::SIZE));
+}
