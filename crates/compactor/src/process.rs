@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_bucket::format::{Gatherer, Manifest, Role};
-use tidemark_bucket::log::{Follower, Step};
+use tidemark_bucket::log::{CatchUp, Follower, Step};
 use tidemark_bucket::{Bucket, Error, Result, Task};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -16,7 +16,7 @@ use crate::{Effort, Status};
 
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// A compactor that wakes from a freeze has no use for tides that another has folded.
-const LONGEST_REPLAY: Duration = Duration::from_secs(10);
+const CATCH_UP: CatchUp = CatchUp { window: 128, longest_replay: Duration::from_secs(10) };
 /// Giving up the epoch only saves a successor some waiting, so it is not worth waiting long for.
 const FAREWELL: Duration = Duration::from_secs(2);
 
@@ -53,8 +53,8 @@ impl Compactor {
         let (board, recent) = (Board::new(name.clone(), &manifest), Recent::new(&manifest.header));
         let env = gather_bucket.env().clone();
 
-        let mut follower = Follower::new(gather_bucket.clone(), manifest.header.clone());
-        follower.leap_when_behind(LONGEST_REPLAY);
+        let follower =
+            Follower::catching_up(gather_bucket.clone(), manifest.header.clone(), CATCH_UP);
         let gatherer = Gatherer { role: Role::Compactor, name: name.as_str().into() };
         let config = gather::Config { gatherer, settings: manifest.settings, tide_gap };
         let gathering = Gathering::start(gather_bucket.clone(), follower.progress(), config);
