@@ -57,9 +57,10 @@ impl Offset {
         self.searching
     }
 
-    /// The reader has caught up with the log, so the bound so far is within a gap of the truth.
-    pub fn lock(&mut self) {
-        self.locked = self.value.is_finite();
+    /// A probe sent `delay` after its entry missed. If the bound so far is within `precision` of
+    /// that, it is good enough to go by.
+    pub fn lock_near(&mut self, delay: Ms, precision: Ms) {
+        self.locked |= self.value - delay <= precision;
     }
 
     /// A probe sent `delay` after its entry found it.

@@ -71,6 +71,8 @@ pub(super) struct Schedule {
     head: u64,
     /// That of the slot before `head`.
     pulse: Option<Pulse>,
+    /// When the probe that found that slot was sent.
+    last_found: Ms,
     offset: Offset,
     slots: BTreeMap<u64, Asked>,
     window: u64,
@@ -87,6 +89,7 @@ impl Schedule {
             probing,
             head,
             pulse: None,
+            last_found: Ms::NEG_INFINITY,
             offset: Offset::new(match probing {
                 Probing::Creeping => Steps::RARELY_MISS,
                 Probing::Scouted => Steps::MEDIAN,
@@ -112,7 +115,7 @@ impl Schedule {
 
     /// When `head` can be fetched at the earliest, if that is known.
     pub fn head_due(&self) -> Option<Ms> {
-        Some(self.due(self.head)).filter(|due| due.is_finite())
+        self.pulse.and(self.offset.get()).map(|_| self.due(self.head))
     }
 
     /// Asks that `clear_at` reach `now` as soon as it can.
@@ -161,10 +164,11 @@ impl Schedule {
         }
     }
 
-    /// When to probe for `slot` if the log keeps its rhythm. Long ago, if that is not known.
+    /// When to probe for `slot` if the log keeps its rhythm. Until that has been learnt, every
+    /// find makes all later slots due.
     fn due(&self, slot: u64) -> Ms {
         let (Some(pulse), Some(offset)) = (self.pulse, self.offset.get()) else {
-            return Ms::NEG_INFINITY;
+            return self.last_found;
         };
         pulse.at_ms as Ms + (slot + 1 - self.head) as Ms * self.gap() + offset + self.margin()
     }
@@ -259,8 +263,8 @@ impl Schedule {
     fn look_at_head(&mut self) {
         let Some(sent) = self.slots.get(&self.head).and_then(|head| head.missed[0]) else { return };
         self.clear_at = self.clear_at.max(sent);
-        if self.pulse.is_some_and(|pulse| pulse.steady) {
-            self.offset.lock();
+        if let Some(pulse) = self.pulse.filter(|pulse| pulse.steady) {
+            self.offset.lock_near(sent - pulse.at_ms as Ms - self.gap(), 2.0 * self.gap());
         }
     }
 
@@ -269,9 +273,9 @@ impl Schedule {
         let asked = self.slots.remove(&self.head).unwrap_or_default();
         let sent = asked.found.expect("only a slot that was found is handed over");
         self.learn(&asked, sent, pulse.at_ms as Ms);
-        (self.head, self.pulse) = (self.head + 1, Some(pulse));
+        (self.head, self.pulse, self.last_found) = (self.head + 1, Some(pulse), sent);
 
-        let behind = asked.missed[0].is_none() && self.due(self.head) < sent;
+        let behind = asked.missed[0].is_none() && self.due(self.head) <= sent;
         self.window = match (behind, pulse.steady) {
             (true, _) => (self.window * 2).min(self.widest_window),
             (false, true) => STEADY_WINDOW,
@@ -284,8 +288,8 @@ impl Schedule {
     fn learn(&mut self, asked: &Asked, found: Ms, stored: Ms) {
         let Some(offset) = self.offset.get() else {
             self.offset.hit(found - stored);
-            if asked.missed[0].is_some_and(|missed| found - missed <= 2.0 * self.gap()) {
-                self.offset.lock();
+            if let Some(missed) = asked.missed[0] {
+                self.offset.lock_near(missed - stored, 2.0 * self.gap());
             }
             return;
         };

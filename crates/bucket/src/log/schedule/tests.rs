@@ -83,7 +83,7 @@ fn a_distant_reader_never_misses_a_steady_log() {
 fn a_near_reader_rarely_misses_and_needs_no_scouts() {
     let outcome = read(Probing::Creeping, 40, &Vec::from_iter(0..4000), 200, 0);
     assert!(outcome.wait(0.97) <= 20, "{}", outcome.wait(0.97));
-    assert!(outcome.requests < 3800 * 103 / 100, "{}", outcome.requests);
+    assert!(outcome.requests < 3800 * 105 / 100, "{}", outcome.requests);
 }
 
 #[test]
