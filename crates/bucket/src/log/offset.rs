@@ -24,8 +24,8 @@ pub(super) struct Steps {
 }
 
 impl Steps {
-    /// Settles where about one probe in a hundred misses.
-    pub const RARELY_MISS: Self = Self { up: 6.0, down: 0.04, patience: 60.0 };
+    /// Settles where fewer than one probe in a hundred misses.
+    pub const RARELY_MISS: Self = Self { up: 8.0, down: 0.02, patience: 60.0 };
     /// Settles where half of the probes miss.
     pub const MEDIAN: Self = Self { up: 0.4, down: 0.4, patience: 3.0 };
 }

@@ -208,15 +208,17 @@ impl Schedule {
         if !self.expects(slot) {
             return None;
         }
-        let Some(sent) = asked.last_sent.filter(|sent| sent + TOLERANCE >= due) else {
+        // The estimate moves a little all the time, and that must not repeat the probes in flight.
+        let this_beat = due - self.gap() / 2.0;
+        let Some(sent) = asked.last_sent.filter(|&sent| sent >= this_beat) else {
             return Some(due);
         };
-        match (self.is_steady(), asked.misses_since(due)) {
+        match (self.is_steady(), asked.misses_since(this_beat)) {
             (true, 0) => None,
             (true, 1..=MISSES_UNTIL_QUIET) => (asked.in_flight == 0).then_some(now),
             _ if slot != self.head => None,
             _ if due.is_finite() => {
-                let beats = ((sent + TOLERANCE - due) / self.gap()).floor() + 1.0;
+                let beats = ((sent - due) / self.gap()).round() + 1.0;
                 Some(due + beats * self.gap())
             }
             _ => Some(sent + self.gap()),
@@ -297,7 +299,9 @@ impl Schedule {
         match (misses, asked.scout) {
             (0, Some((sent, Some(true)))) => self.offset.hit(sent - stored),
             (0, Some((sent, Some(false)))) => self.offset.miss(sent - stored),
-            (0, _) => self.offset.hit(found - stored),
+            (0, _) if asked.missed[0].is_none() || !self.is_steady() => {
+                self.offset.hit(found - stored)
+            }
             (1, _) => self.offset.miss(offset),
             _ => {}
         }

@@ -83,7 +83,7 @@ fn a_distant_reader_never_misses_a_steady_log() {
 fn a_near_reader_rarely_misses_and_needs_no_scouts() {
     let outcome = read(Probing::Creeping, 40, &Vec::from_iter(0..4000), 200, 0);
     assert!(outcome.wait(0.97) <= 20, "{}", outcome.wait(0.97));
-    assert!(outcome.requests < 3800 * 105 / 100, "{}", outcome.requests);
+    assert!(outcome.requests < 3800 * 103 / 100, "{}", outcome.requests);
 }
 
 #[test]
@@ -96,9 +96,9 @@ fn an_entry_after_a_long_silence_waits_no_more_than_a_gap() {
 
 #[test]
 fn a_reader_learns_that_the_path_has_grown_longer() {
-    for probing in [Probing::Scouted, Probing::Creeping] {
+    for (probing, one_way) in [(Probing::Scouted, 150), (Probing::Creeping, 40)] {
         for detour in [30, 400, 5000] {
-            let outcome = read(probing, 150, &Vec::from_iter(0..2000), 1200, detour);
+            let outcome = read(probing, one_way, &Vec::from_iter(0..2000), 1200, detour);
             assert!(outcome.wait(0.9) <= 25, "{probing:?} {detour}: {}", outcome.wait(0.9));
         }
     }
