@@ -80,11 +80,11 @@ impl Server {
         let workers = workers.map_err(Error::Threads)?;
         let runtimes: Vec<_> = workers.iter().map(|worker| worker.runtime.clone()).collect();
 
-        let _entered = workers[0].runtime.enter();
+        let entered = workers[0].runtime.enter();
         let (listener, addr) =
             bind(listen).map_err(|cause| Error::Listen { addr: listen, cause })?;
         tokio::spawn(accept(listener, runtimes, network.clone(), disk.clone()));
-        drop(_entered);
+        drop(entered);
 
         tracing::info!(%addr, %latency, objects = disk.usage().objects, "the store is serving");
         Ok(Self { addr, network, workers, disk })

@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use clap::Parser;
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::{ObjectStoreExt, PutPayload};
+use object_store::{ClientOptions, ObjectStoreExt, PutPayload};
 use tidemark_store::{Config, Server};
 
 #[global_allocator]
@@ -74,7 +74,11 @@ async fn fill(endpoint: &str, objects: u64) -> Result<()> {
 
 async fn sit_through(endpoint: &str, outages: u32) -> Result<()> {
     let mut ledger = ledger::Ledger::empty();
-    let mut s3 = client::builder(endpoint, "ledger").build()?;
+    // A machine that loses power closes no connection, so only a timeout ends the waiting.
+    let options = ClientOptions::new().with_allow_http(true).with_timeout(Duration::from_secs(3));
+    let connect =
+        || client::builder(endpoint, "ledger").with_client_options(options.clone()).build();
+    let mut s3 = connect()?;
     for outage in 1..=outages {
         let acknowledged = AtomicU64::new(0);
         ledger.write_until_failure(&s3, &acknowledged).await;
@@ -82,7 +86,7 @@ async fn sit_through(endpoint: &str, outages: u32) -> Result<()> {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
         // The old client's idle connections died with the store.
-        s3 = client::builder(endpoint, "ledger").build()?;
+        s3 = connect()?;
         ledger.audit(&s3).await?;
         println!("outage {outage}: nothing lost of {} changes", acknowledged.into_inner());
     }

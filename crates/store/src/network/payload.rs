@@ -8,8 +8,9 @@ use hyper::body::Incoming;
 
 const MAX_LENGTH: u64 = 1 << 30;
 
-/// Past this many bytes, a body lets the thread's other connections go first after each piece.
-const POLITE_AFTER: usize = 256 * 1024;
+/// Past this many bytes a body is gathered on another thread. Touching tens of megabytes of new
+/// memory would hold up this thread's other connections for tens of milliseconds.
+const LARGE: usize = 1 << 20;
 
 #[derive(Debug, PartialEq)]
 pub enum Error {
@@ -31,14 +32,8 @@ pub async fn receive(headers: &mut HeaderMap, mut body: Incoming) -> Result<Byte
 
     let mut received = Vec::with_capacity(expected as usize);
     while let Some(frame) = body.frame().await {
-        if let Some(piece) = frame.map_err(|_| Error::Interrupted)?.data_ref() {
-            received.extend_from_slice(piece);
-        }
-        if received.len() as u64 > MAX_LENGTH {
-            return Err(Error::TooLarge);
-        }
-        if received.len() > POLITE_AFTER {
-            tokio::task::yield_now().await;
+        if let Ok(piece) = frame.map_err(|_| Error::Interrupted)?.into_data() {
+            received = append(received, piece).await?;
         }
     }
 
@@ -48,6 +43,21 @@ pub async fn receive(headers: &mut HeaderMap, mut body: Incoming) -> Result<Byte
         headers.insert(header::CONTENT_LENGTH, received.len().into());
     }
     Ok(received.into())
+}
+
+async fn append(mut received: Vec<u8>, piece: Bytes) -> Result<Vec<u8>, Error> {
+    let length = received.len() + piece.len();
+    if length as u64 > MAX_LENGTH {
+        return Err(Error::TooLarge);
+    }
+    let copy = move || {
+        received.extend_from_slice(&piece);
+        received
+    };
+    if length <= LARGE {
+        return Ok(copy());
+    }
+    tokio::task::spawn_blocking(copy).await.map_err(|_| Error::Interrupted)
 }
 
 /// Undoes the `aws-chunked` encoding, in which some SDKs sign a body piece by piece. `s3s` does

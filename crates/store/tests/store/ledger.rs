@@ -4,8 +4,8 @@
 //! has promised a change once it has acknowledged it, *or* shown it to a reader. Only a writer's
 //! last change, if the crash came before either, may go both ways.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
@@ -44,9 +44,14 @@ impl Ledger {
 
     /// Writes until the store fails, counting the changes that it acknowledges.
     pub async fn write_until_failure(&mut self, s3: &AmazonS3, acknowledged: &AtomicU64) {
+        // All stop together. One that slept through the outage would overwrite the evidence.
+        let failed = AtomicBool::new(false);
         let write = async |accounts: &mut Vec<Account>| {
-            while accounts[rand::random_range(0..KEYS_EACH)].change(s3).await.is_ok() {
-                acknowledged.fetch_add(1, Relaxed);
+            while !failed.load(Relaxed) {
+                match accounts[rand::random_range(0..KEYS_EACH)].change(s3).await {
+                    Ok(()) => drop(acknowledged.fetch_add(1, Relaxed)),
+                    Err(_) => failed.store(true, Relaxed),
+                }
             }
         };
         join_all(self.writers.iter_mut().map(write)).await;
