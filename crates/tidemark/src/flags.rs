@@ -1,5 +1,6 @@
 //! Flags, and kinds of value, that several commands share.
 
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -42,8 +43,21 @@ pub fn period(text: &str) -> Result<Duration, String> {
 }
 
 /// Parses a number of bytes such as `256MiB` or `2GiB`.
-#[allow(dead_code)]
 pub fn size(text: &str) -> Result<u64, String> {
     let size: Result<bytesize::ByteSize, _> = text.parse();
     size.map(|size| size.as_u64()).map_err(|_| "a size looks like 256MiB or 2GiB".into())
+}
+
+/// Parses an address to listen on, such as `127.0.0.1:7400` or `localhost:7400`.
+pub fn address(text: &str) -> Result<SocketAddr, String> {
+    let found = text.to_socket_addrs().ok().and_then(|found| found.min_by_key(SocketAddr::is_ipv6));
+    found.ok_or_else(|| "an address looks like 127.0.0.1:7400".into())
+}
+
+/// Checks the name of a process or a region. Every tide repeats these, so they must be short.
+pub fn label(text: &str) -> Result<String, String> {
+    if (1..=64).contains(&text.len()) && !text.contains(char::is_control) {
+        return Ok(text.into());
+    }
+    Err("it must be 1 to 64 bytes of printable text".into())
 }

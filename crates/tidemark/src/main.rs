@@ -3,12 +3,17 @@
 //! The database itself lives in the other crates. This one gives it a command line and a socket:
 //!
 //! - [`commands`] has one module for each subcommand, and [`flags`] what they have in common.
-//! - [`logging`] and [`process`] set up what every command runs in.
+//! - [`server`] is the life of a replica or a compactor. It serves the [`api`] over [`http`].
+//! - [`logging`], [`telemetry`] and [`process`] set up what the commands run in.
 
+mod api;
 mod commands;
 mod flags;
+mod http;
 mod logging;
 mod process;
+mod server;
+mod telemetry;
 
 use std::process::ExitCode;
 
@@ -40,6 +45,7 @@ fn main() -> ExitCode {
     let Cli { command, logs } = Cli::parse();
     logs.install();
     process::raise_open_file_limit();
+    commands::follow_parent();
     match command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

@@ -1,0 +1,28 @@
+//! The console: a page and its few files, compiled into the program.
+//!
+//! The files are open to all and hold no data. The page asks `/v1/` like any other client, with a
+//! token if the replica wants one.
+
+use http::HeaderValue;
+use http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, X_CONTENT_TYPE_OPTIONS};
+
+use super::route::not_found;
+use crate::http::{Problem, Response, respond};
+
+const HTML: &str = "text/html; charset=utf-8";
+
+/// Rows are other people's text, so the page may load and run nothing but these files.
+const POLICY: &str = "default-src 'self'; base-uri 'none'; frame-ancestors 'none'";
+
+pub fn asset(path: &str) -> Result<Response, Problem> {
+    let (content_type, text) = match path {
+        "/" => (HTML, include_str!("../../console/index.html")),
+        _ => return Err(not_found()),
+    };
+    let mut response = respond(content_type, text);
+    let headers = response.headers_mut();
+    headers.insert(CONTENT_SECURITY_POLICY, HeaderValue::from_static(POLICY));
+    headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-cache"));
+    Ok(response)
+}

@@ -1,0 +1,71 @@
+//! What operators and their machines ask.
+
+use super::{Api, Node, schema};
+use crate::http::{Code, Problem, Response, json, respond};
+
+const TEXT: &str = "text/plain; charset=utf-8";
+
+/// The state of this process, and of the fleet as it sees it
+#[utoipa::path(
+    get,
+    path = "/v1/status",
+    tag = "operations",
+    responses((status = 200, description = "The state", body = schema::Status), schema::Failures),
+)]
+pub fn status(node: &Node) -> Result<Response, Problem> {
+    match node {
+        Node::Replica(replica) => Ok(json(&replica.status())),
+        Node::Compactor(compactor) => match &*compactor.lock() {
+            Some(compactor) => Ok(json(&compactor.status())),
+            None => Err(Problem::new(Code::NotReady, "this compactor is stopping; ask another")),
+        },
+    }
+}
+
+/// Whether the process is alive
+///
+/// It stays so while the bucket cannot be reached, since a restart would not help.
+#[utoipa::path(
+    get,
+    path = "/healthz",
+    tag = "operations",
+    security(),
+    responses((status = 200, description = "Alive", body = String)),
+)]
+pub fn healthz() -> Response {
+    respond(TEXT, "ok\n")
+}
+
+/// Whether the replica is caught up and taking writes
+#[utoipa::path(
+    get,
+    path = "/readyz",
+    tag = "operations",
+    security(),
+    responses(
+        (status = 200, description = "Ready", body = String),
+        (status = 503, description = "`not_ready`", body = Problem, content_type = "application/problem+json"),
+    ),
+)]
+pub fn readyz(node: &Node) -> Result<Response, Problem> {
+    match node {
+        Node::Replica(replica) if !replica.is_ready() => Err(Problem::new(
+            Code::NotReady,
+            "this replica is joining, catching up or cut off from the bucket; use another",
+        )),
+        _ => Ok(respond(TEXT, "ready\n")),
+    }
+}
+
+/// Metrics, for Prometheus
+#[utoipa::path(
+    get,
+    path = "/metrics",
+    tag = "operations",
+    security(),
+    responses((status = 200, description = "The text exposition format", body = String)),
+)]
+pub fn metrics(api: &Api) -> Response {
+    super::meters::set_gauges(api.node.get(), &api.limits);
+    respond("text/plain; version=0.0.4; charset=utf-8", api.telemetry.render())
+}

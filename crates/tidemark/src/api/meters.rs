@@ -1,0 +1,46 @@
+//! The API's own metrics.
+
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use metrics::{Counter, Histogram, counter, gauge, histogram};
+use strum::EnumCount;
+
+use super::route::Endpoint;
+use super::{Limits, Node};
+use crate::http::{Outcome, Problem};
+
+/// Finding a metric by its name and labels costs more than the rest of a warm read's bookkeeping,
+/// so those of successful requests are found once.
+#[derive(Default)]
+pub struct Meters([OnceLock<(Counter, Histogram)>; Endpoint::COUNT]);
+
+impl Meters {
+    /// Counts a request that has been answered.
+    pub fn record(&self, endpoint: Endpoint, problem: Option<&Problem>, took: Duration) {
+        let call: &'static str = endpoint.into();
+        let requests =
+            |code| counter!("tidemark_http_requests_total", "call" => call, "code" => code);
+        let Some(problem) = problem else {
+            let find =
+                || (requests("ok"), histogram!("tidemark_http_request_seconds", "call" => call));
+            let (count, time) = self.0[endpoint as usize].get_or_init(find);
+            count.increment(1);
+            time.record(took);
+            return;
+        };
+        requests(problem.code.into()).increment(1);
+        if problem.outcome == Some(Outcome::Unknown) {
+            counter!("tidemark_http_unknown_writes_total").increment(1);
+        }
+    }
+}
+
+/// Levels are read when they are asked for, so they are right even if whatever moves them is stuck.
+pub fn set_gauges(node: Option<&Node>, limits: &Limits) {
+    gauge!("tidemark_http_connections").set(limits.connections.used() as f64);
+    gauge!("tidemark_http_requests_in_flight").set(limits.requests.used() as f64);
+    gauge!("tidemark_http_bytes_in_flight").set(limits.bytes.used() as f64);
+    let ready = node.is_some_and(|node| super::health::readyz(node).is_ok());
+    gauge!("tidemark_ready").set(f64::from(ready));
+}

@@ -1,0 +1,221 @@
+//! The HTTP API of a replica, and the small part of it that a compactor shares.
+//!
+//! Every request takes the same steps, all in [`Api::handle`]: `route` says what it is, its token
+//! is checked, it is admitted or told 429, `params` reads its query and headers, and a handler
+//! answers it:
+//!
+//! - `write`, `read` and `watch` turn requests into calls on a [`Replica`].
+//! - `health` has the pages for operators, and `console` the one for browsers.
+//! - `openapi` and `schema` describe all of them, and `meters` counts them.
+//!
+//! Handlers fail with a [`Problem`], and there is no way to spell a 500.
+
+mod console;
+mod health;
+mod input;
+mod meters;
+mod openapi;
+mod params;
+mod read;
+mod route;
+mod schema;
+mod watch;
+mod write;
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use http::HeaderValue;
+use http::header::{ALLOW, CONNECTION};
+use hyper::body::Body as _;
+use parking_lot::Mutex;
+use tidemark_compactor::Compactor;
+use tidemark_replica::{Error, Replica};
+use tokio::time::Instant;
+
+use self::input::Input;
+use self::meters::Meters;
+use self::route::{Endpoint, Route};
+use crate::http::{Budget, Code, Outcome, Peer, Problem, Request, Response, Share, Site, Tokens};
+use crate::telemetry::Telemetry;
+
+/// The process behind the API.
+pub enum Node {
+    Replica(Replica),
+    /// Shutting a compactor down uses it up.
+    Compactor(Mutex<Option<Compactor>>),
+}
+
+/// How much a server takes on at once. Beyond it, clients are told 429.
+pub struct Limits {
+    pub connections: Budget,
+    pub requests: Budget,
+    /// The bodies of requests, and large answers that their clients have yet to read.
+    pub bytes: Budget,
+}
+
+/// The API. It serves from the moment the port is open, which may be long before the bucket answers.
+pub struct Api {
+    node: OnceLock<Node>,
+    tokens: Option<Tokens>,
+    limits: Limits,
+    telemetry: Telemetry,
+    meters: Meters,
+    closing: AtomicBool,
+}
+
+impl Api {
+    /// An API that answers `not_ready` until it is given its node.
+    pub fn new(tokens: Option<Tokens>, limits: Limits, telemetry: Telemetry) -> Self {
+        let (node, meters, closing) = Default::default();
+        Self { node, tokens, limits, telemetry, meters, closing }
+    }
+
+    /// Starts answering from `node`.
+    pub fn open(&self, node: Node) {
+        assert!(self.node.set(node).is_ok(), "an API is opened once");
+    }
+
+    /// Shuts the node down, and lets the requests that were waiting on it have their answers.
+    pub async fn close(&self) {
+        const GRACE: Duration = Duration::from_secs(2);
+        self.closing.store(true, Ordering::Relaxed);
+        match self.node.get() {
+            Some(Node::Replica(replica)) => replica.shutdown().await,
+            Some(Node::Compactor(compactor)) => {
+                let running = compactor.lock().take();
+                if let Some(compactor) = running {
+                    compactor.shutdown().await;
+                }
+            }
+            None => {}
+        }
+        let deadline = Instant::now() + GRACE;
+        loop {
+            // Sleeping first lets the last answers be written out.
+            tokio::time::sleep(Duration::from_millis(10)).await;
+            if self.limits.requests.used() == 0 || Instant::now() >= deadline {
+                break;
+            }
+        }
+    }
+
+    async fn handle(&self, route: Route<'_>, mut input: Input<'_>) -> Result<Response, Problem> {
+        if let (Some(tokens), Some(role)) = (&self.tokens, route.role) {
+            tokens.check(&input.head.headers, role)?;
+        }
+        route.check_method(&input.head.method)?;
+        // A server that is overloaded must still be able to say that it is alive, and how busy.
+        let _place = if route.role.is_some() { Some(self.admit(input.peer)?) } else { None };
+
+        match route.endpoint {
+            Endpoint::Write => write::write(self.replica()?, &mut input).await,
+            Endpoint::Get => read::get(self.replica()?, route, &input).await,
+            Endpoint::Read => read::read(self.replica()?, &mut input).await,
+            Endpoint::Scan => read::scan(self.replica()?, route, &input).await,
+            Endpoint::Digest => read::digest(self.replica()?, &input).await,
+            Endpoint::Watch => watch::watch(self.replica()?, route, &input).await,
+            Endpoint::Status => health::status(self.node()?),
+            Endpoint::Healthz => Ok(health::healthz()),
+            Endpoint::Readyz => health::readyz(self.node()?),
+            Endpoint::Metrics => Ok(health::metrics(self)),
+            Endpoint::Openapi => Ok(openapi::document()),
+            Endpoint::Console => console::asset(input.head.uri.path()),
+            Endpoint::Unknown => Err(route::not_found()),
+        }
+    }
+
+    fn admit(&self, peer: &Peer) -> Result<Share, Problem> {
+        let too_many = |what: &str| {
+            let detail = format!("too many {what}; wait a moment, or try another replica");
+            Problem::new(Code::Overloaded, detail)
+        };
+        if peer.one_too_many {
+            return Err(too_many("connections are open"));
+        }
+        if self.limits.bytes.is_overdrawn() {
+            return Err(too_many("bytes are in flight"));
+        }
+        self.limits.requests.take(1).ok_or_else(|| too_many("requests are in flight"))
+    }
+
+    fn node(&self) -> Result<&Node, Problem> {
+        let detail = "this process is starting and has not reached the bucket yet; try again soon";
+        self.node.get().ok_or_else(|| Problem::new(Code::NotReady, detail))
+    }
+
+    fn replica(&self) -> Result<&Replica, Problem> {
+        match self.node()? {
+            Node::Replica(replica) => Ok(replica),
+            Node::Compactor(_) => {
+                Err(Problem::new(Code::NotFound, "this is a compactor; ask a replica for rows"))
+            }
+        }
+    }
+}
+
+impl Site for Api {
+    async fn answer(&self, request: Request, peer: &Peer) -> Response {
+        let arrived = Instant::now();
+        let (head, mut body) = request.into_parts();
+        let route = Route::of(head.uri.path());
+        let mut body_read = body.is_end_stream();
+        let input = Input {
+            head: &head,
+            body: &mut body,
+            body_read: &mut body_read,
+            bytes: &self.limits.bytes,
+            peer,
+            arrived,
+        };
+
+        let answer = self.handle(route, input).await;
+        self.meters.record(route.endpoint, answer.as_ref().err(), arrived.elapsed());
+        let mut response = answer.unwrap_or_else(|problem| failure(route.endpoint, problem));
+        response.body_mut().charge_to(&self.limits.bytes);
+        if !body_read || peer.one_too_many || self.closing.load(Ordering::Relaxed) {
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        response
+    }
+}
+
+fn failure(endpoint: Endpoint, mut problem: Problem) -> Response {
+    if endpoint == Endpoint::Write {
+        // The replica gives every failure an outcome, so one without never got that far.
+        problem.outcome.get_or_insert(Outcome::Refused);
+    }
+    let wrong_method = problem.code == Code::MethodNotAllowed;
+    let mut response = problem.into_response();
+    if wrong_method {
+        response.headers_mut().insert(ALLOW, HeaderValue::from_static(endpoint.methods()));
+    }
+    response
+}
+
+impl From<Error> for Problem {
+    fn from(error: Error) -> Self {
+        let code = match error {
+            Error::Invalid(_) => Code::Invalid,
+            Error::NoSuchRow(_) => Code::NoSuchRow,
+            Error::Overloaded => Code::Overloaded,
+            Error::BucketUnreachable => Code::BucketUnreachable,
+            Error::NotReady => Code::NotReady,
+            Error::BehindSession => Code::BehindSession,
+            Error::Unavailable(_) => Code::Unavailable,
+            Error::Corrupt(_) => Code::Corrupt,
+            Error::Timeout => Code::Timeout,
+        };
+        Self::new(code, error.to_string())
+    }
+}
+
+impl From<tidemark_crdt::Invalid> for Problem {
+    fn from(invalid: tidemark_crdt::Invalid) -> Self {
+        match invalid {
+            tidemark_crdt::Invalid::Malformed(why) => Self::new(Code::Invalid, why),
+            tidemark_crdt::Invalid::TooLarge(why) => Self::new(Code::TooLarge, why),
+        }
+    }
+}

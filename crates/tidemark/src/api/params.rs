@@ -1,0 +1,140 @@
+//! A request's query string.
+//!
+//! The usual decoders forgive: they pass a stray `%` through and replace bytes that are not UTF-8.
+//! Here that would answer about another key than the one asked for, so this one does not.
+
+use std::borrow::Cow;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use tidemark_crdt::limits;
+use tidemark_replica::Pull;
+
+use crate::http::Problem;
+
+/// An hour, which is enough for the digest of a very large database.
+const LONGEST_TIMEOUT_MS: u64 = 3_600_000;
+
+/// How much of the version vector an answer spells out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Vector {
+    Full,
+    Short,
+}
+
+/// Every parameter that the API has. A call ignores those that mean nothing to it, so that a client
+/// can send the same ones everywhere, but a misspelt `pull=strong` must not pass in silence.
+#[derive(Debug)]
+pub struct Params<'a> {
+    pub timeout: Duration,
+    pub pull: Pull,
+    pub vector: Vector,
+    pub prefix: Cow<'a, str>,
+    pub after: Option<Cow<'a, str>>,
+    pub limit: usize,
+}
+
+impl<'a> Params<'a> {
+    /// Parses what follows the `?`. A parameter with an empty value keeps its default.
+    pub fn parse(query: &'a str) -> Result<Self, Problem> {
+        let mut params = Self {
+            timeout: Duration::from_secs(5),
+            pull: Pull::Recent,
+            vector: Vector::Full,
+            prefix: Cow::Borrowed(""),
+            after: None,
+            limit: 100,
+        };
+        for pair in query.split('&') {
+            let (name, value) = pair.split_once('=').unwrap_or((pair, ""));
+            if !value.is_empty() {
+                params.set(name, form_decode(value)?)?;
+            }
+        }
+        Ok(params)
+    }
+
+    fn set(&mut self, name: &str, value: Cow<'a, str>) -> Result<(), Problem> {
+        match (name, &*value) {
+            ("timeout_ms", text) => {
+                self.timeout = Duration::from_millis(number(name, text, 1..=LONGEST_TIMEOUT_MS)?);
+            }
+            ("limit", text) => self.limit = number(name, text, 1..=limits::ROWS as u64)? as usize,
+            ("pull", "recent") => self.pull = Pull::Recent,
+            ("pull", "strong") => self.pull = Pull::Strong,
+            ("pull", "none") => self.pull = Pull::None,
+            ("pull", _) => return Err(Problem::invalid("`pull` must be recent, strong or none")),
+            ("vector", "full") => self.vector = Vector::Full,
+            ("vector", "short") => self.vector = Vector::Short,
+            ("vector", _) => return Err(Problem::invalid("`vector` must be full or short")),
+            ("prefix", _) => self.prefix = value,
+            ("after", _) => self.after = Some(value),
+            _ => {
+                return Err(Problem::invalid(format!(
+                    "there is no parameter `{name}`; there are timeout_ms, pull, vector, prefix, \
+                     after and limit"
+                )));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn number(name: &str, text: &str, range: RangeInclusive<u64>) -> Result<u64, Problem> {
+    text.parse().ok().filter(|number| range.contains(number)).ok_or_else(|| {
+        let (least, most) = range.into_inner();
+        Problem::invalid(format!("`{name}` must be a whole number from {least} to {most}"))
+    })
+}
+
+/// In a query, though not in a path, `+` stands for a space.
+fn form_decode(text: &str) -> Result<Cow<'_, str>, Problem> {
+    if !text.contains('+') {
+        return percent_decode("query", text);
+    }
+    Ok(percent_decode("query", &text.replace('+', " "))?.into_owned().into())
+}
+
+/// Decodes percent-encoded UTF-8; `what` names it in the error.
+pub fn percent_decode<'a>(what: &str, text: &'a str) -> Result<Cow<'a, str>, Problem> {
+    let starts_with_byte = |rest: &str| {
+        rest.as_bytes().get(..2).is_some_and(|digits| digits.iter().all(u8::is_ascii_hexdigit))
+    };
+    let well_formed = text.split('%').skip(1).all(starts_with_byte);
+    let decoded = percent_encoding::percent_decode_str(text).decode_utf8().ok();
+    decoded.filter(|_| well_formed).ok_or_else(|| {
+        Problem::invalid(format!("the {what} must be percent-encoded UTF-8, with `%25` for `%`"))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn empty_values_keep_their_defaults() {
+        let params = Params::parse("prefix=&after=&limit=").unwrap();
+        assert_eq!((&*params.prefix, params.after, params.limit), ("", None, 100));
+    }
+
+    #[test]
+    fn plus_is_a_space_unless_it_is_encoded() {
+        assert_eq!(Params::parse("prefix=a+b%2Bc").unwrap().prefix, "a b+c");
+    }
+
+    #[test]
+    fn mistakes_are_turned_away() {
+        for query in [
+            "pul=strong",
+            "pull=STRONG",
+            "limit=0",
+            "limit=1001",
+            "timeout_ms=-1",
+            "timeout_ms=18446744073709551615",
+            "after=%FF",
+            "prefix=100%",
+        ] {
+            assert!(Params::parse(query).is_err(), "{query}");
+        }
+    }
+}

@@ -1,0 +1,221 @@
+//! The reads: one row, many rows, a page of a table, and the digest of everything.
+
+use http::{HeaderName, HeaderValue};
+use serde::{Deserialize, Serialize, Serializer};
+use tidemark_crdt::{RowKey, RowValue, Text, limits};
+use tidemark_replica::{Answer, Replica, Scan, Session, Version};
+use utoipa::ToSchema;
+
+use super::input::{Input, Object};
+use super::params::Vector;
+use super::route::Route;
+use super::schema;
+use crate::http::{Problem, Response, json};
+
+const CACHE: HeaderName = HeaderName::from_static("tidemark-cache");
+
+/// Room for the most keys there may be, at their longest, with every byte escaped.
+const LONGEST_READ: usize = 8 << 20;
+
+/// What every read says about itself.
+#[derive(Serialize, ToSchema)]
+struct ReadFacts<'a> {
+    #[schema(value_type = schema::Version)]
+    version: Spelt<'a>,
+    /// The replica cannot reach the bucket, so newer writes may be missing.
+    stale: bool,
+    /// The time since the replica's last successful pull.
+    age_ms: u64,
+    #[schema(value_type = schema::Session)]
+    session: &'a Session,
+}
+
+/// A version, in the form that the client asked for.
+pub struct Spelt<'a>(pub &'a Version, pub Vector);
+
+impl Serialize for Spelt<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self.1 {
+            Vector::Full => self.0.full().serialize(serializer),
+            Vector::Short => self.0.short().serialize(serializer),
+        }
+    }
+}
+
+/// Answers with what `shape` makes of the value and the facts.
+fn reply<'a, T, Shaped: Serialize>(
+    answer: &'a Answer<T>,
+    vector: Vector,
+    shape: impl FnOnce(&'a T, ReadFacts<'a>) -> Shaped,
+) -> Response {
+    let facts = ReadFacts {
+        version: Spelt(&answer.version, vector),
+        stale: answer.stale,
+        age_ms: answer.age.as_millis() as u64,
+        session: &answer.session,
+    };
+    let mut response = json(&shape(&answer.value, facts));
+    let cache = if answer.cold { "miss" } else { "hit" };
+    response.headers_mut().insert(CACHE, HeaderValue::from_static(cache));
+    response
+}
+
+/// One row.
+#[derive(Serialize, ToSchema)]
+struct RowAnswer<'a> {
+    #[schema(value_type = Option<schema::Row>, required)]
+    row: &'a Option<RowValue>,
+    #[serde(flatten)]
+    facts: ReadFacts<'a>,
+}
+
+/// Read one row
+///
+/// A row that does not exist is `null`, with status 200: that too is an answer at a version.
+#[utoipa::path(
+    get,
+    path = "/v1/tables/{table}/rows/{key}",
+    tag = "rows",
+    params(schema::TablePath, schema::KeyPath, schema::SessionHeader, schema::Freshness, schema::Timeout),
+    responses((status = 200, description = "The row, or null", body = RowAnswer), schema::Failures),
+)]
+pub async fn get(
+    replica: &Replica,
+    route: Route<'_>,
+    input: &Input<'_>,
+) -> Result<Response, Problem> {
+    let params = input.params()?;
+    let answer = replica.read(&[route.row()?], &input.call(&params)?).await?;
+    Ok(reply(&answer, params.vector, |rows, facts| RowAnswer { row: &rows[0], facts }))
+}
+
+/// The rows to read.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct ReadRequest {
+    #[schema(value_type = Vec<RowName>, max_items = 1000)]
+    rows: Vec<Object<RowName>>,
+}
+
+/// Names a row.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct RowName {
+    #[schema(value_type = schema::Name)]
+    table: Text,
+    #[schema(value_type = schema::Key)]
+    key: Text,
+}
+
+/// Rows at one version, in the order asked for.
+#[derive(Serialize, ToSchema)]
+struct RowsAnswer<'a> {
+    #[schema(value_type = Vec<Option<schema::Row>>)]
+    rows: &'a [Option<RowValue>],
+    #[serde(flatten)]
+    facts: ReadFacts<'a>,
+}
+
+/// Read many rows at one version
+#[utoipa::path(
+    post,
+    path = "/v1/read",
+    tag = "rows",
+    params(schema::SessionHeader, schema::Freshness, schema::Timeout),
+    request_body = ReadRequest,
+    responses((status = 200, description = "Each row, or null", body = RowsAnswer), schema::Failures),
+)]
+pub async fn read(replica: &Replica, input: &mut Input<'_>) -> Result<Response, Problem> {
+    let params = input.params()?;
+    let (request, _bytes) = input.json::<ReadRequest>(LONGEST_READ, &params).await?;
+    let answer = replica.read(&keys(request)?, &input.call(&params)?).await?;
+    Ok(reply(&answer, params.vector, |rows, facts| RowsAnswer { rows, facts }))
+}
+
+fn keys(ReadRequest { rows }: ReadRequest) -> Result<Vec<RowKey>, Problem> {
+    if rows.len() > limits::ROWS {
+        let (most, has) = (limits::ROWS, rows.len());
+        return Err(Problem::invalid(format!("a read takes up to {most} rows, not {has}")));
+    }
+    let key = |(index, Object(name)): (usize, &Object<RowName>)| {
+        RowKey::new(&name.table, &name.key)
+            .map_err(|why| Problem::invalid(format!("rows[{index}]: {why}")))
+    };
+    rows.iter().enumerate().map(key).collect()
+}
+
+/// Rows in the order of their keys' UTF-8 bytes.
+#[derive(Serialize, ToSchema)]
+struct PageAnswer<'a> {
+    #[schema(value_type = Vec<schema::Row>)]
+    rows: &'a [RowValue],
+    /// The `after` of the next page, or null if this is the last.
+    #[schema(value_type = Option<String>, required)]
+    next: &'a Option<Text>,
+    #[serde(flatten)]
+    facts: ReadFacts<'a>,
+}
+
+/// Read a page of a table
+///
+/// Each page is at a version of its own.
+#[utoipa::path(
+    get,
+    path = "/v1/tables/{table}/rows",
+    tag = "rows",
+    params(
+        schema::TablePath, schema::Prefix, schema::Paging,
+        schema::SessionHeader, schema::Freshness, schema::Timeout,
+    ),
+    responses((status = 200, description = "A page", body = PageAnswer), schema::Failures),
+)]
+pub async fn scan(
+    replica: &Replica,
+    route: Route<'_>,
+    input: &Input<'_>,
+) -> Result<Response, Problem> {
+    let params = input.params()?;
+    let scan = Scan {
+        prefix: route.prefix(&params.prefix)?,
+        after: params.after.as_deref().map(|key| route.prefix(key)).transpose()?,
+        limit: params.limit,
+    };
+    let answer = replica.scan(&scan, &input.call(&params)?).await?;
+    Ok(reply(&answer, params.vector, |page, facts| PageAnswer {
+        rows: &page.rows,
+        next: &page.next,
+        facts,
+    }))
+}
+
+/// A fingerprint of the database.
+#[derive(Serialize, ToSchema)]
+struct DigestAnswer<'a> {
+    /// A hash of every row as reads return it, and of nothing else.
+    digest: &'a str,
+    /// How many rows there are.
+    rows: u64,
+    #[serde(flatten)]
+    facts: ReadFacts<'a>,
+}
+
+/// Hash every row
+///
+/// Replicas at the same version give the same digest. It reads the whole database, so it needs the
+/// role `admin`, and a large database needs a large `timeout_ms`.
+#[utoipa::path(
+    get,
+    path = "/v1/digest",
+    tag = "operations",
+    params(schema::SessionHeader, schema::Freshness, schema::Timeout),
+    responses((status = 200, description = "The digest", body = DigestAnswer), schema::Failures),
+)]
+pub async fn digest(replica: &Replica, input: &Input<'_>) -> Result<Response, Problem> {
+    let params = input.params()?;
+    let answer = replica.digest(&input.call(&params)?).await?;
+    Ok(reply(&answer, params.vector, |all, facts| DigestAnswer {
+        digest: &all.digest,
+        rows: all.rows,
+        facts,
+    }))
+}

@@ -1,0 +1,151 @@
+//! From a path to an endpoint.
+
+use http::Method;
+use tidemark_crdt::RowKey;
+
+use super::params::percent_decode;
+use crate::http::{Code, Problem, Role};
+
+/// What a request asks for. The names are also labels of metrics.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumCount, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum Endpoint {
+    Write,
+    Get,
+    Read,
+    Scan,
+    Watch,
+    Digest,
+    Status,
+    Healthz,
+    Readyz,
+    Metrics,
+    Openapi,
+    Console,
+    Unknown,
+}
+
+impl Endpoint {
+    /// The methods it takes, as in an `Allow` header.
+    pub fn methods(self) -> &'static str {
+        if self.is_posted() { "POST" } else { "GET, HEAD" }
+    }
+
+    fn is_posted(self) -> bool {
+        matches!(self, Self::Write | Self::Read)
+    }
+}
+
+/// A path, understood.
+#[derive(Clone, Copy, Debug)]
+pub struct Route<'a> {
+    pub endpoint: Endpoint,
+    /// What a token must allow. Everything under `/v1/` needs one, even if it does not exist.
+    pub role: Option<Role>,
+    table: &'a str,
+    key: &'a str,
+}
+
+impl<'a> Route<'a> {
+    /// Matches a path as it was sent. It is split before it is decoded and is never normalised, so
+    /// a key may hold `/` and may be `..`.
+    pub fn of(path: &'a str) -> Self {
+        let Some(call) = path.strip_prefix("/v1/") else {
+            return Self { endpoint: page(path), role: None, table: "", key: "" };
+        };
+        let (endpoint, table, key) = match call {
+            "write" => (Endpoint::Write, "", ""),
+            "read" => (Endpoint::Read, "", ""),
+            "digest" => (Endpoint::Digest, "", ""),
+            "status" => (Endpoint::Status, "", ""),
+            _ => in_table(call).unwrap_or((Endpoint::Unknown, "", "")),
+        };
+        let role = match endpoint {
+            Endpoint::Write => Role::Write,
+            Endpoint::Digest => Role::Admin,
+            _ => Role::Read,
+        };
+        Self { endpoint, role: Some(role), table, key }
+    }
+
+    /// Passes a method that the endpoint takes.
+    pub fn check_method(&self, method: &Method) -> Result<(), Problem> {
+        let allowed = match *method {
+            Method::POST => self.endpoint.is_posted(),
+            Method::GET | Method::HEAD => !self.endpoint.is_posted(),
+            _ => false,
+        };
+        if allowed || self.endpoint == Endpoint::Unknown {
+            return Ok(());
+        }
+        let detail = format!("this path takes only {}", self.endpoint.methods());
+        Err(Problem::new(Code::MethodNotAllowed, detail))
+    }
+
+    /// The row that the path names.
+    pub fn row(&self) -> Result<RowKey, Problem> {
+        Ok(RowKey::new(&percent_decode("table", self.table)?, &percent_decode("key", self.key)?)?)
+    }
+
+    /// The keys that start with `prefix`, in the table that the path names.
+    pub fn prefix(&self, prefix: &str) -> Result<RowKey, Problem> {
+        Ok(RowKey::prefix(&percent_decode("table", self.table)?, prefix)?)
+    }
+}
+
+fn page(path: &str) -> Endpoint {
+    match path {
+        "/healthz" => Endpoint::Healthz,
+        "/readyz" => Endpoint::Readyz,
+        "/metrics" => Endpoint::Metrics,
+        "/openapi.json" => Endpoint::Openapi,
+        _ if path == "/" || path.starts_with("/console/") => Endpoint::Console,
+        _ => Endpoint::Unknown,
+    }
+}
+
+/// `tables/{table}/…`, as its endpoint, table and key.
+fn in_table(call: &str) -> Option<(Endpoint, &str, &str)> {
+    let (table, rest) = call.strip_prefix("tables/")?.split_once('/')?;
+    match rest {
+        "rows" => Some((Endpoint::Scan, table, "")),
+        "watch" => Some((Endpoint::Watch, table, "")),
+        _ => Some((Endpoint::Get, table, rest.strip_prefix("rows/")?)),
+    }
+}
+
+/// For a path that is none of the above.
+pub fn not_found() -> Problem {
+    Problem::new(Code::NotFound, "there is nothing at this path; /openapi.json lists the calls")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn key(encoded: &str) -> Option<String> {
+        let path = format!("/v1/tables/t/rows/{encoded}");
+        Route::of(&path).row().ok().map(|row| row.key().to_owned())
+    }
+
+    #[test]
+    fn a_key_is_decoded_once_and_otherwise_left_alone() {
+        for (encoded, decoded) in [
+            ("..", ".."),
+            ("%2E%2e", ".."),
+            ("a%2Fb/c", "a/b/c"),
+            ("%2541", "%41"),
+            ("a+b%00", "a+b\0"),
+            ("%F0%9F%8C%8A", "🌊"),
+        ] {
+            assert_eq!(key(encoded).as_deref(), Some(decoded));
+        }
+    }
+
+    #[test]
+    fn a_key_is_never_guessed_at() {
+        for encoded in ["", "%", "%4", "%zz", "%FF", "%ED%A0%80"] {
+            assert_eq!(key(encoded), None, "{encoded}");
+        }
+    }
+}

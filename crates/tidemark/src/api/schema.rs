@@ -1,0 +1,199 @@
+//! The OpenAPI descriptions of what several calls share, and of types from the other crates.
+//!
+//! Those crates know nothing of HTTP, so their types are described here by stand-ins.
+//! `scripts/test-openapi` checks a live replica's answers against the result.
+
+#![expect(dead_code, reason = "these types are only ever described")]
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use utoipa::{IntoParams, IntoResponses, ToSchema};
+
+use crate::http::Problem;
+
+/// The name of a table or a field.
+#[derive(Serialize, ToSchema)]
+#[schema(pattern = "^[A-Za-z0-9_-]{1,64}$", examples("shipments"))]
+pub struct Name(String);
+
+/// A row's key: any text of 1 to 1,024 bytes.
+#[derive(Serialize, ToSchema)]
+#[schema(min_length = 1, max_length = 1024, examples("S1"))]
+pub struct Key(String);
+
+/// A member of a set: any text of up to 1,024 bytes.
+#[derive(Serialize, ToSchema)]
+#[schema(max_length = 1024, examples("fragile"))]
+pub struct Member(String);
+
+/// Stands for all that this client has written and read. Send it as `Tidemark-Session`.
+#[derive(ToSchema)]
+pub struct Session(String);
+
+/// A row. Its three kinds of field have separate names.
+#[derive(ToSchema)]
+pub struct Row {
+    table: Name,
+    key: Key,
+    /// Any JSON. Of two concurrent writes, the later wins.
+    registers: BTreeMap<String, serde_json::Value>,
+    /// Exact sums, of up to 128 bits.
+    counters: BTreeMap<String, i128>,
+    /// Sorted members. An add wins over a concurrent remove.
+    sets: BTreeMap<String, Vec<Member>>,
+}
+
+/// One change to one row.
+#[derive(Serialize, ToSchema)]
+#[serde(tag = "op", rename_all = "lowercase", deny_unknown_fields)]
+pub enum Op {
+    /// Gives a register a value of up to 65,536 bytes as compact JSON.
+    Set { table: Name, key: Key, field: Name, value: serde_json::Value },
+    /// Takes a register's value away.
+    Unset { table: Name, key: Key, field: Name },
+    /// Adds to a counter.
+    Incr { table: Name, key: Key, field: Name, by: i64 },
+    /// Puts a member in a set.
+    Add { table: Name, key: Key, field: Name, member: Member },
+    /// Takes a member out of a set.
+    Remove { table: Name, key: Key, field: Name, member: Member },
+    /// Deletes the row, and overrules every concurrent change to it.
+    Delete { table: Name, key: Key },
+}
+
+/// The segment that holds a write.
+#[derive(ToSchema)]
+pub struct Position {
+    log: u32,
+    seq: u64,
+}
+
+/// Which writes an answer includes. What a read returns depends on this and on nothing else.
+#[derive(Serialize, ToSchema)]
+#[serde(untagged)]
+pub enum Version {
+    /// Includes a write exactly when `log < next_log`, and either the log is not listed or
+    /// `seq <= logs[log]`.
+    Full { tide: u64, next_log: u32, logs: BTreeMap<String, u64> },
+    /// The vector of that tide, plus this replica's own newer segments.
+    Short { tide: u64, plus: BTreeMap<String, u64> },
+}
+
+/// What both replicas and compactors report. Each adds details of its own.
+#[derive(ToSchema)]
+pub struct Status {
+    #[schema(examples("replica", "compactor"))]
+    role: String,
+    /// Whether this process is the one that joins segments into tides.
+    gathering: bool,
+    /// The newest tide it has.
+    tide: u64,
+}
+
+#[derive(IntoParams)]
+#[into_params(parameter_in = Path)]
+pub struct TablePath {
+    #[param(inline)]
+    table: Name,
+}
+
+#[derive(IntoParams)]
+#[into_params(parameter_in = Path)]
+pub struct KeyPath {
+    /// Percent-encoded. Some clients tidy `.` and `..` out of paths; `POST /v1/read` takes any key.
+    #[param(inline)]
+    key: Key,
+}
+
+#[derive(IntoParams)]
+#[into_params(parameter_in = Header)]
+pub struct SessionHeader {
+    /// The `session` of this client's latest answer, from any replica.
+    #[param(rename = "Tidemark-Session", nullable = false)]
+    session: Option<String>,
+}
+
+#[derive(IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Timeout {
+    /// How long the call may take.
+    #[param(default = 5000, minimum = 1, maximum = 3_600_000)]
+    timeout_ms: Option<u32>,
+}
+
+#[derive(IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Freshness {
+    /// `recent`, the default, pulls first unless that was done within a second, and answers with
+    /// `stale: true` if it cannot. `strong` sees every write saved anywhere before the read began,
+    /// or fails. `none` answers from what is here.
+    #[param(inline)]
+    pull: Option<Pull>,
+    /// `short` names the version by its tide, instead of listing every replica's log.
+    #[param(inline)]
+    vector: Option<Vector>,
+}
+
+#[derive(ToSchema)]
+#[schema(rename_all = "lowercase")]
+enum Pull {
+    Recent,
+    Strong,
+    None,
+}
+
+#[derive(ToSchema)]
+#[schema(rename_all = "lowercase")]
+enum Vector {
+    Full,
+    Short,
+}
+
+#[derive(IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Prefix {
+    /// Only rows whose keys start with this.
+    #[param(max_length = 1024)]
+    prefix: Option<String>,
+}
+
+#[derive(IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Paging {
+    /// Only rows whose keys sort after this: the `next` of the page before.
+    #[param(max_length = 1024)]
+    after: Option<String>,
+    /// The most rows to return.
+    #[param(default = 100, minimum = 1, maximum = 1000)]
+    limit: Option<u32>,
+}
+
+#[derive(IntoResponses)]
+pub enum Failures {
+    /// `invalid`: malformed input, or a session token of another database
+    #[response(status = 400, content_type = "application/problem+json")]
+    Invalid(Problem),
+    /// `unauthenticated`
+    #[response(status = 401, content_type = "application/problem+json")]
+    Unauthenticated(Problem),
+    /// `forbidden`: the token's role is too low
+    #[response(status = 403, content_type = "application/problem+json")]
+    Forbidden(Problem),
+    /// `not_found`: no such path, or a call for replicas was sent to a compactor
+    #[response(status = 404, content_type = "application/problem+json")]
+    NotFound(Problem),
+    /// `too_large`
+    #[response(status = 413, content_type = "application/problem+json")]
+    TooLarge(Problem),
+    /// `overloaded`: try again after `Retry-After` seconds
+    #[response(status = 429, content_type = "application/problem+json")]
+    Overloaded(Problem),
+    /// `bucket_unreachable`, `not_ready`, `behind_session`, `unavailable` or `corrupt`: try
+    /// another replica
+    #[response(status = 503, content_type = "application/problem+json")]
+    Unavailable(Problem),
+    /// `timeout`
+    #[response(status = 504, content_type = "application/problem+json")]
+    Timeout(Problem),
+}

@@ -1,0 +1,103 @@
+//! `GET /v1/tables/{table}/watch`, as server-sent events.
+//!
+//! Nothing is queued here. The connection asks the replica's [`Watch`] for an event only when the
+//! client has taken those before it, so a slow listener holds up nobody but itself.
+
+use std::io::Write;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use http::header::CACHE_CONTROL;
+use http::{HeaderName, HeaderValue};
+use serde::Serialize;
+use tidemark_crdt::RowValue;
+use tidemark_replica::{Event, Replica, Watch};
+use utoipa::ToSchema;
+
+use super::input::Input;
+use super::params::Vector;
+use super::read::Spelt;
+use super::route::Route;
+use super::schema;
+use crate::http::{Body, Problem, Response, respond};
+
+const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
+
+/// A tide brings many changes at once, and they may as well share a packet.
+const EVENTS_PER_CHUNK: usize = 32;
+
+/// The `data` of a `change` event.
+#[derive(Serialize, ToSchema)]
+pub struct Change<'a> {
+    table: &'a str,
+    key: &'a str,
+    /// The row as it is now, or null if it no longer exists.
+    #[schema(value_type = Option<schema::Row>, required)]
+    row: &'a Option<RowValue>,
+    #[schema(value_type = schema::Version)]
+    version: Spelt<'a>,
+}
+
+/// Follow the changes to a table
+///
+/// Server-sent events, starting now. A `change` event has a `Change` as its data; quick changes to
+/// one row may come as one. To resume, on any replica, send the last `id` as `Last-Event-ID`. An
+/// `id` may also come with no event, to move that place on. A `reset` event means that changes
+/// were missed: read the rows again.
+#[utoipa::path(
+    get,
+    path = "/v1/tables/{table}/watch",
+    tag = "rows",
+    params(
+        schema::TablePath, schema::Prefix,
+        ("Last-Event-ID" = Option<String>, Header, nullable = false, description = "Where to resume"),
+        schema::SessionHeader, schema::Freshness, schema::Timeout,
+    ),
+    responses(
+        (status = 200, description = "Events, without end", body = String, content_type = "text/event-stream"),
+        schema::Failures,
+    ),
+)]
+pub async fn watch(
+    replica: &Replica,
+    route: Route<'_>,
+    input: &Input<'_>,
+) -> Result<Response, Problem> {
+    let params = input.params()?;
+    let advice = "`Last-Event-ID` must be the `id` of an earlier event, unchanged";
+    let resume = input.header(LAST_EVENT_ID, advice)?;
+    let watch = replica.watch(route.prefix(&params.prefix)?, resume, &input.call(&params)?).await?;
+
+    let mut response = respond("text/event-stream", events(watch, params.vector));
+    let headers = response.headers_mut();
+    headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    // Asks nginx and its like to pass events on at once.
+    headers.insert("x-accel-buffering", HeaderValue::from_static("no"));
+    Ok(response)
+}
+
+fn events(watch: Watch, vector: Vector) -> Body {
+    let events = stream::unfold(watch, |mut watch| async { Some((watch.next().await?, watch)) });
+    Body::stream(events.ready_chunks(EVENTS_PER_CHUNK).map(move |events| {
+        let mut text = Vec::new();
+        for event in &events {
+            encode(event, vector, &mut text).expect("writing to memory cannot fail");
+        }
+        Bytes::from(text)
+    }))
+}
+
+fn encode(event: &Event, vector: Vector, out: &mut Vec<u8>) -> std::io::Result<()> {
+    match event {
+        Event::Change { key, row, version, bookmark } => {
+            let version = Spelt(version, vector);
+            write!(out, "event: change\nid: {bookmark}\ndata: ")?;
+            let change = Change { table: key.table(), key: key.key(), row, version };
+            serde_json::to_writer(&mut *out, &change)?;
+            write!(out, "\n\n")
+        }
+        // Browsers drop an event that has no data.
+        Event::Reset { bookmark } => write!(out, "event: reset\nid: {bookmark}\ndata: {{}}\n\n"),
+        Event::Progress { bookmark } => write!(out, "id: {bookmark}\n\n"),
+    }
+}

@@ -1,0 +1,92 @@
+//! `POST /v1/write`
+
+use serde::{Deserialize, Serialize};
+use tidemark_crdt::{Batch, JsonOp, Op, Position, limits};
+use tidemark_replica::{Replica, Session, WriteError};
+use utoipa::ToSchema;
+
+use super::input::{Input, Object};
+use super::schema;
+use crate::http::{Code, Outcome, Problem, Response, json};
+
+/// Operations that apply in order and become visible together.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct WriteRequest {
+    /// A write may not both delete a row and change it.
+    #[schema(value_type = Vec<schema::Op>, min_items = 1, max_items = 1000)]
+    ops: Vec<Object<JsonOp>>,
+    /// Refuse the write unless every row it names exists, so that it cannot re-create one.
+    #[serde(default)]
+    if_exists: bool,
+}
+
+/// The write is in the bucket, and will never be lost.
+#[derive(Serialize, ToSchema)]
+struct WriteAnswer {
+    #[schema(value_type = schema::Position)]
+    saved: Position,
+    #[schema(value_type = schema::Session)]
+    session: Session,
+}
+
+/// Save a write
+///
+/// Answers once the write is durably in the bucket. Every failure has an `outcome`: a `refused`
+/// write will never appear and may be sent again, and an `unknown` one may appear, once.
+#[utoipa::path(
+    post,
+    path = "/v1/write",
+    tag = "rows",
+    params(schema::SessionHeader, schema::Timeout),
+    request_body = WriteRequest,
+    responses(
+        (status = 200, description = "Saved", body = WriteAnswer),
+        (status = 409, description = "`no_such_row`: `if_exists` named a row that does not exist",
+            body = Problem, content_type = "application/problem+json"),
+        schema::Failures,
+    ),
+)]
+pub async fn write(replica: &Replica, input: &mut Input<'_>) -> Result<Response, Problem> {
+    refuse_other_sites(input)?;
+    let params = input.params()?;
+    let (request, _bytes) = input.json::<WriteRequest>(limits::WRITE, &params).await?;
+    let batch = batch(request.ops)?;
+    let call = input.call(&params)?;
+
+    // A client that has given up may have gone on to delete this very row. Stamped now, the write
+    // would count as newer than that delete, and bring the row back.
+    if input.peer.has_hung_up() {
+        metrics::counter!("tidemark_abandoned_writes_total").increment(1);
+        let detail = "the client closed the connection; keep it open until the answer comes";
+        return Err(Problem::new(Code::Timeout, detail));
+    }
+    let saved = replica.write(batch, request.if_exists, &call).await?;
+    Ok(json(&WriteAnswer { saved: saved.position, session: saved.session }))
+}
+
+fn batch(ops: Vec<Object<JsonOp>>) -> Result<Batch, Problem> {
+    let convert = |(index, Object(op)): (usize, Object<JsonOp>)| {
+        Op::try_from(op).map_err(|why| Problem::invalid(format!("ops[{index}]: {why}")))
+    };
+    Ok(Batch::new(ops.into_iter().enumerate().map(convert).collect::<Result<_, _>>()?)?)
+}
+
+/// Any web page can make its visitor's browser post a form to localhost, where a replica asks for
+/// no token. The browser says when that is what it is doing.
+fn refuse_other_sites(input: &Input) -> Result<(), Problem> {
+    if input.head.headers.get("sec-fetch-site").is_some_and(|site| site == "cross-site") {
+        let detail = "pages of other sites may not write; send the write from their server";
+        return Err(Problem::new(Code::Forbidden, detail));
+    }
+    Ok(())
+}
+
+impl From<WriteError> for Problem {
+    fn from(failure: WriteError) -> Self {
+        Self::from(failure.error).with_outcome(match failure.outcome {
+            tidemark_replica::Outcome::Refused => Outcome::Refused,
+            tidemark_replica::Outcome::Unknown => Outcome::Unknown,
+        })
+    }
+}

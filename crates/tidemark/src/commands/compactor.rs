@@ -1,0 +1,74 @@
+//! `tidemark compactor`
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tidemark_bucket::Env;
+use tidemark_compactor::tree::Effort;
+use tidemark_compactor::{Compactor, Config};
+
+use crate::api::Node;
+use crate::flags::{self, BucketFlag};
+use crate::process;
+use crate::server::ServerFlags;
+
+/// Threads that merge and compress, at a lower priority than those that gather.
+const BULK_THREADS: usize = 3;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    bucket: BucketFlag,
+
+    /// What to call this compactor in the console, the status and the logs [default: HOST:PORT]
+    #[arg(long, env = "TIDEMARK_NAME", value_parser = flags::label)]
+    name: Option<String>,
+
+    /// Its working directory. A compactor streams from the bucket to the bucket, and keeps nothing
+    #[arg(long, env = "TIDEMARK_DATA", value_name = "DIR")]
+    data: Option<PathBuf>,
+
+    #[command(flatten)]
+    server: ServerFlags,
+
+    /// Fix the time between two tides. Shorter shows writes sooner and costs more
+    #[arg(long, env = "TIDEMARK_TIDE_GAP", value_name = "DURATION", help_heading = "Tuning")]
+    #[arg(value_parser = flags::period)]
+    tide_gap: Option<Duration>,
+
+    /// Threads that read the logs and gather them into tides
+    #[arg(long, env = "TIDEMARK_THREADS", value_name = "N", help_heading = "Tuning")]
+    #[arg(default_value = "4")]
+    threads: NonZeroUsize,
+}
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        if let Some(data) = &self.data {
+            std::fs::create_dir_all(data)
+                .with_context(|| format!("cannot create {}", data.display()))?;
+        }
+        process::run(self.threads.get(), self.server.serve(self.start()))
+    }
+
+    async fn start(&self) -> Result<Node> {
+        let env = Env::system(BULK_THREADS);
+        // Two pools of connections, so that a probe never waits behind a snapshot file.
+        let (gather, bulk) = (self.bucket.connect(env.clone())?, self.bucket.connect(env)?);
+        let config =
+            Config { name: self.name(), tide_gap: self.tide_gap, effort: Effort::COMPACTOR };
+        let compactor = Compactor::start(gather, bulk, config)
+            .await
+            .with_context(|| format!("cannot open {}", self.bucket.url))?;
+        Ok(Node::Compactor(Some(compactor).into()))
+    }
+
+    fn name(&self) -> String {
+        self.name.clone().unwrap_or_else(|| {
+            let machine = rustix::system::uname();
+            format!("{}:{}", machine.nodename().to_string_lossy(), self.server.listen.port())
+        })
+    }
+}

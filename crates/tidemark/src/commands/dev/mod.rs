@@ -1,0 +1,60 @@
+//! `tidemark dev`: a whole cluster on this machine, made of the same processes as a real one.
+//!
+//! `fleet` knows what to start and in which order, `child` looks after one process, and `welcome`
+//! says what to try.
+
+mod child;
+mod fleet;
+mod welcome;
+
+use std::path::PathBuf;
+use std::pin::pin;
+
+use anyhow::Result;
+use clap::value_parser;
+use tidemark_store::Latency;
+
+pub use self::child::follow_parent;
+use self::fleet::Fleet;
+use crate::process;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The directory for the bucket, the caches and the logs. The data survives a restart
+    #[arg(long, env = "TIDEMARK_DATA", value_name = "DIR", default_value = "tidemark-data")]
+    data: PathBuf,
+
+    /// The port of the first replica. The others take the ports that follow
+    #[arg(long, env = "TIDEMARK_PORT", default_value_t = 7400)]
+    #[arg(value_parser = value_parser!(u16).range(1..))]
+    port: u16,
+
+    /// How many replicas to start. They are in us-east, london and sydney by turns
+    #[arg(long, env = "TIDEMARK_REPLICAS", value_name = "N", default_value_t = 3)]
+    #[arg(value_parser = value_parser!(u16).range(1..))]
+    replicas: u16,
+
+    /// How far away the bucket seems
+    #[arg(long, env = "TIDEMARK_LATENCY", value_enum, default_value_t)]
+    latency: Latency,
+}
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        process::run(1, async {
+            let stop = pin!(process::told_to_stop()?);
+            let mut fleet = Fleet::plan(&self)?;
+            let life = async {
+                fleet.start().await?;
+                welcome::print(&fleet);
+                fleet.supervise().await
+            };
+            let ending = tokio::select! {
+                ending = life => ending,
+                () = stop => Ok(()),
+            };
+            fleet.stop().await;
+            ending
+        })
+    }
+}

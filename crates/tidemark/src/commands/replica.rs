@@ -1,0 +1,78 @@
+//! `tidemark replica`
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tidemark_replica::{Config, Hold, Replica};
+
+use crate::api::Node;
+use crate::flags::{self, BucketFlag};
+use crate::process;
+use crate::server::ServerFlags;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    bucket: BucketFlag,
+
+    /// What to call this replica in the console, the status and the logs
+    #[arg(long, env = "TIDEMARK_NAME", value_parser = flags::label)]
+    name: String,
+
+    /// Where it runs, such as sydney
+    #[arg(long, env = "TIDEMARK_REGION", value_parser = flags::label)]
+    region: String,
+
+    /// The directory for its copy of the rows. It is only a cache: losing it loses nothing
+    #[arg(long, env = "TIDEMARK_DATA", value_name = "DIR")]
+    data: PathBuf,
+
+    /// Which rows to keep: `all`, so that every read works while cut off; only the `hot` ones; or,
+    /// with `auto`, all for as long as they fit in --disk
+    #[arg(long, env = "TIDEMARK_HOLD", value_name = "auto|all|hot", default_value = "auto")]
+    hold: Hold,
+
+    /// How much of --data to fill
+    #[arg(long, env = "TIDEMARK_DISK", value_name = "SIZE", value_parser = flags::size)]
+    #[arg(default_value = "20GiB")]
+    disk: u64,
+
+    /// How much memory to spend on rows, blocks and recent tides
+    #[arg(long, env = "TIDEMARK_MEMORY", value_name = "SIZE", value_parser = flags::size)]
+    #[arg(default_value = "256MiB")]
+    memory: u64,
+
+    #[command(flatten)]
+    server: ServerFlags,
+
+    /// Fix the least time between two pushes. Shorter saves sooner and costs more
+    #[arg(long, env = "TIDEMARK_PUSH_GAP", value_name = "DURATION", help_heading = "Tuning")]
+    #[arg(value_parser = flags::duration)]
+    push_gap: Option<Duration>,
+
+    /// Fix the time between two tides, should this replica have to gather
+    #[arg(long, env = "TIDEMARK_TIDE_GAP", value_name = "DURATION", help_heading = "Tuning")]
+    #[arg(value_parser = flags::period)]
+    tide_gap: Option<Duration>,
+
+    /// Threads that answer requests. One is the most frugal, for as long as it keeps up
+    #[arg(long, env = "TIDEMARK_THREADS", value_name = "N", help_heading = "Tuning")]
+    #[arg(default_value = "1")]
+    threads: NonZeroUsize,
+}
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        let Self { name, region, hold, memory, disk, push_gap, tide_gap, .. } = self;
+        let config =
+            Config { name, region, hold, memory, disk, push_gap, tide_gap, ..Config::default() };
+        let url = &self.bucket.url;
+        let open = async {
+            let replica = Replica::open(url, &self.data, config).await;
+            replica.map(Node::Replica).with_context(|| format!("cannot open {url}"))
+        };
+        process::run(self.threads.get(), self.server.serve(open))
+    }
+}

@@ -1,0 +1,149 @@
+//! The bodies of requests and of answers.
+
+use std::convert::Infallible;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use bytes::Bytes;
+use futures::stream::{BoxStream, Stream, StreamExt};
+use http::HeaderValue;
+use http::header::CONTENT_TYPE;
+use http_body_util::BodyExt;
+use hyper::body::{Body as _, Frame, Incoming, SizeHint};
+use serde::Serialize;
+use tokio::time::{Instant, timeout_at};
+
+use super::wire::Turn;
+use super::{Budget, Code, Problem, Response, Share};
+
+/// An answer this small goes straight into the kernel's buffer, however slowly its client reads.
+const SMALL: usize = 16 << 10;
+
+/// The body of an answer.
+pub struct Body {
+    content: Content,
+    /// Dropped with the body, which is how the connection learns that the answer is complete.
+    pub(super) turn: Option<Turn>,
+}
+
+enum Content {
+    Whole(Option<Bytes>),
+    Stream(BoxStream<'static, Bytes>),
+}
+
+/// A 200 answer.
+pub fn respond(content_type: &'static str, body: impl Into<Body>) -> Response {
+    let mut response = Response::new(body.into());
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
+    response
+}
+
+/// A 200 answer in JSON, ending in a newline for the sake of terminals.
+pub fn json(value: &impl Serialize) -> Response {
+    let mut text = Vec::with_capacity(1024);
+    serde_json::to_writer(&mut text, value).expect("answers are made of JSON's own types");
+    text.push(b'\n');
+    respond("application/json", text)
+}
+
+impl Body {
+    /// A body that asks `chunks` for more only when the client has taken what came before.
+    pub fn stream(chunks: impl Stream<Item = Bytes> + Send + 'static) -> Self {
+        Self { content: Content::Stream(chunks.boxed()), turn: None }
+    }
+
+    /// Counts a large body against `budget` until its last byte has left the process.
+    pub fn charge_to(&mut self, budget: &Budget) {
+        if let Content::Whole(Some(bytes)) = &mut self.content
+            && bytes.len() > SMALL
+        {
+            let _share = budget.charge(bytes.len());
+            *bytes = Bytes::from_owner(Charged { bytes: bytes.clone(), _share });
+        }
+    }
+}
+
+struct Charged {
+    bytes: Bytes,
+    _share: Share,
+}
+
+impl AsRef<[u8]> for Charged {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl<T: Into<Bytes>> From<T> for Body {
+    fn from(bytes: T) -> Self {
+        Self { content: Content::Whole(Some(bytes.into())), turn: None }
+    }
+}
+
+impl hyper::body::Body for Body {
+    type Data = Bytes;
+    type Error = Infallible;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
+        let next = match &mut self.content {
+            Content::Whole(bytes) => Poll::Ready(bytes.take()),
+            Content::Stream(chunks) => chunks.poll_next_unpin(context),
+        };
+        next.map(|chunk| chunk.map(|chunk| Ok(Frame::data(chunk))))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        matches!(self.content, Content::Whole(None))
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        match &self.content {
+            Content::Whole(bytes) => {
+                SizeHint::with_exact(bytes.as_ref().map_or(0, |bytes| bytes.len() as u64))
+            }
+            Content::Stream(_) => SizeHint::default(),
+        }
+    }
+}
+
+/// Reads a request's body of up to `limit` bytes.
+///
+/// `share` grows with the bytes that arrive, not with the length that is announced, so a client
+/// has to send megabytes in order to hold megabytes.
+pub async fn read_body(
+    body: &mut Incoming,
+    limit: usize,
+    deadline: Instant,
+    share: &mut Share,
+) -> Result<Vec<u8>, Problem> {
+    let too_large = || {
+        let detail = format!("the body may have {} MiB; split the request", limit >> 20);
+        Problem::new(Code::TooLarge, detail)
+    };
+    let too_slow = |_| {
+        let detail = "the body did not arrive in time; send it faster, or raise `timeout_ms`";
+        Problem::new(Code::Timeout, detail)
+    };
+    if body.size_hint().lower() > limit as u64 {
+        return Err(too_large());
+    }
+    let mut bytes = Vec::new();
+    while !body.is_end_stream()
+        && let Some(frame) = timeout_at(deadline, body.frame()).await.map_err(too_slow)?
+    {
+        let frame = frame.map_err(|_| Problem::invalid("the body broke off; send it again"))?;
+        let Some(chunk) = frame.data_ref() else { continue };
+        if bytes.len() + chunk.len() > limit {
+            return Err(too_large());
+        }
+        if !share.grow(chunk.len()) {
+            let detail = "too many bytes are in flight; wait a moment, or try another replica";
+            return Err(Problem::new(Code::Overloaded, detail));
+        }
+        bytes.extend_from_slice(chunk);
+    }
+    Ok(bytes)
+}

@@ -1,0 +1,64 @@
+//! Accepting connections.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::net::{TcpListener, TcpSocket};
+use tokio_rustls::TlsAcceptor;
+
+use super::{Budget, Site, connection};
+
+/// When a replica fails, all of its clients come to the next one at once.
+const BACKLOG: u32 = 4096;
+/// Connections beyond the limit that are kept just long enough to be told 429.
+const LOBBY: usize = 256;
+
+/// A bound port.
+pub struct Listener {
+    socket: TcpListener,
+    addr: SocketAddr,
+    tls: Option<TlsAcceptor>,
+}
+
+impl Listener {
+    /// Binds `addr`.
+    pub fn bind(addr: SocketAddr, tls: Option<TlsAcceptor>) -> io::Result<Self> {
+        let socket = if addr.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(addr)?;
+        Ok(Self { addr: socket.local_addr()?, socket: socket.listen(BACKLOG)?, tls })
+    }
+
+    /// Where clients find it.
+    pub fn url(&self) -> String {
+        let scheme = if self.tls.is_some() { "https" } else { "http" };
+        format!("{scheme}://{}", self.addr)
+    }
+
+    /// Serves `site` to as many clients as `connections` allows. Dropping the future closes the
+    /// port, and leaves the connections that there are to finish.
+    pub async fn serve(self, site: Arc<impl Site>, connections: Budget) {
+        let lobby = Budget::new(LOBBY);
+        loop {
+            let stream = match self.socket.accept().await {
+                Ok((stream, _)) => stream,
+                Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => continue,
+                Err(error) => {
+                    tracing::error!(%error, "cannot accept a connection; is `ulimit -n` too low?");
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                    continue;
+                }
+            };
+            let seat = connections.take(1);
+            let one_too_many = seat.is_none();
+            let Some(place) = seat.or_else(|| lobby.take(1)) else { continue };
+            let (site, tls) = (site.clone(), self.tls.clone());
+            tokio::spawn(async move {
+                connection::serve(stream, one_too_many, tls, &*site).await;
+                drop(place);
+            });
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! An HTTP/1.1 server that stays small whatever its clients do.
+//!
+//! `hyper` speaks the protocol. This module adds what a database's front door needs around it:
+//!
+//! - `listener` accepts connections, up to a limit, and `tls` encrypts them.
+//! - `connection` serves one. Under it, `wire` gives every wait on the client a deadline, and
+//!   `socket` can tell at any moment whether the client is still there.
+//! - `tokens` knows who may do what, and `budget` bounds the requests and bytes in flight.
+//! - `body` reads requests and carries answers, and `problem` is the one form of every error.
+//!
+//! What requests *mean* is up to a [`Site`]. There is no router or middleware stack in between:
+//! a replica answers for a fraction of one core, and a dozen paths are easily matched by hand.
+
+mod body;
+mod budget;
+mod connection;
+mod listener;
+mod problem;
+mod socket;
+mod tls;
+mod tokens;
+mod wire;
+
+use hyper::body::Incoming;
+
+pub use body::{Body, json, read_body, respond};
+pub use budget::{Budget, Share};
+pub use connection::Peer;
+pub use listener::Listener;
+pub use problem::{Code, Outcome, Problem};
+pub use tls::acceptor;
+pub use tokens::{Role, Tokens};
+
+/// A request whose body may still be on its way.
+pub type Request = http::Request<Incoming>;
+/// An answer.
+pub type Response = http::Response<Body>;
+
+/// What a server serves.
+pub trait Site: Send + Sync + 'static {
+    /// Answers one request. The future is dropped if the client hangs up.
+    fn answer(&self, request: Request, peer: &Peer) -> impl Future<Output = Response> + Send;
+}

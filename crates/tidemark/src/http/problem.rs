@@ -1,0 +1,132 @@
+//! Errors, as `application/problem+json` (RFC 9457).
+
+use http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
+use http::{HeaderValue, StatusCode};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use super::{Response, respond};
+
+/// What went wrong, for programs to act on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+#[serde(rename_all = "snake_case")]
+pub enum Code {
+    Invalid,
+    Unauthenticated,
+    Forbidden,
+    NotFound,
+    MethodNotAllowed,
+    NoSuchRow,
+    TooLarge,
+    Overloaded,
+    BucketUnreachable,
+    NotReady,
+    BehindSession,
+    Unavailable,
+    Corrupt,
+    Timeout,
+}
+
+impl Code {
+    fn status(self) -> StatusCode {
+        match self {
+            Self::Invalid => StatusCode::BAD_REQUEST,
+            Self::Unauthenticated => StatusCode::UNAUTHORIZED,
+            Self::Forbidden => StatusCode::FORBIDDEN,
+            Self::NotFound => StatusCode::NOT_FOUND,
+            Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
+            Self::NoSuchRow => StatusCode::CONFLICT,
+            Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            Self::Overloaded => StatusCode::TOO_MANY_REQUESTS,
+            Self::BucketUnreachable
+            | Self::NotReady
+            | Self::BehindSession
+            | Self::Unavailable
+            | Self::Corrupt => StatusCode::SERVICE_UNAVAILABLE,
+            Self::Timeout => StatusCode::GATEWAY_TIMEOUT,
+        }
+    }
+}
+
+/// What became of a failed write: `refused` will never appear, so it is safe to send again;
+/// `unknown` may appear, once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    Refused,
+    Unknown,
+}
+
+/// Why a request failed.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Problem {
+    /// The HTTP status, in words.
+    title: &'static str,
+    /// The HTTP status.
+    status: u16,
+    pub code: Code,
+    /// What is wrong and what to do about it, for people.
+    detail: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub outcome: Option<Outcome>,
+}
+
+impl Problem {
+    /// A parser's complaint may quote the input, which may be megabytes long.
+    const LONGEST_DETAIL: usize = 2048;
+
+    /// A problem whose `detail` says what to do.
+    pub fn new(code: Code, detail: impl Into<String>) -> Self {
+        let mut detail = detail.into();
+        if detail.len() > Self::LONGEST_DETAIL {
+            detail.truncate(detail.floor_char_boundary(Self::LONGEST_DETAIL));
+            detail.push('…');
+        }
+        let status = code.status();
+        let title = status.canonical_reason().unwrap_or_default();
+        Self { title, status: status.as_u16(), code, detail, outcome: None }
+    }
+
+    /// The input breaks a rule.
+    pub fn invalid(detail: impl Into<String>) -> Self {
+        Self::new(Code::Invalid, detail)
+    }
+
+    /// The same problem, as the failure of a write.
+    pub fn with_outcome(self, outcome: Outcome) -> Self {
+        Self { outcome: Some(outcome), ..self }
+    }
+
+    /// The answer that reports it.
+    pub fn into_response(self) -> Response {
+        let mut response = respond("application/problem+json", self.to_json());
+        *response.status_mut() = self.code.status();
+        let advice = match self.code {
+            Code::Overloaded => Some((RETRY_AFTER, "1")),
+            Code::Unauthenticated => Some((WWW_AUTHENTICATE, "Bearer")),
+            _ => None,
+        };
+        if let Some((name, value)) = advice {
+            response.headers_mut().insert(name, HeaderValue::from_static(value));
+        }
+        response
+    }
+
+    /// The whole HTTP message that reports it, for a connection that `hyper` has given up on.
+    pub(super) fn last_words(&self) -> String {
+        let body = self.to_json();
+        format!(
+            "HTTP/1.1 {} {}\r\ncontent-type: application/problem+json\r\n\
+             content-length: {}\r\nconnection: close\r\n\r\n{body}",
+            self.status,
+            self.title,
+            body.len(),
+        )
+    }
+
+    fn to_json(&self) -> String {
+        serde_json::to_string(self).expect("a problem is strings and numbers") + "\n"
+    }
+}

@@ -1,0 +1,131 @@
+//! Bearer tokens and their roles.
+//!
+//! Only the tokens' hashes are kept, so nothing here can leak one into a log. The hashes all have
+//! one length, so comparing them takes the same time however long or how nearly right a guess is.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use aws_lc_rs::digest::{Digest, SHA256, digest};
+use http::HeaderMap;
+use http::header::AUTHORIZATION;
+use subtle::{ConditionallySelectable, ConstantTimeEq};
+
+use super::{Code, Problem};
+
+/// What a token may do. Each role includes the one before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Read = 1,
+    Write,
+    Admin,
+}
+
+impl Role {
+    const ALL: [Self; 3] = [Self::Read, Self::Write, Self::Admin];
+
+    fn name(self) -> &'static str {
+        match self {
+            Self::Read => "read",
+            Self::Write => "write",
+            Self::Admin => "admin",
+        }
+    }
+}
+
+/// The tokens that a server accepts.
+pub struct Tokens(Vec<(Digest, Role)>);
+
+impl Tokens {
+    /// Reads lines of `read|write|admin TOKEN`. Blank lines and `#` comments are skipped.
+    pub fn load(file: &Path) -> Result<Self> {
+        let text = std::fs::read_to_string(file).map_err(anyhow::Error::from);
+        text.and_then(|text| Self::parse(&text))
+            .with_context(|| format!("cannot use the token file {}", file.display()))
+    }
+
+    fn parse(text: &str) -> Result<Self> {
+        let mut tokens = Vec::new();
+        for (line, number) in text.lines().map(str::trim).zip(1..) {
+            if line.is_empty() || line.starts_with('#') {
+                continue;
+            }
+            // The line is never quoted, since any word of it may be a token.
+            let mut words = line.split_whitespace();
+            let role =
+                words.next().and_then(|word| Role::ALL.into_iter().find(|r| r.name() == word));
+            let (Some(role), Some(token), None) = (role, words.next(), words.next()) else {
+                bail!("line {number} must be `read`, `write` or `admin`, a space, and a token");
+            };
+            tokens.push((digest(&SHA256, token.as_bytes()), role));
+        }
+        ensure!(!tokens.is_empty(), "it has no tokens; add a line like `admin TOKEN`");
+        Ok(Self(tokens))
+    }
+
+    /// Passes a request whose token has the role `needed`.
+    pub fn check(&self, headers: &HeaderMap, needed: Role) -> Result<(), Problem> {
+        let Some(token) = bearer(headers) else {
+            let detail = "send a token, as the header `Authorization: Bearer TOKEN`";
+            return Err(Problem::new(Code::Unauthenticated, detail));
+        };
+        match self.rank(token) {
+            0 => Err(Problem::new(
+                Code::Unauthenticated,
+                "this token is not in the server's token file; ask its operator for one that is",
+            )),
+            rank if rank < needed as u8 => Err(Problem::new(
+                Code::Forbidden,
+                format!("this call needs a token with the role `{}`", needed.name()),
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    /// The number of the token's role, or 0. Every entry is looked at, whichever matches.
+    fn rank(&self, token: &[u8]) -> u8 {
+        let offered = digest(&SHA256, token);
+        self.0.iter().fold(0, |rank, (known, role)| {
+            u8::conditional_select(&rank, &(*role as u8), known.as_ref().ct_eq(offered.as_ref()))
+        })
+    }
+}
+
+fn bearer(headers: &HeaderMap) -> Option<&[u8]> {
+    const SCHEME: &[u8] = b"bearer ";
+    let (scheme, token) = headers.get(AUTHORIZATION)?.as_bytes().split_at_checked(SCHEME.len())?;
+    scheme.eq_ignore_ascii_case(SCHEME).then(|| token.trim_ascii())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn check(authorization: &str, needed: Role) -> Result<(), Code> {
+        let tokens = Tokens::parse("# dispatch\nread eyes\n\n  write  hands \n").unwrap();
+        let headers = HeaderMap::from_iter([(AUTHORIZATION, authorization.parse().unwrap())]);
+        tokens.check(&headers, needed).map_err(|problem| problem.code)
+    }
+
+    #[test]
+    fn a_role_includes_those_before_it() {
+        assert_eq!(check("Bearer hands", Role::Read), Ok(()));
+        assert_eq!(check("bearer hands", Role::Write), Ok(()));
+        assert_eq!(check("Bearer hands", Role::Admin), Err(Code::Forbidden));
+        assert_eq!(check("Bearer eyes", Role::Write), Err(Code::Forbidden));
+    }
+
+    #[test]
+    fn nearly_right_is_wrong() {
+        for guess in ["Bearer hand", "Bearer handss", "Bearer ", "Basic hands", "hands"] {
+            assert_eq!(check(guess, Role::Read), Err(Code::Unauthenticated), "{guess}");
+        }
+    }
+
+    #[test]
+    fn a_bad_line_is_named_but_not_quoted() {
+        let error = Tokens::parse("read eyes\nsecret admin").err().unwrap().to_string();
+        assert!(error.contains("line 2") && !error.contains("secret"), "{error}");
+        assert!(Tokens::parse("# nobody\n").is_err());
+    }
+}

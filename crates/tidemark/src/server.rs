@@ -1,0 +1,119 @@
+//! The life of a replica or a compactor as a process: listen, open, serve, shut down.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::pin::pin;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use clap::builder::{BoolishValueParser, RangedU64ValueParser};
+
+use crate::api::{Api, Limits, Node};
+use crate::http::{self, Budget, Listener, Tokens};
+use crate::telemetry::Telemetry;
+use crate::{flags, process};
+
+/// Where to listen, whom to let in, and how much to take on.
+#[derive(Debug, clap::Args)]
+pub struct ServerFlags {
+    /// The address to serve HTTP on, such as 127.0.0.1:7400
+    #[arg(long, env = "TIDEMARK_LISTEN", value_name = "ADDR", value_parser = flags::address)]
+    pub listen: SocketAddr,
+
+    /// What a GB to or from the bucket costs from here, for the metrics; 0.02 between AWS regions
+    #[arg(long, env = "TIDEMARK_DOLLARS_PER_GB", value_name = "PRICE", default_value_t = 0.0)]
+    dollars_per_gb: f64,
+
+    /// Ask for a token under /v1/. Each line of the file is `read|write|admin TOKEN`
+    #[arg(long, env = "TIDEMARK_TOKEN_FILE", value_name = "FILE", help_heading = "Security")]
+    token_file: Option<PathBuf>,
+
+    /// Listen beyond loopback with no tokens, so that anyone who can connect may do anything
+    #[arg(long, env = "TIDEMARK_INSECURE", help_heading = "Security")]
+    #[arg(value_parser = BoolishValueParser::new())]
+    insecure: bool,
+
+    /// Serve HTTPS with this chain of certificates, in PEM
+    #[arg(long, env = "TIDEMARK_TLS_CERT", value_name = "FILE", help_heading = "Security")]
+    #[arg(requires = "tls_key")]
+    tls_cert: Option<PathBuf>,
+
+    /// The private key of --tls-cert, in PEM
+    #[arg(long, env = "TIDEMARK_TLS_KEY", value_name = "FILE", help_heading = "Security")]
+    #[arg(requires = "tls_cert")]
+    tls_key: Option<PathBuf>,
+
+    /// The most connections to keep open; more are told 429
+    #[arg(long, env = "TIDEMARK_MAX_CONNECTIONS", value_name = "N", help_heading = "Limits")]
+    #[arg(default_value_t = 8192, value_parser = RangedU64ValueParser::<usize>::new().range(1..))]
+    max_connections: usize,
+
+    /// The most requests to work on at once; more are told 429
+    #[arg(long, env = "TIDEMARK_MAX_REQUESTS", value_name = "N", help_heading = "Limits")]
+    #[arg(default_value_t = 4096, value_parser = RangedU64ValueParser::<usize>::new().range(1..))]
+    max_requests: usize,
+
+    /// The most bytes of requests and answers to hold at once; beyond it requests are told 429
+    #[arg(long, env = "TIDEMARK_MAX_BYTES", value_name = "SIZE", help_heading = "Limits")]
+    #[arg(default_value = "64MiB", value_parser = flags::size)]
+    max_bytes: u64,
+}
+
+impl ServerFlags {
+    /// Serves the node that `open` brings up, until the process is told to stop.
+    ///
+    /// The port opens first. While `open` waits for the bucket, the process is alive and not ready.
+    pub async fn serve(&self, open: impl Future<Output = Result<Node>>) -> Result<()> {
+        let mut stop = pin!(process::told_to_stop()?);
+        let tokens = self.tokens()?;
+        let listener = self.listener()?;
+        let limits = self.limits();
+        let connections = limits.connections.clone();
+        tracing::info!(url = %listener.url(), tokens = tokens.is_some(), "listening");
+        let api = Arc::new(Api::new(tokens, limits, Telemetry::install(self.dollars_per_gb)?));
+        let accepting = tokio::spawn(listener.serve(api.clone(), connections));
+
+        tokio::select! {
+            node = open => api.open(node?),
+            () = &mut stop => return Ok(()),
+        }
+        stop.await;
+
+        tracing::info!("shutting down");
+        accepting.abort();
+        tokio::select! {
+            () = api.close() => tracing::info!("stopped"),
+            () = process::told_to_stop()? => tracing::warn!("stopped at once, on a second signal"),
+        }
+        Ok(())
+    }
+
+    fn tokens(&self) -> Result<Option<Tokens>> {
+        let exposed = !self.listen.ip().to_canonical().is_loopback();
+        ensure!(
+            !exposed || self.token_file.is_some() || self.insecure,
+            "{} can be reached from other machines, and nothing would keep them from the data; \
+             give --token-file FILE, listen on 127.0.0.1, or say --insecure",
+            self.listen
+        );
+        if exposed && self.token_file.is_some() && self.tls_cert.is_none() {
+            tracing::warn!("tokens will cross the network in the clear; consider --tls-cert");
+        }
+        self.token_file.as_deref().map(Tokens::load).transpose()
+    }
+
+    fn listener(&self) -> Result<Listener> {
+        let files = self.tls_cert.as_deref().zip(self.tls_key.as_deref());
+        let tls = files.map(|(chain, key)| http::acceptor(chain, key)).transpose()?;
+        Listener::bind(self.listen, tls)
+            .with_context(|| format!("cannot listen on {}; choose another --listen", self.listen))
+    }
+
+    fn limits(&self) -> Limits {
+        Limits {
+            connections: Budget::new(self.max_connections),
+            requests: Budget::new(self.max_requests),
+            bytes: Budget::new(usize::try_from(self.max_bytes).unwrap_or(usize::MAX)),
+        }
+    }
+}
