@@ -5,7 +5,9 @@
 //! the same mistake in its checker.
 //!
 //! [`cluster`] starts the processes and breaks them on demand.
+//! [`mod@bench`] offers them load, times it, and checks the answers.
 //! [`torture`] records what clients see meanwhile, and checks it against every promise.
 
+pub mod bench;
 pub mod cluster;
 pub mod torture;

@@ -1,0 +1,45 @@
+//! Comparing whole replicas, which also covers the rows that nobody touched.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::Deserialize;
+
+use crate::bench::fleet::Fleet;
+
+/// A digest reads every row. This many, over all replicas together, take some seconds.
+const AFFORDABLE_ROWS: u64 = 15_000_000;
+const AT_ONCE: usize = 8;
+
+/// A write with an unknown outcome may still land between two digests, so a mismatch is retried.
+const ATTEMPTS: usize = 3;
+
+#[derive(Deserialize)]
+struct Digest {
+    digest: String,
+}
+
+/// Takes the digests of as many of these replicas as the size allows, if that is at least two.
+/// Returns how many were compared, and whether they agree.
+pub async fn compare(fleet: &Fleet, replicas: &[usize], rows: u64) -> Result<(usize, bool)> {
+    let replicas = &replicas[..replicas.len().min((AFFORDABLE_ROWS / rows.max(1)) as usize)];
+    if replicas.len() < 2 {
+        return Ok((0, true));
+    }
+    for _ in 0..ATTEMPTS {
+        let digests = stream::iter(replicas).map(|&replica| digest(fleet, replica));
+        if digests.buffer_unordered(AT_ONCE).try_collect::<BTreeSet<_>>().await?.len() == 1 {
+            return Ok((replicas.len(), true));
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    Ok((replicas.len(), false))
+}
+
+async fn digest(fleet: &Fleet, replica: usize) -> Result<String> {
+    let url = format!("http://{}/v1/digest?timeout_ms=120000", fleet.replicas[replica].address);
+    let answer = fleet.http.get(url).timeout(Duration::from_secs(125)).send().await?;
+    Ok(answer.error_for_status()?.json::<Digest>().await?.digest)
+}

@@ -1,0 +1,188 @@
+//! The timed part of a run: load, faults, watch and monitor, all at once.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use futures::FutureExt;
+use futures::future::{LocalBoxFuture, try_join_all};
+use nix::sys::resource::{Resource, getrlimit};
+use tokio::sync::{Semaphore, mpsc, oneshot};
+
+use super::Options;
+use super::clock::{Clock, Micros, SECOND, micros};
+use super::faults::{self, Fault, Injected};
+use super::fleet::Fleet;
+use super::load::watch::{self, Observations, SpotCheck};
+use super::load::{Counters, Load, Sampling, Tally, dispatch, on_thread};
+use super::measure::monitor::{self, Sample};
+use super::workload::Forecast;
+use super::workload::standard::Generator;
+use super::workload::trace::Trace;
+use crate::cluster::Cluster;
+
+const REQUESTS_PER_THREAD: f64 = 15_000.0;
+const MOST_THREADS: usize = 8;
+const DEFAULT_SECONDS: u64 = 30;
+
+/// All that happened while the load ran.
+pub struct Run {
+    pub load: Arc<Load>,
+    /// As planned, or up to the last request of a trace.
+    pub measured: Range<Micros>,
+    pub tally: Tally,
+    pub observations: Observations,
+    pub faults: Vec<Injected>,
+    pub samples: Vec<Sample>,
+    /// When the watch ended.
+    pub end: Micros,
+}
+
+/// Offers the load, and returns once every replica shows all of it or has had its chance to.
+pub async fn drive(
+    options: &Options,
+    trace: Option<&Trace>,
+    fleet: Arc<Fleet>,
+    cluster: Option<&Cluster>,
+) -> Result<Run> {
+    let (load, spot_checks) = plan(options, trace, fleet)?;
+    let (fault_sender, fault_receiver) = mpsc::unbounded_channel();
+    let timetable = timetable(options, trace, &load);
+    let traffic = &options.traffic;
+    let is_idle = trace.is_none() && traffic.rate + traffic.reads() == 0 && timetable.is_empty();
+    timetable.into_iter().try_for_each(|fault| fault_sender.send(fault))?;
+
+    let (last_saved_sender, last_saved) = oneshot::channel();
+    let watch = on_thread("watch", {
+        let load = load.clone();
+        async move || watch::run(load, !is_idle, spot_checks, last_saved).await
+    });
+    let clients = match trace {
+        Some(trace) => replay(&load, trace.clone(), fault_sender),
+        None => {
+            drop(fault_sender);
+            generate(&load, options)
+        }
+    };
+    let (done, when_done) = oneshot::channel::<()>();
+    let clients = clients.inspect(move |_| drop(done));
+    let monitor = monitor::run(&load, cluster, when_done).map(Ok);
+    let faults = faults::run(&load, cluster, fault_receiver);
+    let (tally, faults, samples) = tokio::try_join!(clients, faults, monitor)?;
+
+    eprintln!("waiting for every replica to show every saved write");
+    let _ = last_saved_sender.send(tally.last_saved.values().map(|write| write.dot).collect());
+    let observations = watch.await?;
+
+    let mut measured = load.measured.clone();
+    if trace.is_some() {
+        measured.end = measured.end.min(tally.last_due + 1);
+        ensure!(!measured.is_empty(), "the trace ended during the warm-up");
+    }
+    Ok(Run { end: load.clock.now(), load, measured, tally, observations, faults, samples })
+}
+
+fn plan(
+    options: &Options,
+    trace: Option<&Trace>,
+    fleet: Arc<Fleet>,
+) -> Result<(Arc<Load>, mpsc::UnboundedReceiver<SpotCheck>)> {
+    let (measured, forecast) = match trace {
+        Some(trace) => {
+            let start = options.warm_up.map_or(0, micros);
+            let end = options.seconds.map_or(Micros::MAX, |seconds| start + seconds * SECOND);
+            (start..end, trace.forecast.until(end))
+        }
+        None => {
+            let seconds = options.seconds.unwrap_or(DEFAULT_SECONDS);
+            let start = options.warm_up.map_or((seconds / 4).min(15) * SECOND, micros);
+            let total = |per_second: u64| (per_second * seconds) as f64;
+            let (writes, reads) = (total(options.traffic.rate), total(options.traffic.reads()));
+            (start..start + seconds * SECOND, Forecast { seconds: seconds as f64, writes, reads })
+        }
+    };
+    let per_second = (forecast.writes + forecast.reads) / forecast.seconds.max(1.0);
+    let enough_threads =
+        ((per_second / REQUESTS_PER_THREAD).ceil() as usize).clamp(1, MOST_THREADS);
+    let mut sampling = Sampling::for_traffic(forecast);
+    sampling.rows_one_in = options.effort.check_one_in.unwrap_or(sampling.rows_one_in);
+
+    let replicas = fleet.replicas.len();
+    let connections = spare_descriptors(replicas)?;
+    // A frozen tenth of the fleet may take half of the connections, and no more.
+    let per_replica = (5 * connections / replicas).min(connections / 4);
+    let (spot_checks, to_check) = mpsc::unbounded_channel();
+    let load = Load {
+        clock: Clock::starting_soon(),
+        fleet,
+        measured,
+        sampling,
+        threads: options.effort.threads.map_or(enough_threads, usize::from),
+        connections,
+        gates: (0..replicas).map(|_| Semaphore::new(per_replica)).collect(),
+        counters: Counters::default(),
+        spot_checks,
+    };
+    Ok((Arc::new(load), to_check))
+}
+
+/// What is left of the limit on open files after the watch and the harness, which holds a port
+/// and a connection for each node.
+fn spare_descriptors(replicas: usize) -> Result<usize> {
+    crate::cluster::raise_open_file_limit();
+    let limit = getrlimit(Resource::RLIMIT_NOFILE)?.0.min(100_000) as usize;
+    let reserved = watch::connections(replicas) + 2 * replicas + 200;
+    ensure!(limit >= reserved + 4 * replicas + 100, "raise the limit on open files: `ulimit -n`");
+    Ok(limit - reserved)
+}
+
+fn timetable(options: &Options, trace: Option<&Trace>, load: &Load) -> Vec<Fault> {
+    let Range { start, mut end } = load.measured;
+    if let Some(trace) = trace {
+        end = end.min((trace.forecast.seconds * SECOND as f64) as Micros);
+    }
+    let mut faults = options.fault.clone();
+    if options.faults {
+        let (replicas, length) = (load.fleet.replicas.len(), end.saturating_sub(start));
+        faults.extend(faults::standard(replicas, length, options.shipments.seed));
+    }
+    for Fault { during, .. } in &mut faults {
+        *during = start + during.start..start + during.end;
+    }
+    faults
+}
+
+fn generate<'a>(load: &'a Arc<Load>, options: &Options) -> LocalBoxFuture<'a, Result<Tally>> {
+    let regions = load.fleet.regions();
+    let start_thread = |thread| {
+        let (load, part) = (load.clone(), (thread, load.threads));
+        let Options { shipments, traffic, .. } = options;
+        let generator = Generator::new(shipments, traffic, &regions, part, load.measured.end);
+        on_thread("load", async move || dispatch::generated(load, generator).await)
+    };
+    let threads = try_join_all((0..load.threads).map(start_thread));
+    Box::pin(async move {
+        let tallies = threads.await?;
+        load.clock.sleep_until(load.measured.end).await;
+        Ok(tallies.into_iter().fold(Tally::default(), Tally::merge))
+    })
+}
+
+fn replay(
+    load: &Arc<Load>,
+    trace: Trace,
+    faults: mpsc::UnboundedSender<Fault>,
+) -> LocalBoxFuture<'_, Result<Tally>> {
+    let start_thread = |_| {
+        let (load, (sender, requests)) = (load.clone(), mpsc::unbounded_channel());
+        (sender, on_thread("load", async move || dispatch::replayed(load, requests).await))
+    };
+    let (senders, threads): (Vec<_>, Vec<_>) = (0..load.threads).map(start_thread).unzip();
+    let (clock, end, replicas) = (load.clock, load.measured.end, load.fleet.replicas.len());
+    let feed =
+        on_thread("trace", async move || trace.feed(clock, end, replicas, &senders, &faults));
+    Box::pin(async move {
+        feed.await??;
+        Ok(try_join_all(threads).await?.into_iter().fold(Tally::default(), Tally::merge))
+    })
+}

@@ -1,0 +1,303 @@
+//! One request's life: send it, time it, and write down what came back.
+
+use std::cell::{Cell, RefCell};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use anyhow::{Context, Result, ensure};
+use tokio::time::timeout_at;
+
+use super::http::{Pool, Response, Silence};
+use super::watch::SpotCheck;
+use super::wire::{self, Problem, ReadAnswer, WriteAnswer};
+use super::{Failures, Load, Tally};
+use crate::bench::check::history::{Answer, Dot, Version};
+use crate::bench::check::journal::{Attempt, Entry};
+use crate::bench::check::row::{Change, Row, RowId};
+use crate::bench::check::scans::Scan;
+use crate::bench::clock::{MILLISECOND, Micros, SECOND};
+use crate::bench::measure::latency::Measure;
+use crate::bench::measure::visibility::SavedWrite;
+use crate::bench::workload::{Action, Request};
+
+/// A replica gives up after five seconds. A client waits a little longer, to hear it say so.
+const PATIENCE: Micros = 7 * SECOND;
+const SPOT_CHECK_EVERY: Micros = 200 * MILLISECOND;
+
+/// What a client session carries from one request to the next.
+#[derive(Debug, Default)]
+pub struct Session {
+    token: String,
+    /// The replica that gave it the token.
+    home: Option<usize>,
+    /// All that it has read and written, which any later answer must include.
+    frontier: Version,
+}
+
+/// One thread's means of sending requests.
+pub struct Client {
+    pub load: Arc<Load>,
+    pub pool: Pool,
+    pub tally: RefCell<Tally>,
+    saved: Cell<u64>,
+    next_spot_check: Cell<Micros>,
+}
+
+/// A request that has been answered, or given up on.
+struct Call<'a> {
+    request: &'a Request,
+    /// When its latency starts to count.
+    start: Micros,
+    sent: Micros,
+    answered: Micros,
+    /// The newest tide that the replica had shown before it was sent.
+    replica_tide: u64,
+    healthy: bool,
+}
+
+impl Client {
+    pub fn new(load: Arc<Load>) -> Client {
+        let pool = Pool::new(&load.fleet, load.connections / load.threads);
+        let (saved, next_spot_check) = (Cell::new(0), Cell::new(load.measured.start));
+        Client { load, pool, tally: RefCell::default(), saved, next_spot_check }
+    }
+
+    /// Sends a request now, and times it from `start`. Returns when it was answered.
+    pub async fn perform(&self, session: &mut Session, request: &Request, start: Micros) -> Micros {
+        let replica = &self.load.fleet.replicas[request.replica];
+        let (sent, replica_tide) = (self.load.clock.now(), replica.newest_tide());
+        let result = self.send(request, &session.token, sent).await;
+        let answered = self.load.clock.now();
+        let healthy = replica.healthy_during(start, answered);
+        let call = Call { request, start, sent, answered, replica_tide, healthy };
+
+        let tally = &mut *self.tally.borrow_mut();
+        tally.last_due = tally.last_due.max(request.due);
+        tally.failovers += u64::from(session.home.is_some_and(|home| home != request.replica));
+        let recorded = match (&request.action, result) {
+            (Action::Write(ops), result) => self.wrote(tally, session, &call, ops, result),
+            (_, Ok(response)) if response.status == 200 => {
+                self.read(tally, session, &call, &response)
+            }
+            (_, result) => {
+                let failure = Failures { failed_reads: 1, ..Failures::default() };
+                self.failed(tally, &call, failure, problem_of(&result));
+                Ok(())
+            }
+        };
+        if let Err(error) = recorded {
+            let action = format!("{:?}", request.action);
+            tally.wrong.add(format!("replica {}: {error:#} ({action:.300})", request.replica));
+        }
+        answered
+    }
+
+    async fn send(&self, request: &Request, token: &str, now: Micros) -> Result<Response, Silence> {
+        let deadline = self.load.clock.instant(now + PATIENCE);
+        let gate = &self.load.gates[request.replica];
+        let _place = match gate.try_acquire() {
+            Ok(place) => place,
+            Err(_) => {
+                let healthy = self.load.fleet.replicas[request.replica].healthy_during(now, now);
+                self.tally.borrow_mut().held_back += u64::from(healthy);
+                let place = timeout_at(deadline, gate.acquire()).await;
+                place.ok().and_then(Result::ok).ok_or(Silence::NotSent)?
+            }
+        };
+        self.pool.exchange(request.replica, &wire::request(&request.action, token), deadline).await
+    }
+
+    fn wrote(
+        &self,
+        tally: &mut Tally,
+        session: &mut Session,
+        call: &Call,
+        ops: &str,
+        result: Result<Response, Silence>,
+    ) -> Result<()> {
+        tally.last_write_sent = tally.last_write_sent.max(call.sent);
+        let rows = Change::parse_all(ops);
+        let answer: Option<WriteAnswer> = match &result {
+            Ok(response) if response.status == 200 => Some(serde_json::from_slice(&response.body)?),
+            _ => None,
+        };
+        if answer.is_none() {
+            let problem = problem_of(&result);
+            let refused = problem.outcome == "refused";
+            let failure =
+                Failures { refused: refused.into(), unknown: (!refused).into(), failed_reads: 0 };
+            let is_invalid = problem.code == "invalid" || rows.is_err();
+            self.failed(tally, call, failure, problem);
+            // The rows of an invalid write may have names that cannot be read back.
+            if is_invalid {
+                return Ok(());
+            } else if refused {
+                rows?.keys().for_each(|id| tally.journal.push(id, &Entry::Refused));
+                return Ok(());
+            }
+        }
+
+        let rows = rows.context("a malformed write was saved")?;
+        let first_row = rows.keys().next().context("an empty write was not refused")?.clone();
+        let tide = session.frontier.tide.max(call.replica_tide);
+        for (id, changes) in rows {
+            let attempt = Attempt {
+                replica: call.request.replica,
+                after: Version { tide, plus: session.frontier.plus.clone() },
+                saved: answer.as_ref().map(|answer| answer.saved),
+                answered_at: call.answered,
+                first_row: id == first_row,
+            };
+            tally.journal.push(&id, &Entry::Wrote(attempt, changes));
+        }
+        if let Some(WriteAnswer { saved, session: token }) = answer {
+            self.saved(tally, call, saved, first_row);
+            session.frontier.plus.retain(|&dot| !saved.covers(dot));
+            session.frontier.plus.push(saved);
+            (session.token, session.home) = (token, Some(call.request.replica));
+        }
+        Ok(())
+    }
+
+    fn saved(&self, tally: &mut Tally, call: &Call, dot: Dot, row: RowId) {
+        self.load.counters.saved.fetch_add(1, Relaxed);
+        let Call { request, start, answered, healthy, .. } = *call;
+        let write = SavedWrite { dot, replica: request.replica, start, answered, healthy };
+        tally.note_saved(write);
+        if !self.time(tally, call, Measure::Saved) {
+            return;
+        }
+        let count = self.saved.replace(self.saved.get() + 1);
+        if !count.is_multiple_of(self.load.sampling.visible_one_in) {
+            return;
+        }
+        tally.visible_samples.push(write);
+        if healthy && answered >= self.next_spot_check.get() {
+            self.next_spot_check.set(answered + SPOT_CHECK_EVERY * self.load.threads as u64);
+            let _ = self.load.spot_checks.send(SpotCheck { write, row });
+        }
+    }
+
+    fn read(
+        &self,
+        tally: &mut Tally,
+        session: &mut Session,
+        call: &Call,
+        response: &Response,
+    ) -> Result<()> {
+        let replica = call.request.replica;
+        let answer = ReadAnswer::parse(&response.body)?;
+        self.load.counters.read.fetch_add(1, Relaxed);
+        self.time(tally, call, if response.cold { Measure::ColdRead } else { Measure::WarmRead });
+        // A token from elsewhere may have made the replica wait for a tide that it did not have.
+        if session.home.is_none_or(|home| home == replica) {
+            self.load.fleet.replicas[replica].heard(answer.version.tide, call.sent, call.answered);
+        }
+
+        let one_in = self.load.sampling.rows_one_in;
+        let is_drawn = rand::random_range(0..one_in) == 0;
+        match &call.request.action {
+            Action::Read(id) if is_drawn || id.fingerprint().is_multiple_of(one_in) => {
+                tally.journal.push(id, &Entry::Answered(answer.about(id, answer.row, replica)?));
+            }
+            Action::Scan { start, limit } if is_drawn => {
+                journal_scan(tally, start, *limit, replica, &answer)?;
+            }
+            _ => {}
+        }
+
+        let before = std::mem::replace(&mut session.frontier, answer.version);
+        (session.token, session.home) = (answer.session, Some(replica));
+        check_session(tally, &before, &session.frontier)
+    }
+
+    /// Records the call's latency if it was due in the measured time, and says whether it was.
+    fn time(&self, tally: &mut Tally, call: &Call, measure: Measure) -> bool {
+        let Call { request, start, answered, healthy, .. } = *call;
+        let latency = answered.saturating_sub(start);
+        if healthy {
+            tally.latencies.plot(measure, start, latency);
+        }
+        let is_measured = self.load.measured.contains(&request.due);
+        if is_measured {
+            let region = self.load.fleet.replicas[request.replica].region;
+            tally.latencies.record(measure, healthy.then_some((region, request.kind)), latency);
+        }
+        is_measured
+    }
+
+    fn failed(&self, tally: &mut Tally, call: &Call, failure: Failures, problem: Problem) {
+        self.load.counters.failed.fetch_add(1, Relaxed);
+        tally.failures.add(failure);
+        if call.healthy {
+            tally.failures_on_healthy.add(failure);
+        }
+        *tally.errors.entry(problem.code).or_default() += 1;
+    }
+}
+
+fn problem_of(result: &Result<Response, Silence>) -> Problem {
+    let problem =
+        |code: &str, outcome: &str| Problem { code: code.into(), outcome: outcome.into() };
+    match result {
+        Err(Silence::NotSent) => problem("no_connection", "refused"),
+        Err(Silence::Unanswered) => problem("no_answer", "unknown"),
+        Ok(Response { status, body, .. }) => serde_json::from_slice(body)
+            .unwrap_or_else(|_| problem(&format!("status_{status}"), "unknown")),
+    }
+}
+
+/// A session never goes backward. Whether a tide has a given segment is only known later.
+fn check_session(tally: &mut Tally, before: &Version, now: &Version) -> Result<()> {
+    let backward = || format!("a session went back from {before:?} to {now:?}");
+    ensure!(now.tide >= before.tide, backward());
+    for &dot in &before.plus {
+        match now.plus.iter().find(|own| own.log == dot.log) {
+            Some(own) => ensure!(own.covers(dot), backward()),
+            None => tally.note_must_include(dot, now.tide),
+        }
+    }
+    Ok(())
+}
+
+fn journal_scan(
+    tally: &mut Tally,
+    start: &RowId,
+    limit: usize,
+    replica: usize,
+    page: &ReadAnswer,
+) -> Result<()> {
+    let mut keys = Vec::new();
+    for json in &page.rows {
+        let (id, row) = Row::parse(json.context("a scan returned null")?.get())?;
+        ensure!(id.table == start.table, "a scan returned {id}");
+        let answer = Answer { replica, version: page.version.clone(), row: Some(row) };
+        tally.journal.push(&id, &Entry::Answered(answer));
+        keys.push(id.key);
+    }
+    let (version, next) = (page.version.clone(), page.next.clone());
+    let scan = Scan { start: start.clone(), replica, version, keys, next };
+    ensure!(scan.is_well_formed(limit), "a scan is too long, out of order or out of its range");
+    tally.scans.push(scan);
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_session_may_not_go_backward() {
+        let version = |tide, seq: Option<u64>| Version {
+            tide,
+            plus: seq.map(|seq| Dot { log: 1, seq }).into_iter().collect(),
+        };
+        let (tally, before) = (&mut Tally::default(), version(5, Some(3)));
+        assert!(check_session(tally, &before, &version(4, Some(3))).is_err());
+        assert!(check_session(tally, &before, &version(6, Some(2))).is_err());
+        assert!(check_session(tally, &before, &version(5, Some(4))).is_ok());
+        assert!(tally.must_include.is_empty());
+        assert!(check_session(tally, &before, &version(7, None)).is_ok());
+        assert_eq!(tally.must_include[&before.plus[0]], 7);
+    }
+}

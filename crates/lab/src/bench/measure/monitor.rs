@@ -1,0 +1,192 @@
+//! Once a second: what the processes, the bucket and the machine have used.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::Deserialize;
+use tokio::time::timeout;
+
+use crate::bench::clock::{Micros, SECOND};
+use crate::bench::load::Load;
+use crate::cluster::{Cluster, Node, StoreStats, Usage};
+
+/// A frozen process must not hold up the next sample.
+const PATIENCE: Duration = Duration::from_millis(800);
+const PROGRESS_EVERY: usize = 5;
+
+/// A total that keeps rising when its source starts again from zero.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Odometer {
+    pub total: u64,
+    last: u64,
+}
+
+impl Odometer {
+    fn read(&mut self, now: u64) {
+        self.total += now.checked_sub(self.last).unwrap_or(now);
+        self.last = now;
+    }
+}
+
+/// What a compactor's status says that it has done.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Compaction {
+    pub compactions: Odometer,
+    pub bytes_folded: Odometer,
+    pub bytes_written: Odometer,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct CompactorStatus {
+    compactions: u64,
+    bytes_folded: u64,
+    bytes_written: u64,
+}
+
+/// The store's totals, and the bucket's size.
+#[derive(Clone, Debug, Default)]
+pub struct Bucket {
+    pub put: Odometer,
+    pub get: Odometer,
+    pub list: Odometer,
+    pub delete: Odometer,
+    pub cross_region_bytes: Odometer,
+    pub downloads: Vec<Odometer>,
+    pub objects: u64,
+    pub bytes: u64,
+}
+
+impl Bucket {
+    fn read(&mut self, stats: &StoreStats, replicas: usize) {
+        self.put.read(stats.requests.put);
+        self.get.read(stats.requests.get);
+        self.list.read(stats.requests.list);
+        self.delete.read(stats.requests.delete);
+        self.cross_region_bytes.read(stats.cross_region_bytes);
+        self.downloads.resize(replicas, Odometer::default());
+        for (index, downloads) in self.downloads.iter_mut().enumerate() {
+            let client = stats.clients.get(&Node::Replica(index).to_string());
+            downloads.read(client.map_or(0, |client| client.bytes_down));
+        }
+        (self.objects, self.bytes) = (stats.objects, stats.bytes);
+    }
+
+    /// What all requests and traffic so far would have cost on S3.
+    pub fn dollars(&self) -> f64 {
+        (self.put.total + self.list.total) as f64 * 0.005 / 1e3
+            + self.get.total as f64 * 0.0004 / 1e3
+            + self.cross_region_bytes.total as f64 * 0.02 / 1e9
+    }
+}
+
+/// Running totals and levels at one moment. Processes on other machines have no usage.
+#[derive(Clone, Debug, Default)]
+pub struct Sample {
+    pub at: Micros,
+    pub saved: u64,
+    pub read: u64,
+    pub failed: u64,
+    pub bucket: Bucket,
+    pub compaction: Vec<Compaction>,
+    pub store: Usage,
+    pub compactors: Vec<Usage>,
+    pub replicas: Vec<Usage>,
+    pub lab: Usage,
+    /// CPU time of everything on the machine, this benchmark or not.
+    pub machine_cpu_seconds: f64,
+    pub load_average: f64,
+}
+
+/// Takes samples until `done`, and one more. It prints the progress as it goes.
+pub async fn run(load: &Load, cluster: Option<&Cluster>, done: impl Future) -> Vec<Sample> {
+    let mut done = std::pin::pin!(done);
+    let mut samples: Vec<Sample> = Vec::new();
+    let mut next = 0;
+    loop {
+        let is_last = tokio::select! {
+            () = load.clock.sleep_until(next) => false,
+            _ = &mut done => true,
+        };
+        samples.push(sample(load, cluster, samples.last().cloned().unwrap_or_default()).await);
+        if is_last {
+            return samples;
+        }
+        if samples.len() > 1 && samples.len() % PROGRESS_EVERY == 1 {
+            print_progress(load, &samples[samples.len() - 1 - PROGRESS_EVERY..]);
+        }
+        next = (load.clock.now() / SECOND + 1) * SECOND;
+    }
+}
+
+async fn sample(load: &Load, cluster: Option<&Cluster>, previous: Sample) -> Sample {
+    let Load { fleet, counters, clock, .. } = load;
+    let mut sample = Sample {
+        at: clock.now(),
+        saved: counters.saved.load(Relaxed),
+        read: counters.read.load(Relaxed),
+        failed: counters.failed.load(Relaxed),
+        lab: Usage::of(std::process::id()).unwrap_or_default(),
+        machine_cpu_seconds: machine_cpu_seconds().unwrap_or(0.0),
+        load_average: load_average().unwrap_or(0.0),
+        ..previous
+    };
+    if let Some(cluster) = cluster {
+        sample.store = cluster.usage(Node::Store);
+        sample.compactors = cluster.compactors().map(|node| cluster.usage(node)).collect();
+        sample.replicas = cluster.replicas().map(|node| cluster.usage(node)).collect();
+    }
+
+    let stats = async { timeout(PATIENCE, fleet.store.as_ref()?.stats()).await.ok()?.ok() };
+    let status = async |url| {
+        let answer =
+            fleet.http.get(format!("{url}/v1/status")).timeout(PATIENCE).send().await.ok()?;
+        answer.error_for_status().ok()?.json::<CompactorStatus>().await.ok()
+    };
+    let (stats, statuses) = tokio::join!(stats, join_all(fleet.compactor_urls.iter().map(status)));
+    if let Some(stats) = stats {
+        sample.bucket.read(&stats, fleet.replicas.len());
+    }
+    sample.compaction.resize(statuses.len(), Compaction::default());
+    for (totals, status) in sample.compaction.iter_mut().zip(statuses) {
+        let Some(status) = status else { continue };
+        totals.compactions.read(status.compactions);
+        totals.bytes_folded.read(status.bytes_folded);
+        totals.bytes_written.read(status.bytes_written);
+    }
+    sample
+}
+
+fn print_progress(load: &Load, recent: &[Sample]) {
+    let [first, .., last] = recent else { return };
+    let seconds = (last.at - first.at) as f64 / SECOND as f64;
+    let tides = || load.fleet.replicas.iter().map(|replica| replica.newest_tide());
+    eprintln!(
+        "{:>5} s {:>6.0} writes/s {:>6.0} reads/s, {} failed, tides {}-{}, bucket {} in {} \
+         objects, {:.1} cores busy{}",
+        last.at / SECOND,
+        (last.saved - first.saved) as f64 / seconds,
+        (last.read - first.read) as f64 / seconds,
+        last.failed,
+        tides().min().unwrap_or(0),
+        tides().max().unwrap_or(0),
+        bytesize::ByteSize(last.bucket.bytes),
+        last.bucket.objects,
+        (last.machine_cpu_seconds - first.machine_cpu_seconds) / seconds,
+        if first.at < load.measured.start { " (warm-up)" } else { "" },
+    );
+}
+
+fn machine_cpu_seconds() -> Option<f64> {
+    const IDLE_AND_IO_WAIT: [usize; 2] = [3, 4];
+    const TICKS_PER_SECOND: f64 = 100.0;
+    let stat = std::fs::read_to_string("/proc/stat").ok()?;
+    let columns = stat.lines().next()?.split_whitespace().skip(1).take(8).enumerate();
+    let busy = columns.filter(|(column, _)| !IDLE_AND_IO_WAIT.contains(column));
+    Some(busy.filter_map(|(_, ticks)| ticks.parse::<f64>().ok()).sum::<f64>() / TICKS_PER_SECOND)
+}
+
+fn load_average() -> Option<f64> {
+    std::fs::read_to_string("/proc/loadavg").ok()?.split(' ').next()?.parse().ok()
+}

@@ -1,0 +1,210 @@
+//! The report: every number of a run, as JSON, as a [`page`] of plots and as a [`summary`].
+//!
+//! Latencies and rates cover the measured time. Counts of failures cover the warm-up too.
+//! Latencies are those of successful requests to healthy replicas, unless their name says otherwise.
+
+mod page;
+mod resources;
+mod summary;
+mod timeline;
+mod visible;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+
+use self::resources::Resources;
+use self::timeline::{FaultReport, Second};
+use self::visible::Visible;
+use super::clock::{micros, seconds};
+use super::drive::Run;
+use super::load::Failures;
+use super::measure::latency::{Measure, Percentiles, Window};
+use super::measure::rounded;
+use super::measure::visibility::Visibility;
+use super::preload::Preloaded;
+use super::workload::Kind;
+use super::{Checked, Options, Startup};
+use crate::cluster::Region;
+
+/// The load has fallen behind if it started one request in a hundred later than this.
+const TOLERATED_LAG_MS: f64 = 10.0;
+
+#[derive(Debug, Serialize)]
+pub struct Report {
+    pub passed: bool,
+    /// Why the run failed, apart from wrong answers and lost writes.
+    failures: Vec<String>,
+    setup: Setup,
+    writes_per_s: f64,
+    reads_per_s: f64,
+    #[serde(flatten)]
+    failed: Failures,
+    failed_on_healthy_replicas: Failures,
+    errors: BTreeMap<String, u64>,
+    answers_checked: u64,
+    wrong_answers: u64,
+    lost_writes: u64,
+    pub wrong_answer_examples: Vec<String>,
+    checking: Checking,
+    #[serde(flatten)]
+    visible: Visible,
+    saved_ms: BTreeMap<Region, Percentiles>,
+    warm_read_ms: Percentiles,
+    cold_read_ms: Percentiles,
+    warm_read_ms_by_region: BTreeMap<Region, Percentiles>,
+    cold_read_ms_by_region: BTreeMap<Region, Percentiles>,
+    saved_ms_by_kind: BTreeMap<Kind, Percentiles>,
+    warm_read_ms_by_kind: BTreeMap<Kind, Percentiles>,
+    cold_read_ms_by_kind: BTreeMap<Kind, Percentiles>,
+    saved_ms_on_unhealthy_replicas: Percentiles,
+    worst_10s: BTreeMap<Measure, Window>,
+    /// From starting all replicas at once, with empty disks.
+    replica_ready_ms: BTreeMap<Region, Percentiles>,
+    #[serde(flatten)]
+    resources: Resources,
+    load: LoadReport,
+    faults: Vec<FaultReport>,
+    timeline: Vec<Second>,
+}
+
+#[derive(Debug, Serialize)]
+struct Setup {
+    command: String,
+    replicas: usize,
+    /// Absent for a trace.
+    rows: Option<u64>,
+    seed: u64,
+    warm_up_s: f64,
+    seconds: f64,
+    preloaded: Option<Preloaded>,
+}
+
+#[derive(Debug, Serialize)]
+struct Checking {
+    /// All answers about one row in this many were checked, and one in this many of the others.
+    /// Session guarantees were checked on every read.
+    rows_one_in: u64,
+    written_rows_one_in: u64,
+    written_rows_read_back: u64,
+    digests_compared: usize,
+}
+
+/// How the load itself fared. Its delays are part of every latency, never taken out.
+#[derive(Debug, Serialize)]
+struct LoadReport {
+    fell_behind: bool,
+    lag_ms: Percentiles,
+    waited_for_a_connection: u64,
+    threads: usize,
+    sessions: u64,
+    failovers: u64,
+    probes_per_s: f64,
+}
+
+impl Report {
+    pub(super) fn new(
+        options: &Options,
+        startup: Startup,
+        mut run: Run,
+        checked: Checked,
+    ) -> Report {
+        let Checked { tides, verdict, digests_compared, failures } = checked;
+        let visibility = Visibility::new(&run.load.fleet, &tides, run.end);
+        let (visible, spreads) = Visible::new(&run, &visibility);
+        for spread in &spreads {
+            run.tally.latencies.plot(Measure::Visible, spread.write.start, spread.everywhere);
+        }
+
+        let latencies = &run.tally.latencies;
+        let length = seconds(run.measured.end - run.measured.start).max(1e-3);
+        let per_second = |measure| latencies.of(measure, |_| true).count as f64 / length;
+        let writes_per_s = per_second(Measure::Saved);
+        let measures = [Measure::Visible, Measure::Saved, Measure::WarmRead, Measure::ColdRead];
+        Report {
+            passed: failures.is_empty() && verdict.wrong.count == 0 && verdict.lost_writes == 0,
+            failures,
+            writes_per_s: rounded(writes_per_s),
+            reads_per_s: rounded(per_second(Measure::WarmRead) + per_second(Measure::ColdRead)),
+            failed: run.tally.failures,
+            failed_on_healthy_replicas: run.tally.failures_on_healthy,
+            errors: run.tally.errors.clone(),
+            answers_checked: verdict.answers_checked,
+            wrong_answers: verdict.wrong.count,
+            lost_writes: verdict.lost_writes,
+            wrong_answer_examples: verdict.wrong.examples,
+            checking: Checking {
+                rows_one_in: run.load.sampling.rows_one_in,
+                written_rows_one_in: options.effort.read_back_one_in,
+                written_rows_read_back: verdict.rows_read_back,
+                digests_compared,
+            },
+            visible,
+            saved_ms: latencies.by_region(Measure::Saved),
+            warm_read_ms: latencies.of(Measure::WarmRead, |class| class.is_some()),
+            cold_read_ms: latencies.of(Measure::ColdRead, |class| class.is_some()),
+            warm_read_ms_by_region: latencies.by_region(Measure::WarmRead),
+            cold_read_ms_by_region: latencies.by_region(Measure::ColdRead),
+            saved_ms_by_kind: latencies.by_kind(Measure::Saved),
+            warm_read_ms_by_kind: latencies.by_kind(Measure::WarmRead),
+            cold_read_ms_by_kind: latencies.by_kind(Measure::ColdRead),
+            saved_ms_on_unhealthy_replicas: latencies.of(Measure::Saved, |class| class.is_none()),
+            worst_10s: measures.map(|it| (it, latencies.worst_window(it, &run.measured))).into(),
+            replica_ready_ms: ready_by_region(&startup, &run),
+            resources: Resources::new(&run.samples, &run.measured, writes_per_s),
+            load: LoadReport::new(&run),
+            faults: timeline::faults(&run, &visibility, &spreads),
+            timeline: timeline::seconds_of(&run),
+            setup: Setup {
+                command: std::env::args().collect::<Vec<_>>().join(" "),
+                replicas: run.load.fleet.replicas.len(),
+                rows: options.trace.is_none().then_some(options.shipments.rows),
+                seed: options.shipments.seed,
+                warm_up_s: seconds(run.measured.start),
+                seconds: length,
+                preloaded: startup.preloaded,
+            },
+        }
+    }
+
+    /// Makes the report's directory now, so that a long run does not end with nowhere to write.
+    pub fn prepare(json: &Path) -> Result<()> {
+        let dir = json.parent().context("--json needs the name of a file")?;
+        std::fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()))
+    }
+
+    /// Writes the JSON, and the page beside it.
+    pub fn save(&self, json: &Path) -> Result<()> {
+        let write = |path: &Path, text: String| {
+            std::fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
+        };
+        write(json, serde_json::to_string_pretty(self)? + "\n")?;
+        write(&json.with_extension("html"), page::render(self))
+    }
+}
+
+impl LoadReport {
+    fn new(run: &Run) -> LoadReport {
+        let lag_ms = run.tally.latencies.lag.percentiles();
+        LoadReport {
+            fell_behind: lag_ms.p99 > TOLERATED_LAG_MS || run.tally.held_back > lag_ms.count / 100,
+            lag_ms,
+            waited_for_a_connection: run.tally.held_back,
+            threads: run.load.threads,
+            sessions: run.tally.sessions,
+            failovers: run.tally.failovers,
+            probes_per_s: rounded(run.observations.probes as f64 / seconds(run.end).max(1e-3)),
+        }
+    }
+}
+
+fn ready_by_region(startup: &Startup, run: &Run) -> BTreeMap<Region, Percentiles> {
+    let in_region = |region| {
+        let replicas = run.load.fleet.replicas.iter().zip(&startup.ready_after);
+        let there = replicas.filter(|(replica, _)| replica.region == region);
+        (region, Percentiles::of(there.map(|(_, &after)| micros(after))))
+    };
+    Region::ALL.map(in_region).into()
+}

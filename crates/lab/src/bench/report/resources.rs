@@ -1,0 +1,155 @@
+//! The report's part on what the cluster used: requests, dollars, bytes, cores and memory.
+
+use std::ops::Range;
+
+use serde::Serialize;
+
+use crate::bench::clock::{MILLISECOND, Micros, SECOND};
+use crate::bench::measure::monitor::{Bucket, Compaction, Odometer, Sample};
+use crate::bench::measure::{median, rounded};
+use crate::cluster::Usage;
+
+/// A sample is taken a little after the second that it stands for.
+const SAMPLING_SLACK: Micros = 200 * MILLISECOND;
+
+#[derive(Debug, Serialize)]
+pub struct Resources {
+    pub store_requests_per_s: RequestRates,
+    pub cross_region_bytes_per_s: f64,
+    /// Absent if nothing was saved.
+    pub dollars_per_million_writes: Option<f64>,
+    pub dollars_per_day: f64,
+    /// In the whole run, warm-up included.
+    pub compactions: u64,
+    /// Bytes of snapshot written for each byte of tides folded, in the whole run.
+    pub write_amplification: Option<f64>,
+    pub bucket_bytes: u64,
+    pub bucket_objects: u64,
+    pub bucket_bytes_at_start: u64,
+    pub replica_cores: f64,
+    /// The median of each replica's peak.
+    pub replica_rss_mib: f64,
+    pub replica_rss_mib_max: f64,
+    pub replica_download_bytes_per_s: f64,
+    /// The peak of the larger compactor.
+    pub compactor_rss_mib: f64,
+    pub store_rss_mib: f64,
+    pub lab_rss_mib: f64,
+    pub cores: Cores,
+    pub machine: Machine,
+}
+
+#[derive(Debug, Serialize)]
+pub struct RequestRates {
+    pub put: f64,
+    pub get: f64,
+    pub list: f64,
+    pub delete: f64,
+}
+
+/// The cores kept busy, on average.
+#[derive(Debug, Serialize)]
+pub struct Cores {
+    pub store: f64,
+    pub compactors: f64,
+    pub replicas: f64,
+    pub lab: f64,
+    /// Everything on the machine, this benchmark or not.
+    pub machine: f64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Machine {
+    pub cores: usize,
+    pub load_average_at_start: f64,
+    pub load_average_max: f64,
+}
+
+/// The time between two samples.
+pub struct Interval<'a>(pub &'a Sample, pub &'a Sample);
+
+impl Interval<'_> {
+    pub fn per_second(&self, total: impl Fn(&Sample) -> f64) -> f64 {
+        let seconds = (self.1.at - self.0.at).max(1) as f64 / SECOND as f64;
+        rounded((total(self.1) - total(self.0)) / seconds)
+    }
+
+    pub fn requests(&self) -> RequestRates {
+        let rate = |of: fn(&Bucket) -> Odometer| self.per_second(|it| of(&it.bucket).total as f64);
+        RequestRates {
+            put: rate(|bucket| bucket.put),
+            get: rate(|bucket| bucket.get),
+            list: rate(|bucket| bucket.list),
+            delete: rate(|bucket| bucket.delete),
+        }
+    }
+
+    pub fn cores(&self) -> Cores {
+        let sum = |usages: &[Usage]| usages.iter().map(|usage| usage.cpu_seconds).sum::<f64>();
+        Cores {
+            store: self.per_second(|sample| sample.store.cpu_seconds),
+            compactors: self.per_second(|sample| sum(&sample.compactors)),
+            replicas: self.per_second(|sample| sum(&sample.replicas)),
+            lab: self.per_second(|sample| sample.lab.cpu_seconds),
+            machine: self.per_second(|sample| sample.machine_cpu_seconds),
+        }
+    }
+}
+
+pub fn mib(usage: &Usage) -> f64 {
+    rounded(usage.rss_bytes as f64 / f64::from(1 << 20))
+}
+
+pub fn highest(values: impl Iterator<Item = f64>) -> f64 {
+    values.fold(0.0, f64::max)
+}
+
+impl Resources {
+    pub fn new(samples: &[Sample], measured: &Range<Micros>, writes_per_s: f64) -> Resources {
+        let nearest = |moment: Micros| {
+            samples.iter().rfind(|it| it.at <= moment + SAMPLING_SLACK).unwrap_or(&samples[0])
+        };
+        let (first, last) = (nearest(measured.start), nearest(measured.end));
+        let interval = Interval(first, last);
+        let peak = |level: &dyn Fn(&Sample) -> f64| highest(samples.iter().map(level));
+        let compacted = |of: fn(&Compaction) -> Odometer| {
+            let total = |it: &Sample| it.compaction.iter().map(|it| of(it).total).sum::<u64>();
+            total(last) - total(&samples[0])
+        };
+        let (folded, written) = (compacted(|it| it.bytes_folded), compacted(|it| it.bytes_written));
+        let dollars_per_s = interval.per_second(|sample| sample.bucket.dollars());
+
+        let replicas = || 0..last.replicas.len();
+        let replica_cores = |index: usize| interval.per_second(|it| it.replicas[index].cpu_seconds);
+        let replica_peak = |index: usize| peak(&|sample| mib(&sample.replicas[index]));
+        let downloads = |index: usize| {
+            interval.per_second(|it| it.bucket.downloads.get(index).map_or(0, |it| it.total) as f64)
+        };
+        Resources {
+            store_requests_per_s: interval.requests(),
+            cross_region_bytes_per_s: interval
+                .per_second(|sample| sample.bucket.cross_region_bytes.total as f64),
+            dollars_per_million_writes: (writes_per_s > 0.0)
+                .then(|| rounded(dollars_per_s / writes_per_s * 1e6)),
+            dollars_per_day: rounded(dollars_per_s * 86_400.0),
+            compactions: compacted(|it| it.compactions),
+            write_amplification: (folded > 0).then(|| rounded(written as f64 / folded as f64)),
+            bucket_bytes: last.bucket.bytes,
+            bucket_objects: last.bucket.objects,
+            bucket_bytes_at_start: samples[0].bucket.bytes,
+            replica_cores: median(replicas().map(replica_cores)),
+            replica_rss_mib: median(replicas().map(replica_peak)),
+            replica_rss_mib_max: highest(replicas().map(replica_peak)),
+            replica_download_bytes_per_s: median((0..last.bucket.downloads.len()).map(downloads)),
+            compactor_rss_mib: peak(&|sample| highest(sample.compactors.iter().map(mib))),
+            store_rss_mib: peak(&|sample| mib(&sample.store)),
+            lab_rss_mib: peak(&|sample| mib(&sample.lab)),
+            cores: interval.cores(),
+            machine: Machine {
+                cores: std::thread::available_parallelism().map_or(0, usize::from),
+                load_average_at_start: samples[0].load_average,
+                load_average_max: peak(&|sample| sample.load_average),
+            },
+        }
+    }
+}

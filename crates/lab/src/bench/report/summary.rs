@@ -1,0 +1,168 @@
+//! The report in one screenful.
+
+use std::collections::BTreeMap;
+use std::fmt::{self, Display, Formatter};
+
+use bytesize::ByteSize;
+
+use super::Report;
+use super::timeline::FaultReport;
+use crate::bench::measure::latency::{Measure, Percentiles};
+use crate::cluster::Region;
+
+const FAULT_LINES: usize = 4;
+
+impl Display for Report {
+    fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        self.traffic(out)?;
+        self.latency(out)?;
+        self.cost(out)?;
+        self.faults(out)?;
+        self.verdict(out)
+    }
+}
+
+impl Report {
+    fn traffic(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let Report { setup, failed, failed_on_healthy_replicas: healthy, .. } = self;
+        let rows = setup.rows.map_or("a trace".into(), |rows| format!("{rows} rows"));
+        writeln!(
+            out,
+            "run      {} replicas, {rows}, {:.0} s after {:.0} s of warm-up: {:.0} writes/s, \
+             {:.0} reads/s",
+            setup.replicas, setup.seconds, setup.warm_up_s, self.writes_per_s, self.reads_per_s
+        )?;
+        writeln!(
+            out,
+            "failed   {} refused, {} unknown, {} reads (on healthy replicas {}, {}, {})",
+            failed.refused,
+            failed.unknown,
+            failed.failed_reads,
+            healthy.refused,
+            healthy.unknown,
+            healthy.failed_reads
+        )
+    }
+
+    fn latency(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let Percentiles { p50, p99, p999, max, count } = self.visible.visible_ms;
+        writeln!(
+            out,
+            "visible  p50 {p50:.0}, p99 {p99:.0}, p99.9 {p999:.0}, max {max:.0} ms of {count} \
+             writes; worst 10 s p99 {:.0}; identical after {} s",
+            self.worst_10s[&Measure::Visible].ms.p99,
+            or_dash(self.visible.converged_after_s),
+        )?;
+        writeln!(out, "saved    p50/p99 ms: {}", by_region(&self.saved_ms))?;
+        let (warm, cold) = (self.warm_read_ms, self.cold_read_ms);
+        writeln!(
+            out,
+            "reads    p50/p99 ms: warm {:.1}/{:.1}; cold ({:.1}%) {}",
+            warm.p50,
+            warm.p99,
+            100.0 * cold.count as f64 / (warm.count + cold.count).max(1) as f64,
+            by_region(&self.cold_read_ms_by_region)
+        )
+    }
+
+    fn cost(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let used = &self.resources;
+        let (requests, cores) = (&used.store_requests_per_s, &used.cores);
+        writeln!(
+            out,
+            "cost     ${} per million writes, ${:.2} a day; a second: {:.0} PUT, {:.0} GET, {:.1} \
+             LIST, {:.0} DELETE",
+            or_dash(used.dollars_per_million_writes),
+            used.dollars_per_day,
+            requests.put,
+            requests.get,
+            requests.list,
+            requests.delete
+        )?;
+        writeln!(
+            out,
+            "bucket   {} in {} objects; {} compactions, write amplification {}, compactor {:.0} MiB",
+            ByteSize(used.bucket_bytes),
+            used.bucket_objects,
+            used.compactions,
+            or_dash(used.write_amplification),
+            used.compactor_rss_mib
+        )?;
+        writeln!(
+            out,
+            "replica  {:.3} cores, {:.0} MiB (max {:.0}), downloads {}/s; slowest ready in {:.1} s",
+            used.replica_cores,
+            used.replica_rss_mib,
+            used.replica_rss_mib_max,
+            ByteSize(used.replica_download_bytes_per_s as u64),
+            self.replica_ready_ms.values().fold(0.0, |slowest, it| it.max.max(slowest)) / 1e3
+        )?;
+        writeln!(
+            out,
+            "cores    replicas {:.1}, compactors {:.1}, store {:.1}, lab {:.1}; machine {:.1} of \
+             {}, load average up to {:.1}",
+            cores.replicas,
+            cores.compactors,
+            cores.store,
+            cores.lab,
+            cores.machine,
+            used.machine.cores,
+            used.machine.load_average_max
+        )
+    }
+
+    /// Faults that struck together share a line.
+    fn faults(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        for together in self.faults.chunk_by(|a, b| a.at_s == b.at_s).take(FAULT_LINES) {
+            let what = match together {
+                [only] => format!("{:?} {}", only.fault, only.target).to_lowercase(),
+                several => format!("{} faults", several.len()),
+            };
+            let worst = |of: fn(&FaultReport) -> Option<f64>| {
+                let all: Option<Vec<f64>> = together.iter().map(of).collect();
+                or_dash(all.and_then(|all| all.into_iter().reduce(f64::max)))
+            };
+            let FaultReport { at_s, visible_ms: Percentiles { p99, max, .. }, .. } = together[0];
+            writeln!(
+                out,
+                "fault    {what} at {at_s:.0} s: visible p99 {p99:.0}, max {max:.0} ms; then ready \
+                 in {} s, current in {} s",
+                worst(|fault| fault.ready_after_s),
+                worst(|fault| fault.current_after_s)
+            )?;
+        }
+        Ok(())
+    }
+
+    fn verdict(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(
+            out,
+            "load     {}: {} sessions, lag p99 {:.1} ms, {} waits for a connection",
+            if self.load.fell_behind { "FELL BEHIND" } else { "kept up" },
+            self.load.sessions,
+            self.load.lag_ms.p99,
+            self.load.waited_for_a_connection
+        )?;
+        write!(
+            out,
+            "{}   {} wrong of {} answers (1 row in {}, and {} written rows at the end), {} lost \
+             writes",
+            if self.passed { "PASSED" } else { "FAILED" },
+            self.wrong_answers,
+            self.answers_checked,
+            self.checking.rows_one_in,
+            self.checking.written_rows_read_back,
+            self.lost_writes
+        )?;
+        self.failures.iter().take(2).try_for_each(|failure| write!(out, "; {failure:.90}"))
+    }
+}
+
+fn or_dash(value: Option<f64>) -> String {
+    value.map_or("-".into(), |value| format!("{value:.2}"))
+}
+
+fn by_region(latencies: &BTreeMap<Region, Percentiles>) -> String {
+    let each = latencies.iter().map(|(region, it)| format!("{region} {:.0}/{:.0}", it.p50, it.p99));
+    each.collect::<Vec<_>>().join(", ")
+}

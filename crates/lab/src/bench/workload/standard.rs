@@ -1,0 +1,338 @@
+//! The standard workload, and the ways in which real traffic departs from it.
+
+use std::time::Duration;
+
+use rand::distr::weighted::WeightedIndex;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+use super::shipments::{Ops, Shipments};
+use super::{Action, Kind, Request};
+use crate::bench::check::row::RowId;
+use crate::bench::clock::{Micros, SECOND, micros};
+use crate::cluster::Region;
+
+const WORKING_SET: usize = 2_000;
+const HUBS: u64 = 100;
+const FAILOVER_SHARE: f64 = 0.01;
+const BIG_SET_SHARE: f64 = 0.01;
+
+/// How long a shipment stays in a working set.
+const TURNOVER: Micros = 600 * SECOND;
+
+/// The share of a busy replica's traffic that a mostly idle one gets.
+const IDLE_WEIGHT: f64 = 0.0002;
+
+/// How much traffic there is, and of what shape.
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Traffic")]
+pub struct Traffic {
+    /// Writes a second, in all. With `--rate 0 --reads 0`, the report prices an idle fleet.
+    #[arg(long, default_value_t = 300)]
+    pub rate: u64,
+    /// Reads a second, in all [default: twice the writes].
+    #[arg(long)]
+    pub reads: Option<u64>,
+    /// Client sessions, in all [default: two for each request a second].
+    #[arg(long)]
+    pub sessions: Option<u64>,
+    /// Send 90% of the load to this region.
+    #[arg(long, value_name = "REGION")]
+    pub focus: Option<Region>,
+    /// Spread all writes evenly over the rows.
+    #[arg(long)]
+    pub even_writes: bool,
+    /// Leave this share of the replicas mostly idle.
+    #[arg(long, default_value_t = 0.0, value_name = "SHARE", value_parser = share)]
+    pub idle_replicas: f64,
+    /// Give this share of the writes 1,000 operations.
+    #[arg(long, default_value_t = 0.0, value_name = "SHARE", value_parser = share)]
+    pub big_writes: f64,
+    /// Send this share of the writes and reads to one counter.
+    #[arg(long, default_value_t = 0.0, value_name = "SHARE", value_parser = share)]
+    pub hot_counter: f64,
+    /// Multiply the rates by this during the last second of every `--burst-every`.
+    #[arg(long, default_value_t = 1, value_name = "FACTOR", value_parser = clap::value_parser!(u64).range(1..))]
+    pub burst: u64,
+    /// How often a burst comes.
+    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
+    pub burst_every: Duration,
+}
+
+fn share(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|it| (0.0..=1.0).contains(it)).ok_or("a share lies between 0 and 1")
+}
+
+impl Traffic {
+    pub fn reads(&self) -> u64 {
+        self.reads.unwrap_or(2 * self.rate)
+    }
+
+    fn requests(&self) -> u64 {
+        self.rate + self.reads()
+    }
+}
+
+/// A replica as one generator sees it.
+#[derive(Debug)]
+struct Site {
+    replica: usize,
+    /// The n-th replicas of each region form a team, which shares a working set.
+    team: usize,
+    weight: f64,
+}
+
+/// One thread's part of the traffic: Poisson arrivals, in the order in which they are due.
+pub struct Generator {
+    shipments: Shipments,
+    traffic: Traffic,
+    sites: Vec<Site>,
+    pick_site: WeightedIndex<f64>,
+    pick_working: WeightedIndex<f64>,
+    pick_hub: WeightedIndex<f64>,
+    /// This generator's share of all the traffic.
+    share: f64,
+    random: SmallRng,
+    now: f64,
+    end: Micros,
+    next_booking: u64,
+    booking_step: u64,
+}
+
+impl Generator {
+    /// The generator for one of several threads. If there are teams enough, each thread has teams
+    /// of its own, which takes the fewest connections.
+    pub fn new(
+        shipments: &Shipments,
+        traffic: &Traffic,
+        regions: &[Region],
+        (thread, threads): (usize, usize),
+        end: Micros,
+    ) -> Generator {
+        let mut sites = sites(traffic, regions);
+        let weight_of = |sites: &[Site]| sites.iter().map(|site| site.weight).sum::<f64>();
+        let mut share = 1.0 / threads as f64;
+        if sites.iter().any(|site| site.team >= 4 * threads) {
+            let total = weight_of(&sites);
+            sites.retain(|site| site.team % threads == thread);
+            share = weight_of(&sites) / total;
+        }
+        Generator {
+            shipments: shipments.clone(),
+            traffic: traffic.clone(),
+            pick_site: weighted(sites.iter().map(|site| site.weight)),
+            pick_working: zipf(WORKING_SET),
+            pick_hub: zipf(HUBS as usize),
+            sites,
+            share,
+            random: SmallRng::seed_from_u64(shipments.hash([u64::MAX, thread as u64])),
+            now: 0.0,
+            end,
+            next_booking: shipments.rows + thread as u64,
+            booking_step: threads as u64,
+        }
+    }
+
+    /// How many sessions this generator starts with at each of its replicas.
+    pub fn sessions(&self) -> impl Iterator<Item = (usize, usize)> {
+        let sessions = self.traffic.sessions.unwrap_or(2 * self.traffic.requests()) as f64;
+        let per_weight = sessions * self.share / self.pick_site.total_weight();
+        self.sites.iter().map(move |site| (site.replica, (site.weight * per_weight) as usize + 1))
+    }
+
+    fn advance(&mut self) -> Micros {
+        let period = micros(self.traffic.burst_every).max(SECOND);
+        let in_burst = self.now as Micros % period >= period - SECOND;
+        let factor = if in_burst { self.traffic.burst } else { 1 };
+        let per_second = (self.traffic.requests() * factor) as f64 * self.share;
+        self.now -= (1.0 - self.random.random::<f64>()).ln() / per_second * SECOND as f64;
+        self.now as Micros
+    }
+
+    /// A replica that shares this site's working set, for a session to fail over from.
+    fn teammate(&mut self, site: usize) -> Option<usize> {
+        let Site { replica, team, .. } = self.sites[site];
+        let others = self.sites.iter().filter(|it| it.team == team && it.replica != replica);
+        others.map(|it| it.replica).collect::<Vec<_>>().choose(&mut self.random).copied()
+    }
+
+    fn any_row(&mut self) -> u64 {
+        self.random.random_range(0..self.shipments.rows)
+    }
+
+    /// Each slot of a working set takes a new shipment now and then, at a moment of its own.
+    fn working_row(&self, team: usize, slot: usize) -> u64 {
+        let (team, slot) = (team as u64, slot as u64);
+        let tenancy =
+            (self.now as Micros + self.shipments.hash([team, slot]) % TURNOVER) / TURNOVER;
+        self.shipments.hash([team, slot, tenancy]) % self.shipments.rows
+    }
+
+    fn hub_spacing(&self) -> u64 {
+        (self.shipments.rows / HUBS).max(1)
+    }
+
+    fn hub_row(&mut self) -> u64 {
+        self.random.sample(&self.pick_hub) as u64 * self.hub_spacing()
+    }
+
+    fn read(&mut self, team: usize) -> (RowId, Kind) {
+        if self.random.random_bool(self.traffic.hot_counter) {
+            return (Shipments::hot_counter_id(), Kind::HotCounter);
+        }
+        let index = match self.random.random_range(0..100) {
+            0..85 => {
+                let slot = self.random.sample(&self.pick_working);
+                self.working_row(team, slot)
+            }
+            85..95 => self.hub_row(),
+            _ => self.any_row(),
+        };
+        (Shipments::id(index), Kind::Ordinary)
+    }
+
+    /// A row to write to. Hubs outlast the shipments that pass through them, so no delete goes there.
+    fn written_row(&mut self, team: usize, deleting: bool) -> (RowId, Kind) {
+        let choices = if deleting { 90 } else { 100 };
+        let choice = self.random.random_range(0..choices);
+        let (index, kind) = if self.traffic.even_writes || choice < 45 {
+            (self.any_row(), Kind::ColdRow)
+        } else if choice < 90 {
+            let slot = self.random.random_range(0..WORKING_SET);
+            (self.working_row(team, slot), Kind::Ordinary)
+        } else {
+            (self.hub_row(), Kind::Ordinary)
+        };
+        let spared = deleting && index.is_multiple_of(self.hub_spacing());
+        (Shipments::id(index + u64::from(spared)), kind)
+    }
+
+    fn write(&mut self, team: usize, ops: &mut Ops) -> Kind {
+        if let Some(kind) = self.unusual_write(team, ops) {
+            return kind;
+        }
+        let choice = self.random.random_range(0..100);
+        if choice < 2 {
+            ops.book(&Shipments::id(self.next_booking), &mut self.random);
+            self.next_booking += self.booking_step;
+            return Kind::Ordinary;
+        }
+        let deleting = choice < 4;
+        let (row, kind) = self.written_row(team, deleting);
+        if deleting {
+            ops.delete(&row);
+        } else {
+            (0..self.random.random_range(1..=4)).for_each(|_| ops.update(&row, &mut self.random));
+        }
+        kind
+    }
+
+    fn unusual_write(&mut self, team: usize, ops: &mut Ops) -> Option<Kind> {
+        if self.random.random_bool(self.traffic.big_writes) {
+            (0..1_000).for_each(|_| ops.update(&self.written_row(team, false).0, &mut self.random));
+            Some(Kind::BigWrite)
+        } else if self.random.random_bool(self.traffic.hot_counter) {
+            ops.incr(&Shipments::hot_counter_id(), "total", 1);
+            Some(Kind::HotCounter)
+        } else if self.shipments.big_set > 0 && self.random.random_bool(BIG_SET_SHARE) {
+            let member = Shipments::id(self.random.random_range(0..2 * self.shipments.big_set)).key;
+            let op = if self.random.random() { "add" } else { "remove" };
+            ops.member(op, &Shipments::big_set_id(), "cargo", &member);
+            Some(Kind::BigSet)
+        } else {
+            None
+        }
+    }
+}
+
+impl Iterator for Generator {
+    /// A request, and the replica that its session used last.
+    type Item = (Request, usize);
+
+    fn next(&mut self) -> Option<Self::Item> {
+        if self.traffic.requests() == 0 {
+            return None;
+        }
+        let due = Some(self.advance()).filter(|&due| due < self.end)?;
+        let site = self.random.sample(&self.pick_site);
+        let Site { replica, team, .. } = self.sites[site];
+        let is_write = self.random.random_range(0..self.traffic.requests()) < self.traffic.rate;
+        let (action, kind) = if is_write {
+            let mut ops = Ops::default();
+            let kind = self.write(team, &mut ops);
+            (Action::Write(ops.finish()), kind)
+        } else {
+            let (row, kind) = self.read(team);
+            (Action::Read(row), kind)
+        };
+        let fails_over = self.random.random_bool(FAILOVER_SHARE);
+        let previous = fails_over.then(|| self.teammate(site)).flatten();
+        Some((Request { due, replica, action, kind }, previous.unwrap_or(replica)))
+    }
+}
+
+fn sites(traffic: &Traffic, regions: &[Region]) -> Vec<Site> {
+    let size_of = |region| regions.iter().filter(|&&other| other == region).count();
+    let site = |(replica, &region): (usize, &Region)| {
+        let team = regions[..replica].iter().filter(|&&other| other == region).count();
+        let mut weight = match traffic.focus {
+            None => 1.0,
+            Some(focus) if focus == region => 0.9 / size_of(focus) as f64,
+            Some(focus) => 0.1 / (regions.len() - size_of(focus)) as f64,
+        };
+        if replica as f64 >= (1.0 - traffic.idle_replicas) * regions.len() as f64 {
+            weight *= IDLE_WEIGHT;
+        }
+        Site { replica, team, weight }
+    };
+    regions.iter().enumerate().map(site).collect()
+}
+
+fn weighted(weights: impl Iterator<Item = f64>) -> WeightedIndex<f64> {
+    WeightedIndex::new(weights).expect("the weights are positive")
+}
+
+fn zipf(size: usize) -> WeightedIndex<f64> {
+    weighted((1..=size).map(|rank| 1.0 / rank as f64))
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+    use crate::bench::check::row::Change;
+
+    #[derive(Parser)]
+    struct Flags {
+        #[command(flatten)]
+        shipments: Shipments,
+        #[command(flatten)]
+        traffic: Traffic,
+    }
+
+    #[test]
+    fn the_threads_together_offer_the_stated_mix() {
+        let flags = Flags::parse_from(["bench", "--rate", "20000", "--focus", "sydney"]);
+        let regions = Region::ALL.repeat(21);
+        let generator = |thread| {
+            Generator::new(&flags.shipments, &flags.traffic, &regions, (thread, 2), SECOND)
+        };
+        let (mut writes, mut deletes, mut in_sydney, mut failovers) = (0, 0, 0, 0);
+        for (request, previous) in (0..2).flat_map(generator) {
+            in_sydney += usize::from(regions[request.replica] == Region::Sydney);
+            failovers += usize::from(previous != request.replica);
+            if let Action::Write(ops) = request.action {
+                let (_, changes) = Change::parse_all(&ops).unwrap().pop_first().unwrap();
+                assert!((1..=4).contains(&changes.len()));
+                writes += 1;
+                deletes += usize::from(changes == [Change::Delete]);
+            }
+        }
+        assert!((19_500..20_500).contains(&writes), "{writes}");
+        assert!((330..470).contains(&deletes), "{deletes}");
+        assert!((53_000..55_000).contains(&in_sydney), "{in_sydney}");
+        assert!((500..700).contains(&failovers), "{failovers}");
+    }
+}
