@@ -144,10 +144,10 @@ fn oracle(writes: &[Write], tide: u64) -> Option<Row> {
     let included = || writes.iter().filter(|write| write.tide.latest <= tide);
     let deletes = || included().filter(|write| write.changes[0] == Change::Delete);
     let counted = || included().filter(|write| deletes().all(|delete| saw(write, delete)));
-    let removed = |add| counted().any(|it| it.changes[0] == member(false) && saw(it, add));
-    let stands = |write| match write {
-        &Write { ref changes, .. } if changes[0] == member(true) => !removed(write),
-        _ => write.changes[0] != member(false),
+    let removed = |add: &Write| counted().any(|it| it.changes[0] == member(false) && saw(it, add));
+    let stands = |write: &Write| match write.changes[0] {
+        Change::Member(_, _, adds) => adds && !removed(write),
+        _ => true,
     };
     let fields = counted().filter(|write| stands(write)).map(|write| write.changes[0].clone());
     row(&fields.collect::<Vec<_>>())
