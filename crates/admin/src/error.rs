@@ -1,0 +1,46 @@
+//! Why a command could not finish, and what to do about it.
+
+use std::io;
+use std::path::PathBuf;
+
+/// The result of a command.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why a command could not finish.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The bucket did not give what was asked of it.
+    #[error(transparent)]
+    Bucket(#[from] tidemark_bucket::Error),
+    /// A line of an import is not a row.
+    #[error("line {line}: {why}. Nothing was imported; correct the line and import again")]
+    BadLine {
+        /// Its number, from 1.
+        line: u64,
+        /// What is wrong with it.
+        why: String,
+    },
+    /// The database cannot take an import.
+    #[error("{0}. Nothing was imported; create a new database with `tidemark init` and use that")]
+    NotEmpty(&'static str),
+    /// An import was sent, and whether it took effect cannot be told.
+    #[error("the import may or may not have taken effect, since {0}; look with `tidemark status`")]
+    Unknown(String),
+    /// The database changes faster than it can be read from here.
+    #[error("{0}")]
+    Outrun(&'static str),
+    /// The input cannot be read.
+    #[error("cannot read the input: {0}")]
+    Input(io::Error),
+    /// The output cannot be written.
+    #[error("cannot write the output: {0}")]
+    Output(io::Error),
+    /// Temporary data cannot be written or read back.
+    #[error("cannot keep temporary data in {}: {why}. Choose another `--temp`", folder.display())]
+    Temp {
+        /// Where it was to go.
+        folder: PathBuf,
+        /// What happened.
+        why: io::Error,
+    },
+}

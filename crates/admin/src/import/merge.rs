@@ -1,0 +1,204 @@
+//! From sorted spills to snapshot files.
+
+use std::cmp::Ordering;
+use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
+use tidemark_bucket::format::File;
+use tidemark_bucket::table::{KeyRange, TableOptions, TableWriter};
+use tidemark_bucket::{Bucket, FileName, Key, Nonce};
+use tidemark_crdt::RowKey;
+
+use super::Options;
+use super::spill::{BLOCK, Disk, Entry, Spill, SpillReader, SpillWriter};
+use crate::scratch::Scratch;
+use crate::{Error, Progress, Result};
+
+/// Merges spills into longer ones until a block of each fits in half the memory. At the default
+/// memory that is needed only beyond some 20 billion rows.
+pub(super) fn thin_out(
+    mut spills: Vec<Spill>,
+    scratch: &Scratch,
+    options: &Options,
+) -> Result<Vec<Spill>> {
+    let most = (options.memory / 2 / BLOCK).max(2);
+    while spills.len() > most {
+        let group: Vec<_> = spills.drain(..most.min(spills.len() - most + 1)).collect();
+        let mut writer = SpillWriter::new(scratch);
+        merge(&group, &KeyRange::ALL, scratch, |entry| writer.push(entry))?;
+        spills.push(writer.finish()?);
+        let extents = group.iter().flat_map(|spill| &spill.extents);
+        extents.for_each(|extent| scratch.release(&extent.place));
+    }
+    Ok(spills)
+}
+
+/// Stores the rows of `spills` as files of `epoch`, and returns those in key order.
+pub(super) async fn store(
+    bucket: &Bucket,
+    epoch: u64,
+    spills: Vec<Spill>,
+    scratch: Arc<Scratch>,
+    options: &Options,
+    progress: Arc<dyn Progress>,
+) -> Result<Vec<File>> {
+    // A file is held twice while it is finished.
+    let memory_each = spills.len() * BLOCK + options.file_size * 5 / 2;
+    let at_once = (options.memory / memory_each).clamp(1, 2 * options.threads.max(1));
+    let ranges = divide(&spills, options.file_size as u64);
+    progress.begin("storing", Some(ranges.iter().map(|(_, size)| size).sum()));
+
+    let largest_file = 2 * options.file_size;
+    let job = Arc::new(Job { bucket: bucket.clone(), epoch, spills, scratch, largest_file });
+    let (mut waiting, mut running) = (ranges.into_iter(), FuturesOrdered::new());
+    let (mut files, mut freed) = (Vec::new(), vec![0; job.spills.len()]);
+    loop {
+        for (keys, size) in waiting.by_ref().take(at_once - running.len()) {
+            let (job, progress) = (job.clone(), progress.clone());
+            running.push_back(bucket.env().spawn(async move {
+                let stored = job.store(keys.clone()).await;
+                progress.advance(size);
+                stored.map(|files| (keys, files))
+            }));
+        }
+        match running.next().await {
+            Some(Ok((keys, stored))) => {
+                files.extend(stored);
+                job.free_through(&keys, &mut freed);
+            }
+            Some(Err(error)) => {
+                // Uploads under way must land before the caller tidies up.
+                running.count().await;
+                return Err(error);
+            }
+            None => return Ok(files),
+        }
+    }
+}
+
+/// Cuts the key space into ranges of about `size` spilled bytes, and says how many each has.
+fn divide(spills: &[Spill], size: u64) -> Vec<(KeyRange, u64)> {
+    let mut blocks: Vec<_> = spills.iter().flat_map(|spill| &spill.blocks).collect();
+    blocks.sort_by_key(|block| &block.first_key);
+    let (mut ranges, mut from, mut filled) = (Vec::new(), Vec::new(), 0);
+    for block in blocks {
+        if filled >= size && *block.first_key > *from {
+            let until = block.first_key.to_vec();
+            let from = std::mem::replace(&mut from, until.clone());
+            ranges.push((KeyRange { from, until: Some(until) }, std::mem::take(&mut filled)));
+        }
+        filled += u64::from(block.size);
+    }
+    ranges.push((KeyRange { from, until: None }, filled));
+    ranges
+}
+
+struct Job {
+    bucket: Bucket,
+    epoch: u64,
+    spills: Vec<Spill>,
+    scratch: Arc<Scratch>,
+    largest_file: usize,
+}
+
+impl Job {
+    async fn store(self: Arc<Self>, keys: KeyRange) -> Result<Vec<File>> {
+        let job = self.clone();
+        let mut files = Vec::new();
+        for (file, bytes) in crate::compute(move || job.build(&keys)).await? {
+            self.bucket.put(file.key(), bytes).await?;
+            files.push(file);
+        }
+        Ok(files)
+    }
+
+    /// The files for one range: just one, unless the spills misjudged it badly.
+    fn build(&self, keys: &KeyRange) -> Result<Vec<(File, Bytes)>> {
+        let start = || {
+            let name = FileName { epoch: self.epoch, id: Nonce(self.bucket.env().random()) };
+            (name, TableWriter::new(Key::File(name), TableOptions::BOTTOM))
+        };
+        let (mut files, mut open) = (Vec::new(), start());
+        merge(&self.spills, keys, &self.scratch, |entry| {
+            if !entry.row.is_empty() {
+                open.1.push_bare(entry.key, entry.row);
+            }
+            if open.1.size() >= self.largest_file {
+                let (name, writer) = std::mem::replace(&mut open, start());
+                files.extend(File::encode(name, writer));
+            }
+            Ok(())
+        })?;
+        files.extend(File::encode(open.0, open.1));
+        Ok(files)
+    }
+
+    /// Frees the extents that no range after `keys` needs. `freed` counts them for each spill.
+    fn free_through(&self, keys: &KeyRange, freed: &mut [usize]) {
+        for (spill, freed) in self.spills.iter().zip(freed) {
+            while let Some(extent) = spill.extents.get(*freed)
+                && !keys.ends_before(&extent.last_key)
+            {
+                self.scratch.release(&extent.place);
+                *freed += 1;
+            }
+        }
+    }
+}
+
+/// Passes on the rows of `spills` within `keys`, in order. A key that comes twice is an error.
+fn merge(
+    spills: &[Spill],
+    keys: &KeyRange,
+    scratch: &Scratch,
+    mut take: impl FnMut(Entry) -> Result<()>,
+) -> Result<()> {
+    let (mut disk, mut heap) = (Disk::new(scratch), BinaryHeap::new());
+    for spill in spills {
+        heap.extend(SpillReader::open(spill, keys, &mut disk)?.map(|r| LowestFirst(Box::new(r))));
+    }
+    let (mut last_key, mut last_line) = (Vec::new(), 0);
+    while let Some(mut lowest) = heap.peek_mut() {
+        let entry = lowest.0.entry();
+        if entry.key == last_key {
+            let row = RowKey::from_bytes(entry.key).expect("it was a key when it was spilled");
+            let why = format!("the row {row:?} is already on line {last_line}");
+            return Err(Error::BadLine { line: entry.line, why });
+        }
+        take(entry)?;
+        entry.key.clone_into(&mut last_key);
+        last_line = entry.line;
+        if !lowest.0.advance(&mut disk)? {
+            PeekMut::pop(lowest);
+        }
+    }
+    Ok(())
+}
+
+/// Puts the reader with the lowest key, and then the earliest line, at the top of a heap.
+struct LowestFirst<'a>(Box<SpillReader<'a>>);
+
+impl Ord for LowestFirst<'_> {
+    fn cmp(&self, other: &Self) -> Ordering {
+        let (ours, theirs) = (self.0.entry(), other.0.entry());
+        (theirs.key, theirs.line).cmp(&(ours.key, ours.line))
+    }
+}
+
+impl PartialOrd for LowestFirst<'_> {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for LowestFirst<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for LowestFirst<'_> {}

@@ -1,0 +1,103 @@
+//! Bulk loading: JSON Lines in any order become the bottom run of a new database.
+//!
+//! ```text
+//! input ─► chunks of lines ─► parse and sort ─► spills ─► merge by key range ─► snapshot files
+//!          one thread         every core        on disk   every core            in the bucket
+//! ```
+//!
+//! - `parse` turns lines into rows, and sorts as many as its share of the memory holds.
+//! - `spill` keeps such a sorted batch on disk, compressed about as well as the snapshot will be.
+//! - `merge` cuts the key space into ranges, makes a file of each, and frees the spills behind it.
+//! - `claim` makes it all or nothing. No reader knows of a file until one swap of the manifest
+//!   names them all, and that swap fails if anyone has opened the database meanwhile.
+
+mod claim;
+mod merge;
+mod parse;
+mod spill;
+
+use std::io::Read;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use tidemark_bucket::Bucket;
+
+use self::claim::Claim;
+use crate::scratch::Scratch;
+use crate::{Error, Progress, Result};
+
+/// How to import.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// Where to keep the sorted batches. They take about as much room as the database will.
+    pub temp: PathBuf,
+    /// Roughly the most memory to use, in bytes. With little of it, fewer threads work.
+    pub memory: usize,
+    /// The most threads to use.
+    pub threads: usize,
+    /// The size that snapshot files should come near.
+    pub file_size: usize,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        let threads = std::thread::available_parallelism().map_or(1, usize::from);
+        let memory = (threads * (128 << 20)).clamp(512 << 20, 4 << 30);
+        Self { temp: std::env::temp_dir(), memory, threads, file_size: 32 << 20 }
+    }
+}
+
+/// What an import has stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Imported {
+    /// Rows. One without a field does not exist, and is not counted.
+    pub rows: u64,
+    /// Snapshot files.
+    pub files: usize,
+    /// The bytes in those files.
+    pub bytes: u64,
+}
+
+/// Loads the rows in `input`, which has `size` bytes if that is known, into a database on which
+/// no replica or compactor has run.
+///
+/// After any error but [`Error::Unknown`] the database has none of them.
+pub async fn import(
+    bucket: &Bucket,
+    input: impl Read + Send + 'static,
+    size: Option<u64>,
+    options: &Options,
+    progress: Arc<dyn Progress>,
+) -> Result<Imported> {
+    let scratch = Arc::new(Scratch::new(&options.temp)?);
+    let claim = Claim::make(bucket).await?;
+
+    progress.begin("sorting", size);
+    let spills = {
+        let (scratch, options, progress) = (scratch.clone(), options.clone(), progress.clone());
+        crate::compute(move || {
+            let spills = parse::sort(input, &scratch, &options, &*progress)?;
+            merge::thin_out(spills, &scratch, &options)
+        })
+        .await?
+    };
+    claim.check().await?;
+
+    let stored = async {
+        let files = merge::store(bucket, claim.epoch(), spills, scratch, options, progress).await?;
+        let imported = Imported {
+            rows: files.iter().map(|file| u64::from(file.meta.rows)).sum(),
+            files: files.len(),
+            bytes: files.iter().map(|file| file.size()).sum(),
+        };
+        claim.publish(files).await.map(|()| imported)
+    };
+    match stored.await {
+        Err(error) if !matches!(error, Error::Unknown(_)) => {
+            // Whatever this misses is swept by the next import, or by the first compactor.
+            claim.withdraw().await.ok();
+            Err(error)
+        }
+        result => result,
+    }
+}

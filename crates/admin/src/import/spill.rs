@@ -1,0 +1,242 @@
+//! Sorted rows on the local disk.
+//!
+//! A spill is a series of compressed blocks, whose first keys stay in memory so that any key range
+//! can be read on its own. Blocks are written in extents, and an extent is freed as soon as the
+//! merge has passed it. Before compression a block is three columns:
+//!
+//! ```text
+//! for each row: (bytes shared with the key before, bytes that follow, bytes of row, step in line)
+//! the rest of each key
+//! each row
+//! ```
+
+use std::io;
+use std::ops::Range;
+
+use tidemark_bucket::table::KeyRange;
+use zstd::bulk::{Compressor, Decompressor};
+
+use crate::Result;
+use crate::scratch::Scratch;
+
+/// A merge holds one block of every spill.
+pub(super) const BLOCK: usize = 32 << 10;
+const EXTENT: usize = 512 << 10;
+const LEVEL: i32 = 1;
+
+type Lengths = Vec<(u16, u16, u32, i64)>;
+
+/// A row, and the line that it came from.
+#[derive(Clone, Copy)]
+pub(super) struct Entry<'a> {
+    pub key: &'a [u8],
+    pub line: u64,
+    /// Encoded, or empty if it has no fields.
+    pub row: &'a [u8],
+}
+
+#[derive(Default)]
+pub(super) struct Spill {
+    pub blocks: Vec<Block>,
+    pub extents: Vec<Extent>,
+}
+
+pub(super) struct Block {
+    pub first_key: Box<[u8]>,
+    offset: u64,
+    pub size: u32,
+    plain_size: u32,
+}
+
+pub(super) struct Extent {
+    pub last_key: Box<[u8]>,
+    pub place: Range<u64>,
+}
+
+pub(super) struct SpillWriter<'a> {
+    scratch: &'a Scratch,
+    zstd: Compressor<'static>,
+    spill: Spill,
+    /// The open extent, and its blocks with their offsets in it.
+    extent: Vec<u8>,
+    unplaced: Vec<Block>,
+    /// The columns of the open block.
+    lengths: Lengths,
+    keys: Vec<u8>,
+    rows: Vec<u8>,
+    last_key: Vec<u8>,
+    last_line: u64,
+}
+
+impl<'a> SpillWriter<'a> {
+    pub fn new(scratch: &'a Scratch) -> Self {
+        let mut zstd = Compressor::new(LEVEL).expect("the level is valid");
+        // What comes back from the local disk gets a checksum of its own in the bucket.
+        zstd.include_checksum(true).expect("zstd has checksums");
+        Self {
+            scratch,
+            zstd,
+            spill: Spill::default(),
+            extent: Vec::new(),
+            unplaced: Vec::new(),
+            lengths: Vec::new(),
+            keys: Vec::new(),
+            rows: Vec::new(),
+            last_key: Vec::new(),
+            last_line: 0,
+        }
+    }
+
+    /// Adds `entry`, whose key must not be below the last.
+    pub fn push(&mut self, Entry { key, line, row }: Entry) -> Result<()> {
+        if self.lengths.is_empty() {
+            self.last_key.clear();
+            self.last_line = 0;
+        }
+        let shared = self.last_key.iter().zip(key).take_while(|(a, b)| a == b).count();
+        let step = line.wrapping_sub(self.last_line) as i64;
+        self.lengths.push((shared as u16, (key.len() - shared) as u16, row.len() as u32, step));
+        self.keys.extend_from_slice(&key[shared..]);
+        self.rows.extend_from_slice(row);
+        key.clone_into(&mut self.last_key);
+        self.last_line = line;
+        if size_of_val(&self.lengths[..]) + self.keys.len() + self.rows.len() >= BLOCK {
+            self.finish_block();
+        }
+        if self.extent.len() >= EXTENT {
+            self.finish_extent()?;
+        }
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> Result<Spill> {
+        self.finish_block();
+        self.finish_extent()?;
+        self.spill.blocks.shrink_to_fit();
+        Ok(self.spill)
+    }
+
+    fn finish_block(&mut self) {
+        let Some(&(_, first_length, ..)) = self.lengths.first() else { return };
+        let first_key = self.keys[..first_length.into()].into();
+        let mut plain = postcard::to_stdvec(&self.lengths).expect("a vector takes any bytes");
+        plain.append(&mut self.keys);
+        plain.append(&mut self.rows);
+        self.lengths.clear();
+        let compressed = self.zstd.compress(&plain).expect("zstd can compress any bytes");
+        self.unplaced.push(Block {
+            first_key,
+            offset: self.extent.len() as u64,
+            size: compressed.len() as u32,
+            plain_size: plain.len() as u32,
+        });
+        self.extent.extend(compressed);
+    }
+
+    fn finish_extent(&mut self) -> Result<()> {
+        if self.extent.is_empty() {
+            return Ok(());
+        }
+        let place = self.scratch.append(&self.extent)?;
+        self.extent.clear();
+        let placed = |block: Block| Block { offset: place.start + block.offset, ..block };
+        self.spill.blocks.extend(self.unplaced.drain(..).map(placed));
+        self.spill.extents.push(Extent { last_key: self.last_key[..].into(), place });
+        Ok(())
+    }
+}
+
+/// What the readers on one thread share.
+pub(super) struct Disk<'a> {
+    scratch: &'a Scratch,
+    zstd: Decompressor<'static>,
+}
+
+impl<'a> Disk<'a> {
+    pub fn new(scratch: &'a Scratch) -> Self {
+        Self { scratch, zstd: Decompressor::default() }
+    }
+
+    fn read(&mut self, block: &Block) -> Result<Vec<u8>> {
+        let stored = self.scratch.read(block.offset..block.offset + u64::from(block.size))?;
+        let plain = self.zstd.decompress(&stored, block.plain_size as usize);
+        plain.map_err(|why| self.scratch.failure(why))
+    }
+}
+
+/// Stands on one row of a spill.
+pub(super) struct SpillReader<'a> {
+    keys: &'a KeyRange,
+    blocks: std::slice::Iter<'a, Block>,
+    plain: Vec<u8>,
+    lengths: std::vec::IntoIter<(u16, u16, u32, i64)>,
+    /// Where in `plain` the rest of the next key lies.
+    next_key: usize,
+    key: Vec<u8>,
+    line: u64,
+    row: Range<usize>,
+}
+
+impl<'a> SpillReader<'a> {
+    /// Stands on the first row of `spill` within `keys`, if there is one.
+    pub fn open(spill: &'a Spill, keys: &'a KeyRange, disk: &mut Disk) -> Result<Option<Self>> {
+        if spill.extents.last().is_none_or(|last| *last.last_key < *keys.from) {
+            return Ok(None);
+        }
+        let below = spill.blocks.partition_point(|block| *block.first_key < *keys.from);
+        let mut first = below.saturating_sub(1);
+        // An extent that ends below the range may have been freed.
+        let passed = spill.extents.partition_point(|extent| *extent.last_key < *keys.from);
+        if passed > 0 && spill.extents[passed - 1].place.contains(&spill.blocks[first].offset) {
+            first += 1;
+        }
+        let mut reader = Self {
+            keys,
+            blocks: spill.blocks[first..].iter(),
+            plain: Vec::new(),
+            lengths: Vec::new().into_iter(),
+            next_key: 0,
+            key: Vec::new(),
+            line: 0,
+            row: 0..0,
+        };
+        while reader.advance(disk)? {
+            if reader.key >= keys.from {
+                return Ok(Some(reader));
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn entry(&self) -> Entry<'_> {
+        Entry { key: &self.key, line: self.line, row: &self.plain[self.row.clone()] }
+    }
+
+    /// Moves to the next row, and says whether there is one within the range.
+    pub fn advance(&mut self, disk: &mut Disk) -> Result<bool> {
+        loop {
+            if let Some((shared, own, row, step)) = self.lengths.next() {
+                self.key.truncate(shared.into());
+                self.key.extend_from_slice(&self.plain[self.next_key..][..own.into()]);
+                self.next_key += usize::from(own);
+                self.line = self.line.wrapping_add_signed(step);
+                self.row = self.row.end..self.row.end + row as usize;
+                return Ok(!self.keys.ends_before(&self.key));
+            }
+            match self.blocks.next() {
+                Some(block) if !self.keys.ends_before(&block.first_key) => self.load(block, disk)?,
+                _ => return Ok(false),
+            }
+        }
+    }
+
+    fn load(&mut self, block: &Block, disk: &mut Disk) -> Result<()> {
+        self.plain = disk.read(block)?;
+        let (lengths, rest) = postcard::take_from_bytes::<Lengths>(&self.plain)
+            .map_err(|why| disk.scratch.failure(io::Error::other(why)))?;
+        self.next_key = self.plain.len() - rest.len();
+        let rows = self.next_key + lengths.iter().map(|entry| usize::from(entry.1)).sum::<usize>();
+        (self.lengths, self.line, self.row) = (lengths.into_iter(), 0, rows..rows);
+        Ok(())
+    }
+}
