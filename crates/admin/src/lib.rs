@@ -1,15 +1,35 @@
 //! The operator's commands. They work on the bucket directly, and need no process to be running.
+//!
+//! - [`import`] loads rows in bulk into a new database, and [`export`] writes them out again.
+//! - [`verify`] looks for damage, and [`repair`] gets a database moving again past it.
+//! - [`status`] says who is doing what.
+//!
+//! All but the first must work while the database is busy, and a reader pins nothing: any object
+//! may be swept between learning its name and asking for it. So they share one habit. A 404 means
+//! nothing until a manifest read *after* it has said whether the object should still be there.
+//! `walk` applies that to the tides, and `files` to the snapshot.
 
 mod error;
+pub mod export;
+mod files;
 pub mod import;
 mod progress;
+pub mod repair;
 mod scratch;
+pub mod status;
+pub mod verify;
+mod walk;
 
 pub use error::{Error, Result};
+pub use files::LostRange;
 pub use progress::Progress;
 
 /// Runs `work`, which blocks or computes for long, on a thread of its own.
 async fn compute<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     let done = tokio::task::spawn_blocking(work).await;
     done.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }

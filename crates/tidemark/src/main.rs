@@ -7,6 +7,7 @@
 //! - [`logging`], [`telemetry`] and [`process`] set up what the commands run in.
 
 mod api;
+mod bar;
 mod commands;
 mod flags;
 mod http;

@@ -41,7 +41,7 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        let threads = std::thread::available_parallelism().map_or(1, usize::from);
+        let threads = crate::cores();
         let memory = (threads * (128 << 20)).clamp(512 << 20, 4 << 30);
         Self { temp: std::env::temp_dir(), memory, threads, file_size: 32 << 20 }
     }

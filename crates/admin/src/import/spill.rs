@@ -224,7 +224,9 @@ impl<'a> SpillReader<'a> {
                 return Ok(!self.keys.ends_before(&self.key));
             }
             match self.blocks.next() {
-                Some(block) if !self.keys.ends_before(&block.first_key) => self.load(block, disk)?,
+                Some(block) if !self.keys.ends_before(&block.first_key) => {
+                    self.load(block, disk)?
+                }
                 _ => return Ok(false),
             }
         }

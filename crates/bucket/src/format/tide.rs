@@ -45,6 +45,12 @@ impl Tide {
         let ((header, pulse, _), _) = frame::unpack::<Front<_>>(key, Kind::Tide, bytes)?;
         Ok((header, pulse))
     }
+
+    /// The checksum that the header records for the rows, if there are any.
+    pub fn rows_checksum(key: Key, bytes: &[u8]) -> Result<Option<u32>> {
+        let ((.., table), _) = frame::unpack::<Front<Header>>(key, Kind::Tide, bytes)?;
+        Ok(table.map(|(_, sum)| sum))
+    }
 }
 
 impl Entry for Tide {

@@ -43,10 +43,16 @@ impl Index {
         let Some(rest) = key.strip_prefix(&*self.prefix) else {
             return if *key < *self.prefix { 0 } else { self.blocks() - 1 };
         };
-        let divider = |block: usize| {
-            &self.dividers[self.starts[block].0 as usize..self.starts[block + 1].0 as usize]
-        };
-        partition_point(self.blocks(), |block| divider(block) <= rest).saturating_sub(1)
+        partition_point(self.blocks(), |block| self.rest(block) <= rest).saturating_sub(1)
+    }
+
+    /// A key above all in the blocks before `block`, and not above any in it.
+    pub fn divider(&self, block: usize) -> Vec<u8> {
+        [&self.prefix, self.rest(block)].concat()
+    }
+
+    fn rest(&self, block: usize) -> &[u8] {
+        &self.dividers[self.starts[block].0 as usize..self.starts[block + 1].0 as usize]
     }
 
     /// The memory that it takes.

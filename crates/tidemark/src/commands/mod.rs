@@ -5,9 +5,14 @@
 
 mod compactor;
 mod dev;
+mod export;
+mod import;
 mod init;
+mod repair;
 mod replica;
+mod status;
 mod store;
+mod verify;
 
 use anyhow::Result;
 
@@ -28,6 +33,21 @@ pub enum Command {
     /// Gather, compact and sweep, or stand by to. Run two, near the bucket
     Compactor(compactor::Args),
 
+    /// Load rows in bulk into a database on which no replica or compactor has run yet
+    Import(import::Args),
+
+    /// Write every row to stdout as JSON Lines, at one version, while the database is in use
+    Export(export::Args),
+
+    /// Check every object, and that the snapshot, the tides and the logs join up
+    Verify(verify::Args),
+
+    /// Say what corruption has cost, and with --accept-loss get the database moving again
+    Repair(repair::Args),
+
+    /// Show who gathers and compacts, the live logs and their lag, the tidemark and sizes
+    Status(status::Args),
+
     /// Run a local S3 server, with the latency and faults of a distant one
     Store(store::Args),
 }
@@ -40,6 +60,11 @@ impl Command {
             Self::Init(args) => args.run(),
             Self::Replica(args) => args.run(),
             Self::Compactor(args) => args.run(),
+            Self::Import(args) => args.run(),
+            Self::Export(args) => args.run(),
+            Self::Verify(args) => args.run(),
+            Self::Repair(args) => args.run(),
+            Self::Status(args) => args.run(),
 
             Self::Store(args) => args.run(),
         }

@@ -1,0 +1,99 @@
+//! From a captured version to lines of JSON.
+
+use std::io::Write;
+use std::sync::Arc;
+
+use futures::StreamExt;
+use tidemark_bucket::Env;
+use tidemark_bucket::table::{KeyRange, Layer, Merge, Readahead, Source};
+
+use super::Options;
+use super::capture::{HeldLayer, Version};
+use crate::{Error, LostRange, Progress, Result};
+
+/// The key space is cut into pieces of about this many blocks. A piece waits in memory for its
+/// turn, as some 3 MB of text.
+const PIECE: usize = 64;
+/// Only one block in so many is considered as a place to cut.
+const STRIDE: usize = 8;
+const WHOLE_PIECE: Readahead = Readahead { first: 2 * PIECE, most: 2 * PIECE, depth: 1 };
+
+/// Writes out every row of `version`, and says how many there were.
+pub(super) async fn print(
+    env: &Env,
+    version: &Version,
+    mut out: impl Write + Send + 'static,
+    options: &Options,
+    progress: &dyn Progress,
+) -> Result<u64> {
+    let pieces = divide(&version.layers);
+    progress.begin("writing", Some(pieces.iter().map(|(_, size)| size).sum()));
+    let layers: Vec<_> = version.layers.iter().map(readable).collect();
+    let start = |(keys, size): (KeyRange, u64)| {
+        let overlaps = |lost: &&LostRange| {
+            let both = lost.0.intersect(&keys);
+            both.contains(&both.from)
+        };
+        let lost = version.lost.iter().filter(overlaps).cloned().collect();
+        let text = render(env.clone(), layers.clone(), keys, lost);
+        env.spawn(async move { (text.await, size) })
+    };
+    let mut rendered =
+        futures::stream::iter(pieces).map(start).buffered(2 * options.threads.max(1));
+    let mut total = 0;
+    while let Some((piece, size)) = rendered.next().await {
+        let (text, rows) = piece?;
+        let write = move || out.write_all(&text).and_then(|()| out.flush()).map(|()| out);
+        out = crate::compute(write).await.map_err(Error::Output)?;
+        total += rows;
+        progress.advance(size);
+    }
+    Ok(total)
+}
+
+fn readable(layer: &HeldLayer) -> Layer {
+    let sources = layer.tables.iter().map(|table| table.clone() as Arc<dyn Source>).collect();
+    Layer { sources, keys: layer.keys.clone() }
+}
+
+/// Cuts the key space into pieces, and says roughly how many stored bytes each has.
+fn divide(layers: &[HeldLayer]) -> Vec<(KeyRange, u64)> {
+    let mut cuts = Vec::new();
+    for held in layers.iter().flat_map(|layer| &layer.tables) {
+        for first in (0..held.index.blocks()).step_by(STRIDE) {
+            let blocks = first..held.index.blocks().min(first + STRIDE);
+            let bytes = held.table().blocks_range(&held.index, blocks);
+            cuts.push((held.index.divider(first), bytes.end - bytes.start));
+        }
+    }
+    cuts.sort_unstable();
+    let groups: Vec<_> = cuts.chunks(PIECE / STRIDE).collect();
+    let piece = |(at, group): (usize, &&[(Vec<u8>, u64)])| {
+        let until = groups.get(at + 1).map(|next| next[0].0.clone());
+        (KeyRange { from: group[0].0.clone(), until }, group.iter().map(|cut| cut.1).sum())
+    };
+    groups.iter().enumerate().map(piece).collect()
+}
+
+/// The lines of the rows within `keys`, and how many they are.
+async fn render(
+    env: Env,
+    layers: Vec<Layer>,
+    keys: KeyRange,
+    lost: Vec<LostRange>,
+) -> Result<(Vec<u8>, u64)> {
+    let mut merge = Merge::open(&env, layers, &keys, WHOLE_PIECE).await?;
+    let (mut text, mut rows) = (Vec::new(), 0);
+    while let Some(versions) = merge.next().await? {
+        // What the other layers hold of such a row may be outdated, or even deleted.
+        if lost.iter().any(|lost| lost.0.contains(versions.key())) {
+            continue;
+        }
+        if let Some(row) = versions.join(0)?.value(&versions.row_key()?) {
+            serde_json::to_writer(&mut text, &row).map_err(|why| Error::Output(why.into()))?;
+            text.push(b'\n');
+            rows += 1;
+        }
+    }
+    Ok((text, rows))
+}

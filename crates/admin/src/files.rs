@@ -1,0 +1,151 @@
+//! Reading every file of a snapshot, while the compactor goes on replacing them.
+//!
+//! A file never changes under its name, so the work done on one holds for every manifest that
+//! names it. A [`Chase`] therefore needs no manifest to stay readable for long. Each round works
+//! through the files of the newest manifest that it has not met before, and so each round is
+//! shorter than the last, until one is over before anything is swept.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use tidemark_bucket::format::{File, Manifest};
+use tidemark_bucket::table::{Block, KeyRange};
+use tidemark_bucket::{Bucket, Error as BucketError, FileName};
+
+use crate::{Error, Progress, Result};
+
+const ROUNDS: usize = 100;
+
+/// What has come of each file so far.
+pub(crate) struct Chase<T> {
+    pub done: BTreeMap<FileName, T>,
+    /// Not found. If a later manifest still names one of these, it is really missing.
+    gone: BTreeSet<FileName>,
+    at_once: usize,
+    rounds: usize,
+}
+
+impl<T: Send + 'static> Chase<T> {
+    /// Will work on `at_once` files at a time.
+    pub fn new(at_once: usize) -> Self {
+        Self { done: BTreeMap::new(), gone: BTreeSet::new(), at_once, rounds: 0 }
+    }
+
+    /// Does `work` on the new files of `manifest`, which was read after the last round ended, and
+    /// says whether all of its files are now done.
+    ///
+    /// `work` is told whether the file is known to be missing. If not, it may find the file gone.
+    pub async fn round<F: Future<Output = Result<T>> + Send + 'static>(
+        &mut self,
+        bucket: &Bucket,
+        manifest: &Manifest,
+        (progress, stage): (&dyn Progress, &'static str),
+        work: impl Fn(File, bool) -> F,
+    ) -> Result<bool> {
+        self.rounds += 1;
+        if self.rounds > ROUNDS {
+            return Err(Error::Outrun(
+                "the snapshot is rewritten faster than it can be read; run this nearer",
+            ));
+        }
+        let named: BTreeSet<_> = manifest.files().map(|file| file.name).collect();
+        self.done.retain(|name, _| named.contains(name));
+        // The newest runs are the first to be replaced.
+        let newest_first = manifest.runs.iter().rev().flat_map(|run| &run.files);
+        let new: Vec<_> =
+            newest_first.filter(|file| !self.done.contains_key(&file.name)).cloned().collect();
+        progress.begin(stage, Some(new.iter().map(File::size).sum()));
+
+        let missing = std::mem::take(&mut self.gone);
+        let start = |file: File| {
+            let (name, size) = (file.name, file.size());
+            let work = work(file, missing.contains(&name));
+            bucket.env().spawn(async move { (name, size, work.await) })
+        };
+        let mut results = futures::stream::iter(new).map(start).buffer_unordered(self.at_once);
+        while let Some((name, size, result)) = results.next().await {
+            progress.advance(size);
+            match result {
+                Ok(done) => drop(self.done.insert(name, done)),
+                Err(Error::Bucket(BucketError::Gone(_))) => drop(self.gone.insert(name)),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(self.gone.is_empty())
+    }
+}
+
+/// A file's bytes, as far as there are any.
+pub(crate) struct Download {
+    pub bytes: Bytes,
+    /// Says how they fail their checksums, if they do.
+    pub checked: Result<(), BucketError>,
+}
+
+/// Fetches `file`, unless it is known to be `missing`. Bytes that fail are fetched once more.
+pub(crate) async fn download(bucket: &Bucket, file: &File, missing: bool) -> Result<Download> {
+    if missing {
+        let why = "it is missing, though the manifest names it";
+        let checked = Err(BucketError::corrupt(file.key(), why));
+        return Ok(Download { bytes: Bytes::new(), checked });
+    }
+    let attempt = || async {
+        let bytes = bucket.get(file.key()).await?.ok_or(BucketError::Gone(file.key()))?;
+        Ok(Download { checked: file.check(&bytes), bytes })
+    };
+    match attempt().await {
+        Ok(Download { checked: Err(_), .. }) => attempt().await,
+        result => result,
+    }
+}
+
+/// Keys whose rows cannot be known, because a part of their history is damaged.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LostRange(pub KeyRange);
+
+impl fmt::Display for LostRange {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let show =
+            |key: &[u8]| format!("{:?}", String::from_utf8_lossy(key).replacen('\0', "/", 1));
+        write!(f, "from {}", show(&self.0.from))?;
+        match self.0.until.as_deref() {
+            None => Ok(()),
+            Some([last @ .., 0]) if last.contains(&0) => write!(f, " through {}", show(last)),
+            Some(until) => write!(f, " to just before {}", show(until)),
+        }
+    }
+}
+
+/// Passes the good blocks in the damaged `bytes` of `file` to `keep`. Returns the other keys.
+pub(crate) fn salvage(file: &File, bytes: &[u8], mut keep: impl FnMut(&Block)) -> Vec<KeyRange> {
+    let table = file.table();
+    let part = |at: std::ops::Range<u64>| bytes.get(at.start as usize..at.end as usize);
+    let end = [&file.meta.last[..], &[0]].concat();
+    let Some(Ok(index)) = part(table.index_range()).map(|part| table.decode_index(part)) else {
+        return vec![KeyRange { from: file.meta.first.clone(), until: Some(end) }];
+    };
+    let mut lost: Vec<KeyRange> = Vec::new();
+    for block in 0..index.blocks() {
+        let (from, next) = (index.divider(block), block + 1);
+        let stored = part(table.blocks_range(&index, block..next)).unwrap_or_default();
+        if let Ok(good) = table.decode_blocks(&index, block..next, stored) {
+            good.iter().map(Arc::as_ref).for_each(&mut keep);
+            continue;
+        }
+        let until = Some(if next < index.blocks() { index.divider(next) } else { end.clone() });
+        match lost.last_mut() {
+            Some(last) if last.until.as_ref() == Some(&from) => last.until = until,
+            _ => lost.push(KeyRange { from, until }),
+        }
+    }
+    lost
+}
+
+/// The parts of `lost` that lie in `keys`, the range for which their run counts.
+pub(crate) fn lost_within(lost: &[KeyRange], keys: &KeyRange) -> Vec<LostRange> {
+    let within = lost.iter().map(|range| range.intersect(keys));
+    within.filter(|range| range.contains(&range.from)).map(LostRange).collect()
+}

@@ -1,0 +1,202 @@
+//! Making a damaged tide again.
+//!
+//! Segments are swept only once the snapshot has them, so all that went into the tide is still in
+//! the logs. What is needed is to know *which* segments those were, and it must be exact: some
+//! replicas may have read the tide while it was whole.
+//!
+//! If the header survives, it says so. If not, the tides on either side bound the answer, and the
+//! rows of the later one show where each log was cut between the two.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use tidemark_bucket::format::{Header, Pulse, Segment, Slot, Tide};
+use tidemark_bucket::log::read_slot;
+use tidemark_bucket::{Bucket, Error as BucketError, Key};
+use tidemark_crdt::{LogId, Position, Row, RowKey, TideNo, Write, gather};
+
+use crate::Result;
+use crate::walk::Walk;
+
+/// Bounds the search for the cuts, which takes one try unless a log only repeats itself.
+const TRIES: usize = 256;
+
+/// A result, or the reason why it cannot safely be had.
+type OrWhyNot<T> = Result<T, &'static str>;
+
+/// The tide that belongs where `walk` ended, given its `damaged` bytes.
+pub(super) async fn rebuild(
+    bucket: &Bucket,
+    walk: &Walk,
+    damaged: &[u8],
+) -> Result<OrWhyNot<Bytes>> {
+    let key = walk.end();
+    if let Ok((header, pulse)) = Tide::decode_header(key, damaged) {
+        let checksum = Tide::rows_checksum(key, damaged)?;
+        let logs = read_between(bucket, &walk.head, &header).await?;
+        return Ok(logs.and_then(|logs| from_header(key, &header, pulse, checksum, &logs)));
+    }
+    let Some(next) = next_tide(bucket, walk).await? else {
+        return Ok(Err("its header is lost, and no readable tide after it shows what it held"));
+    };
+    let rows = decode_rows(&next)?;
+    let logs = read_between(bucket, &walk.head, &next.header).await?;
+    Ok(logs.and_then(|logs| from_neighbours(walk, &next.header, &rows, &logs)))
+}
+
+/// The segments of one log between two tides.
+struct Stretch {
+    log: LogId,
+    segments: Vec<Segment>,
+    /// False if the log was retired and its owner has deleted the seal. A refused write may then
+    /// have landed late in the seal's place.
+    ends_surely: bool,
+}
+
+async fn read_between(
+    bucket: &Bucket,
+    from: &Header,
+    to: &Header,
+) -> Result<OrWhyNot<Vec<Stretch>>> {
+    let logs = from.vector.logs.keys().copied().chain(from.vector.next_log..to.vector.next_log);
+    let read = async |log: LogId| {
+        let first = from.vector.logs.get(&log).map_or(1, |seq| seq + 1);
+        let last = to.vector.logs.get(&log).copied();
+        let mut stretch = Stretch { log, segments: Vec::new(), ends_surely: true };
+        for seq in first..=last.unwrap_or(u64::MAX) {
+            match read_slot(bucket, Key::Segment(Position { log, seq })).await {
+                Ok(Some(Slot::Filled(segment))) => stretch.segments.push(segment),
+                Ok(end) if last.is_none() => {
+                    stretch.ends_surely = end.is_some();
+                    break;
+                }
+                Ok(_) | Err(BucketError::Corrupt { .. }) => return Ok(None),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(Some(stretch))
+    };
+    let stretches = futures::future::try_join_all(logs.map(read)).await?;
+    Ok(stretches.into_iter().collect::<Option<_>>().ok_or("a segment in it is damaged too"))
+}
+
+/// The writes of `logs`, in each of the orders in which a gatherer may have taken them: it goes
+/// round the logs, starting anywhere. No read depends on the order, but the stored bytes do.
+fn orders<'a>(
+    logs: impl Iterator<Item = (LogId, &'a [Segment])>,
+) -> impl Iterator<Item = Vec<(LogId, &'a Write)>> {
+    let writes_of = |(log, segments): (LogId, &'a [Segment])| {
+        segments.iter().flat_map(|segment| &segment.writes).map(move |write| (log, &**write))
+    };
+    let writes: Vec<_> = logs.flat_map(writes_of).collect();
+    let turns = (1..writes.len()).filter(|&at| writes[at - 1].0 != writes[at].0);
+    let starts: Vec<_> = [0].into_iter().chain(turns).collect();
+    starts.into_iter().map(move |start| [&writes[start..], &writes[..start]].concat())
+}
+
+fn from_header(
+    key: Key,
+    header: &Header,
+    pulse: Pulse,
+    checksum: Option<u32>,
+    logs: &[Stretch],
+) -> OrWhyNot<Bytes> {
+    let whole = || logs.iter().map(|stretch| (stretch.log, &stretch.segments[..]));
+    let encode = |writes| Tide::encode(header, pulse, gather(header.tide, writes));
+    let is_original = |bytes: &Bytes| Tide::rows_checksum(key, bytes).is_ok_and(|s| s == checksum);
+    // Another version of zstd may give other bytes for the same rows.
+    let same_rows = || logs.iter().all(|it| it.ends_surely).then(|| orders(whole()).next())?;
+    (orders(whole()).map(encode).find(is_original))
+        .or_else(|| same_rows().map(encode))
+        .ok_or("the logs no longer show which segments it held")
+}
+
+/// The tide after the slot at which `walk` ended.
+async fn next_tide(bucket: &Bucket, walk: &Walk) -> Result<Option<Tide>> {
+    let (mut term, mut visited) = (walk.term(), BTreeSet::new());
+    while visited.insert(term) {
+        match read_slot(bucket, Key::Tide(term, walk.head.tide + 2)).await {
+            Ok(Some(Slot::Filled(tide))) => return Ok(Some(tide)),
+            Ok(Some(Slot::Sealed(seal))) => term = seal.successor,
+            Ok(None) | Err(BucketError::Corrupt { .. }) => break,
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(None)
+}
+
+fn decode_rows(tide: &Tide) -> Result<BTreeMap<RowKey, Row>> {
+    let corrupt = |why| BucketError::corrupt(Key::Tide(tide.header.term, tide.header.tide), why);
+    let blocks = tide.rows.as_ref().map(|rows| rows.decode_all()).transpose()?.unwrap_or_default();
+    let decode = |(key, row)| Ok((RowKey::from_bytes(key)?, Row::decode(row)?));
+    let rows = blocks.iter().flat_map(|block| block.entries()).map(decode);
+    Ok(rows.collect::<Result<_, _>>().map_err(|why: tidemark_crdt::Undecodable| corrupt(why))?)
+}
+
+/// Deduces the lost tide from `logs`, the segments in it and in `next`, which holds `rows`.
+fn from_neighbours(
+    walk: &Walk,
+    next: &Header,
+    rows: &BTreeMap<RowKey, Row>,
+    logs: &[Stretch],
+) -> OrWhyNot<Bytes> {
+    const UNCLEAR: &str = "its header is lost, and the logs do not show which segments it held";
+    let tide = next.tide - 1;
+    let is_known = |log| walk.head.owners.contains_key(log) || next.owners.contains_key(log);
+    if !logs.iter().all(|stretch| stretch.ends_surely && is_known(&stretch.log)) {
+        return Err(UNCLEAR);
+    }
+    let choices: Vec<_> = logs.iter().map(|stretch| possible_cuts(stretch, tide, rows)).collect();
+    let explains_next = |cuts: &Vec<usize>| {
+        let later = logs.iter().zip(cuts).map(|(it, &cut)| (it.log, &it.segments[cut..]));
+        let stored = || rows.iter().map(|(key, row)| (key, row.clone()));
+        orders(later).any(|writes| gather(next.tide, writes).eq(stored()))
+    };
+    let cuts = combinations(&choices).take(TRIES).find(explains_next).ok_or(UNCLEAR)?;
+
+    let earlier = || logs.iter().zip(&cuts).map(|(it, &cut)| (it.log, &it.segments[..cut]));
+    let writes = orders(earlier()).next().unwrap_or_default();
+    // The tidemark, the floors and the drain stay as they were. Too low is always safe.
+    let mut header = Header { term: walk.term(), tide, ..Header::clone(&walk.head) };
+    header.highest = writes.iter().map(|(_, write)| write.timestamp).fold(header.highest, u64::max);
+    for (&log, owner) in next.owners.range(header.vector.next_log..) {
+        // A new log's floor is the tide that admitted it.
+        if owner.floor <= tide {
+            header.owners.insert(log, owner.clone());
+            header.vector.logs.insert(log, 0);
+            header.vector.next_log = log + 1;
+        }
+    }
+    for (log, segments) in earlier() {
+        header.vector.logs.entry(log).and_modify(|seq| *seq += segments.len() as u64);
+    }
+    Ok(Tide::encode(&header, Pulse::default(), gather(tide, writes)))
+}
+
+/// How many of a log's segments may have gone into `tide`, if the rest made the next one's `rows`.
+fn possible_cuts(stretch: &Stretch, tide: TideNo, rows: &BTreeMap<RowKey, Row>) -> Vec<usize> {
+    let segments = &stretch.segments;
+    let fits_earlier = |segment: &Segment| segment.writes.iter().all(|write| write.seen < tide);
+    let fits_later = |segment: &Segment| {
+        segment.writes.iter().flat_map(|write| &write.ops).all(|op| rows.contains_key(&op.row))
+    };
+    (0..=segments.len())
+        // It makes no difference to any row on which side an empty segment falls.
+        .filter(|&cut| segments.get(cut).is_none_or(|first| !first.writes.is_empty()))
+        .filter(|&cut| segments[..cut].iter().all(fits_earlier))
+        .filter(|&cut| segments[cut..].iter().all(fits_later))
+        .collect()
+}
+
+/// Every way to take one from each of `choices`.
+fn combinations(choices: &[Vec<usize>]) -> impl Iterator<Item = Vec<usize>> {
+    let count = choices.iter().fold(1usize, |count, choice| count.saturating_mul(choice.len()));
+    (0..count).map(|mut number| {
+        let pick = |choice: &Vec<usize>| {
+            let picked = choice[number % choice.len()];
+            number /= choice.len();
+            picked
+        };
+        choices.iter().map(pick).collect()
+    })
+}

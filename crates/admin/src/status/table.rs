@@ -1,0 +1,103 @@
+//! The status, for people.
+
+use std::fmt;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use tidemark_bucket::format::Role;
+
+use super::{LogStatus, Size, SnapshotStatus, Status};
+
+impl fmt::Display for Status {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let time = Duration::from_millis;
+        writeln!(
+            f,
+            "Database   {}  (retire after {:?}, snapshot every {:?}, keep {:?})",
+            self.database,
+            time(self.settings.retire_after_ms),
+            time(self.settings.snapshot_every_ms),
+            time(self.settings.keep_ms),
+        )?;
+        self.roles(f)?;
+        writeln!(f, "Tide       {}", self.tide)?;
+        if let Some(slot) = &self.corrupt {
+            writeln!(f, "           {slot} is CORRUPT; run `tidemark repair`")?;
+        }
+        let behind = self.tide.saturating_sub(self.tidemark);
+        writeln!(f, "Tidemark   {}  ({behind} tides behind)", self.tidemark)?;
+        let SnapshotStatus { generation, tide, runs, files, bytes, rows, tombstones } =
+            self.snapshot;
+        writeln!(f, "Snapshot   at tide {tide}, generation {generation}, {}", ByteSize(bytes))?;
+        writeln!(
+            f,
+            "           runs {runs}, files {files}, rows {rows}, tombstones {tombstones}\n"
+        )?;
+
+        let sizes = &self.sizes;
+        let folders = [
+            ("snapshots", sizes.snapshots),
+            ("tides", sizes.tides),
+            ("logs", sizes.logs),
+            ("joins", sizes.joins),
+        ];
+        let folder = |(name, size): (&str, Size)| {
+            [name.into(), size.objects.to_string(), ByteSize(size.bytes).to_string()]
+        };
+        columns(f, ["FOLDER", "OBJECTS", "SIZE"], 1, folders.map(folder).into())?;
+        if self.logs.is_empty() {
+            return writeln!(f, "\nNo replica has a live log.");
+        }
+        writeln!(f)?;
+        let titles = ["REPLICA", "REGION", "LOG", "SEQ", "FLOOR", "TIDES BEHIND", "UNGATHERED"];
+        columns(f, titles, 2, self.logs.iter().map(cells).collect())
+    }
+}
+
+impl Status {
+    fn roles(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.gatherer {
+            None => writeln!(f, "Gatherer   none yet")?,
+            Some(it) => {
+                let role = if it.role == Role::Replica { "a replica, standing in; " } else { "" };
+                let state = if it.alive { "tides are flowing" } else { "SILENT" };
+                writeln!(f, "Gatherer   {}  ({role}{state})", it.name)?;
+            }
+        }
+        match &self.compactor {
+            None => writeln!(f, "Compactor  none yet"),
+            Some(it) => writeln!(
+                f,
+                "Compactor  {}  (epoch {}, {} tides to fold)",
+                it.name, it.epoch, it.backlog_tides
+            ),
+        }
+    }
+}
+
+fn cells(log: &LogStatus) -> [String; 7] {
+    let [id, seq, floor, tides, segments] =
+        [log.log.into(), log.seq, log.floor, log.lag_tides, log.lag_segments]
+            .map(|n| n.to_string());
+    [log.name.clone(), log.region.clone(), id, seq, floor, tides, segments]
+}
+
+/// Lines `rows` up under `titles`. The first `names` columns are text, and the rest numbers.
+fn columns<const N: usize>(
+    f: &mut fmt::Formatter<'_>,
+    titles: [&str; N],
+    names: usize,
+    mut rows: Vec<[String; N]>,
+) -> fmt::Result {
+    rows.insert(0, titles.map(String::from));
+    let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max();
+    let widths: [usize; N] = std::array::from_fn(|column| width(column).unwrap_or(0));
+    for row in &rows {
+        let pad = |column: usize| match (&row[column], widths[column]) {
+            (cell, width) if column < names => format!("{cell:<width$}"),
+            (cell, width) => format!("{cell:>width$}"),
+        };
+        writeln!(f, "{}", (0..N).map(pad).collect::<Vec<_>>().join("  "))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,235 @@
+//! Checking the logs and the tides.
+//!
+//! The order of the steps is what makes the verdict hold under load. Everything is listed and read
+//! *first*. What that shows must once have existed (a tide that some replica has seen, the slots
+//! below a seal) is then looked for, and a manifest read *last* excuses what was swept meanwhile.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::StreamExt;
+use tidemark_bucket::format::{Header, Join, Segment, Slot, Tide};
+use tidemark_bucket::log::read_slot;
+use tidemark_bucket::{Bucket, Error as BucketError, Folder, Key, Listed, Nonce};
+use tidemark_crdt::{LogId, Position, Seq, TideNo};
+
+use super::{Problem, rules};
+use crate::walk::{Visitor, Walk};
+use crate::{Progress, Result};
+
+const SEGMENTS_AT_ONCE: usize = 256;
+const TIDES_AT_ONCE: usize = 32;
+const MISSING: &str = "it is missing";
+
+/// What a slot was found to hold.
+#[derive(Clone, Debug)]
+pub(crate) enum Held {
+    /// An entry. Its author had applied this tide, if that can be told.
+    Entry {
+        seen: TideNo,
+    },
+    Seal {
+        successor: Nonce,
+    },
+    Damaged(String),
+}
+
+pub(crate) struct History {
+    /// Its `damage` also tells of a slot that is free though it was once filled.
+    pub walk: Walk,
+    pub tides: BTreeMap<Key, Held>,
+    pub segments: BTreeMap<Key, Held>,
+    /// Tides first, and each log's slots in order.
+    pub problems: Vec<Problem>,
+}
+
+impl History {
+    pub async fn check(bucket: &Bucket, progress: &dyn Progress) -> Result<Self> {
+        let list = |folder| bucket.list(folder, usize::MAX);
+        let (logs, tides, joins) =
+            futures::try_join!(list(Folder::Logs), list(Folder::Tides), list(Folder::Joins))?;
+        let size = logs.iter().chain(&tides).chain(&joins).map(|object| object.size).sum();
+        progress.begin("history", Some(size));
+        let (segments, tides, joins) = futures::try_join!(
+            read_all(bucket, logs, SEGMENTS_AT_ONCE, progress),
+            read_all(bucket, tides, TIDES_AT_ONCE, progress),
+            read_all(bucket, joins, TIDES_AT_ONCE, progress),
+        )?;
+
+        let mut chain = Chain { checked: &tides, included: BTreeMap::new(), problems: Vec::new() };
+        let walk = Walk::to_end(bucket, &mut chain).await?;
+        let Chain { included, problems, .. } = chain;
+        let mut history = Self { walk, tides, segments, problems };
+        history.check_end();
+        history.find_gaps(bucket, included).await?;
+        history.report(&joins);
+        Ok(history)
+    }
+
+    /// Notes whether the slot at which the tides end is damaged, or is known to have been filled.
+    fn check_end(&mut self) {
+        let next = self.walk.head.tide + 1;
+        let was_seen = |held: &Held| matches!(held, Held::Entry { seen } if *seen >= next);
+        // A later tide of the same term proves nothing, since several are stored at once.
+        let is_proof = |(key, held): (&Key, &Held)| match *key {
+            Key::Tide(term, tide) if tide >= next && !self.is_behind_seal(*key) => {
+                let is_seal = matches!(held, Held::Seal { .. });
+                !self.walk.terms.contains(&term) || (is_seal && term == self.walk.term())
+            }
+            _ => false,
+        };
+        if self.segments.values().any(was_seen) || self.tides.iter().any(is_proof) {
+            self.walk.damage.get_or_insert_with(|| MISSING.into());
+        }
+        match self.walk.damage.clone() {
+            Some(why) => drop(self.tides.insert(self.walk.end(), Held::Damaged(why))),
+            // Whatever was read there earlier has been mended, or it would have ended the walk.
+            None => drop(self.tides.remove(&self.walk.end())),
+        }
+    }
+
+    /// Reads the slots that must have been filled and were not listed. `included` has the last
+    /// slot of each log that a tide includes.
+    async fn find_gaps(
+        &mut self,
+        bucket: &Bucket,
+        mut included: BTreeMap<LogId, Seq>,
+    ) -> Result<()> {
+        for (&log, &seq) in &self.walk.head.vector.logs {
+            let slot = |seq| Key::Segment(Position { log, seq });
+            let mut later = self.segments.range(slot(seq + 1)..slot(Seq::MAX));
+            if let Some((Key::Segment(seal), _)) =
+                later.find(|it| matches!(it.1, Held::Seal { .. }))
+            {
+                included.insert(log, seal.seq - 1);
+            }
+        }
+        let covered = &self.walk.manifest.header.vector;
+        let slots = included.into_iter().flat_map(|(log, last)| {
+            let first = covered.logs.get(&log).map_or(1, |seq| seq + 1);
+            (first..=last).map(move |seq| Position { log, seq })
+        });
+        let unread: Vec<_> =
+            slots.filter(|&slot| !self.segments.contains_key(&Key::Segment(slot))).collect();
+        let listed = unread.iter().map(|&slot| Listed { key: Key::Segment(slot), size: 0 });
+        self.segments.extend(read_all(bucket, listed.collect(), SEGMENTS_AT_ONCE, &()).await?);
+
+        let manifest = bucket.manifest().await?.value;
+        for slot in unread.into_iter().filter(|&slot| !manifest.header.vector.includes(slot)) {
+            self.segments.entry(Key::Segment(slot)).or_insert(Held::Damaged(MISSING.into()));
+        }
+        Ok(())
+    }
+
+    fn report(&mut self, joins: &BTreeMap<Key, Held>) {
+        let mut problems = Vec::new();
+        for (&key, held) in self.tides.iter().chain(&self.segments).chain(joins) {
+            if let Held::Damaged(why) = held {
+                problems.push(Problem { key, why: why.clone(), needed: self.is_needed(key) });
+            }
+        }
+        let named: BTreeSet<_> = self.problems.iter().map(|problem| problem.key).collect();
+        self.problems.extend(problems.into_iter().filter(|problem| !named.contains(&problem.key)));
+    }
+
+    fn is_needed(&self, key: Key) -> bool {
+        let head = &self.walk.head;
+        match key {
+            Key::Tide(_, tide) => tide > head.tide && !self.is_behind_seal(key),
+            Key::Segment(slot) => !head.vector.includes(slot) && !self.is_behind_seal(key),
+            _ => false,
+        }
+    }
+
+    /// Whether a seal that may be true lies before the slot `key` in its log.
+    pub fn is_behind_seal(&self, key: Key) -> bool {
+        let Header { term: current, tide, vector, .. } = &*self.walk.head;
+        let mut before = match key {
+            // A seal in a slot that is known to have held an entry is a false one.
+            Key::Tide(term, slot) => {
+                let first = if term == *current { slot.min(tide + 1) } else { 0 };
+                self.tides.range(Key::Tide(term, first)..key)
+            }
+            Key::Segment(Position { log, seq }) => {
+                let first = vector.logs.get(&log).map_or(0, |included| seq.min(included + 1));
+                self.segments.range(Key::Segment(Position { log, seq: first })..key)
+            }
+            _ => return false,
+        };
+        before.any(|(_, held)| matches!(held, Held::Seal { .. }))
+    }
+}
+
+/// Checks each tide against the one before.
+struct Chain<'a> {
+    checked: &'a BTreeMap<Key, Held>,
+    included: BTreeMap<LogId, Seq>,
+    problems: Vec<Problem>,
+}
+
+impl Visitor for Chain<'_> {
+    fn restart(&mut self) {
+        self.included.clear();
+    }
+
+    async fn visit(&mut self, before: &Header, tide: &Tide) -> Result<()> {
+        let key = Key::Tide(tide.header.term, tide.header.tide);
+        self.included.extend(&tide.header.vector.logs);
+        if let Err(why) = rules::succession(before, &tide.header) {
+            self.problems.push(Problem::new(key, why));
+        } else if !matches!(self.checked.get(&key), Some(Held::Entry { .. }))
+            && let Some(Err(error)) = tide.rows.as_deref().map(rules::table)
+        {
+            self.problems.push(Problem::of(error)?);
+        }
+        Ok(())
+    }
+}
+
+/// What each of `objects` holds, unless it is gone.
+async fn read_all(
+    bucket: &Bucket,
+    objects: Vec<Listed>,
+    at_once: usize,
+    progress: &dyn Progress,
+) -> Result<BTreeMap<Key, Held>> {
+    let start = |object: Listed| {
+        let read = read(bucket.clone(), object.key);
+        bucket.env().spawn(async move { (object, read.await) })
+    };
+    let mut results = futures::stream::iter(objects).map(start).buffer_unordered(at_once);
+    let mut found = BTreeMap::new();
+    while let Some((Listed { key, size }, result)) = results.next().await {
+        progress.advance(size);
+        let held = match result {
+            Err(BucketError::Corrupt { why, .. }) => Some(Held::Damaged(why)),
+            other => other?,
+        };
+        found.extend(held.map(|held| (key, held)));
+    }
+    Ok(found)
+}
+
+async fn read(bucket: Bucket, key: Key) -> Result<Option<Held>, BucketError> {
+    Ok(match key {
+        Key::Segment(_) => read_slot::<Segment>(&bucket, key).await?.map(|slot| match slot {
+            Slot::Sealed(seal) => Held::Seal { successor: seal.successor },
+            Slot::Filled(segment) => {
+                let seen = segment.writes.iter().map(|write| write.seen);
+                Held::Entry { seen: seen.fold(segment.floor, u64::max) }
+            }
+        }),
+        Key::Tide(..) => match read_slot::<Tide>(&bucket, key).await? {
+            Some(Slot::Sealed(seal)) => Some(Held::Seal { successor: seal.successor }),
+            Some(Slot::Filled(tide)) => {
+                tide.rows.as_deref().map(rules::table).transpose()?;
+                Some(Held::Entry { seen: 0 })
+            }
+            None => None,
+        },
+        Key::Join(nonce) => {
+            bucket.get(key).await?.map(|bytes| Join::decode(nonce, &bytes)).transpose()?;
+            None
+        }
+        _ => None,
+    })
+}

@@ -1,0 +1,139 @@
+//! Looking for damage, in a database that may be in full use.
+//!
+//! - `rules` says what must hold of a manifest, of one header after another, and of a table.
+//! - `history` reads the logs and the tides, and checks that they join up with the snapshot.
+//! - This module reads the snapshot's files, until it has seen all that one manifest names.
+
+pub(crate) mod history;
+mod rules;
+
+use std::fmt;
+use std::sync::Arc;
+
+use tidemark_bucket::format::File;
+use tidemark_bucket::table::{KeyRange, Resident};
+use tidemark_bucket::{Bucket, Error as BucketError, Key};
+use tidemark_crdt::TideNo;
+
+use self::history::History;
+use crate::files::{Chase, Download, download, lost_within, salvage};
+use crate::{Error, LostRange, Progress, Result};
+
+/// A bad object.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Problem {
+    /// Which.
+    pub key: Key,
+    /// What is wrong with it.
+    pub why: String,
+    /// False if what it held is safe elsewhere, or never counted.
+    pub needed: bool,
+}
+
+impl Problem {
+    fn new(key: Key, why: impl ToString) -> Self {
+        Self { key, why: why.to_string(), needed: true }
+    }
+
+    /// The problem that `error` reports, or else the error.
+    pub(crate) fn of(error: impl Into<Error>) -> Result<Self> {
+        match error.into() {
+            Error::Bucket(BucketError::Corrupt { key, why }) => Ok(Self::new(key, why)),
+            other => Err(other),
+        }
+    }
+}
+
+impl fmt::Display for Problem {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let aside = if self.needed { "" } else { " (the database no longer depends on it)" };
+        write!(f, "{} is corrupt: {}{aside}", self.key, self.why)
+    }
+}
+
+/// What was checked, and what was found.
+#[derive(Clone, Debug, Default)]
+pub struct Report {
+    /// The newest tide that can be reached from the snapshot.
+    pub tide: TideNo,
+    /// Files checked.
+    pub files: usize,
+    /// The rows in those files. One with changes in several runs counts once for each.
+    pub rows: u64,
+    /// The bytes in those files.
+    pub bytes: u64,
+    /// Slots of the tide log checked.
+    pub tides: usize,
+    /// Slots of replicas' logs checked.
+    pub segments: usize,
+    /// The bad objects. The database is sound if there are none.
+    pub problems: Vec<Problem>,
+}
+
+/// Checks every object, and that the snapshot, the tides and the logs join without gap or overlap.
+pub async fn verify(bucket: &Bucket, progress: Arc<dyn Progress>) -> Result<Report> {
+    if let Err(error) = bucket.manifest().await {
+        return Ok(Report { problems: vec![Problem::of(error)?], ..Report::default() });
+    }
+    let History { walk, tides, segments, mut problems, .. } =
+        History::check(bucket, &*progress).await?;
+    let Snapshot { files, rows, bytes, damage } = Snapshot::check(bucket, &*progress).await?;
+    problems.extend(damage.into_iter().map(|(problem, _)| problem));
+    let (tides, segments) = (tides.len(), segments.len());
+    Ok(Report { tide: walk.head.tide, files, rows, bytes, tides, segments, problems })
+}
+
+/// The files of one manifest, checked.
+#[derive(Default)]
+pub(crate) struct Snapshot {
+    files: usize,
+    rows: u64,
+    bytes: u64,
+    /// Each problem, and the keys that it costs.
+    pub damage: Vec<(Problem, Vec<LostRange>)>,
+}
+
+impl Snapshot {
+    pub async fn check(bucket: &Bucket, progress: &dyn Progress) -> Result<Self> {
+        let mut chase = Chase::new(crate::cores().clamp(4, 32));
+        let check = |file, missing| check_file(bucket.clone(), file, missing);
+        let manifest = loop {
+            let manifest = bucket.manifest().await?.value;
+            if chase.round(bucket, &manifest, (progress, "snapshot"), check).await? {
+                break manifest;
+            }
+        };
+        let mut snapshot = Self::default();
+        if let Err(why) = rules::manifest(&manifest) {
+            snapshot.damage.push((Problem::new(Key::Manifest, why), Vec::new()));
+        }
+        for run in &manifest.runs {
+            for file in &run.files {
+                snapshot.files += 1;
+                snapshot.rows += u64::from(file.meta.rows);
+                snapshot.bytes += file.size();
+                if let Some((problem, lost)) = &chase.done[&file.name] {
+                    snapshot.damage.push((problem.clone(), lost_within(lost, &run.keys)));
+                }
+            }
+        }
+        Ok(snapshot)
+    }
+}
+
+/// What is wrong with `file`, if anything, and the keys of its bad blocks.
+async fn check_file(
+    bucket: Bucket,
+    file: File,
+    missing: bool,
+) -> Result<Option<(Problem, Vec<KeyRange>)>> {
+    let Download { bytes, checked } = download(&bucket, &file, missing).await?;
+    crate::compute(move || {
+        let table = checked.and_then(|()| Resident::new(file.table(), bytes.clone()));
+        match table.and_then(|table| rules::table(&table)) {
+            Ok(()) => Ok(None),
+            Err(error) => Ok(Some((Problem::of(error)?, salvage(&file, &bytes, |_| {})))),
+        }
+    })
+    .await
+}

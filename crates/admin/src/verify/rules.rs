@@ -1,0 +1,92 @@
+//! What must hold beyond the checksums. No I/O.
+//!
+//! A checksum shows that bytes are as they were written. These rules show that what was written
+//! made sense.
+
+use tidemark_bucket::format::{Header, Manifest};
+use tidemark_bucket::table::{KeyHash, Resident, Source, TableMeta};
+use tidemark_bucket::{Error, Result};
+use tidemark_crdt::{Row, RowKey};
+
+fn require(holds: bool, otherwise: &str) -> Result<(), String> {
+    if holds { Ok(()) } else { Err(otherwise.into()) }
+}
+
+/// For every key, the runs must cover each tide exactly once.
+pub(super) fn manifest(manifest: &Manifest) -> Result<(), String> {
+    header(&manifest.header)?;
+    for run in &manifest.runs {
+        let in_order = run.files.is_sorted_by(|a, b| a.meta.last < b.meta.first);
+        require(in_order, "the files of a run overlap, or are out of order")?;
+        require(run.tidemark <= run.span.upto, "a run's tidemark is above its newest tide")?;
+    }
+    // Which runs count changes only where the range of one begins or ends.
+    let ends = manifest.runs.iter().flat_map(|run| [Some(&run.keys.from), run.keys.until.as_ref()]);
+    for key in ends.flatten().map(Vec::as_slice).chain([&[][..]]) {
+        let mut runs = manifest.runs.iter().filter(|run| run.keys.contains(key));
+        let reached = runs.try_fold(0, |reached, run| {
+            (run.span.after == reached && run.span.upto >= reached).then_some(run.span.upto)
+        });
+        if reached != Some(manifest.header.tide) {
+            return Err(format!(
+                "for the keys from \"{}\", its runs do not cover each tide up to {} exactly once",
+                key.escape_ascii(),
+                manifest.header.tide
+            ));
+        }
+    }
+    Ok(())
+}
+
+fn header(header: &Header) -> Result<(), String> {
+    let Header { vector, owners, .. } = header;
+    require(vector.logs.keys().eq(owners.keys()), "its live logs and their owners differ")?;
+    require(vector.logs.keys().all(|&log| log < vector.next_log), "it lists an unborn log")?;
+    let lowest = owners.values().map(|owner| owner.floor).fold(header.tide, u64::min);
+    require(header.tidemark <= lowest, "its tidemark is above a live log's floor, or itself")
+}
+
+/// `next` must go on from `before`, and take nothing back.
+pub(super) fn succession(before: &Header, next: &Header) -> Result<(), String> {
+    header(next)?;
+    require(next.vector.descends_from(&before.vector), "its version vector goes backward")?;
+    require(next.tidemark >= before.tidemark, "its tidemark falls")?;
+    require(next.highest >= before.highest, "its highest timestamp falls")
+}
+
+/// Every row must decode, be found where a reader will look, and be as the metadata says.
+pub(super) fn table(table: &Resident) -> Result<()> {
+    let (index, filter) = (table.resident_index(), table.filter()?);
+    let (object, meta) = (table.table().key, &table.table().meta);
+    let corrupt = |why: String| Error::corrupt(object, why);
+    let mut found = TableMeta { rows: 0, tombstones: 0, unsettled: 0, ..meta.clone() };
+    for number in 0..index.blocks() {
+        let block = table.decode(number..number + 1)?.remove(0);
+        for (key, encoded) in block.entries() {
+            count(&mut found, key, encoded).map_err(corrupt)?;
+            let admitted = filter.as_ref().is_none_or(|it| it.may_contain(KeyHash::of(key)));
+            require(admitted, "its filter denies a key that it has").map_err(corrupt)?;
+        }
+        let indexed = [0, block.count() - 1].iter().all(|&at| index.find(block.key(at)) == number);
+        require(indexed, "its index points to the wrong block").map_err(corrupt)?;
+    }
+    require(found == *meta, "its rows are not as they are described").map_err(corrupt)
+}
+
+/// Adds one row to the description `found`.
+fn count(found: &mut TableMeta, key: &[u8], encoded: &[u8]) -> Result<(), String> {
+    if found.rows == 0 {
+        found.first = key.to_vec();
+    } else {
+        require(*found.last < *key, "its keys are out of order")?;
+    }
+    key.clone_into(&mut found.last);
+    let valid =
+        RowKey::from_bytes(key).is_ok_and(|key| RowKey::new(key.table(), key.key()).is_ok());
+    require(valid, "it holds a key that is not valid")?;
+    let row = Row::decode(encoded).map_err(|why| why.to_string())?;
+    found.rows += 1;
+    found.tombstones += u32::from(row.tombstone().is_some());
+    found.unsettled += u32::from(!row.is_bare());
+    Ok(())
+}

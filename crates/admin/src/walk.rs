@@ -1,0 +1,112 @@
+//! Reading the tides once, from a manifest to their end.
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use tidemark_bucket::format::{Header, Manifest, Slot, Tide};
+use tidemark_bucket::log::read_slot;
+use tidemark_bucket::{Bucket, Error as BucketError, Key, Nonce};
+use tidemark_crdt::TideNo;
+
+use crate::{Error, Result};
+
+const AT_ONCE: usize = 32;
+/// Each attempt starts from a newer manifest, so it takes bad luck for even a few to fail.
+const ATTEMPTS: usize = 50;
+
+/// Is shown the tides of a [`Walk`].
+pub(crate) trait Visitor {
+    /// The tides shown so far are to be forgotten: the walk starts again after a newer manifest.
+    fn restart(&mut self) {}
+
+    /// `tide` is the one after `before`.
+    async fn visit(&mut self, before: &Header, tide: &Tide) -> Result<()>;
+}
+
+impl Visitor for () {
+    async fn visit(&mut self, _: &Header, _: &Tide) -> Result<()> {
+        Ok(())
+    }
+}
+
+/// A walk that ended at a slot which really was free or damaged, and had not just been swept.
+pub(crate) struct Walk {
+    /// Where it began.
+    pub manifest: Arc<Manifest>,
+    /// That of the last tide read. Without `damage`, there was no newer when the walk began.
+    pub head: Arc<Header>,
+    /// The terms that it went through, ending with that of [`Self::end`].
+    pub terms: Vec<Nonce>,
+    /// What is wrong with the slot at which it ended, unless that is free.
+    pub damage: Option<String>,
+}
+
+impl Walk {
+    /// Shows `visitor` every tide after a manifest.
+    pub async fn to_end(bucket: &Bucket, visitor: &mut impl Visitor) -> Result<Self> {
+        let mut manifest = bucket.manifest().await?.value;
+        for _ in 0..ATTEMPTS {
+            let head = manifest.header.clone();
+            let mut walk = Self { manifest, terms: vec![head.term], head, damage: None };
+            walk.go_on(bucket, visitor).await?;
+            manifest = bucket.manifest().await?.value;
+            if manifest.header.tide <= walk.head.tide {
+                return Ok(walk);
+            }
+            visitor.restart();
+        }
+        Err(Error::Outrun("tides are absorbed faster than they can be read; run this nearer"))
+    }
+
+    /// The slot at which it ended.
+    pub fn end(&self) -> Key {
+        Key::Tide(self.term(), self.head.tide + 1)
+    }
+
+    /// The term of that slot.
+    pub fn term(&self) -> Nonce {
+        *self.terms.last().expect("a walk begins in a term")
+    }
+
+    async fn go_on(&mut self, bucket: &Bucket, visitor: &mut impl Visitor) -> Result<()> {
+        let mut reading = slots(bucket, self.term(), self.head.tide + 1);
+        while let Some(slot) = reading.next().await {
+            match slot {
+                Ok(None) => break,
+                Ok(Some(Slot::Filled(tide))) => {
+                    visitor.visit(&self.head, &tide).await?;
+                    self.head = tide.header;
+                }
+                Ok(Some(Slot::Sealed(seal))) if self.terms.contains(&seal.successor) => {
+                    self.damage = Some("it leads back to an earlier term".into());
+                    break;
+                }
+                Ok(Some(Slot::Sealed(seal))) => {
+                    self.terms.push(seal.successor);
+                    reading = slots(bucket, seal.successor, self.head.tide + 1);
+                }
+                Err(BucketError::Corrupt { why, .. }) => {
+                    self.damage = Some(why);
+                    break;
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(())
+    }
+}
+
+/// What the slots of `term` hold, from `first` on and without end.
+fn slots(
+    bucket: &Bucket,
+    term: Nonce,
+    first: TideNo,
+) -> BoxStream<'static, Result<Option<Slot<Tide>>, BucketError>> {
+    let bucket = bucket.clone();
+    let read = move |tide| {
+        let reader = bucket.clone();
+        bucket.env().spawn(async move { read_slot(&reader, Key::Tide(term, tide)).await })
+    };
+    futures::stream::iter(first..).map(read).buffered(AT_ONCE).boxed()
+}

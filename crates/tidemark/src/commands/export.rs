@@ -1,0 +1,65 @@
+//! `tidemark export`
+
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::fd::AsFd;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail};
+use indicatif::HumanCount;
+use tidemark_admin::Error;
+use tidemark_admin::export::{Options, export};
+use tidemark_bucket::Env;
+
+use crate::flags::BucketFlag;
+use crate::{bar, process};
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    bucket: BucketFlag,
+
+    /// Where to keep a copy of the snapshot while it is written out [default: the system's]
+    #[arg(long, env = "TIDEMARK_TEMP", value_name = "DIR")]
+    temp: Option<PathBuf>,
+
+    /// Keep no copy, and fail if a compactor sweeps a file before it has been read
+    #[arg(long, env = "TIDEMARK_DIRECT", conflicts_with = "skip_corrupt")]
+    direct: bool,
+
+    /// Leave out the rows that damage has made unknowable, and name them on stderr
+    #[arg(long, env = "TIDEMARK_SKIP_CORRUPT")]
+    skip_corrupt: bool,
+}
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        let Self { bucket, temp, direct, skip_corrupt } = self;
+        let mut options = Options { direct, skip_corrupt, ..Options::default() };
+        options.temp = temp.unwrap_or(options.temp);
+        // The standard handle would search every megabyte for line breaks.
+        let out = io::stdout().as_fd().try_clone_to_owned().context("cannot write to stdout")?;
+        process::run(options.threads, async {
+            let (bucket, out) = (bucket.connect(Env::system(1))?, File::from(out));
+            let done = match bar::showing(async |bar| export(&bucket, out, &options, bar).await)
+                .await
+            {
+                Err(Error::Output(why)) if why.kind() == ErrorKind::BrokenPipe => {
+                    bail!("the output was closed before the export was complete")
+                }
+                Err(error @ Error::Bucket(tidemark_bucket::Error::Corrupt { .. })) => {
+                    bail!("{error}. Run `tidemark repair`, or export the rest with --skip-corrupt")
+                }
+                done => done?,
+            };
+            for range in &done.skipped {
+                eprintln!("Left out any rows {range}.");
+            }
+            if let Some(tide) = done.stopped_at {
+                eprintln!("Left out every change from the corrupt {tide} on.");
+            }
+            eprintln!("Exported {} rows as of tide {}.", HumanCount(done.rows), done.version.tide);
+            Ok(())
+        })
+    }
+}

@@ -1,0 +1,79 @@
+//! `tidemark import`
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use indicatif::{HumanBytes, HumanCount};
+use tidemark_admin::import::{Options, import};
+use tidemark_bucket::Env;
+
+use crate::flags::{self, BucketFlag};
+use crate::{bar, process};
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    bucket: BucketFlag,
+
+    /// Rows as JSON Lines, in any order, or - for stdin
+    ///
+    /// A line looks like {"table":"shipments","key":"S1","registers":{"status":"booked"},
+    /// "counters":{"scans":3},"sets":{"tags":["fragile"]}}. Each key may come only once.
+    file: PathBuf,
+
+    /// Where to sort; needs about as much room as the database [default: the system's]
+    #[arg(long, env = "TIDEMARK_TEMP", value_name = "DIR")]
+    temp: Option<PathBuf>,
+
+    /// Roughly the most memory to use [default: 128MiB a core, from 512MiB to 4GiB]
+    #[arg(long, env = "TIDEMARK_MEMORY", value_name = "SIZE", value_parser = memory)]
+    memory: Option<usize>,
+}
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        let mut options = Options::default();
+        options.temp = self.temp.unwrap_or(options.temp);
+        options.memory = self.memory.unwrap_or(options.memory);
+        // A file is built in memory, so with little of that the files must be smaller.
+        options.file_size = options.file_size.min(options.memory / 6);
+        let (input, size) =
+            open(&self.file).with_context(|| format!("cannot read {}", self.file.display()))?;
+        let began = Instant::now();
+        process::run(options.threads.min(8), async {
+            let bucket = self.bucket.connect(Env::system(1))?;
+            let done = bar::showing(async |bar| import(&bucket, input, size, &options, bar).await);
+            let (done, took) = (done.await?, began.elapsed().as_secs_f64());
+            println!(
+                "Imported {} rows in {took:.1} s ({} a second), stored as {}.",
+                HumanCount(done.rows),
+                HumanCount((done.rows as f64 / took) as u64),
+                HumanBytes(done.bytes),
+            );
+            Ok(())
+        })
+    }
+}
+
+/// The input, and its size unless it is a stream.
+fn open(path: &Path) -> io::Result<(Box<dyn Read + Send>, Option<u64>)> {
+    if path == "-" {
+        // A pipe holds 64 KiB by default, and both ends would spend their time waking each other.
+        #[cfg(target_os = "linux")]
+        rustix::pipe::fcntl_setpipe_size(io::stdin(), 1 << 20).ok();
+        return Ok((Box::new(io::stdin()), None));
+    }
+    let file = File::open(path)?;
+    let metadata = file.metadata()?;
+    Ok((Box::new(file), metadata.is_file().then_some(metadata.len())))
+}
+
+fn memory(text: &str) -> Result<usize, String> {
+    match flags::size(text)? {
+        size if size < 1 << 20 => Err("an import needs at least 1MiB".into()),
+        size => Ok(usize::try_from(size).unwrap_or(usize::MAX)),
+    }
+}

@@ -1,0 +1,40 @@
+//! `tidemark repair`
+
+use anyhow::{Result, ensure};
+use tidemark_admin::repair::{Finding, repair};
+use tidemark_bucket::Env;
+
+use crate::flags::BucketFlag;
+use crate::{bar, process};
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    bucket: BucketFlag,
+
+    /// Carry out the plan, and give up for good the writes that it names as lost
+    #[arg(long, env = "TIDEMARK_ACCEPT_LOSS")]
+    accept_loss: bool,
+}
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        process::run(4, async {
+            let bucket = self.bucket.connect(Env::system(1))?;
+            let findings = bar::showing(async |bar| repair(&bucket, self.accept_loss, bar).await);
+            let findings = findings.await?;
+            findings.iter().for_each(|finding| println!("{finding}\n"));
+            if !self.accept_loss && findings.iter().any(Finding::is_curable) {
+                println!("Nothing was changed. To carry out the plan, add --accept-loss.");
+                return Ok(());
+            }
+            ensure!(!findings.iter().any(Finding::is_open), "the database is still damaged");
+            if findings.iter().any(|finding| finding.applied) {
+                println!("The database is repaired.");
+            } else {
+                println!("There is nothing to repair.");
+            }
+            Ok(())
+        })
+    }
+}
