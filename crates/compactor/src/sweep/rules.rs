@@ -56,3 +56,69 @@ impl<'a> Judge<'a> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tidemark_bucket::Nonce;
+    use tidemark_bucket::format::{File, Header, Join, Owner, Settings};
+    use tidemark_bucket::table::TableMeta;
+    use tidemark_crdt::{Position, VersionVector};
+
+    use super::Verdict::*;
+    use super::*;
+
+    const DATA: u64 = Seal::SIZE + 1;
+    const SEAL: u64 = Seal::SIZE;
+    const NAMED: u64 = 1;
+    const HELD: u64 = 2;
+
+    fn name(epoch: u64, id: u64) -> FileName {
+        FileName { epoch, id: Nonce(id) }
+    }
+
+    /// Epoch 5, up to tide 100. Log 1 is retired, log 2 is covered up to 10, and log 3 is to come.
+    fn verdict(key: Key, size: u64) -> Verdict {
+        let mut manifest = Manifest::new(Nonce(0), Nonce(0), Settings::default());
+        manifest.epoch = 5;
+        manifest.runs[0].files.push(File { name: name(4, NAMED), meta: TableMeta::default() });
+        manifest.header = Arc::new(Header {
+            tide: 100,
+            vector: VersionVector { next_log: 3, logs: [(2, 10)].into() },
+            owners: [(2, Owner { floor: 90, nonce: Nonce(22), join: Join::default() })].into(),
+            ..Header::first(Nonce(0))
+        });
+        Judge::new(&manifest, [name(5, HELD)].into()).verdict(Listed { key, size })
+    }
+
+    #[test]
+    fn segments_go_once_covered_and_only_a_false_seal_goes_with_them() {
+        let slot = |log, seq, size| verdict(Key::Segment(Position { log, seq }), size);
+        assert_eq!([slot(2, 10, DATA), slot(2, 10, SEAL)], [Garbage, Garbage]);
+        assert_eq!([slot(2, 11, DATA), slot(2, 11, SEAL)], [Needed, Needed]);
+        assert_eq!([slot(3, 1, DATA), slot(3, 1, SEAL)], [Needed, Needed]);
+        assert_eq!([slot(1, 7, DATA), slot(1, 7, SEAL)], [Garbage, Needed]);
+        assert_eq!(slot(1, 7, 0), Needed, "a truncated seal still fences its owner off");
+    }
+
+    #[test]
+    fn tides_go_once_covered_and_their_seals_never() {
+        let slot = |tide, size| verdict(Key::Tide(Nonce(9), tide), size);
+        assert_eq!([slot(100, DATA), slot(101, DATA), slot(3, SEAL)], [Superseded, Needed, Needed]);
+    }
+
+    #[test]
+    fn a_file_goes_once_nobody_can_publish_it() {
+        let file = |epoch, id| verdict(Key::File(name(epoch, id)), DATA);
+        assert_eq!([file(4, NAMED), file(5, HELD), file(6, 9)], [Needed; 3]);
+        assert_eq!([file(4, 9), file(5, 9)], [Superseded; 2]);
+    }
+
+    #[test]
+    fn a_join_is_garbage_once_admitted_and_the_manifest_never() {
+        assert_eq!(verdict(Key::Join(Nonce(22)), DATA), Garbage);
+        assert_eq!(verdict(Key::Join(Nonce(23)), DATA), Request);
+        assert_eq!(verdict(Key::Manifest, DATA), Needed);
+    }
+}

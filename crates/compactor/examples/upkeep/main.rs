@@ -1,0 +1,60 @@
+//! Measures the choices behind the snapshot, for `journal/compaction-policy.md` and
+//! `journal/snapshot-format.md`.
+//!
+//! ```text
+//! cargo run --release -p tidemark-compactor --example upkeep -- tree --rows 4000000
+//! ```
+
+#![allow(clippy::disallowed_methods, reason = "a measurement needs the real clock")]
+
+mod blocks;
+mod model;
+mod shipments;
+mod tally;
+mod tree;
+
+use clap::{Args, Parser};
+use tidemark_compactor::tree::Policy;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Parser)]
+enum Command {
+    /// Runs the real tree, in memory, under 30,000 writes a second of simulated time.
+    Tree(Trial),
+    /// Runs the real planner on estimated sizes.
+    Model(Trial),
+    /// Compares block sizes and compression levels.
+    Blocks,
+}
+
+#[derive(Args)]
+struct Trial {
+    /// The rows to start with.
+    #[arg(long)]
+    rows: u64,
+    /// How many folds to make, of ten seconds each.
+    #[arg(long, default_value_t = 120)]
+    folds: u64,
+    #[arg(long, default_value_t = Policy::DEFAULT.upper_ratio)]
+    upper_ratio: f64,
+    #[arg(long, default_value_t = Policy::DEFAULT.bottom_ratio)]
+    bottom_ratio: f64,
+}
+
+impl Trial {
+    fn policy(&self) -> Policy {
+        Policy { upper_ratio: self.upper_ratio, bottom_ratio: self.bottom_ratio, ..Policy::DEFAULT }
+    }
+}
+
+#[tokio::main(flavor = "current_thread", start_paused = true)]
+async fn main() -> tidemark_bucket::Result<()> {
+    match Command::parse() {
+        Command::Tree(trial) => tree::measure(&trial).await?,
+        Command::Model(trial) => model::measure(&trial),
+        Command::Blocks => blocks::measure()?,
+    }
+    Ok(())
+}

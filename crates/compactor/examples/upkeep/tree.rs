@@ -1,0 +1,126 @@
+//! The real tree on real rows. All work is on one thread, and merges end before the next fold.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::future::BoxFuture;
+use object_store::memory::InMemory;
+use tidemark_bucket::format::{Entry, File, Header, Manifest, Pulse, Run, Settings, Tide};
+use tidemark_bucket::table::{Layer, TableOptions, TableWriter};
+use tidemark_bucket::{Bucket, Env, FileName, Folder, Host, Key, Nonce, Result};
+use tidemark_compactor::tree::{Effort, Tree};
+use tidemark_crdt::{LogId, TideNo, Write, gather};
+
+use crate::Trial;
+use crate::shipments::Shipments;
+use crate::tally::Tally;
+
+const TIDES_PER_FOLD: u64 = 100;
+const WRITES_PER_TIDE: u64 = 3000;
+const FOLD_EVERY: Duration = Duration::from_secs(10);
+/// How far the tidemark is behind.
+const LAG: TideNo = 20;
+
+struct OneThread;
+
+impl Host for OneThread {
+    fn wall_clock_ms(&self) -> u64 {
+        0
+    }
+
+    fn random(&self) -> u64 {
+        rand::random()
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
+    }
+
+    fn spawn_bulk(&self, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
+    }
+}
+
+pub async fn measure(trial: &Trial) -> Result<()> {
+    let bucket = Bucket::local(Arc::new(InMemory::new()), Env::new(Arc::new(OneThread)));
+    let effort = Effort { policy: trial.policy(), ..Effort::COMPACTOR };
+    let mut shipments = Shipments::new(trial.rows);
+    let Manifest { header, mut runs, .. } = Manifest::new(Nonce(0), Nonce(0), Settings::default());
+    runs[0].files = preload(&bucket, &mut shipments, trial.rows, effort).await?;
+    println!("preloaded {}", describe(&runs));
+
+    let mut tree = Tree::new(bucket.clone(), 1, header, runs, effort);
+    let (mut tally, mut busy) = (Tally::default(), Duration::ZERO);
+    for _ in 0..trial.folds {
+        let first = tree.header().tide + 1;
+        let tides = (first..first + TIDES_PER_FOLD).map(|number| tide(&mut shipments, number));
+        let tides = tides.collect::<Result<Vec<_>>>()?;
+        let header = tides[tides.len() - 1].header.clone();
+        let layers = tides.into_iter().flat_map(|tide| tide.rows).map(|it| Layer::of_table(it));
+
+        let began = Instant::now();
+        tree.fold(layers.collect(), header);
+        while let Ok(change) = tokio::time::timeout(FOLD_EVERY, tree.changed()).await {
+            change?;
+            sweep(&bucket, &tree).await?;
+        }
+        busy += began.elapsed();
+        tally.note(tree.runs(), tree.totals().bytes_folded, tree.totals().bytes_written);
+        println!("{:.1?}: {}", began.elapsed(), describe(tree.runs()));
+    }
+    tally.print(trial);
+    println!("{:.2} cores", busy.div_duration_f64(FOLD_EVERY) / trial.folds as f64);
+    Ok(())
+}
+
+async fn preload(
+    bucket: &Bucket,
+    shipments: &mut Shipments,
+    rows: u64,
+    effort: Effort,
+) -> Result<Vec<File>> {
+    let (mut files, mut rows) = (Vec::new(), (0..rows).map(|index| shipments.row(index)));
+    loop {
+        let name = FileName { epoch: 0, id: Nonce(rand::random()) };
+        let mut writer = TableWriter::new(Key::File(name), TableOptions::BOTTOM);
+        while writer.size() < effort.file_size
+            && let Some((key, row)) = rows.next()
+        {
+            writer.push(key.as_bytes(), &row);
+        }
+        let Some((file, bytes)) = File::encode(name, writer) else { return Ok(files) };
+        bucket.put(file.key(), bytes).await?;
+        files.push(file);
+    }
+}
+
+fn tide(shipments: &mut Shipments, number: TideNo) -> Result<Tide> {
+    let write = |log: u64| {
+        let seen = number.saturating_sub(3 + log % 5).max(1);
+        let timestamp = 1_800_000_000_000 + 100 * number + rand::random_range(0..100);
+        (log as LogId, Write { seen, timestamp, ops: shipments.write() })
+    };
+    let writes: Vec<_> = (0..WRITES_PER_TIDE).map(|index| index / 10).map(write).collect();
+    let tidemark = number.saturating_sub(LAG).max(1);
+    let header = Header { tide: number, tidemark, ..Header::first(Nonce(0)) };
+    let rows = gather(number, writes.iter().map(|(log, write)| (*log, write)));
+    Tide::decode(Key::Tide(header.term, number), Tide::encode(&header, Pulse::default(), rows))
+}
+
+async fn sweep(bucket: &Bucket, tree: &Tree) -> Result<()> {
+    let listing = bucket.list(Folder::Snapshots, usize::MAX).await?;
+    let held = tree.holdings().names();
+    let is_unused = |key: &Key| matches!(key, Key::File(name) if !held.contains(name));
+    let unused: Vec<_> = listing.iter().map(|object| object.key).filter(is_unused).collect();
+    bucket.delete(&unused).await
+}
+
+fn describe(runs: &[Run]) -> String {
+    let describe = |run: &Run| {
+        let size: u64 = run.files.iter().map(File::size).sum();
+        let rows: u32 = run.files.iter().map(|file| file.meta.rows).sum();
+        let (files, tides) = (run.files.len(), run.span.upto - run.span.after);
+        format!("[{tides} tides, {rows} rows, {files} files, {:.1} MB]", size as f64 / 1e6)
+    };
+    runs.iter().map(describe).collect()
+}

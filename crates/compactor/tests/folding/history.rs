@@ -1,0 +1,163 @@
+//! A tree that is fed made-up tides, beside rows that are never merged or trimmed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidemark_bucket::format::{Entry, File, Header, Manifest, Pulse, Run, Settings, Tide};
+use tidemark_bucket::table::Layer;
+use tidemark_bucket::{Bucket, FileName, Folder, Key, Nonce};
+use tidemark_compactor::Effort;
+use tidemark_compactor::tree::Tree;
+use tidemark_crdt::{Change, Json, LogId, Op, Row, RowKey, TideNo, Write, gather};
+use tokio::time::timeout;
+
+use crate::rig::{Faults, Rig, secs};
+
+pub fn key(row: usize) -> RowKey {
+    RowKey::new("t", &format!("{row:05}")).unwrap()
+}
+
+/// A value that hardly compresses.
+pub fn set(value: usize) -> Change {
+    let value = (value as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    Change::Set { field: "r".into(), value: Json::of(&value).unwrap() }
+}
+
+pub struct History {
+    pub rig: Rig,
+    pub tree: Tree,
+    pub faults: Arc<Mutex<Faults>>,
+    link: Bucket,
+    effort: Effort,
+    /// The last tide that each log has seen.
+    pub seen: [TideNo; 3],
+    writes: Vec<(LogId, Write)>,
+    /// Tide n is at index n - 2.
+    tides: Vec<Tide>,
+    /// Every row's change in every tide.
+    changes: Vec<(TideNo, RowKey, Row)>,
+}
+
+impl History {
+    pub fn new(effort: Effort) -> Self {
+        let rig = Rig::new(1);
+        let (link, faults) = rig.link();
+        let Manifest { header, runs, .. } = Manifest::new(Nonce(0), Nonce(0), Settings::default());
+        let tree = Tree::new(link.clone(), 1, header, runs, effort);
+        let (writes, tides, changes) = Default::default();
+        Self { rig, tree, faults, link, effort, seen: [1; 3], writes, tides, changes }
+    }
+
+    pub fn newest(&self) -> TideNo {
+        self.tides.len() as TideNo + 1
+    }
+
+    pub fn write(&mut self, log: usize, row: usize, change: Change) {
+        // Skewed, but above all that it has seen, as a hybrid clock would be.
+        let (seen, ops) = (self.seen[log], vec![Op { row: key(row), change }]);
+        let own = self.writes.len() as u64 + 10_000 * self.newest();
+        self.writes.push((log as LogId, Write { seen, timestamp: own + 1_000 * log as u64, ops }));
+    }
+
+    pub fn cut_tide(&mut self) {
+        let (tide, tidemark) = (self.newest() + 1, self.seen.into_iter().min().unwrap());
+        let header = Header { tide, tidemark, ..Header::first(Nonce(0)) };
+        let writes = std::mem::take(&mut self.writes);
+        let rows: Vec<_> = gather(tide, writes.iter().map(|(log, write)| (*log, write))).collect();
+        self.changes.extend(rows.iter().map(|(key, row)| (tide, (*key).clone(), row.clone())));
+        let bytes = Tide::encode(&header, Pulse::default(), rows.into_iter());
+        self.tides.push(Tide::decode(Key::Tide(header.term, tide), bytes).unwrap());
+    }
+
+    pub fn start_fold(&mut self) {
+        let tides = &self.tides[self.tree.header().tide as usize - 1..];
+        if let Some(last) = tides.last().filter(|_| !self.tree.is_folding()) {
+            let rows = tides.iter().flat_map(|tide| tide.rows.clone());
+            self.tree.fold(rows.map(|rows| Layer::of_table(rows)).collect(), last.header.clone());
+        }
+    }
+
+    /// Cuts a tide and folds it, without waiting for any merge.
+    pub async fn fold(&mut self) {
+        self.cut_tide();
+        self.start_fold();
+        while self.tree.is_folding() {
+            self.tree.changed().await.ok();
+        }
+    }
+
+    /// Makes one `change` to each of `rows`, folds that, and lets the merges finish.
+    pub async fn change(&mut self, rows: impl Iterator<Item = usize>, change: fn(usize) -> Change) {
+        rows.for_each(|row| self.write(0, row, change(row)));
+        self.fold().await;
+        self.rest().await;
+    }
+
+    /// Lets every log catch up, and the tree hear of it.
+    pub async fn raise_tidemark(&mut self) {
+        self.seen = [self.newest(); 3];
+        self.fold().await;
+        self.rest().await;
+    }
+
+    /// Drives the tree until it has had nothing to do for a second.
+    pub async fn rest(&mut self) {
+        while let Ok(change) = timeout(secs(1), self.tree.changed()).await {
+            change.unwrap();
+        }
+    }
+
+    /// Starts over from the runs alone, as another process would.
+    pub fn restart(&mut self) {
+        let (header, runs) = (self.tree.header().clone(), self.tree.runs().to_vec());
+        self.tree = Tree::new(self.link.clone(), 2, header, runs, self.effort);
+    }
+
+    pub fn restart_with(&mut self, effort: Effort) {
+        self.effort = effort;
+        self.restart();
+    }
+
+    pub fn files(&self) -> impl Iterator<Item = &File> {
+        self.tree.runs().iter().flat_map(|run| &run.files)
+    }
+
+    pub fn names(&self) -> BTreeSet<FileName> {
+        self.files().map(|file| file.name).collect()
+    }
+
+    /// Deletes every file that the tree does not hold, and then checks all that it says.
+    pub async fn check(&self) {
+        let listing = self.rig.list(Folder::Snapshots).await;
+        let held: Vec<_> = self.tree.holdings().names().into_iter().map(Key::File).collect();
+        let unheld = listing.iter().map(|object| object.key).filter(|key| !held.contains(key));
+        self.rig.bucket.delete(&unheld.collect::<Vec<_>>()).await.unwrap();
+
+        let upto = self.tree.header().tide;
+        check_shape(self.tree.runs(), upto);
+        let mut rows = BTreeMap::<RowKey, Row>::new();
+        for (_, key, row) in self.changes.iter().filter(|(tide, ..)| *tide <= upto) {
+            rows.entry(key.clone()).or_default().join(row.clone(), 0);
+        }
+        let values = rows.iter().filter_map(|(key, row)| Some((key.clone(), row.value(key)?)));
+        assert_eq!(self.rig.read(self.tree.runs()).await, values.collect());
+    }
+}
+
+/// For each key, the runs cover history without gap or overlap. No run has a needless file.
+fn check_shape(runs: &[Run], upto: TideNo) {
+    for key in runs.iter().flat_map(|run| [Some(&run.keys.from), run.keys.until.as_ref()]).flatten()
+    {
+        let mut reached = 0;
+        for run in runs.iter().filter(|run| run.keys.contains(key)) {
+            assert_eq!(run.span.after, reached);
+            reached = run.span.upto;
+        }
+        assert_eq!(reached, upto);
+    }
+    for run in runs {
+        assert!(run.files.is_sorted_by(|a, b| a.meta.last < b.meta.first));
+        assert!(run.files.iter().all(|file| run.keys.contains(&file.meta.last)));
+    }
+}

@@ -1,0 +1,8 @@
+//! Folding, merging and sweeping, on a store in memory and a paused clock.
+
+mod history;
+mod oracle;
+mod process;
+mod rig;
+mod scribe;
+mod tree;

@@ -1,0 +1,253 @@
+//! Whole compactors: taking over, publishing and sweeping.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidemark_bucket::format::{File, Gatherer, Manifest, Role, Seal, Settings};
+use tidemark_bucket::log::Follower;
+use tidemark_bucket::{FileName, Folder, Key, Nonce};
+use tidemark_compactor::gather::{self, Gathering};
+use tidemark_compactor::{Compactor, Config};
+use tidemark_crdt::{Change, Position};
+use tokio::time::{Duration, Instant, sleep};
+
+use crate::history::set;
+use crate::rig::{Faults, Rig, TINY, secs};
+use crate::scribe::Scribe;
+
+const BRISK: Settings = Settings {
+    retire_after: Duration::from_secs(5),
+    snapshot_every: Duration::from_secs(1),
+    keep: Duration::from_secs(2),
+};
+/// For stories in which the scribe must not be retired.
+const PATIENT: Settings = Settings { retire_after: Duration::from_secs(600), ..BRISK };
+
+async fn database(settings: Settings) -> Rig {
+    let rig = Rig::new(7);
+    tidemark_bucket::init(&rig.bucket, settings).await.unwrap();
+    rig
+}
+
+async fn start(rig: &Rig, name: &str) -> (Compactor, Arc<Mutex<Faults>>) {
+    let (bucket, faults) = rig.link();
+    let config = Config { name: name.into(), tide_gap: None, effort: TINY };
+    (Compactor::start(bucket.clone(), bucket, config).await.unwrap(), faults)
+}
+
+async fn manifest(rig: &Rig) -> Arc<Manifest> {
+    rig.bucket.manifest().await.unwrap().value
+}
+
+async fn exists(rig: &Rig, key: Key) -> bool {
+    rig.bucket.head(key).await.unwrap().is_some()
+}
+
+/// The snapshot holds `seconds` of counting exactly once, and the bucket holds no other file.
+async fn assert_counted(rig: &Rig, seconds: i128) {
+    let manifest = manifest(rig).await;
+    let rows = rig.read(&manifest.runs).await;
+    assert_eq!(rows.values().map(|row| row.counters["c"]).collect::<Vec<_>>(), [4 * seconds; 50]);
+    let stored: BTreeSet<_> = rig.list(Folder::Snapshots).await.iter().map(|it| it.key).collect();
+    assert_eq!(stored, manifest.files().map(File::key).collect());
+}
+
+#[tokio::test(start_paused = true)]
+async fn once_all_rows_are_deleted_the_bucket_is_almost_empty() {
+    let rig = database(BRISK).await;
+    let (compactor, _) = start(&rig, "a").await;
+    let mut scribe = Scribe::join(&rig).await;
+    for first in (0..2000).step_by(100) {
+        scribe.save(first..first + 100, set).await;
+    }
+    scribe.idle_for(10).await;
+    assert_eq!(rig.read(&manifest(&rig).await.runs).await.len(), 2000);
+
+    scribe.save(0..2000, |_| Change::Delete).await;
+    scribe.idle_for(15).await;
+    assert_eq!(rig.list(Folder::Snapshots).await, []);
+    assert_eq!(rig.list(Folder::Joins).await, []);
+    assert!(rig.list(Folder::Logs).await.len() <= 12);
+    assert!(rig.list(Folder::Tides).await.len() <= 12);
+    let status = compactor.status();
+    assert!(status.gathering && status.compacting && status.compactions > 0);
+    assert!(status.swept.segments > 100 && status.swept.files > 0 && status.swept.tides > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn racing_compactors_settle_on_one() {
+    let rig = database(BRISK).await;
+    let racers = futures::future::join_all(["a", "b", "c"].map(|name| start(&rig, name))).await;
+    sleep(secs(60)).await;
+    assert_eq!(racers.iter().filter(|(racer, _)| racer.status().compacting).count(), 1);
+    assert_eq!(manifest(&rig).await.epoch, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_import_does_not_delay_the_first_compactor() {
+    let rig = database(Settings::default()).await;
+    let old = rig.bucket.manifest().await.unwrap();
+    let imported =
+        Manifest { epoch: 1, compactor: Manifest::IMPORTER.into(), ..(*old.value).clone() };
+    rig.bucket.swap_manifest(&old, imported).await.unwrap();
+    let (compactor, _) = start(&rig, "a").await;
+    sleep(secs(1)).await;
+    assert!(compactor.status().compacting);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_takes_over_from_a_dead_compactor_at_any_moment() {
+    for millis in (0..1000).step_by(37) {
+        let rig = database(PATIENT).await;
+        let (first, _) = start(&rig, "a").await;
+        let mut scribe = Scribe::join(&rig).await;
+        let (second, _) = start(&rig, "b").await;
+        let kill = async {
+            sleep(secs(3) + Duration::from_millis(millis)).await;
+            drop(first);
+            sleep(secs(4)).await;
+            assert!(second.status().compacting);
+        };
+        tokio::join!(scribe.count_for(10), kill);
+        scribe.idle_for(12).await;
+        assert_counted(&rig, 10).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_compactor_that_was_cut_off_finds_itself_deposed_and_stands_by() {
+    for millis in (0..1000).step_by(37) {
+        let rig = database(PATIENT).await;
+        let (first, faults) = start(&rig, "a").await;
+        let mut scribe = Scribe::join(&rig).await;
+        let (second, _) = start(&rig, "b").await;
+        let cut = async {
+            sleep(secs(3) + Duration::from_millis(millis)).await;
+            faults.lock().held_until = Some(Instant::now() + secs(10));
+        };
+        tokio::join!(scribe.count_for(20), cut);
+        scribe.idle_for(12).await;
+        assert!(second.status().compacting && !first.status().compacting);
+        assert_eq!(manifest(&rig).await.epoch, 2);
+        assert_counted(&rig, 20).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_clean_shutdown_hands_the_epoch_over_at_once() {
+    let rig = database(Settings::default()).await;
+    let (first, _) = start(&rig, "a").await;
+    sleep(secs(1)).await;
+    let (second, _) = start(&rig, "b").await;
+    first.shutdown().await;
+    sleep(secs(1)).await;
+    assert!(second.status().compacting);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_swap_that_collides_with_itself_keeps_the_epoch() {
+    let rig = database(PATIENT).await;
+    let (_compactor, faults) = start(&rig, "a").await;
+    let mut scribe = Scribe::join(&rig).await;
+    faults.lock().lose_answers = Some("manifest");
+    scribe.count_for(10).await;
+    scribe.idle_for(12).await;
+    assert_eq!(manifest(&rig).await.epoch, 1);
+    assert_counted(&rig, 10).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_claim_without_a_clear_success_is_lost() {
+    let rig = database(Settings::default()).await;
+    let (compactor, faults) = start(&rig, "a").await;
+    faults.lock().lose_answers = Some("manifest");
+    sleep(secs(5)).await;
+    assert!(manifest(&rig).await.epoch > 0 && !compactor.status().compacting);
+    faults.lock().lose_answers = None;
+    sleep(secs(1)).await;
+    assert!(compactor.status().compacting);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_backlog_is_folded_in_batches_and_swept() {
+    let rig = database(PATIENT).await;
+    let (bucket, _) = rig.link();
+    let mut follower = Follower::new(bucket.clone(), manifest(&rig).await.header.clone());
+    let gatherer = Gatherer { role: Role::Replica, name: "stand-in".into() };
+    let config = gather::Config { gatherer, settings: PATIENT, tide_gap: None };
+    let _gathering = Gathering::start(bucket.clone(), follower.progress(), config);
+    let _following = bucket.env().spawn(async move {
+        loop {
+            follower.next().await;
+        }
+    });
+    let mut scribe = Scribe::join(&rig).await;
+    scribe.count_for(900).await;
+
+    let (compactor, _) = start(&rig, "a").await;
+    scribe.idle_for(20).await;
+    assert_counted(&rig, 900).await;
+    assert!(compactor.status().backlog < 10);
+    assert!(rig.list(Folder::Logs).await.len() < 20 && rig.list(Folder::Tides).await.len() < 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn segments_go_at_once_without_listing_and_tides_and_files_after_keep() {
+    let rig = database(Settings { keep: secs(100), ..PATIENT }).await;
+    let (compactor, faults) = start(&rig, "a").await;
+    let mut scribe = Scribe::join(&rig).await;
+    scribe.count_for(3).await;
+    let early = manifest(&rig).await;
+    let tide = Key::Tide(early.header.term, early.header.tide);
+    let file = early.files().next().unwrap().key();
+
+    scribe.count_for(90).await;
+    assert!(rig.list(Folder::Logs).await.len() <= 12);
+    assert!(faults.lock().listings["logs"] <= 10);
+    assert!(exists(&rig, tide).await && exists(&rig, file).await);
+    assert_eq!(compactor.status().swept.tides, 0);
+    scribe.count_for(25).await;
+    assert!(!exists(&rig, tide).await && !exists(&rig, file).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_garbage_is_found_and_seals_stay() {
+    let rig = database(BRISK).await;
+    let first_seal = Key::Tide(manifest(&rig).await.header.term, 2);
+    let (_compactor, _) = start(&rig, "a").await;
+    let mut scribe = Scribe::join(&rig).await;
+    scribe.count_for(3).await;
+    let log = scribe.position.log;
+    let seal = scribe.seal().await;
+    sleep(secs(10)).await;
+
+    let file = |epoch| Key::File(FileName { epoch, id: Nonce(1) });
+    let garbage = [
+        Key::Segment(Position { log, seq: 2 }),
+        Key::Segment(Position { log, seq: 99 }),
+        Key::Tide(Nonce(1), 3),
+        Key::Handover(Nonce(1)),
+        file(0),
+        file(1),
+    ];
+    for key in garbage.into_iter().chain([file(2)]) {
+        rig.bucket.put(key, vec![0; Seal::SIZE as usize + 1].into()).await.unwrap();
+    }
+    sleep(secs(7)).await;
+    for key in garbage {
+        assert!(!exists(&rig, key).await, "{key} is still there");
+    }
+    assert!(exists(&rig, first_seal).await && exists(&rig, file(2)).await);
+    assert_eq!(rig.list(Folder::Logs).await.iter().map(|it| it.key).collect::<Vec<_>>(), [seal]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_join_of_a_log_that_no_manifest_ever_listed_is_swept() {
+    let rig = database(Settings::default()).await;
+    let (_compactor, _) = start(&rig, "a").await;
+    sleep(secs(1)).await;
+    Scribe::join(&rig).await.seal().await;
+    sleep(secs(25)).await;
+    assert_eq!(rig.list(Folder::Joins).await, []);
+}

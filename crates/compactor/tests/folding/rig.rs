@@ -1,0 +1,176 @@
+//! A store in memory, and links to it that can be made to misbehave.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::{
+    CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
+    PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+};
+use parking_lot::Mutex;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use tidemark_bucket::format::Run;
+use tidemark_bucket::table::{KeyRange, Layer, Merge, Readahead};
+use tidemark_bucket::{Bucket, Env, Folder, Host, Listed};
+use tidemark_compactor::Effort;
+use tidemark_crdt::{RowKey, RowValue};
+use tokio::time::{Instant, sleep, sleep_until};
+
+/// Files of a few dozen rows, so that a few hundred make a tree of many files and slices.
+pub const TINY: Effort = Effort {
+    file_size: 600,
+    readahead: Readahead { first: 2, most: 2, depth: 2 },
+    ..Effort::COMPACTOR
+};
+
+const ONE_WAY: Duration = Duration::from_millis(10);
+
+pub fn secs(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+struct Dice(Mutex<SmallRng>);
+
+#[allow(clippy::disallowed_methods, reason = "this is the tests' machine")]
+impl Host for Dice {
+    fn wall_clock_ms(&self) -> u64 {
+        0
+    }
+
+    fn random(&self) -> u64 {
+        self.0.lock().random()
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
+    }
+
+    fn spawn_bulk(&self, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
+    }
+}
+
+pub struct Rig {
+    store: Arc<InMemory>,
+    /// Reaches the store at once, and without fail.
+    pub bucket: Bucket,
+}
+
+impl Rig {
+    pub fn new(seed: u64) -> Self {
+        let env = Env::new(Arc::new(Dice(Mutex::new(SmallRng::seed_from_u64(seed)))));
+        let store = Arc::new(InMemory::new());
+        Self { bucket: Bucket::local(store.clone(), env), store }
+    }
+
+    /// A client of its own, and the switches for its faults.
+    pub fn link(&self) -> (Bucket, Arc<Mutex<Faults>>) {
+        let link = Link { store: self.store.clone(), faults: Arc::default() };
+        let faults = link.faults.clone();
+        (Bucket::new(Arc::new(link), self.bucket.env().clone()), faults)
+    }
+
+    pub async fn list(&self, folder: Folder) -> Vec<Listed> {
+        self.bucket.list(folder, usize::MAX).await.unwrap()
+    }
+
+    /// Every row that exists in `runs`, read as a replica would.
+    pub async fn read(&self, runs: &[Run]) -> BTreeMap<RowKey, RowValue> {
+        let layers = runs.iter().map(|run| Layer::of_run(&self.bucket, run));
+        let merge = Merge::open(self.bucket.env(), layers, &KeyRange::ALL, Readahead::BULK).await;
+        let (mut merge, mut rows) = (merge.unwrap(), BTreeMap::new());
+        while let Some(versions) = merge.next().await.unwrap() {
+            let key = versions.row_key().unwrap();
+            rows.extend(versions.join(0).unwrap().value(&key).map(|value| (key, value)));
+        }
+        rows
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Faults {
+    /// Requests wait on their way to the store until then.
+    pub held_until: Option<Instant>,
+    /// PUTs of keys that start with this are stored, but their answers are lost.
+    pub lose_answers: Option<&'static str>,
+    /// How many times each folder was listed.
+    pub listings: BTreeMap<String, usize>,
+}
+
+#[derive(Clone, Debug)]
+struct Link {
+    store: Arc<InMemory>,
+    faults: Arc<Mutex<Faults>>,
+}
+
+impl Link {
+    async fn travel(self) -> Arc<InMemory> {
+        let held_until = self.faults.lock().held_until;
+        sleep_until(held_until.unwrap_or(Instant::now())).await;
+        sleep(ONE_WAY).await;
+        self.store
+    }
+}
+
+impl fmt::Display for Link {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("link")
+    }
+}
+
+#[async_trait]
+impl ObjectStore for Link {
+    async fn put_opts(&self, at: &Path, body: PutPayload, how: PutOptions) -> Result<PutResult> {
+        let stored = self.clone().travel().await.put_opts(at, body, how).await?;
+        sleep(ONE_WAY).await;
+        if self.faults.lock().lose_answers.is_some_and(|keys| at.as_ref().starts_with(keys)) {
+            let source = "the answer was lost".into();
+            return Err(object_store::Error::Generic { store: "link", source });
+        }
+        Ok(stored)
+    }
+
+    async fn get_opts(&self, at: &Path, how: GetOptions) -> Result<GetResult> {
+        let answer = self.clone().travel().await.get_opts(at, how).await;
+        sleep(ONE_WAY).await;
+        answer
+    }
+
+    fn delete_stream(
+        &self,
+        paths: BoxStream<'static, Result<Path>>,
+    ) -> BoxStream<'static, Result<Path>> {
+        self.clone().travel().map(|store| store.delete_stream(paths)).flatten_stream().boxed()
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        let prefix = prefix.cloned().unwrap_or_default();
+        *self.faults.lock().listings.entry(prefix.to_string()).or_default() += 1;
+        self.clone().travel().map(move |store| store.list(Some(&prefix))).flatten_stream().boxed()
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        at: &Path,
+        how: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        self.store.put_multipart_opts(at, how).await
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.store.list_with_delimiter(prefix).await
+    }
+
+    async fn copy_opts(&self, from: &Path, to: &Path, how: CopyOptions) -> Result<()> {
+        self.store.copy_opts(from, to, how).await
+    }
+}
