@@ -46,6 +46,9 @@ pub struct FaultReport {
     pub current_after_s: Option<f64>,
     /// Of the writes due from a second before the fault until its end.
     pub visible_ms: Percentiles,
+    /// On the healthy replicas of all regions, during the fault.
+    pub saved_ms: Percentiles,
+    pub warm_read_ms: Percentiles,
     pub trouble: Option<String>,
 }
 
@@ -87,6 +90,7 @@ pub fn faults(run: &Run, visibility: &Visibility, spreads: &[Spread]) -> Vec<Fau
         let catch_ups: Option<Vec<_>> = catch_ups.collect();
         let affected = fault.during.start.saturating_sub(SECOND)..fault.during.end;
         let affected = spreads.iter().filter(|spread| affected.contains(&spread.write.start));
+        let its_seconds = fault.during.start / SECOND..fault.during.end.div_ceil(SECOND);
         FaultReport {
             fault: fault.kind,
             target: fault.target.to_string(),
@@ -96,6 +100,8 @@ pub fn faults(run: &Run, visibility: &Visibility, spreads: &[Spread]) -> Vec<Fau
             ready_after_s: ready_after.map(seconds),
             current_after_s: catch_ups.and_then(|all| all.into_iter().max()).map(seconds),
             visible_ms: Percentiles::of(affected.map(|spread| spread.everywhere)),
+            saved_ms: run.tally.latencies.during(Measure::Saved, its_seconds.clone()),
+            warm_read_ms: run.tally.latencies.during(Measure::WarmRead, its_seconds),
             trouble: trouble.clone(),
         }
     };

@@ -1,0 +1,100 @@
+//! Small runs of the benchmark against real clusters. They judge its verdicts, never any speed.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use serde_json::{Value, json};
+use tidemark_lab::cluster::{Cluster, ClusterConfig};
+
+const REPORT_KEYS: &str = "writes_per_s reads_per_s refused unknown failed_reads answers_checked \
+    wrong_answers lost_writes visible_ms/p50 visible_ms/p99 visible_ms/p999 visible_ms/max \
+    saved_ms/us-east/p99 saved_ms/london/p99 saved_ms/sydney/p99 warm_read_ms/p99 cold_read_ms/p99 \
+    converged_after_s store_requests_per_s/put store_requests_per_s/get store_requests_per_s/list \
+    store_requests_per_s/delete dollars_per_million_writes compactions bucket_bytes bucket_objects \
+    replica_cores replica_rss_mib replica_download_bytes_per_s";
+
+/// Runs the benchmark in `dir`, expects this verdict, and returns the report.
+fn bench(dir: &Path, flags: &str, passes: bool) -> Value {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tidemark-lab"));
+    command.current_dir(dir).args(["bench", "--work", "work"]).args(flags.split_whitespace());
+    let output = command.output().unwrap();
+    let [summary, progress] =
+        [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
+    assert_eq!(output.status.success(), passes, "{progress}{summary}");
+    assert!(summary.len() < 1_800);
+    let left_behind = fs::read_dir(dir.join("work")).map_or(0, Iterator::count);
+    assert_eq!(left_behind, 0);
+    serde_json::from_slice(&fs::read(dir.join("bench.json")).unwrap()).unwrap()
+}
+
+fn number(report: &Value, path: &str) -> f64 {
+    let value = report.pointer(&format!("/{path}")).and_then(Value::as_f64);
+    value.unwrap_or_else(|| panic!("the report has no number at {path}"))
+}
+
+#[test]
+fn a_run_with_faults_passes_and_reports_every_key() {
+    let dir = tempfile::tempdir().unwrap();
+    let flags = "--replicas 6 --rows 3000 --rate 200 --seconds 12 --faults --hold hot --keep 2s \
+        --snapshot-every 1s --hot-counter 0.05 --big-writes 0.002 --big-set 1000";
+    let report = bench(dir.path(), flags, true);
+
+    assert!(REPORT_KEYS.split_whitespace().all(|key| number(&report, key) >= 0.0));
+    assert!(
+        number(&report, "answers_checked") > number(&report, "checking/written_rows_read_back")
+    );
+    assert!(number(&report, "checking/written_rows_read_back") > 0.0);
+    assert!(number(&report, "visible_ms/p50") >= 190.0, "nothing reaches Sydney faster than light");
+    assert_eq!(report["faults"].as_array().unwrap().len(), 3);
+    assert!(fs::read_to_string(dir.path().join("bench.html")).unwrap().contains("<svg"));
+}
+
+#[test]
+fn a_trace_is_replayed_with_its_failovers_scans_and_faults() {
+    let dir = tempfile::tempdir().unwrap();
+    let key = |number: u64| format!("S/{} é", number % 30);
+    let row = |number| json!({"table": "t", "key": key(number), "counters": {"n": 1}});
+    let request = |step: u64| {
+        let (table, key) = ("t", key(step / 4));
+        let (verb, what) = match step % 4 {
+            0 if step.is_multiple_of(28) => {
+                ("write", json!([{"op": "delete", "table": table, "key": key}]))
+            }
+            0 => (
+                "write",
+                json!([{"op": "incr", "table": table, "key": key, "field": "n", "by": 2}]),
+            ),
+            1 => ("scan", json!({"table": table, "prefix": "S/1", "limit": 5})),
+            _ => ("read", json!({"table": table, "key": key})),
+        };
+        json!({"at_ms": 10 * step, "session": step / 4 % 50, "replica": step % 3, verb: what})
+    };
+    let mut trace: Vec<Value> = (0..400).map(request).collect();
+    trace
+        .insert(300, json!({"at_ms": 3000, "fault": "wipe", "target": "replica:1", "for_ms": 200}));
+    for (name, lines) in [("rows.jsonl", (0..20).map(row).collect()), ("trace.jsonl", trace)] {
+        let text: String = lines.iter().map(|line| format!("{line}\n")).collect();
+        fs::write(dir.path().join(name), text).unwrap();
+    }
+
+    let report = bench(dir.path(), "--trace .", true);
+    assert_eq!(number(&report, "setup/replicas"), 3.0);
+    assert_eq!(number(&report, "load/sessions"), 50.0);
+    assert_eq!(number(&report, "checking/written_rows_read_back"), 30.0);
+    assert!(number(&report, "load/failovers") > 0.0);
+    assert_eq!(report["faults"][0]["nodes"], json!(["replica-1"]));
+}
+
+#[tokio::test]
+async fn a_fleet_that_lacks_the_preloaded_rows_fails() {
+    let config = ClusterConfig { latency: "none".into(), ..ClusterConfig::default() };
+    let cluster = Cluster::start(config).await.unwrap();
+    let line = |node| format!("{} {}\n", cluster.url(node), node.region());
+    fs::write(cluster.dir().join("fleet"), cluster.replicas().map(line).collect::<String>())
+        .unwrap();
+
+    let report = bench(cluster.dir(), "--fleet fleet --rows 1000 --rate 100 --seconds 2", false);
+    assert!(number(&report, "wrong_answers") > 0.0);
+    assert!(number(&report, "lost_writes") > 0.0);
+}
