@@ -1,0 +1,95 @@
+//! What replicas answer.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tidemark_crdt::Json;
+
+/// A row. Registers, counters and sets have separate names, so types cannot conflict.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Row {
+    /// Its table.
+    pub table: String,
+    /// Its key.
+    pub key: String,
+    /// Its registers. [`Row::register`] reads one as a Rust value.
+    pub registers: BTreeMap<String, Json>,
+    /// Its counters.
+    pub counters: BTreeMap<String, i128>,
+    /// Its sets, none of which is empty.
+    pub sets: BTreeMap<String, BTreeSet<String>>,
+}
+
+impl Row {
+    /// The register's value, if it has one. Fails if that is not a `T`.
+    pub fn register<T: DeserializeOwned>(&self, field: &str) -> serde_json::Result<Option<T>> {
+        self.registers.get(field).map(|value| serde_json::from_str(value.as_str())).transpose()
+    }
+}
+
+/// Where in the bucket a write was saved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Saved {
+    /// The log of the replica that took it.
+    pub log: u32,
+    /// The segment of that log.
+    pub seq: u64,
+}
+
+/// Says exactly which writes a read reflects.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Version {
+    /// The last tide that the replica had applied.
+    pub tide: u64,
+    /// No log from this one on is included.
+    pub next_log: u32,
+    /// The last included segment of each live log. An earlier log that is not listed has ended,
+    /// and is included whole.
+    pub logs: BTreeMap<u32, u64>,
+}
+
+impl Version {
+    /// Whether a read at this version reflects that write.
+    pub fn includes(&self, write: Saved) -> bool {
+        write.log < self.next_log && self.logs.get(&write.log).is_none_or(|&last| write.seq <= last)
+    }
+}
+
+/// What a read found, and how current that is.
+#[derive(Clone, Debug)]
+pub struct Answer<T> {
+    /// What it found.
+    pub value: T,
+    /// The writes that it reflects.
+    pub version: Version,
+    /// Whether the replica could not reach the bucket, and answered from what it had.
+    pub stale: bool,
+    /// Milliseconds since the replica last pulled from the bucket.
+    pub age_ms: u64,
+}
+
+impl<T> Answer<T> {
+    pub(crate) fn map<U>(self, change: impl FnOnce(T) -> U) -> Answer<U> {
+        let Self { value, version, stale, age_ms } = self;
+        Answer { value: change(value), version, stale, age_ms }
+    }
+}
+
+/// One page of a scan.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Page {
+    /// Rows, in key order.
+    pub rows: Vec<Row>,
+    /// The [`Scan::after`](crate::Scan::after) of the next page, if there may be one.
+    pub next: Option<String>,
+}
+
+/// A summary of the whole database. Replicas that hold the same rows give the same one.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct Digest {
+    /// A hash of every row.
+    pub digest: String,
+    /// How many rows there are.
+    pub rows: u64,
+}

@@ -1,0 +1,242 @@
+//! A session, and its calls.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt, stream};
+use reqwest::header::CONTENT_TYPE;
+use reqwest::{Method, RequestBuilder};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::fleet::{Attempt, Failure, Fleet, Kind};
+use crate::{
+    Answer, Digest, Error, Op, Options, Page, Row, RowId, Saved, Version, Watch, WriteError,
+};
+
+/// One session with a database, on whichever of its replicas answers.
+///
+/// Cloning is cheap. The clone has seen all that this session has, and goes its own way from there.
+#[derive(Clone, Debug)]
+pub struct Client {
+    fleet: Arc<Fleet>,
+    session: Option<String>,
+}
+
+/// How current a read must be. Each is at least as current as the session.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Pull {
+    /// Pulled from the bucket within a second, or else marked [`Answer::stale`].
+    #[default]
+    Recent,
+    /// With every write that was saved anywhere before the read began, or else an error.
+    Strong,
+    /// Whatever the replica has.
+    None,
+}
+
+/// Which rows of a table to list.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Scan {
+    /// Only keys that start with this.
+    pub prefix: String,
+    /// Only keys after this.
+    pub after: Option<String>,
+    /// Rows in a page: 100 by default, and 1,000 at most.
+    pub limit: Option<usize>,
+    /// How current they must be.
+    pub pull: Pull,
+}
+
+impl Client {
+    /// A new session with default [`Options`]. List the nearest replica first. Sends nothing yet.
+    pub fn new(replicas: impl IntoIterator<Item = impl Into<String>>) -> Result<Self, Error> {
+        Self::with_options(replicas, Options::default())
+    }
+
+    /// As [`Self::new`], with a token, certificates or other timeouts.
+    pub fn with_options(
+        replicas: impl IntoIterator<Item = impl Into<String>>,
+        options: Options,
+    ) -> Result<Self, Error> {
+        let fleet = Fleet::new(replicas.into_iter().map(Into::into).collect(), options)?;
+        Ok(Self { fleet: Arc::new(fleet), session: None })
+    }
+
+    /// Stands for all that this session has seen. Put it in a cookie or a message, and
+    /// [`Self::resume`] it in another process or region.
+    pub fn session_token(&self) -> Option<&str> {
+        self.session.as_deref()
+    }
+
+    /// The session that `token` came from, on this client's replicas and connections.
+    pub fn resume(&self, token: impl Into<String>) -> Self {
+        Self { fleet: self.fleet.clone(), session: Some(token.into()) }
+    }
+
+    /// Saves operations in the bucket. They apply in order and become visible together.
+    ///
+    /// Dropping the future leaves the write's outcome unknown.
+    pub async fn write(&mut self, ops: impl IntoIterator<Item = Op>) -> Result<Saved, WriteError> {
+        self.save(ops.into_iter().collect(), false).await
+    }
+
+    /// As [`Self::write`], but refused with [`Code::NoSuchRow`](crate::Code::NoSuchRow) unless
+    /// every row that it names exists. It can never bring a deleted row back.
+    pub async fn write_if_exists(
+        &mut self,
+        ops: impl IntoIterator<Item = Op>,
+    ) -> Result<Saved, WriteError> {
+        self.save(ops.into_iter().collect(), true).await
+    }
+
+    /// One row, or `None` if it does not exist.
+    pub async fn get(&mut self, row: &RowId, pull: Pull) -> Result<Answer<Option<Row>>, Error> {
+        // In a body and not in the path, where URL parsers would take the key `..` for a step up.
+        let answer = self.read(std::slice::from_ref(row), pull).await?;
+        Ok(answer.map(|rows| rows.into_iter().next().flatten()))
+    }
+
+    /// Up to 1,000 rows at one version, in the order asked for.
+    pub async fn read(
+        &mut self,
+        rows: &[RowId],
+        pull: Pull,
+    ) -> Result<Answer<Vec<Option<Row>>>, Error> {
+        #[derive(Serialize, Deserialize)]
+        struct Rows<T> {
+            rows: T,
+        }
+        let body = json_body(&Rows { rows });
+        let fill = |request| body(request).query(&[("pull", pull)]);
+        let answer: Answer<Rows<_>> = self.ask(Method::POST, "/v1/read", fill).await?;
+        Ok(answer.map(|found| found.rows))
+    }
+
+    /// One page of a table's rows, at one version.
+    pub async fn page(&mut self, table: &str, scan: &Scan) -> Result<Answer<Page>, Error> {
+        self.ask(Method::GET, &table_path(table, "rows")?, |request| request.query(scan)).await
+    }
+
+    /// Every row that `scan` selects, in key order, fetched a page at a time. A later page is never
+    /// older than an earlier one, but it may be newer.
+    pub fn scan(
+        &mut self,
+        table: &str,
+        scan: Scan,
+    ) -> impl Stream<Item = Result<Row, Error>> + Send + Unpin {
+        let pages = stream::try_unfold((self, Some(scan)), move |(client, scan)| async move {
+            let Some(scan) = scan else { return Ok(None) };
+            let Page { rows, next } = client.page(table, &scan).await?.value;
+            // The session now carries whatever a strong first page saw to all the others.
+            let pull = if scan.pull == Pull::Strong { Pull::Recent } else { scan.pull };
+            let rest = next.map(|after| Scan { after: Some(after), pull, ..scan });
+            Ok::<_, Error>(Some((stream::iter(rows.into_iter().map(Ok)), (client, rest))))
+        });
+        Box::pin(pages.try_flatten())
+    }
+
+    /// A hash of every row. It reads the whole database, and needs an `admin` token.
+    pub async fn digest(&mut self, pull: Pull) -> Result<Answer<Digest>, Error> {
+        self.ask(Method::GET, "/v1/digest", |request| request.query(&[("pull", pull)])).await
+    }
+
+    /// The state of the replica that answers.
+    pub async fn status(&self) -> Result<serde_json::Value, Error> {
+        let attempt = |attempt| async move {
+            let response = Attempt::send(attempt, attempt.request(Method::GET, "/v1/status", None));
+            response.await?.json().await.map_err(|error| attempt.broken(&error))
+        };
+        Ok(self.fleet.persist(Kind::Read, attempt).await?)
+    }
+
+    /// Changes to the rows whose keys start with `prefix`, from the moment this returns.
+    pub async fn watch(&self, table: &str, prefix: &str) -> Result<Watch, Error> {
+        Watch::open(self.fleet.clone(), self.session.clone(), table, prefix, None).await
+    }
+
+    /// As [`Self::watch`], going on from an earlier watch's [`Watch::bookmark`].
+    pub async fn watch_from(
+        &self,
+        table: &str,
+        prefix: &str,
+        bookmark: &str,
+    ) -> Result<Watch, Error> {
+        let bookmark = Some(bookmark.into());
+        Watch::open(self.fleet.clone(), self.session.clone(), table, prefix, bookmark).await
+    }
+
+    async fn save(&mut self, ops: Vec<Op>, if_exists: bool) -> Result<Saved, WriteError> {
+        #[derive(Serialize)]
+        struct Write {
+            ops: Vec<Op>,
+            if_exists: bool,
+        }
+        #[derive(Deserialize)]
+        struct Receipt {
+            saved: Saved,
+            session: String,
+        }
+        let body = json_body(&Write { ops, if_exists });
+        let decode = |bytes: &[u8]| serde_json::from_slice::<Receipt>(bytes);
+        let receipt = self.call(Kind::Write, Method::POST, "/v1/write", body, decode).await?;
+        self.session = Some(receipt.session);
+        Ok(receipt.saved)
+    }
+
+    /// Makes a read, whose answer has a `T`'s fields beside those that every read has.
+    async fn ask<T: DeserializeOwned>(
+        &mut self,
+        method: Method,
+        path: &str,
+        fill: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<Answer<T>, Error> {
+        #[derive(Deserialize)]
+        struct Common {
+            version: Version,
+            stale: bool,
+            age_ms: u64,
+            session: String,
+        }
+        // Two passes, since `serde(flatten)` loses raw values and 128-bit counters.
+        let decode =
+            |bytes: &[u8]| Ok((serde_json::from_slice(bytes)?, serde_json::from_slice(bytes)?));
+        let (value, Common { version, stale, age_ms, session }) =
+            self.call(Kind::Read, method, path, fill, decode).await?;
+        self.session = Some(session);
+        Ok(Answer { value, version, stale, age_ms })
+    }
+
+    async fn call<T>(
+        &self,
+        kind: Kind,
+        method: Method,
+        path: &str,
+        fill: impl Fn(RequestBuilder) -> RequestBuilder,
+        decode: impl Fn(&[u8]) -> serde_json::Result<T> + Copy,
+    ) -> Result<T, Failure> {
+        let attempt = |attempt| {
+            let request = Attempt::request(attempt, method.clone(), path, self.session_token());
+            let request = fill(request);
+            async move {
+                let body = attempt.send(request).await?.bytes().await;
+                let body = body.map_err(|error| attempt.broken(&error))?;
+                decode(&body).map_err(|error| attempt.broken(&error))
+            }
+        };
+        self.fleet.persist(kind, attempt).await
+    }
+}
+
+/// Encodes a body once, for any number of attempts.
+fn json_body<T: Serialize>(body: &T) -> impl Fn(RequestBuilder) -> RequestBuilder + use<T> {
+    let body = Bytes::from(serde_json::to_vec(body).expect("requests are plain data"));
+    move |request| request.header(CONTENT_TYPE, "application/json").body(body.clone())
+}
+
+/// A valid table name needs no escaping, and an invalid one must not change the path's meaning.
+pub(crate) fn table_path(table: &str, call: &str) -> Result<String, Error> {
+    tidemark_crdt::check_name("table", table).map_err(|why| Error::Usage(why.to_string()))?;
+    Ok(format!("/v1/tables/{table}/{call}"))
+}

@@ -1,0 +1,35 @@
+//! How a client reaches its replicas.
+
+use std::fmt;
+use std::time::Duration;
+
+/// A client's settings.
+#[derive(Clone)]
+pub struct Options {
+    /// The bearer token, for replicas that run with `--token-file`.
+    pub token: Option<String>,
+    /// Certificates, as PEM, to trust in place of the system's.
+    pub ca_pem: Option<Vec<u8>>,
+    /// How long one replica gets for one request. Five seconds by default.
+    pub timeout: Duration,
+    /// How long to keep going round the replicas. Each is tried once however short this is.
+    /// Fifteen seconds by default, which outlasts a replica's recovery.
+    pub retry_for: Duration,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        let (timeout, retry_for) = (Duration::from_secs(5), Duration::from_secs(15));
+        Self { token: None, ca_pem: None, timeout, retry_for }
+    }
+}
+
+// By hand, to keep the token out of logs.
+impl fmt::Debug for Options {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Options")
+            .field("timeout", &self.timeout)
+            .field("retry_for", &self.retry_for)
+            .finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,151 @@
+//! Live changes, from whichever replica is alive.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use reqwest::{Method, Response};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use crate::client::table_path;
+use crate::events::{Decoder, Message};
+use crate::fleet::{Attempt, Fleet, Kind};
+use crate::{Error, Row, Version};
+
+/// A replica says something every five seconds. One that has missed two turns is frozen or gone.
+const SILENCE: Duration = Duration::from_secs(12);
+/// Keeps a replica that accepts a watch and drops it at once from being asked in a tight loop.
+const RECONNECT_GAP: Duration = Duration::from_millis(250);
+
+/// What a [`Watch`] has to tell.
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// A row was written to. Quick changes may come as one, and one may come twice.
+    Change(Change),
+    /// Changes were missed. Read the rows again with [`Pull::Strong`](crate::Pull::Strong); the
+    /// watch goes on from here.
+    Reset,
+}
+
+/// A row, as it is after a change.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Change {
+    /// Its table.
+    pub table: String,
+    /// Its key.
+    pub key: String,
+    /// What it is now, or `None` if it is gone.
+    pub row: Option<Row>,
+    /// The version at which it is that.
+    pub version: Version,
+}
+
+/// A stream of changes that moves to another replica when its own fails, and misses nothing.
+#[derive(Debug)]
+pub struct Watch {
+    fleet: Arc<Fleet>,
+    session: Option<String>,
+    path: String,
+    prefix: String,
+    bookmark: Option<String>,
+    connection: Option<Connection>,
+    next_connect: Instant,
+}
+
+#[derive(Debug)]
+struct Connection {
+    replica: usize,
+    response: Response,
+    decoder: Decoder,
+    /// Kept here, so that a caller who keeps cancelling `next` still notices a frozen replica.
+    silent_at: Option<Instant>,
+}
+
+impl Watch {
+    pub(crate) async fn open(
+        fleet: Arc<Fleet>,
+        session: Option<String>,
+        table: &str,
+        prefix: &str,
+        bookmark: Option<String>,
+    ) -> Result<Self, Error> {
+        let (path, prefix) = (table_path(table, "watch")?, prefix.into());
+        let next_connect = Instant::now();
+        let mut watch =
+            Self { fleet, session, path, prefix, bookmark, connection: None, next_connect };
+        watch.connect().await?;
+        Ok(watch)
+    }
+
+    /// Where [`Client::watch_from`](crate::Client::watch_from) can go on after the last event.
+    pub fn bookmark(&self) -> Option<&str> {
+        self.bookmark.as_deref()
+    }
+
+    /// Waits for the next event. Safe to cancel.
+    ///
+    /// It fails when no replica has taken the watch for [`retry_for`](crate::Options::retry_for).
+    /// Calling it again goes on from the same place.
+    pub async fn next(&mut self) -> Result<Event, Error> {
+        loop {
+            let Some(connection) = &mut self.connection else {
+                self.connect().await?;
+                if self.bookmark.is_none() {
+                    // The first replica failed before it said where the watch began.
+                    return Ok(Event::Reset);
+                }
+                continue;
+            };
+            let Some(message) = connection.next_message().await else {
+                self.fleet.move_on_from(connection.replica);
+                self.connection = None;
+                continue;
+            };
+            if let Some(event) = self.take(message) {
+                return Ok(event);
+            }
+        }
+    }
+
+    fn take(&mut self, message: Message) -> Option<Event> {
+        self.bookmark = message.id.or(self.bookmark.take());
+        match message.event.as_str() {
+            // A change that cannot be read is a change missed.
+            "change" => Some(serde_json::from_str(&message.data).map_or(Event::Reset, Event::Change)),
+            "reset" => Some(Event::Reset),
+            _ => None,
+        }
+    }
+
+    async fn connect(&mut self) -> Result<(), Error> {
+        sleep_until(self.next_connect).await;
+        self.next_connect = Instant::now() + RECONNECT_GAP;
+        let attempt = |attempt| {
+            let request = Attempt::request(attempt, Method::GET, &self.path, self.session.as_deref());
+            let mut request = request.query(&[("prefix", &self.prefix)]);
+            if let Some(bookmark) = &self.bookmark {
+                request = request.header("Last-Event-ID", bookmark);
+            }
+            async move { Ok((attempt.replica, attempt.send(request).await?)) }
+        };
+        let (replica, response) = self.fleet.persist(Kind::Read, attempt).await?;
+        let decoder = Decoder::default();
+        self.connection = Some(Connection { replica, response, decoder, silent_at: None });
+        Ok(())
+    }
+}
+
+impl Connection {
+    /// `None` once the connection has ended, broken or fallen silent.
+    async fn next_message(&mut self) -> Option<Message> {
+        loop {
+            if let Some(message) = self.decoder.next_message() {
+                return Some(message);
+            }
+            let silent_at = *self.silent_at.get_or_insert_with(|| Instant::now() + SILENCE);
+            let chunk = timeout_at(silent_at, self.response.chunk()).await.ok()?.ok()??;
+            self.silent_at = None;
+            self.decoder.feed(&chunk);
+        }
+    }
+}

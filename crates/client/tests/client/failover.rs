@@ -1,0 +1,144 @@
+//! Which writes are sent again, and which are not.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use tidemark_client::{Client, Error, Pull, WriteError};
+use tidemark_lab::cluster::{Cluster, Node, Port};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::sleep;
+
+use crate::{FIRST, SECOND, client, impatient, scans, shipment, start};
+
+#[tokio::test]
+async fn a_session_outlives_its_replica() -> Result<()> {
+    let cluster = start(2).await?;
+    let (mut db, row) = (client(&cluster)?, shipment("S1"));
+    db.write([row.incr("scans", 1)]).await?;
+    cluster.wipe(FIRST).await?;
+
+    assert_eq!(db.get(&row, Pull::None).await?.value.unwrap().counters["scans"], 1);
+    db.write([row.incr("scans", 1)]).await?;
+    assert_eq!(scans(&mut db, &row).await?, 2);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_write_that_never_connected_is_refused() -> Result<()> {
+    let nobody = Port::reserve()?;
+    let mut db = Client::with_options([format!("http://{}", nobody.address())], impatient())?;
+    let outcome = db.write([shipment("S1").incr("scans", 1)]).await;
+    assert!(matches!(outcome, Err(WriteError::Refused(Error::Unreachable { .. }))), "{outcome:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_refused_write_goes_elsewhere_or_waits() -> Result<()> {
+    let cluster = start(2).await?;
+    let row = shipment("S1");
+    cluster.cut(FIRST).await?;
+    while cluster.is_ready(FIRST).await {
+        sleep(Duration::from_millis(50)).await;
+    }
+
+    let mut alone = Client::with_options([cluster.url(FIRST)], impatient())?;
+    let outcome = alone.write([row.incr("scans", 100)]).await;
+    assert!(matches!(outcome, Err(WriteError::Refused(Error::Answered { .. }))), "{outcome:?}");
+
+    let mut db = client(&cluster)?;
+    db.write([row.incr("scans", 1)]).await?;
+
+    let mut patient = Client::new([cluster.url(FIRST)])?;
+    let heal = async {
+        sleep(Duration::from_millis(500)).await;
+        cluster.heal(FIRST).await
+    };
+    let (saved, healed) = tokio::join!(patient.write([row.incr("scans", 1)]), heal);
+    healed?;
+    saved?;
+    assert_eq!(scans(&mut db, &row).await?, 2);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_saved_write_whose_answer_is_lost_is_not_sent_again() -> Result<()> {
+    let cluster = start(2).await?;
+    let bad_gateway = "HTTP/1.1 502 Bad Gateway\r\ncontent-length: 0\r\n\r\n";
+    let cut_short = "HTTP/1.1 200 OK\r\ncontent-length: 90\r\n\r\n{\"saved\":";
+    for (index, instead) in ["", bad_gateway, cut_short].into_iter().enumerate() {
+        let row = shipment(&format!("S{index}"));
+        let proxy = lose_one_answer(&cluster, instead).await?;
+        let mut db = Client::new([proxy, cluster.url(SECOND)])?;
+
+        let outcome = db.write([row.incr("scans", 1)]).await;
+        assert!(matches!(outcome, Err(WriteError::Unknown(_))), "{outcome:?}");
+        assert_eq!(scans(&mut db, &row).await?, 1);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_frozen_replica_costs_one_unknown_write_and_no_read() -> Result<()> {
+    let cluster = start(2).await?;
+    let (mut writer, mut reader, row) = (client(&cluster)?, client(&cluster)?, shipment("S1"));
+    cluster.pause(FIRST)?;
+
+    let (outcome, read) =
+        tokio::join!(writer.write([row.incr("scans", 100)]), reader.get(&row, Pull::Recent));
+    assert!(matches!(outcome, Err(WriteError::Unknown(Error::Unanswered { .. }))), "{outcome:?}");
+    read?;
+    writer.write([row.incr("scans", 1)]).await?;
+    assert_eq!(scans(&mut writer, &row).await?, 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn under_load_and_crashes_nothing_counts_twice() -> Result<()> {
+    let cluster = start(3).await?;
+    let db = client(&cluster)?;
+    let writers: Vec<_> = (0..16).map(|index| tokio::spawn(count(db.clone(), index))).collect();
+    for node in [FIRST, SECOND] {
+        sleep(Duration::from_secs(1)).await;
+        cluster.restart(node).await?;
+    }
+    for writer in writers {
+        writer.await??;
+    }
+    cluster.wait_ready(Node::Replica(2)).await
+}
+
+/// Gives each write a counter of its own, which must come to 1 if it was saved and never to more.
+async fn count(mut db: Client, index: usize) -> Result<()> {
+    let row = shipment(&format!("S{index}"));
+    let mut saved = Vec::new();
+    for write in 0..15 {
+        let field = format!("write-{write}");
+        match db.write([row.incr(&field, 1)]).await {
+            Ok(_) => saved.push(field),
+            Err(WriteError::Unknown(_)) => {}
+            Err(refused) => return Err(refused.into()),
+        }
+    }
+    let counters = db.get(&row, Pull::Strong).await?.value.unwrap().counters;
+    assert!(saved.iter().all(|field| counters.contains_key(field)), "{saved:?} in {counters:?}");
+    assert!(counters.values().all(|&count| count == 1), "{counters:?}");
+    Ok(())
+}
+
+/// A proxy that passes one request to the first replica, waits for its answer, says `instead`, and
+/// hangs up.
+async fn lose_one_answer(cluster: &Cluster, instead: &'static str) -> Result<String> {
+    let listener = TcpListener::bind("127.0.0.1:0").await?;
+    let (url, replica) = (format!("http://{}", listener.local_addr()?), cluster.address(FIRST));
+    tokio::spawn(async move {
+        let mut client = listener.accept().await?.0;
+        let (mut answer, mut request) = TcpStream::connect(replica).await?.into_split();
+        tokio::select! {
+            _ = tokio::io::copy(&mut client, &mut request) => {}
+            _ = answer.read_u8() => {}
+        }
+        client.write_all(instead.as_bytes()).await
+    });
+    Ok(url)
+}

@@ -1,0 +1,63 @@
+//! Live changes, across the loss of a replica.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use tidemark_client::{Change, Client, Event, Watch};
+use tokio::time::timeout;
+
+use crate::{FIRST, SECOND, client, shipment, start};
+
+async fn next_change(watch: &mut Watch) -> Result<Change> {
+    match timeout(Duration::from_secs(60), watch.next()).await?? {
+        Event::Change(change) => Ok(change),
+        Event::Reset => bail!("the watch was reset"),
+    }
+}
+
+async fn expect_keys(watch: &mut Watch, keys: &[&str]) -> Result<()> {
+    let mut missing: BTreeSet<_> = keys.iter().copied().collect();
+    while !missing.is_empty() {
+        let change = next_change(watch).await?;
+        assert!(change.key.starts_with('S'), "{change:?} is outside the prefix");
+        missing.remove(change.key.as_str());
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_watch_misses_nothing_when_its_replica_dies() -> Result<()> {
+    let cluster = start(2).await?;
+    let mut writer = Client::new([cluster.url(SECOND)])?;
+    let mut watch = client(&cluster)?.watch("shipments", "S").await?;
+    let saved = writer.write([shipment("S1").set("status", "booked")]).await?;
+    assert!(next_change(&mut watch).await?.version.includes(saved));
+
+    cluster.kill(FIRST).await?;
+    for key in ["S2", "other", "S3"] {
+        writer.write([shipment(key).set("status", "booked")]).await?;
+    }
+    expect_keys(&mut watch, &["S2", "S3"]).await?;
+
+    // A bookmark also carries a watch across a restart of the listener itself.
+    let bookmark = watch.bookmark().unwrap().to_owned();
+    drop(watch);
+    writer.write([shipment("S1").delete()]).await?;
+    let mut watch = writer.watch_from("shipments", "S", &bookmark).await?;
+    while next_change(&mut watch).await?.row.is_some() {}
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_watch_leaves_a_frozen_replica() -> Result<()> {
+    let cluster = start(2).await?;
+    let mut writer = Client::new([cluster.url(SECOND)])?;
+    let mut watch = client(&cluster)?.watch("shipments", "S").await?;
+    writer.write([shipment("S1").set("status", "booked")]).await?;
+    expect_keys(&mut watch, &["S1"]).await?;
+
+    cluster.pause(FIRST)?;
+    writer.write([shipment("S2").set("status", "booked")]).await?;
+    expect_keys(&mut watch, &["S2"]).await
+}

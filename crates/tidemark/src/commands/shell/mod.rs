@@ -1,0 +1,123 @@
+//! The API from a shell: `get`, `scan`, `watch`, and one verb for each kind of write.
+//!
+//! Each verb is one call of the Rust client, and prints the API's answer as one line of JSON, so
+//! that `jq` and the API's documentation apply to it unchanged.
+
+mod read;
+mod target;
+mod write;
+
+use std::io::{ErrorKind, Write};
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+use tidemark_client::{RowId, WriteError};
+
+use crate::process;
+
+/// The exit status of a write that may have been saved, so that a script can tell it from one
+/// that was not. Bad usage has 2.
+pub const OUTCOME_UNKNOWN: u8 = 3;
+
+/// One call of the API.
+#[derive(Debug, clap::Subcommand)]
+pub enum Verb {
+    /// Print a row
+    #[command(after_help = "Examples:
+  tidemark get shipments S1
+  tidemark get shipments S1 --pull strong --url http://127.0.0.1:7402 | jq .row")]
+    Get(read::Get),
+
+    /// Print a table's rows, in key order
+    #[command(after_help = "Examples:
+  tidemark scan shipments
+  tidemark scan shipments SYD- --limit 10 --after SYD-0042
+  tidemark scan shipments --all | jq -r .key")]
+    Scan(read::Scan),
+
+    /// Print changes to a table's rows as they happen
+    #[command(after_help = "Examples:
+  tidemark watch shipments
+  tidemark watch shipments SYD- --url http://127.0.0.1:7402,http://127.0.0.1:7401
+
+It prints {\"reset\":true} if it had to skip changes.")]
+    Watch(read::Watch),
+
+    /// Give a register a value
+    #[command(after_help = "Examples:
+  tidemark set shipments S1 status booked
+  tidemark set shipments S1 celsius -18.5
+  tidemark set shipments S1 postcode '\"2000\"'
+  tidemark set shipments S1 route '[\"JFK\", \"SYD\"]' --if-exists")]
+    Set(write::Set),
+
+    /// Take a register's value away
+    #[command(after_help = "Example:\n  tidemark unset shipments S1 status")]
+    Unset(write::Unset),
+
+    /// Add to a counter
+    #[command(after_help = "Examples:
+  tidemark incr shipments S1 scans
+  tidemark incr shipments S1 pallets -2")]
+    Incr(write::Incr),
+
+    /// Put a member in a set
+    #[command(after_help = "Example:\n  tidemark add shipments S1 tags fragile")]
+    Add(write::Member),
+
+    /// Take a member out of a set
+    #[command(after_help = "Example:\n  tidemark remove shipments S1 tags fragile")]
+    Remove(write::Member),
+
+    /// Delete a row
+    #[command(after_help = "Example:\n  tidemark delete shipments S1")]
+    Delete(write::Delete),
+}
+
+impl Verb {
+    pub fn run(self) -> Result<()> {
+        let result = process::run(1, async {
+            match self {
+                Self::Get(args) => args.run().await,
+                Self::Scan(args) => args.run().await,
+                Self::Watch(args) => args.run().await,
+                Self::Set(args) => args.run().await,
+                Self::Unset(args) => args.run().await,
+                Self::Incr(args) => args.run().await,
+                Self::Add(args) => args.run(RowId::add).await,
+                Self::Remove(args) => args.run(RowId::remove).await,
+                Self::Delete(args) => args.run().await,
+            }
+        });
+        // As in `tidemark scan | head`, where the reader has seen enough.
+        let reader_left = |error: &anyhow::Error| {
+            error.downcast_ref::<std::io::Error>().is_some_and(|it| it.kind() == ErrorKind::BrokenPipe)
+        };
+        result.or_else(|error| if reader_left(&error) { Ok(()) } else { Err(error) })
+    }
+}
+
+/// Whether this is the failure of a write that may have been saved all the same.
+pub fn is_outcome_unknown(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(WriteError::Unknown(_)))
+}
+
+#[derive(Debug, clap::Args)]
+struct RowArgs {
+    /// The row's table
+    table: String,
+    /// The row's key
+    #[arg(allow_negative_numbers = true)]
+    key: String,
+}
+
+impl RowArgs {
+    fn id(&self) -> RowId {
+        RowId::new(&self.table, &self.key)
+    }
+}
+
+fn print(value: &impl Serialize) -> Result<()> {
+    let line = serde_json::to_string(value)?;
+    writeln!(std::io::stdout(), "{line}").context("cannot print the answer")
+}

@@ -1,0 +1,158 @@
+//! `tidemark get`, `scan` and `watch`
+
+use anyhow::Result;
+use futures::TryStreamExt;
+use serde::Serialize;
+use tidemark_client::{Answer, Client, Event, Row, Version};
+
+use super::target::{Target, advise};
+use super::{RowArgs, print};
+use crate::process;
+
+#[derive(Debug, clap::Args)]
+pub struct Get {
+    #[command(flatten)]
+    row: RowArgs,
+
+    /// How current the answer must be
+    #[arg(long, env = "TIDEMARK_PULL", default_value = "recent")]
+    pull: Pull,
+
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Get {
+    pub async fn run(self) -> Result<()> {
+        #[derive(Serialize)]
+        struct Found<'a> {
+            row: &'a Option<Row>,
+        }
+        let mut client = self.target.client()?;
+        let answer = client.get(&self.row.id(), self.pull.into()).await.map_err(advise)?;
+        print_answer(Found { row: &answer.value }, &answer, &client)
+    }
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Scan {
+    #[command(flatten)]
+    rows: Rows,
+
+    /// Only keys after this one, such as the `next` of the page before
+    #[arg(long, env = "TIDEMARK_AFTER", value_name = "KEY", allow_hyphen_values = true)]
+    after: Option<String>,
+
+    /// Rows in a page, up to 1000
+    #[arg(long, env = "TIDEMARK_LIMIT", default_value_t = 100)]
+    limit: usize,
+
+    /// Go on through every page, and print one row on each line
+    #[arg(long, env = "TIDEMARK_ALL")]
+    all: bool,
+
+    /// How current the answer must be
+    #[arg(long, env = "TIDEMARK_PULL", default_value = "recent")]
+    pull: Pull,
+
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Scan {
+    pub async fn run(self) -> Result<()> {
+        let Self { rows: Rows { table, prefix }, after, limit, all, pull, target } = self;
+        let scan = tidemark_client::Scan {
+            prefix: prefix.unwrap_or_default(),
+            after,
+            limit: Some(limit),
+            pull: pull.into(),
+        };
+        let mut client = target.client()?;
+        if !all {
+            let answer = client.page(&table, &scan).await.map_err(advise)?;
+            return print_answer(&answer.value, &answer, &client);
+        }
+        let mut rows = client.scan(&table, scan);
+        while let Some(row) = rows.try_next().await.map_err(advise)? {
+            print(&row)?;
+        }
+        Ok(())
+    }
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Watch {
+    #[command(flatten)]
+    rows: Rows,
+
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Watch {
+    pub async fn run(self) -> Result<()> {
+        let stop = process::told_to_stop()?;
+        tokio::select! {
+            () = stop => Ok(()),
+            failure = self.follow() => failure,
+        }
+    }
+
+    async fn follow(self) -> Result<()> {
+        let (table, prefix) = (self.rows.table, self.rows.prefix.unwrap_or_default());
+        let mut watch = self.target.client()?.watch(&table, &prefix).await.map_err(advise)?;
+        tracing::info!(table, prefix, "watching");
+        loop {
+            match watch.next().await {
+                Ok(Event::Change(change)) => print(&change)?,
+                Ok(Event::Reset) => print(&serde_json::json!({"reset": true}))?,
+                Err(error) if error.is_transient() => tracing::warn!(%error, "still trying"),
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+}
+
+#[derive(Debug, clap::Args)]
+struct Rows {
+    /// The table
+    table: String,
+    /// Only the rows whose keys start with this
+    #[arg(allow_negative_numbers = true)]
+    prefix: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+enum Pull {
+    /// Pulled within a second, or else marked stale
+    Recent,
+    /// With every write that has been saved anywhere
+    Strong,
+    /// Whatever the replica has
+    None,
+}
+
+impl From<Pull> for tidemark_client::Pull {
+    fn from(pull: Pull) -> Self {
+        match pull {
+            Pull::Recent => Self::Recent,
+            Pull::Strong => Self::Strong,
+            Pull::None => Self::None,
+        }
+    }
+}
+
+fn print_answer<T>(found: impl Serialize, answer: &Answer<T>, client: &Client) -> Result<()> {
+    #[derive(Serialize)]
+    struct Printed<'a, F> {
+        #[serde(flatten)]
+        found: F,
+        version: &'a Version,
+        stale: bool,
+        age_ms: u64,
+        session: Option<&'a str>,
+    }
+    let &Answer { ref version, stale, age_ms, .. } = answer;
+    print(&Printed { found, version, stale, age_ms, session: client.session_token() })
+}

@@ -1,0 +1,66 @@
+//! Which replicas a verb talks to, and as whom.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use tidemark_client::{Client, Error, Options};
+
+use crate::flags;
+
+#[derive(Debug, clap::Args)]
+#[command(next_help_heading = "Connection")]
+pub struct Target {
+    /// The replica to ask, or several to try in turn, with commas between
+    #[arg(long, env = "TIDEMARK_URL", default_value = "http://127.0.0.1:7400")]
+    #[arg(value_delimiter = ',')]
+    url: Vec<String>,
+
+    /// The bearer token. The variable keeps it out of `ps` and the shell's history
+    #[arg(long, env = "TIDEMARK_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+
+    /// Certificates to trust in place of the system's, as PEM
+    #[arg(long, env = "TIDEMARK_TLS_CA", value_name = "FILE")]
+    tls_ca: Option<PathBuf>,
+
+    /// The `session` of an earlier answer, to see at least all that it saw
+    #[arg(long, env = "TIDEMARK_SESSION", allow_hyphen_values = true)]
+    session: Option<String>,
+
+    /// How long one replica gets to answer
+    #[arg(long, env = "TIDEMARK_TIMEOUT", default_value = "5s")]
+    #[arg(value_name = "DURATION", value_parser = flags::period)]
+    timeout: Duration,
+
+    /// How long to keep trying while every replica refuses
+    #[arg(long, env = "TIDEMARK_RETRY_FOR", default_value = "2s")]
+    #[arg(value_name = "DURATION", value_parser = flags::duration)]
+    retry_for: Duration,
+}
+
+impl Target {
+    pub fn client(self) -> Result<Client> {
+        let Self { url, token, tls_ca, session, timeout, retry_for } = self;
+        let read = |path: PathBuf| {
+            std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))
+        };
+        let ca_pem = tls_ca.map(read).transpose()?;
+        let client = Client::with_options(url, Options { token, ca_pem, timeout, retry_for })?;
+        Ok(match session {
+            Some(token) => client.resume(token),
+            None => client,
+        })
+    }
+}
+
+/// Adds what to do to an error that does not say so itself.
+pub fn advise(error: Error) -> anyhow::Error {
+    match error {
+        Error::Unreachable { .. } => anyhow!("{error}. {NOBODY_THERE}"),
+        error => error.into(),
+    }
+}
+
+pub const NOBODY_THERE: &str =
+    "Check --url (and --tls-ca, for https), or start replicas with `tidemark dev`";

@@ -1,0 +1,129 @@
+//! `tidemark set`, `unset`, `incr`, `add`, `remove` and `delete`
+
+use anyhow::{Result, anyhow};
+use tidemark_client::{Error, Json, Op, RowId, WriteError};
+
+use super::target::{NOBODY_THERE, Target};
+use super::{RowArgs, print};
+
+#[derive(Debug, clap::Args)]
+pub struct Set {
+    #[command(flatten)]
+    row: RowArgs,
+    /// The register's name
+    field: String,
+    /// JSON, or else a string
+    #[arg(allow_negative_numbers = true)]
+    value: String,
+    #[command(flatten)]
+    write: WriteFlags,
+}
+
+impl Set {
+    pub async fn run(self) -> Result<()> {
+        let op = self.row.id().set_json(&self.field, json_or_string(&self.value)?);
+        self.write.save(op).await
+    }
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Unset {
+    #[command(flatten)]
+    row: RowArgs,
+    /// The register's name
+    field: String,
+    #[command(flatten)]
+    write: WriteFlags,
+}
+
+impl Unset {
+    pub async fn run(self) -> Result<()> {
+        self.write.save(self.row.id().unset(&self.field)).await
+    }
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Incr {
+    #[command(flatten)]
+    row: RowArgs,
+    /// The counter's name
+    field: String,
+    /// A whole number, which may be negative
+    #[arg(default_value_t = 1, allow_negative_numbers = true)]
+    by: i64,
+    #[command(flatten)]
+    write: WriteFlags,
+}
+
+impl Incr {
+    pub async fn run(self) -> Result<()> {
+        self.write.save(self.row.id().incr(&self.field, self.by)).await
+    }
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Member {
+    #[command(flatten)]
+    row: RowArgs,
+    /// The set's name
+    field: String,
+    /// Any text
+    #[arg(allow_negative_numbers = true)]
+    member: String,
+    #[command(flatten)]
+    write: WriteFlags,
+}
+
+impl Member {
+    pub async fn run(self, op: fn(&RowId, &str, &str) -> Op) -> Result<()> {
+        self.write.save(op(&self.row.id(), &self.field, &self.member)).await
+    }
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Delete {
+    #[command(flatten)]
+    row: RowArgs,
+    #[command(flatten)]
+    write: WriteFlags,
+}
+
+impl Delete {
+    pub async fn run(self) -> Result<()> {
+        self.write.save(self.row.id().delete()).await
+    }
+}
+
+#[derive(Debug, clap::Args)]
+struct WriteFlags {
+    /// Refuse the write unless the row exists, so that it cannot bring a deleted row back
+    #[arg(long, env = "TIDEMARK_IF_EXISTS")]
+    if_exists: bool,
+
+    #[command(flatten)]
+    target: Target,
+}
+
+impl WriteFlags {
+    async fn save(self, op: Op) -> Result<()> {
+        let mut client = self.target.client()?;
+        let outcome = if self.if_exists {
+            client.write_if_exists([op]).await
+        } else {
+            client.write([op]).await
+        };
+        let saved = outcome.map_err(|error| match error {
+            WriteError::Refused(Error::Unreachable { .. }) => anyhow!("{error}. {NOBODY_THERE}"),
+            error => error.into(),
+        })?;
+        print(&serde_json::json!({"saved": saved, "session": client.session_token()}))
+    }
+}
+
+/// Valid JSON stays JSON even when it is too large, so that the replica says so.
+fn json_or_string(text: &str) -> Result<Json> {
+    Ok(match serde_json::from_str::<&serde_json::value::RawValue>(text) {
+        Ok(json) => Json::of(&json)?,
+        Err(_) => Json::of(&text)?,
+    })
+}
