@@ -1,0 +1,45 @@
+"""Tidemark from Python.
+
+>>> with Client(["http://127.0.0.1:7400", "http://127.0.0.1:7401"]) as db:
+...     shipment = RowId("shipments", "S1")
+...     saved = db.write([shipment.set("status", "booked"), shipment.incr("scans")])
+...     db.get(shipment).value.counters
+{'scans': 1}
+
+A client is one session: it reads its own writes and never goes back in time, on whichever replica
+answers. A write ends in one of three ways. It is saved; or it raises `WriteRefused`, and will never
+appear; or it raises `WriteUnknown`, and may appear, once.
+
+Every decision is made once, in code that does no I/O: `_calls` spells the requests, `_fleet` picks
+the replica and says whether to try again, and `_watch` keeps a stream's place. `_sync` and `_async`
+only carry out what those ask for.
+"""
+
+from ._async import AsyncClient, AsyncWatch
+from ._errors import NoSuchRow, ReadFailed, TidemarkError, WriteRefused, WriteUnknown
+from ._model import Answer, Change, Digest, Event, Op, Page, Pull, Reset, Row, RowId, Saved, Version
+from ._sync import Client, Watch
+
+__all__ = [
+    "Answer",
+    "AsyncClient",
+    "AsyncWatch",
+    "Change",
+    "Client",
+    "Digest",
+    "Event",
+    "NoSuchRow",
+    "Op",
+    "Page",
+    "Pull",
+    "ReadFailed",
+    "Reset",
+    "Row",
+    "RowId",
+    "Saved",
+    "TidemarkError",
+    "Version",
+    "Watch",
+    "WriteRefused",
+    "WriteUnknown",
+]

@@ -1,0 +1,128 @@
+"""The HTTP API: each call's request, and how to read its answer."""
+
+import json
+import re
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+from typing import Any, Generic, TypeVar
+
+import httpx
+
+from ._model import Answer, Change, Digest, Op, Page, Pull, Row, RowId, Saved, Version
+
+T = TypeVar("T")
+
+
+@dataclass(frozen=True)
+class Call(Generic[T]):
+    """A request that any replica can take."""
+
+    path: str
+    decode: Callable[[httpx.Response], tuple[T, str | None]]
+    """Gives the result, and the session token that came with it."""
+    params: dict[str, str | int] = field(default_factory=dict)
+    headers: dict[str, str] = field(default_factory=dict)
+    body: bytes | None = None
+    is_write: bool = False
+    is_stream: bool = False
+
+
+def write(ops: Iterable[Op], if_exists: bool) -> Call[Saved]:
+    def decode(response: httpx.Response) -> tuple[Saved, str]:
+        body = response.json()
+        return Saved(body["saved"]["log"], body["saved"]["seq"]), body["session"]
+
+    body = _encode({"ops": [op.json for op in ops], "if_exists": if_exists})
+    return Call("/v1/write", decode, body=body, is_write=True)
+
+
+def get(row: RowId, pull: Pull) -> Call[Answer[Row | None]]:
+    # In a body and not in the path, where URL parsers would take the key `..` for a step up.
+    return _fetch([row], pull, lambda body: _row_or_none(body["rows"][0]))
+
+
+def read(rows: Iterable[RowId], pull: Pull) -> Call[Answer[list[Row | None]]]:
+    return _fetch(rows, pull, lambda body: [_row_or_none(row) for row in body["rows"]])
+
+
+def page(table: str, prefix: str, after: str | None, limit: int, pull: Pull) -> Call[Answer[Page]]:
+    params: dict[str, str | int] = {"prefix": prefix, "limit": limit, "pull": pull}
+    if after is not None:
+        params["after"] = after
+    decode = _answer(lambda body: Page([_row(row) for row in body["rows"]], body["next"]))
+    return Call(_table_path(table, "rows"), decode, params)
+
+
+def next_page(call: Call[Answer[Page]], page: Page) -> Call[Answer[Page]] | None:
+    """The call for the page after this one."""
+    if page.next is None:
+        return None
+    params = {**call.params, "after": page.next}
+    if params["pull"] == "strong":
+        # The session now carries whatever the first page saw to all the others.
+        params["pull"] = "recent"
+    return Call(call.path, call.decode, params)
+
+
+def digest(pull: Pull) -> Call[Answer[Digest]]:
+    decode = _answer(lambda body: Digest(body["digest"], body["rows"]))
+    return Call("/v1/digest", decode, {"pull": pull})
+
+
+def status() -> Call[dict[str, Any]]:
+    return Call("/v1/status", lambda response: (response.json(), None))
+
+
+def watch(table: str, prefix: str, bookmark: str | None) -> Call[httpx.Response]:
+    return Call(
+        _table_path(table, "watch"),
+        lambda response: (response, None),
+        {"prefix": prefix},
+        {} if bookmark is None else {"Last-Event-ID": bookmark},
+        is_stream=True,
+    )
+
+
+def change(data: bytes) -> Change:
+    """Reads the data of a `change` event."""
+    body = json.loads(data)
+    return Change(body["table"], body["key"], _row_or_none(body["row"]), _version(body["version"]))
+
+
+def _fetch(rows: Iterable[RowId], pull: Pull, value: Callable[[Any], T]) -> Call[Answer[T]]:
+    body = _encode({"rows": [{"table": row.table, "key": row.key} for row in rows]})
+    return Call("/v1/read", _answer(value), {"pull": pull}, body=body)
+
+
+def _answer(value: Callable[[Any], T]) -> Callable[[httpx.Response], tuple[Answer[T], str]]:
+    def decode(response: httpx.Response) -> tuple[Answer[T], str]:
+        body = response.json()
+        answer = Answer(value(body), _version(body["version"]), body["stale"], body["age_ms"])
+        return answer, body["session"]
+
+    return decode
+
+
+def _row(body: Any) -> Row:
+    return Row(body["table"], body["key"], body["registers"], body["counters"], body["sets"])
+
+
+def _row_or_none(body: Any) -> Row | None:
+    return None if body is None else _row(body)
+
+
+def _version(body: Any) -> Version:
+    logs = {int(log): seq for log, seq in body["logs"].items()}
+    return Version(body["tide"], body["next_log"], logs)
+
+
+def _encode(body: object) -> bytes:
+    # A register is stored as the text it came in, so escapes would count against its limit.
+    return json.dumps(body, ensure_ascii=False, allow_nan=False, separators=(",", ":")).encode()
+
+
+def _table_path(table: str, call: str) -> str:
+    """A valid table name needs no escaping, and an invalid one must not change the path."""
+    if not re.fullmatch(r"[A-Za-z0-9_-]{1,64}", table):
+        raise ValueError("a table name must be 1 to 64 letters, digits, `_` or `-`")
+    return f"/v1/tables/{table}/{call}"

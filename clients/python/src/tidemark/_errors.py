@@ -1,0 +1,49 @@
+"""Failures, sorted by what the caller does next."""
+
+
+class TidemarkError(Exception):
+    """A call failed. After several attempts, this is why the last one did.
+
+    `code` is the replica's, such as `"forbidden"`, or one of the client's own: `"unreachable"` if
+    no connection was made, and `"unanswered"` if no answer of Tidemark's came back on it.
+    """
+
+    _meaning = "the call failed"
+
+    def __init__(self, code: str, detail: str, replica: str) -> None:
+        super().__init__(code, detail, replica)
+        self.code = code
+        self.detail = detail
+        self.replica = replica
+
+    def __str__(self) -> str:
+        return f"{self._meaning}: {self.detail} ({self.code}, {self.replica})"
+
+
+class ReadFailed(TidemarkError):
+    """No replica answered a read or took a watch. Trying again is always safe."""
+
+    _meaning = "the read failed"
+
+
+class WriteRefused(TidemarkError):
+    """The write will never appear, so it is safe to send again.
+
+    The client has already done so for as long as that could help.
+    """
+
+    _meaning = "the write was refused and will never appear"
+
+
+class NoSuchRow(WriteRefused):
+    """A write with `if_exists` named a row that does not exist."""
+
+
+class WriteUnknown(TidemarkError):
+    """The write may appear, once, and was not sent again.
+
+    Repeating an increment could count it twice, and repeating anything else could undo what others
+    have written since.
+    """
+
+    _meaning = "the write's outcome is unknown, and it may still appear, once"

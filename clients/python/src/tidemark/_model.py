@@ -1,0 +1,142 @@
+"""Rows, the operations that change them, and what reads return."""
+
+from dataclasses import dataclass
+from typing import Any, Generic, Literal, TypeAlias, TypeVar
+
+T_co = TypeVar("T_co", covariant=True)
+
+Pull: TypeAlias = Literal["recent", "strong", "none"]
+"""How current a read must be. Each is at least as current as the session.
+
+`recent`: pulled from the bucket within a second, or else marked stale. `strong`: with every write
+that was saved anywhere before the read began, or else an error. `none`: whatever the replica has.
+"""
+
+
+@dataclass(frozen=True, slots=True)
+class Op:
+    """One change to one row. `RowId` makes them, and they do nothing until they are written."""
+
+    json: dict[str, Any]
+
+
+@dataclass(frozen=True, slots=True, order=True)
+class RowId:
+    """Names a row, and makes the operations that change it."""
+
+    table: str
+    key: str
+
+    def set(self, field: str, value: object) -> Op:
+        """Gives a register any JSON value. Of two concurrent values, the later one wins."""
+        return self._op("set", field=field, value=value)
+
+    def unset(self, field: str) -> Op:
+        """Takes a register's value away."""
+        return self._op("unset", field=field)
+
+    def incr(self, field: str, by: int = 1) -> Op:
+        """Adds to a counter. `by` may be negative."""
+        return self._op("incr", field=field, by=by)
+
+    def add(self, field: str, member: str) -> Op:
+        """Puts a member in a set. It wins over a concurrent remove."""
+        return self._op("add", field=field, member=member)
+
+    def remove(self, field: str, member: str) -> Op:
+        """Takes a member out of a set."""
+        return self._op("remove", field=field, member=member)
+
+    def delete(self) -> Op:
+        """Deletes the row. It wins over every concurrent change."""
+        return self._op("delete")
+
+    def _op(self, op: str, **details: object) -> Op:
+        return Op({"op": op, "table": self.table, "key": self.key, **details})
+
+
+@dataclass(frozen=True, slots=True)
+class Row:
+    """A row. Registers, counters and sets have separate names, and sets come sorted."""
+
+    table: str
+    key: str
+    registers: dict[str, Any]
+    counters: dict[str, int]
+    sets: dict[str, list[str]]
+
+    @property
+    def id(self) -> RowId:
+        """Its name, with which to change it."""
+        return RowId(self.table, self.key)
+
+
+@dataclass(frozen=True, slots=True)
+class Saved:
+    """Where in the bucket a write was saved: which replica's log, and which segment of it."""
+
+    log: int
+    seq: int
+
+
+@dataclass(frozen=True, slots=True)
+class Version:
+    """Says exactly which writes a read reflects."""
+
+    tide: int
+    next_log: int
+    logs: dict[int, int]
+
+    def includes(self, write: Saved) -> bool:
+        """Whether a read at this version reflects that write."""
+        # A log that is no longer listed has ended, and is included whole.
+        return write.log < self.next_log and write.seq <= self.logs.get(write.log, write.seq)
+
+
+@dataclass(frozen=True, slots=True)
+class Answer(Generic[T_co]):
+    """What a read found, and how current that is."""
+
+    value: T_co
+    version: Version
+    stale: bool
+    """Whether the replica could not reach the bucket, and answered from what it had."""
+    age_ms: int
+    """The time since the replica last pulled from the bucket."""
+
+
+@dataclass(frozen=True, slots=True)
+class Page:
+    """One page of a scan. `next` is the following page's `after`, if there may be one."""
+
+    rows: list[Row]
+    next: str | None
+
+
+@dataclass(frozen=True, slots=True)
+class Digest:
+    """A hash and a count of every row. Replicas that hold the same rows give the same one."""
+
+    digest: str
+    rows: int
+
+
+@dataclass(frozen=True, slots=True)
+class Change:
+    """A row as it is after a change, or `None` if it is gone.
+
+    Quick changes to one row may come as one, and one may come twice.
+    """
+
+    table: str
+    key: str
+    row: Row | None
+    version: Version
+
+
+@dataclass(frozen=True, slots=True)
+class Reset:
+    """Changes were missed. Read the rows again with `pull="strong"`; the watch goes on."""
+
+
+Event: TypeAlias = Change | Reset

@@ -1,0 +1,107 @@
+"""Every call, with nothing going wrong."""
+
+import asyncio
+
+import pytest
+import trustme
+from cluster import Cluster
+
+from tidemark import AsyncClient, Client, NoSuchRow, ReadFailed, Row, RowId, WriteRefused
+
+S1 = RowId("shipments", "S1")
+
+
+def test_every_operation_reads_back(cluster: Cluster, connect: type[Client]) -> None:
+    db = connect(cluster.start(1))
+    db.write([S1.set("status", None), S1.set("note", "x"), S1.add("tags", "old")])
+    most = 2**63 - 1
+    saved = db.write(
+        [
+            S1.set("route", {"via": ["Zürich", 10**30]}),
+            S1.unset("note"),
+            S1.incr("grams", most),
+            S1.incr("grams", most),
+            S1.add("tags", "fragile"),
+            S1.remove("tags", "old"),
+        ]
+    )
+
+    registers = {"status": None, "route": {"via": ["Zürich", 10**30]}}
+    row = Row("shipments", "S1", registers, {"grams": 2 * most}, {"tags": ["fragile"]})
+    answer = db.get(S1)
+    assert answer.value == row
+    assert answer.version.includes(saved)
+    assert db.read([RowId("shipments", "missing"), S1], pull="none").value == [None, row]
+    assert db.digest(pull="strong").value.rows == 1
+    assert db.status()["role"] == "replica"
+
+    db.write([row.id.delete()])
+    with pytest.raises(NoSuchRow):
+        db.write([S1.incr("scans")], if_exists=True)
+    with pytest.raises(WriteRefused, match="field name"):
+        db.write([S1.incr("no spaces")])
+    assert db.get(S1).value is None
+
+
+def test_a_scan_walks_over_pages_and_awkward_keys(cluster: Cluster, connect: type[Client]) -> None:
+    db = connect(cluster.start(1))
+    keys = [" ", "%2F", ".", "..", "a b&c=d", "a+b", "a/../b", "a?#", "é\n☃"]
+    db.write(RowId("t", key).incr("n") for key in keys)
+    for key in keys:
+        assert db.get(RowId("t", key)).value is not None
+    for prefix in ["", "a", "a+", "z"]:
+        found = [row.key for row in db.scan("t", prefix, page_size=2, pull="strong")]
+        assert found == [key for key in keys if key.startswith(prefix)]
+    assert db.page("t", after=".", limit=1).value.next == ".."
+    with pytest.raises(ValueError, match="table name"):
+        db.page("..")
+
+
+def test_a_token_carries_the_session_abroad(cluster: Cluster, connect: type[Client]) -> None:
+    here, there = map(connect, cluster.start(2))
+    for count in range(1, 4):
+        here.write([S1.incr("scans")])
+        with there.session(here.session_token) as visitor:
+            row = visitor.get(S1, pull="none").value
+        assert row is not None
+        assert row.counters == {"scans": count}
+    with pytest.raises(ReadFailed, match="invalid"):
+        there.session("forged").get(S1)
+
+
+def test_tasks_that_share_a_session_each_read_their_own_writes(cluster: Cluster) -> None:
+    async def book(db: AsyncClient, key: str) -> None:
+        row = RowId("shipments", key)
+        saved = await db.write([row.incr("scans")])
+        assert (await db.get(row, pull="none")).version.includes(saved)
+
+    async def main(urls: list[str]) -> None:
+        async with AsyncClient(urls) as db:
+            shared = [book(db, f"shared-{index}") for index in range(5)]
+            own = [book(db.session(), f"own-{index}") for index in range(50)]
+            await asyncio.gather(*shared, *own)
+            assert len([row async for row in db.scan("shipments")]) == 55
+
+    asyncio.run(main(cluster.start(1)))
+
+
+def test_tokens_and_tls(cluster: Cluster, connect: type[Client]) -> None:
+    authority = trustme.CA()
+    identity = authority.issue_cert("127.0.0.1")
+    ca, cert, key, tokens = (cluster.folder / name for name in ["ca", "cert", "key", "tokens"])
+    authority.cert_pem.write_to_path(ca)
+    identity.cert_chain_pems[0].write_to_path(cert)
+    identity.private_key_pem.write_to_path(key)
+    tokens.write_text("read reader-0123456789abcdef\nwrite writer-0123456789abcdef\n")
+    flags = [f"--tls-cert={cert}", f"--tls-key={key}", f"--token-file={tokens}"]
+    urls = cluster.start(1, *flags, scheme="https")
+
+    connect(urls, tls_ca=ca, token="writer-0123456789abcdef").write([S1.incr("scans")])
+    reader = connect(urls, tls_ca=ca, token="reader-0123456789abcdef")
+    assert reader.get(S1).value is not None
+    with pytest.raises(WriteRefused, match="forbidden"):
+        reader.write([S1.delete()])
+    with pytest.raises(ReadFailed, match="unauthenticated"):
+        connect(urls, tls_ca=ca).get(S1)
+    with pytest.raises(WriteRefused, match="CERTIFICATE_VERIFY_FAILED"):
+        connect(urls, retry_for=0).write([S1.delete()])

@@ -1,0 +1,86 @@
+"""Which writes are sent again, and which are not."""
+
+import select
+import socket
+import threading
+from urllib.parse import urlsplit
+
+import pytest
+from cluster import Cluster
+
+from tidemark import Client, RowId, WriteRefused, WriteUnknown
+
+S1 = RowId("shipments", "S1")
+
+
+def scans(db: Client, row: RowId = S1) -> int:
+    found = db.get(row, pull="strong").value
+    return found.counters["scans"] if found else 0
+
+
+def test_a_session_outlives_its_replica(cluster: Cluster, connect: type[Client]) -> None:
+    db = connect(cluster.start(2))
+    saved = db.write([S1.incr("scans")])
+    cluster.kill(0)
+    assert db.get(S1, pull="none").version.includes(saved)
+    db.write([S1.incr("scans")])
+    assert scans(db) == 2
+
+
+def test_a_write_that_never_connected_is_refused(cluster: Cluster, connect: type[Client]) -> None:
+    with pytest.raises(WriteRefused) as refusal:
+        connect(f"http://{cluster.free_address()}", retry_for=0).write([S1.incr("scans")])
+    assert refusal.value.code == "unreachable"
+
+
+def test_a_refused_write_goes_elsewhere_or_waits(cluster: Cluster, connect: type[Client]) -> None:
+    urls = cluster.start(2)
+    cluster.cut(0)
+    with pytest.raises(WriteRefused):
+        connect(urls[0], retry_for=0).write([S1.incr("scans", 100)])
+    assert connect(urls[0]).get(S1).stale
+
+    db = connect(urls)
+    db.write([S1.incr("scans")])
+    threading.Timer(0.5, cluster.heal).start()
+    connect(urls[0]).write([S1.incr("scans")])
+    assert scans(db) == 2
+
+
+def test_a_write_whose_answer_is_lost_is_not_sent_again(
+    cluster: Cluster, connect: type[Client]
+) -> None:
+    first, second = cluster.start(2)
+    bad_gateway = b"HTTP/1.1 502 Bad Gateway\r\ncontent-length: 0\r\n\r\n"
+    cut_short = b'HTTP/1.1 200 OK\r\ncontent-length: 90\r\n\r\n{"saved":'
+    for index, instead in enumerate([b"", bad_gateway, cut_short]):
+        row = RowId("shipments", f"S{index}")
+        db = connect([lose_one_answer(first, instead), second])
+        with pytest.raises(WriteUnknown):
+            db.write([row.incr("scans")])
+        assert scans(db, row) == 1
+
+
+def test_a_frozen_replica_costs_one_unknown_write(cluster: Cluster, connect: type[Client]) -> None:
+    db = connect(cluster.start(2))
+    cluster.freeze(0)
+    with pytest.raises(WriteUnknown):
+        db.write([S1.incr("scans", 100)])
+    db.write([S1.incr("scans")])
+    assert scans(db) == 1
+
+
+def lose_one_answer(replica: str, instead: bytes) -> str:
+    """A proxy that passes one request on, waits for its answer, says `instead`, and hangs up."""
+    listener = socket.create_server(("127.0.0.1", 0))
+    address = ("127.0.0.1", urlsplit(replica).port)
+
+    def serve() -> None:
+        with listener, listener.accept()[0] as client, socket.create_connection(address) as server:
+            while server not in select.select([client, server], [], [])[0]:
+                server.sendall(client.recv(65536))
+            client.sendall(instead)
+
+    url = f"http://127.0.0.1:{listener.getsockname()[1]}"
+    threading.Thread(target=serve, daemon=True).start()
+    return url

@@ -1,0 +1,68 @@
+"""Live changes, across the loss of a replica."""
+
+import asyncio
+
+import pytest
+from cluster import Cluster
+
+from tidemark import AsyncClient, Change, Client, ReadFailed, RowId, Watch
+
+
+def book(db: Client, *keys: str) -> None:
+    for key in keys:
+        # Python would take the separator in this value for the end of a line.
+        db.write([RowId("shipments", key).set("status", "booked\u2028")])
+
+
+def expect(watch: Watch, *keys: str) -> Change:
+    missing = set(keys)
+    while True:
+        change = next(watch)
+        assert isinstance(change, Change)
+        assert change.key.startswith("S")
+        missing.discard(change.key)
+        if not missing:
+            return change
+
+
+def test_a_watch_misses_nothing_when_its_replica_dies(
+    cluster: Cluster, connect: type[Client]
+) -> None:
+    urls = cluster.start(2)
+    writer = connect(urls[1])
+    with connect(urls).watch("shipments", "S") as watch:
+        book(writer, "S1")
+        expect(watch, "S1")
+        cluster.kill(0)
+        book(writer, "S2", "other", "S3")
+        expect(watch, "S2", "S3")
+        bookmark = watch.bookmark
+
+    writer.write([RowId("shipments", "S1").delete()])
+    with connect(urls[1], retry_for=0).watch("shipments", "S", bookmark=bookmark) as watch:
+        assert expect(watch, "S1").row is None
+        cluster.kill(1)
+        with pytest.raises(ReadFailed):
+            list(watch)
+
+
+def test_a_watch_leaves_a_frozen_replica(cluster: Cluster, connect: type[Client]) -> None:
+    urls = cluster.start(2)
+    writer = connect(urls[1])
+    with connect(urls).watch("shipments") as watch:
+        book(writer, "S1")
+        expect(watch, "S1")
+        cluster.freeze(0)
+        book(writer, "S2")
+        expect(watch, "S2")
+
+
+def test_a_cancelled_wait_loses_no_event(cluster: Cluster) -> None:
+    async def main(urls: list[str]) -> None:
+        async with AsyncClient(urls) as db, db.watch("shipments") as watch:
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(anext(watch), 1)
+            await db.write([RowId("shipments", "S1").incr("scans")])
+            assert isinstance(await anext(watch), Change)
+
+    asyncio.run(main(cluster.start(1)))
