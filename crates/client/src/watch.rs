@@ -111,7 +111,9 @@ impl Watch {
         self.bookmark = message.id.or(self.bookmark.take());
         match message.event.as_str() {
             // A change that cannot be read is a change missed.
-            "change" => Some(serde_json::from_str(&message.data).map_or(Event::Reset, Event::Change)),
+            "change" => {
+                Some(serde_json::from_str(&message.data).map_or(Event::Reset, Event::Change))
+            }
             "reset" => Some(Event::Reset),
             _ => None,
         }
@@ -121,7 +123,8 @@ impl Watch {
         sleep_until(self.next_connect).await;
         self.next_connect = Instant::now() + RECONNECT_GAP;
         let attempt = |attempt| {
-            let request = Attempt::request(attempt, Method::GET, &self.path, self.session.as_deref());
+            let request =
+                Attempt::request(attempt, Method::GET, &self.path, self.session.as_deref());
             let mut request = request.query(&[("prefix", &self.prefix)]);
             if let Some(bookmark) = &self.bookmark {
                 request = request.header("Last-Event-ID", bookmark);

@@ -51,6 +51,9 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             logs.report(&error);
+            if commands::is_outcome_unknown(&error) {
+                return ExitCode::from(commands::OUTCOME_UNKNOWN);
+            }
             ExitCode::FAILURE
         }
     }

@@ -115,7 +115,7 @@ class AsyncClient:
         try:
             yield watch
         finally:
-            await watch._stream.aclose()
+            await watch._close()
 
     async def aclose(self) -> None:
         """Closes the connections, unless this is a `session()` that only borrows them."""
@@ -134,12 +134,12 @@ class AsyncClient:
 
 
 class AsyncWatch:
-    """As `Watch`, for `async for`. Cancelling a wait costs a new connection, and no event."""
+    """As `Watch`, for `async for`. A wait may be cancelled, and no event is lost."""
 
     def __init__(self, http: httpx.AsyncClient, follower: Follower) -> None:
         self._http = http
         self._follower = follower
-        self._cancelled = False
+        self._receiving: asyncio.Task[None] | None = None
 
     @property
     def bookmark(self) -> str | None:
@@ -151,23 +151,30 @@ class AsyncWatch:
 
     async def __anext__(self) -> Event:
         while (event := self._follower.next_event()) is None:
-            try:
-                self._follower.feed(await anext(self._chunks))
-            except asyncio.CancelledError:
-                # That ends the stream, through no fault of the replica's.
-                self._cancelled = True
-                raise
-            except (StopAsyncIteration, httpx.RequestError):
-                await self._stream.aclose()
-                if not self._cancelled:
-                    self._follower.fleet.lost(self._stream)
-                await self._connect()
+            # In a task of its own, since cancelling a read would close the connection.
+            self._receiving = self._receiving or asyncio.create_task(self._receive())
+            await asyncio.wait([self._receiving])
+            received, self._receiving = self._receiving, None
+            received.result()
         return event
+
+    async def _receive(self) -> None:
+        try:
+            self._follower.feed(await anext(self._chunks))
+        except (StopAsyncIteration, httpx.RequestError):
+            await self._stream.aclose()
+            self._follower.fleet.lost(self._stream)
+            await self._connect()
+
+    async def _close(self) -> None:
+        if self._receiving is not None:
+            self._receiving.cancel()
+            await asyncio.gather(self._receiving, return_exceptions=True)
+        await self._stream.aclose()
 
     async def _connect(self) -> None:
         self._stream = await _carry_out(self._http, self._follower.connect(), stream=True)
         self._chunks = self._stream.aiter_bytes()
-        self._cancelled = False
 
 
 async def _carry_out(http: httpx.AsyncClient, plan: Plan[T], *, stream: bool = False) -> T:

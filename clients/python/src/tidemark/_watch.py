@@ -26,17 +26,19 @@ class Follower:
         self._prefix = prefix
         self._connected_at: float | None = None
         self._missed_changes = False
-        self._start_afresh()
+        self._partial_line = b""
+        self._lines: deque[bytes] = deque()
+        self._fields: dict[bytes, bytes] = {}
 
     def connect(self) -> Plan[httpx.Response]:
         """Finds a replica that takes the watch, from where it has got to."""
         if self._connected_at is not None:
             yield max(0.0, self._connected_at + RECONNECT_GAP - time.monotonic())
-            # The first replica may have failed before it said where the watch began.
-            self._missed_changes = self.bookmark is None
         call = _calls.watch(self._table, self._prefix, self.bookmark)
-        self._start_afresh()
+        self._partial_line, self._lines, self._fields = b"", deque(), {}
         stream = yield from self.fleet.plan(call, self._session)
+        # The first replica may have failed before it said where the watch began.
+        self._missed_changes = self._connected_at is not None and self.bookmark is None
         self._connected_at = time.monotonic()
         return stream
 
@@ -69,8 +71,3 @@ class Follower:
         if b"id" in fields:
             self.bookmark = fields[b"id"].decode()
         return event
-
-    def _start_afresh(self) -> None:
-        self._partial_line = b""
-        self._lines: deque[bytes] = deque()
-        self._fields: dict[bytes, bytes] = {}

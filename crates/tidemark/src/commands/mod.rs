@@ -4,12 +4,14 @@
 //! comments on the flags and on [`Command`]'s variants are the text of `--help`.
 
 mod compactor;
+mod completions;
 mod dev;
 mod export;
 mod import;
 mod init;
 mod repair;
 mod replica;
+mod shell;
 mod status;
 mod store;
 mod verify;
@@ -17,12 +19,16 @@ mod verify;
 use anyhow::Result;
 
 pub use self::dev::follow_parent;
+pub use self::shell::{OUTCOME_UNKNOWN, is_outcome_unknown};
 
 /// What to do.
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
     /// Start three regions on this machine, to try Tidemark or to develop against it
     Dev(dev::Args),
+
+    #[command(flatten)]
+    Verb(shell::Verb),
 
     /// Create a database, once the store has proved that it honours conditional writes
     Init(init::Args),
@@ -50,6 +56,9 @@ pub enum Command {
 
     /// Run a local S3 server, with the latency and faults of a distant one
     Store(store::Args),
+
+    /// Print a script that completes these commands in a shell
+    Completions(completions::Args),
 }
 
 impl Command {
@@ -57,6 +66,7 @@ impl Command {
     pub fn run(self) -> Result<()> {
         match self {
             Self::Dev(args) => args.run(),
+            Self::Verb(verb) => verb.run(),
             Self::Init(args) => args.run(),
             Self::Replica(args) => args.run(),
             Self::Compactor(args) => args.run(),
@@ -67,6 +77,7 @@ impl Command {
             Self::Status(args) => args.run(),
 
             Self::Store(args) => args.run(),
+            Self::Completions(args) => args.run(),
         }
     }
 }

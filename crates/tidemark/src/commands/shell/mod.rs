@@ -91,7 +91,9 @@ impl Verb {
         });
         // As in `tidemark scan | head`, where the reader has seen enough.
         let reader_left = |error: &anyhow::Error| {
-            error.downcast_ref::<std::io::Error>().is_some_and(|it| it.kind() == ErrorKind::BrokenPipe)
+            error
+                .downcast_ref::<std::io::Error>()
+                .is_some_and(|it| it.kind() == ErrorKind::BrokenPipe)
         };
         result.or_else(|error| if reader_left(&error) { Ok(()) } else { Err(error) })
     }
