@@ -8,7 +8,7 @@ use std::task::{Context, Poll};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use futures::FutureExt;
-use futures::future::{AbortHandle, BoxFuture};
+use futures::future::{AbortHandle, BoxFuture, Fuse};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
 
@@ -73,7 +73,7 @@ impl Env {
 /// A running task. Await it for its result; drop it to stop it.
 #[must_use = "dropping a task stops it"]
 pub struct Task<T> {
-    result: oneshot::Receiver<T>,
+    result: Fuse<oneshot::Receiver<T>>,
     abort: AbortHandle,
 }
 
@@ -81,7 +81,7 @@ impl<T: Send + 'static> Task<T> {
     fn new(work: impl Future<Output = T> + Send + 'static) -> (Self, BoxFuture<'static, ()>) {
         let (sender, result) = oneshot::channel();
         let (future, abort) = futures::future::abortable(work.map(|done| sender.send(done).ok()));
-        (Self { result, abort }, future.map(drop).boxed())
+        (Self { result: result.fuse(), abort }, future.map(drop).boxed())
     }
 }
 
