@@ -30,6 +30,13 @@ pub struct Bookmark {
     session: Session,
 }
 
+impl Bookmark {
+    /// The tide up to which every change has been told.
+    pub fn tide(&self) -> TideNo {
+        self.tide
+    }
+}
+
 impl fmt::Display for Bookmark {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}.{}", self.tide, self.session)
