@@ -1,0 +1,54 @@
+//! Seeded randomness.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+
+/// A stream of random choices that is the same on every machine.
+#[derive(Debug)]
+pub struct Dice(Mutex<Xoshiro256PlusPlus>);
+
+impl Dice {
+    /// The stream for `seed`.
+    pub fn new(seed: u64) -> Self {
+        Self(Mutex::new(Xoshiro256PlusPlus::seed_from_u64(seed)))
+    }
+
+    /// A stream of its own, so that one part's choices do not shift another's.
+    pub fn fork(&self) -> Self {
+        Self::new(self.bits())
+    }
+
+    /// 64 random bits.
+    pub fn bits(&self) -> u64 {
+        self.0.lock().random()
+    }
+
+    /// True with this probability.
+    pub fn chance(&self, probability: f64) -> bool {
+        probability > 0.0 && self.0.lock().random::<f64>() < probability
+    }
+
+    /// A number from 0 up to, but not including, `bound`.
+    pub fn below(&self, bound: usize) -> usize {
+        self.0.lock().random_range(0..bound)
+    }
+
+    /// One of `choices`.
+    pub fn pick<T: Clone>(&self, choices: &[T]) -> T {
+        choices[self.below(choices.len())].clone()
+    }
+
+    /// A time of so many milliseconds.
+    pub fn millis(&self, range: RangeInclusive<u64>) -> Duration {
+        Duration::from_millis(self.0.lock().random_range(range))
+    }
+
+    /// A time that is as likely to be a blink as to outlast every timeout.
+    pub fn long_or_short(&self) -> Duration {
+        self.millis(1..=self.pick(&[300, 2_000, 6_000, 15_000]))
+    }
+}

@@ -1,0 +1,138 @@
+//! One life of one program.
+
+use std::future::poll_fn;
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::{Arc, Weak};
+use std::task::{Poll, Waker};
+
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tidemark_bucket::{Env, Host};
+use tokio::time::Instant;
+
+use super::Scheduler;
+use crate::Dice;
+
+/// What a correct clock shows when a simulation begins.
+const BEGINNING_MS: i64 = 1_800_000_000_000;
+
+/// A machine's idea of the date.
+pub(crate) struct WallClock {
+    began: Instant,
+    skew_ms: AtomicI64,
+}
+
+impl WallClock {
+    pub fn new() -> Arc<Self> {
+        Arc::new(Self { began: Instant::now(), skew_ms: AtomicI64::new(0) })
+    }
+
+    pub fn set_skew(&self, skew_ms: i64) {
+        self.skew_ms.store(skew_ms, Ordering::Relaxed);
+    }
+}
+
+enum State {
+    Running,
+    /// It freezes after so many more steps.
+    Fading(usize),
+    /// With the tasks that would have run.
+    Frozen(Vec<Waker>),
+    Dead,
+}
+
+pub(crate) struct Process {
+    pub name: Arc<str>,
+    this: Weak<Self>,
+    scheduler: Arc<Scheduler>,
+    clock: Arc<WallClock>,
+    dice: Dice,
+    state: Mutex<State>,
+}
+
+impl Process {
+    pub fn start(
+        name: &str,
+        scheduler: Arc<Scheduler>,
+        clock: Arc<WallClock>,
+        dice: Dice,
+    ) -> Arc<Self> {
+        let (name, state) = (name.into(), Mutex::new(State::Running));
+        Arc::new_cyclic(|this| Self { name, this: this.clone(), scheduler, clock, dice, state })
+    }
+
+    /// The machine, as Tidemark's code sees it.
+    pub fn env(self: &Arc<Self>) -> Env {
+        Env::new(self.clone())
+    }
+
+    pub fn is_alive(&self) -> bool {
+        !matches!(*self.state.lock(), State::Dead)
+    }
+
+    /// Freezes it once it has taken `steps` more steps.
+    pub fn freeze_after(&self, steps: usize) {
+        let mut state = self.state.lock();
+        if let State::Running | State::Fading(_) = *state {
+            *state = if steps == 0 { State::Frozen(Vec::new()) } else { State::Fading(steps) };
+        }
+    }
+
+    pub fn thaw(&self) {
+        if self.is_alive()
+            && let State::Frozen(waiting) = self.replace(State::Running)
+        {
+            waiting.into_iter().for_each(Waker::wake);
+        }
+    }
+
+    pub fn kill(&self) {
+        self.replace(State::Dead);
+        self.scheduler.reap();
+    }
+
+    fn replace(&self, state: State) -> State {
+        std::mem::replace(&mut self.state.lock(), state)
+    }
+
+    /// Whether a task may go on now. If not, it is woken when it may.
+    pub(super) fn may_step(&self, task: &Waker) -> bool {
+        let mut state = self.state.lock();
+        match &mut *state {
+            State::Running => return true,
+            State::Fading(0) => *state = State::Frozen(vec![task.clone()]),
+            State::Fading(steps) => {
+                *steps -= 1;
+                return true;
+            }
+            State::Frozen(waiting) => waiting.push(task.clone()),
+            State::Dead => {}
+        }
+        false
+    }
+
+    /// A point within a step at which the process can be frozen.
+    pub async fn checkpoint(&self) {
+        poll_fn(|cx| if self.may_step(cx.waker()) { Poll::Ready(()) } else { Poll::Pending }).await;
+    }
+}
+
+impl Host for Process {
+    fn wall_clock_ms(&self) -> u64 {
+        let WallClock { began, skew_ms } = &*self.clock;
+        let now = BEGINNING_MS + began.elapsed().as_millis() as i64;
+        (now + skew_ms.load(Ordering::Relaxed)).max(0) as u64
+    }
+
+    fn random(&self) -> u64 {
+        self.dice.bits()
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.scheduler.spawn(self.this.upgrade().expect("the caller holds it"), task);
+    }
+
+    fn spawn_bulk(&self, task: BoxFuture<'static, ()>) {
+        self.spawn(task);
+    }
+}

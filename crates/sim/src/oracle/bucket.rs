@@ -1,0 +1,227 @@
+//! Following what is stored and deleted.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidemark_bucket::Key;
+use tidemark_bucket::format::{Header, Manifest, Seal, Segment, Slot, Tide};
+use tidemark_bucket::table::KeyRange;
+use tidemark_crdt::{LogId, Position, Seq, TideNo};
+use tokio::time::Instant;
+
+use super::{Broken, Oracle, Promise, WriteId, ensure};
+use crate::machine::Process;
+use crate::store::Objects;
+
+/// A replica's log.
+#[derive(Default)]
+pub(super) struct Log {
+    /// The first bytes stored in each slot.
+    first: BTreeMap<Seq, Bytes>,
+    /// The writes of each segment that counts: those with no gap or seal before them.
+    pub segments: Vec<Vec<WriteId>>,
+    /// Whether the slot after those holds a seal.
+    sealed: bool,
+    owner: Option<Arc<Process>>,
+}
+
+impl Log {
+    fn next_slot(&self) -> Seq {
+        self.segments.len() as Seq + 1
+    }
+}
+
+/// What was first stored in a slot of a term's log.
+#[derive(Clone)]
+pub(super) enum TideSlot {
+    Filled(Arc<Header>),
+    Sealed(Seal),
+}
+
+pub(super) struct TrueTide {
+    pub header: Arc<Header>,
+    /// When it, and all before it, had been stored.
+    pub stored: Instant,
+}
+
+fn undecodable(error: tidemark_bucket::Error) -> Broken {
+    Broken { promise: Promise::NoCrash, detail: format!("a process stored nonsense: {error}") }
+}
+
+impl Oracle {
+    pub fn manifest(&self) -> &Arc<Manifest> {
+        self.manifest.as_ref().expect("a world begins with a manifest")
+    }
+
+    pub fn newest_tide(&self) -> &Arc<Header> {
+        &self.tides.last().expect("a world begins with tide 1").header
+    }
+
+    pub(super) fn tide(&self, number: TideNo) -> Option<&TrueTide> {
+        self.tides.get(number.checked_sub(1)? as usize)
+    }
+
+    /// The first free slot of `log`, which anyone may seal.
+    pub fn end_of(&self, log: LogId) -> Key {
+        Key::Segment(Position { log, seq: self.logs.get(&log).map_or(1, Log::next_slot) })
+    }
+
+    /// Whether the seal at `position` may stay for ever. It may not if the log's owner has lived
+    /// to delete it, unless it has, and this is a late copy.
+    pub fn may_leave_seal(&self, position: Position) -> bool {
+        let Some(log) = self.logs.get(&position.log) else { return false };
+        let is_owed = position.seq == log.next_slot()
+            && log.owner.as_ref().is_some_and(|owner| owner.is_alive())
+            && !self.swept.contains(&Key::Segment(position));
+        self.newest_tide().vector.is_retired(position.log) && !is_owed
+    }
+
+    /// Takes in that `sender` has stored `bytes`, and that the bucket now holds `objects`.
+    pub fn stored(
+        &mut self,
+        key: Key,
+        bytes: &Bytes,
+        sender: &Arc<Process>,
+        objects: &Objects,
+    ) -> Result<(), Broken> {
+        let is_slot = matches!(key, Key::Segment(_) | Key::Tide(..));
+        self.tally.ghosts += u64::from(is_slot && self.swept.contains(&key));
+        match key {
+            Key::Segment(position) => self.stored_segment(position, bytes, sender),
+            Key::Tide(..) => self.stored_tide(key, bytes),
+            Key::Manifest => self.published(Manifest::decode(bytes).map_err(undecodable)?, objects),
+            _ => Ok(()),
+        }
+    }
+
+    fn stored_segment(
+        &mut self,
+        at: Position,
+        bytes: &Bytes,
+        sender: &Arc<Process>,
+    ) -> Result<(), Broken> {
+        let is_seal = |bytes: &Bytes| bytes.len() as u64 == Seal::SIZE;
+        let log = self.logs.entry(at.log).or_default();
+        let first = log.first.entry(at.seq).or_insert_with(|| bytes.clone());
+        if !is_seal(bytes) {
+            let owner = log.owner.get_or_insert_with(|| sender.clone());
+            ensure!(Arc::ptr_eq(owner, sender), Saved, "log {} has two owners", at.log);
+            ensure!(is_seal(first) || first == bytes, Saved, "{at:?} was given two segments");
+        }
+        loop {
+            let log = self.logs.entry(at.log).or_default();
+            let position = Position { log: at.log, seq: log.next_slot() };
+            let Some(bytes) = log.first.get(&position.seq).cloned() else { return Ok(()) };
+            match Slot::<Segment>::decode(Key::Segment(position), bytes).map_err(undecodable)? {
+                Slot::Filled(segment) => {
+                    log.segments.push(Vec::new());
+                    segment.writes.into_iter().try_for_each(|write| self.count(position, write))?;
+                }
+                Slot::Sealed(_) => {
+                    log.sealed = true;
+                    return Ok(());
+                }
+            }
+        }
+    }
+
+    fn stored_tide(&mut self, key: Key, bytes: &Bytes) -> Result<(), Broken> {
+        let slot = match Slot::<Tide>::decode(key, bytes.clone()).map_err(undecodable)? {
+            Slot::Filled(Tide { header, .. }) => {
+                let legitimate = self.terms.contains(&header.term);
+                ensure!(legitimate, Tides, "{key} is of a term that began with a false seal");
+                TideSlot::Filled(header)
+            }
+            Slot::Sealed(seal) => TideSlot::Sealed(seal),
+        };
+        self.tide_slots.entry(key).or_insert(slot);
+        loop {
+            let term = *self.terms.last().expect("a world begins with a term");
+            match self.tide_slots.get(&Key::Tide(term, self.newest_tide().tide + 1)).cloned() {
+                Some(TideSlot::Filled(header)) => self.rise(header)?,
+                Some(TideSlot::Sealed(seal)) => {
+                    self.terms.push(seal.successor);
+                    self.tally.terms += 1;
+                }
+                None => return Ok(()),
+            }
+        }
+    }
+
+    /// Takes in the next tide.
+    fn rise(&mut self, header: Arc<Header>) -> Result<(), Broken> {
+        let (last, tide) = (self.newest_tide().clone(), header.tide);
+        ensure!(header.vector.descends_from(&last.vector), Tides, "tide {tide} forgets segments");
+        let marks = last.tidemark..=tide;
+        ensure!(
+            marks.contains(&header.tidemark),
+            Tidemark,
+            "tide {tide} moves it out of {marks:?}"
+        );
+
+        let admitted = last.vector.next_log..header.vector.next_log;
+        for id in last.vector.logs.keys().copied().chain(admitted) {
+            let log = self.logs.entry(id).or_default();
+            let from = last.vector.logs.get(&id).map_or(0, |&seq| seq as usize);
+            let upto = header.vector.logs.get(&id).map_or(log.segments.len(), |&seq| seq as usize);
+            ensure!(upto <= log.segments.len(), Tides, "tide {tide} passes a gap in log {id}");
+            if header.vector.is_retired(id) {
+                ensure!(log.sealed, Saved, "tide {tide} retires log {id}, which is not sealed");
+                self.tally.retired_logs += 1;
+            }
+            for write in log.segments[from..upto].concat() {
+                self.gathered(write, &last, &header)?;
+            }
+        }
+        self.tides.push(TrueTide { header, stored: Instant::now() });
+        self.tally.tides += 1;
+        Ok(())
+    }
+
+    fn published(&mut self, new: Manifest, objects: &Objects) -> Result<(), Broken> {
+        let Manifest { generation, epoch, header, .. } = &new;
+        if let Some(old) = &self.manifest {
+            let forward = *generation == old.generation + 1
+                && *epoch >= old.epoch
+                && header.tide >= old.header.tide;
+            ensure!(forward, Manifest, "generation {generation} replaces {}", old.generation);
+        } else {
+            self.terms.push(header.term);
+            self.tides.push(TrueTide { header: header.clone(), stored: Instant::now() });
+        }
+        let is_true = self.tide(header.tide).is_some_and(|tide| tide.header == *header);
+        ensure!(is_true, Tides, "generation {generation} has another tide {}", header.tide);
+        for key in new.files().map(|file| file.key()) {
+            ensure!(objects.contains(key), Manifest, "it names {key}, which is not there");
+        }
+        self.tally.epochs = *epoch;
+        self.tally.partial_merges += u64::from(new.runs.iter().any(|it| it.keys != KeyRange::ALL));
+        self.manifest = Some(Arc::new(new));
+        Ok(())
+    }
+
+    /// Takes in that `key` was deleted. Says whether it is a slot that its owner once filled.
+    pub fn deleted(&mut self, key: Key) -> Result<bool, Broken> {
+        self.swept.insert(key);
+        let Manifest { header, .. } = &**self.manifest();
+        let (needed, was_filled) = match key {
+            Key::Segment(position) => {
+                let log = self.logs.get(&position.log);
+                let counts = log.is_some_and(|log| position.seq < log.next_slot());
+                let is_end = log.is_some_and(|log| log.sealed && position.seq == log.next_slot());
+                let unread = is_end && !self.newest_tide().vector.is_retired(position.log);
+                (unread || counts && !header.vector.includes(position), counts)
+            }
+            Key::Tide(_, tide) => match self.tide_slots.get(&key) {
+                Some(TideSlot::Filled(_)) => (tide > header.tide, true),
+                Some(TideSlot::Sealed(seal)) => (self.terms.contains(&seal.successor), false),
+                None => (false, false),
+            },
+            Key::File(_) => (self.manifest().files().any(|file| file.key() == key), false),
+            _ => (key == Key::Manifest, false),
+        };
+        ensure!(!needed, Manifest, "{key} was deleted while it was still needed");
+        Ok(was_filled)
+    }
+}

@@ -1,0 +1,94 @@
+//! Checking answers.
+
+use std::fmt::Debug;
+
+use tidemark_crdt::{RowKey, RowValue};
+use tidemark_replica::{Answer, Call, Digest, Error, Page, Pull, Scan, Version};
+use tokio::time::Instant;
+use xxhash_rust::xxh3::Xxh3;
+
+use super::{Broken, Oracle, Promise, WriteSet, ensure};
+
+/// What was so when a client sent a call.
+#[derive(Clone)]
+pub(crate) struct Asked {
+    pub at: Instant,
+    pub call: Call,
+    /// All that its session had written or been shown.
+    pub known: WriteSet,
+    /// All that had been reported saved, to anyone.
+    pub saved: WriteSet,
+}
+
+impl Oracle {
+    /// The writes that `version` includes, if the database has ever been in such a state.
+    pub fn writes_at(&self, version: &Version) -> Result<WriteSet, Broken> {
+        let (number, vector) = (version.tide(), version.vector());
+        let Some(tide) = self.tide(number).map(|tide| &tide.header.vector) else {
+            let detail = format!("a read reports tide {number}, which does not exist");
+            return Err(Broken { promise: Promise::Tides, detail });
+        };
+        let same_logs = vector.next_log == tide.next_log && vector.logs.keys().eq(tide.logs.keys());
+        let own: Vec<_> = vector.logs.iter().filter(|(log, seq)| tide.logs[log] != **seq).collect();
+        let is_true = same_logs && own.len() <= 1 && vector.descends_from(tide);
+        ensure!(is_true, Tides, "a read reports {vector:?}, but tide {number} has {tide:?}");
+        for (log, &seq) in own {
+            let stored = self.logs.get(log).map_or(0, |log| log.segments.len());
+            ensure!(seq <= stored as u64, Saved, "a read shows {log}/{seq}, which is not saved");
+        }
+        Ok(self.writes_where(|write| vector.includes(write.position)))
+    }
+
+    /// Checks that `answer` is new enough, and is what `expect` makes of the writes in its version.
+    /// Returns those.
+    pub fn check_read<T: PartialEq + Debug>(
+        &mut self,
+        asked: &Asked,
+        answer: &Answer<T>,
+        expect: impl FnOnce(&Self, &WriteSet) -> T,
+    ) -> Result<WriteSet, Broken> {
+        let (shown, tide) = (self.writes_at(&answer.version)?, answer.version.tide());
+        if let Some(id) = asked.known.missing_from(&shown) {
+            ensure!(false, Session, "a read at tide {tide} lacks write {id}");
+        }
+        if asked.call.pull == Pull::Strong {
+            let missed = asked.saved.missing_from(&shown);
+            ensure!(missed.is_none(), Strong, "a read at tide {tide} lacks write {missed:?}");
+            self.tally.strong_answers += 1;
+        }
+        let (got, expected) = (&answer.value, expect(self, &shown));
+        ensure!(*got == expected, Answer, "at tide {tide}\n  got {got:?}\n  not {expected:?}");
+        self.tally.answers += 1;
+        Ok(shown)
+    }
+
+    /// Most errors are fair while there are faults. These are not.
+    pub fn check_error(&self, error: &Error) -> Result<(), Broken> {
+        let fair = match error {
+            Error::Invalid(_) | Error::NoSuchRow(_) => false,
+            Error::Corrupt(_) => self.damage_done,
+            _ => true,
+        };
+        ensure!(fair, Available, "a good call was told: {error}");
+        Ok(())
+    }
+
+    pub fn page(&self, scan: &Scan, writes: &WriteSet) -> Page {
+        let wanted = |key: &&RowKey| {
+            key.as_bytes().starts_with(scan.prefix.as_bytes()) && Some(*key) > scan.after.as_ref()
+        };
+        let mut found = self.row_keys().filter(wanted).filter_map(|key| self.row(key, writes));
+        let rows: Vec<_> = found.by_ref().take(scan.limit).collect();
+        let next = found.next().and(rows.last()).map(|last| last.key.clone());
+        Page { rows, next }
+    }
+}
+
+pub(crate) fn expect_digest(oracle: &Oracle, writes: &WriteSet) -> Digest {
+    let (mut hasher, mut rows) = (Xxh3::new(), 0);
+    for row in oracle.rows(writes) {
+        hasher.update(&postcard::to_stdvec::<RowValue>(&row).expect("a vector takes any bytes"));
+        rows += 1;
+    }
+    Digest { digest: format!("{:032x}", hasher.digest128()), rows }
+}

@@ -1,0 +1,222 @@
+//! Writes: what was sent, what its client was told, and what became of it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_bucket::format::Header;
+use tidemark_crdt::{Change, Op, Position, RowKey, TideNo, Write};
+use tidemark_replica::{Error, Outcome, Saved, WriteError};
+use tokio::time::Instant;
+
+use super::rows::Event;
+use super::{Asked, Broken, Oracle, Promise, ensure};
+
+/// A replica cannot tell a shorter freeze from being busy, so a write may wait this long unnoticed.
+const UNNOTICED_FREEZE: Duration = Duration::from_secs(2);
+
+pub(crate) type WriteId = usize;
+
+/// Some of the writes.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct WriteSet(Vec<bool>);
+
+impl WriteSet {
+    pub fn contains(&self, id: WriteId) -> bool {
+        self.0.get(id).is_some_and(|&contained| contained)
+    }
+
+    fn ids(&self) -> impl Iterator<Item = WriteId> {
+        (0..self.0.len()).filter(|&id| self.0[id])
+    }
+
+    /// One that is here and not in `other`.
+    pub fn missing_from(&self, other: &Self) -> Option<WriteId> {
+        self.ids().find(|&id| !other.contains(id))
+    }
+
+    fn with(mut self, id: WriteId) -> Self {
+        self.0.resize(self.0.len().max(id + 1), false);
+        self.0[id] = true;
+        self
+    }
+}
+
+pub(super) struct Sent {
+    ops: Vec<Op>,
+    if_exists: bool,
+    asked: Asked,
+    /// When the replica first looked at it.
+    arrived: Option<Instant>,
+    told: Option<Told>,
+    pub counted: Option<Counted>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Told {
+    Saved,
+    Refused,
+}
+
+/// A write that is in a log, with no gap or seal before it. Nothing may stop it from appearing.
+pub(super) struct Counted {
+    pub position: Position,
+    write: Arc<Write>,
+    past: Arc<WriteSet>,
+}
+
+impl Oracle {
+    /// Gives a write its id, and returns that with the operations to send.
+    ///
+    /// The id travels as a last operation, on a counter that is never deleted. So a write that is
+    /// lost or doubled changes the database, even if its own rows have been deleted since.
+    pub fn send(&mut self, mut ops: Vec<Op>, if_exists: bool, asked: Asked) -> (WriteId, Vec<Op>) {
+        let (id, row) = (self.sent.len(), RowKey::new("ids", "sum").expect("it is a good key"));
+        ops.push(Op { row, change: Change::Incr { field: "ids".into(), by: id as i64 + 1 } });
+        let sent =
+            Sent { ops: ops.clone(), if_exists, asked, arrived: None, told: None, counted: None };
+        self.sent.push(sent);
+        (id, ops)
+    }
+
+    pub fn arrived(&mut self, id: WriteId) {
+        self.sent[id].arrived = Some(Instant::now());
+    }
+
+    pub(super) fn writes_where(&self, is_in: impl Fn(&Counted) -> bool) -> WriteSet {
+        WriteSet(self.sent.iter().map(|sent| sent.counted.as_ref().is_some_and(&is_in)).collect())
+    }
+
+    /// The writes that count.
+    pub fn counted(&self) -> WriteSet {
+        self.writes_where(|_| true)
+    }
+
+    /// The writes that have been reported saved.
+    pub fn saved(&self) -> WriteSet {
+        WriteSet(self.sent.iter().map(|sent| sent.told == Some(Told::Saved)).collect())
+    }
+
+    /// The writes in the tides up to `tide`, if there is such a tide.
+    pub fn writes_up_to(&self, tide: TideNo) -> Option<WriteSet> {
+        let vector = &self.tide(tide)?.header.vector;
+        Some(self.writes_where(|write| vector.includes(write.position)))
+    }
+
+    /// Takes in the next write of a log.
+    pub(super) fn count(&mut self, position: Position, write: Arc<Write>) -> Result<(), Broken> {
+        let id = self.identify(&write)?;
+        let sent = &self.sent[id];
+        ensure!(sent.counted.is_none(), Saved, "write {id} is stored again, at {position:?}");
+        ensure!(sent.told != Some(Told::Refused), Refused, "write {id} is at {position:?}");
+
+        let past = Arc::new(self.check_stamp(id, position, &write)?);
+        if let Some(unseen) = sent.asked.known.missing_from(&past) {
+            ensure!(false, Session, "write {id} has not seen {unseen}, which its session has");
+        }
+        for Op { row, .. } in write.ops.iter().filter(|_| sent.if_exists) {
+            ensure!(self.row(row, &past).is_some(), IfExists, "write {id} did not see {row:?}");
+        }
+
+        for (index, op) in write.ops.iter().enumerate() {
+            let event = Event::new(id, index, position.log, write.clone(), past.clone());
+            self.events.entry(op.row.clone()).or_default().push(event);
+        }
+        let segments = &mut self.logs.entry(position.log).or_default().segments;
+        segments.last_mut().expect("its segment counts").push(id);
+        self.sent[id].counted = Some(Counted { position, write, past });
+        self.tally.saved_unknowingly += 1;
+        Ok(())
+    }
+
+    fn identify(&self, write: &Write) -> Result<WriteId, Broken> {
+        let id = match write.ops.last() {
+            Some(Op { change: Change::Incr { by, .. }, .. }) => usize::try_from(by - 1).ok(),
+            _ => None,
+        };
+        let was_sent = |&id: &WriteId| self.sent.get(id).is_some_and(|sent| sent.ops == write.ops);
+        id.filter(was_sent).ok_or_else(|| Broken {
+            promise: Promise::Saved,
+            detail: format!("nobody sent {write:?}"),
+        })
+    }
+
+    /// Returns the write's causal past.
+    fn check_stamp(&self, id: WriteId, at: Position, write: &Write) -> Result<WriteSet, Broken> {
+        let (Sent { asked, arrived, if_exists, .. }, seen) = (&self.sent[id], write.seen);
+        // Only catching up with a session, or fetching rows, may come between arrival and stamp.
+        let may_wait = *if_exists || asked.call.session.is_some();
+        let wait = if may_wait { asked.call.timeout } else { Duration::ZERO };
+        let latest = arrived.map(|arrived| arrived.min(asked.at + UNNOTICED_FREEZE) + wait);
+        let Some(tide) = self.tide(seen).filter(|tide| Some(tide.stored) <= latest) else {
+            let detail = format!("write {id} has seen tide {seen}, from after it arrived");
+            return Err(Broken { promise: Promise::Stamp, detail });
+        };
+
+        let in_tides = |other: &Counted| tide.header.vector.includes(other.position);
+        let in_log = |other: &Counted| other.position.log == at.log;
+        let outranks = self.writes_where(|other| match (in_log(other), in_tides(other)) {
+            (true, _) => other.write.timestamp > write.timestamp,
+            (false, seen) => seen && other.write.timestamp >= write.timestamp,
+        });
+        if let Some(other) = outranks.ids().next() {
+            ensure!(false, Stamp, "write {id} has seen {other}, and is not stamped above it");
+        }
+        Ok(self.writes_where(|other| in_tides(other) || in_log(other)))
+    }
+
+    /// Takes in that write `id` is in the tide `this`, which follows `last`.
+    pub(super) fn gathered(&self, id: WriteId, last: &Header, this: &Header) -> Result<(), Broken> {
+        let counted = self.sent[id].counted.as_ref().expect("only what counts is gathered");
+        let (Write { seen, timestamp, .. }, mark) = (&*counted.write, last.tidemark);
+        ensure!(*seen >= mark, Tidemark, "it stood at {mark}, but write {id} has seen only {seen}");
+        ensure!(*timestamp <= this.highest, Stamp, "tide {} forgets that of {id}", this.tide);
+        Ok(())
+    }
+
+    /// Takes in the answer to a write. If it is saved, returns all that its session now knows of.
+    pub fn answered(
+        &mut self,
+        id: WriteId,
+        answer: &Result<Saved, WriteError>,
+    ) -> Result<Option<WriteSet>, Broken> {
+        let counted = self.sent[id].counted.as_ref();
+        let at = counted.map(|counted| counted.position);
+        match answer {
+            Ok(Saved { position, .. }) => {
+                ensure!(at == Some(*position), Saved, "write {id} is at {at:?}, not {position:?}");
+                let known = counted.map(|counted| WriteSet::clone(&counted.past).with(id));
+                self.sent[id].told = Some(Told::Saved);
+                self.tally.saved += 1;
+                self.tally.saved_unknowingly -= 1;
+                return Ok(known);
+            }
+            Err(WriteError { outcome: Outcome::Refused, error }) => {
+                ensure!(at.is_none(), Refused, "write {id} is at {at:?}, and was told: {error}");
+                self.sent[id].told = Some(Told::Refused);
+                self.tally.refused += 1;
+                self.check_refusal(id, error)?;
+            }
+            Err(WriteError { error, .. }) => self.check_error(error)?,
+        }
+        Ok(None)
+    }
+
+    /// A refused write has no stamp to judge it by. But a row must exist for it if its session has
+    /// seen the row, and nothing that the session has not seen could have taken it away.
+    fn check_refusal(&self, id: WriteId, error: &Error) -> Result<(), Broken> {
+        let Error::NoSuchRow(row) = error else { return self.check_error(error) };
+        let Sent { if_exists, asked: Asked { known, .. }, .. } = &self.sent[id];
+        let takes_away = |op: &Op| {
+            let change = &op.change;
+            op.row == *row
+                && matches!(change, Change::Delete | Change::Unset { .. } | Change::Remove { .. })
+        };
+        let threatened = self.sent.iter().enumerate().any(|(other, sent)| {
+            let may_count = sent.arrived.is_some() && sent.told != Some(Told::Refused);
+            may_count && !known.contains(other) && sent.ops.iter().any(takes_away)
+        });
+        let fair = *if_exists && (threatened || self.row(row, known).is_none());
+        ensure!(fair, IfExists, "write {id} was refused, though {row:?} exists");
+        Ok(())
+    }
+}

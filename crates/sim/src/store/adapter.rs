@@ -1,0 +1,132 @@
+//! The `ObjectStore` interface, over anything that answers a [`Request`].
+
+use std::fmt;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
+use object_store::path::Path;
+use object_store::{
+    CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload,
+    ObjectMeta, ObjectStore, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult,
+    Result,
+};
+use tidemark_bucket::Key;
+
+use super::objects::{Object, Request, Response};
+
+pub(crate) trait Backend: Send + Sync + 'static {
+    fn send(&self, request: Request) -> impl Future<Output = Response> + Send;
+}
+
+pub(crate) struct Adapter<B>(pub Arc<B>);
+
+impl<B> fmt::Display for Adapter<B> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a simulated store")
+    }
+}
+
+impl<B> fmt::Debug for Adapter<B> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+#[async_trait]
+impl<B: Backend> ObjectStore for Adapter<B> {
+    async fn put_opts(&self, at: &Path, body: PutPayload, opts: PutOptions) -> Result<PutResult> {
+        let creating = opts.mode == PutMode::Create;
+        let request = Request::Put { key: key_at(at), bytes: body.into(), mode: opts.mode };
+        let (path, source) = (at.to_string(), "the condition does not hold".into());
+        match self.0.send(request).await {
+            Response::Stored { tag } => {
+                let e_tag = Some(tag.to_string());
+                Ok(PutResult { e_tag, version: None, extensions: Default::default() })
+            }
+            Response::Conflict if creating => Err(Error::AlreadyExists { path, source }),
+            Response::Conflict => Err(Error::Precondition { path, source }),
+            other => Err(failure(other)),
+        }
+    }
+
+    async fn get_opts(&self, at: &Path, options: GetOptions) -> Result<GetResult> {
+        let GetOptions { range, if_none_match, .. } = options;
+        let request = Request::Get { key: key_at(at), range: range.clone(), if_none_match };
+        let Object { bytes, tag } = match self.0.send(request).await {
+            Response::Found(object) => object,
+            Response::Missing => Err(Error::NotFound { path: at.to_string(), source: "".into() })?,
+            Response::Unchanged => {
+                Err(Error::NotModified { path: at.to_string(), source: "".into() })?
+            }
+            other => Err(failure(other))?,
+        };
+        let size = bytes.len() as u64;
+        let range = range.map_or(Ok(0..size), |range| range.as_range(size)).map_err(failure)?;
+        let body = bytes.slice(range.start as usize..range.end as usize);
+        Ok(GetResult {
+            payload: GetResultPayload::Stream(stream::iter([Ok(body)]).boxed()),
+            meta: ObjectMeta { e_tag: Some(tag.to_string()), ..describe(at.clone(), size) },
+            range,
+            attributes: Default::default(),
+            extensions: Default::default(),
+        })
+    }
+
+    fn delete_stream(
+        &self,
+        paths: BoxStream<'static, Result<Path>>,
+    ) -> BoxStream<'static, Result<Path>> {
+        let backend = self.0.clone();
+        let delete = async move {
+            let paths: Vec<_> = paths.try_collect().await?;
+            match backend.send(Request::Delete(paths.iter().map(key_at).collect())).await {
+                Response::Deleted => Ok(stream::iter(paths).map(Ok)),
+                other => Err(failure(other)),
+            }
+        };
+        delete.boxed().try_flatten_stream().boxed()
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        let backend = self.0.clone();
+        let request = Request::List(prefix.map_or(String::new(), |prefix| format!("{prefix}/")));
+        let entry = |(key, size): (Key, u64)| Ok(describe(key.to_string().into(), size));
+        let list = async move {
+            match backend.send(request).await {
+                Response::Listed(objects) => Ok(stream::iter(objects).map(entry)),
+                other => Err(failure(other)),
+            }
+        };
+        list.boxed().try_flatten_stream().boxed()
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        _: &Path,
+        _: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        unreachable!("Tidemark stores each object with one request")
+    }
+
+    async fn list_with_delimiter(&self, _: Option<&Path>) -> Result<ListResult> {
+        unreachable!("Tidemark lists only whole folders")
+    }
+
+    async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
+        unreachable!("Tidemark copies nothing")
+    }
+}
+
+fn key_at(path: &Path) -> Key {
+    Key::parse(path.as_ref()).expect("Tidemark uses only its own keys")
+}
+
+fn describe(location: Path, size: u64) -> ObjectMeta {
+    ObjectMeta { location, last_modified: Default::default(), size, e_tag: None, version: None }
+}
+
+fn failure(why: impl ToString) -> Error {
+    Error::Generic { store: "simulated", source: why.to_string().into() }
+}

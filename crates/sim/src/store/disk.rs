@@ -1,0 +1,54 @@
+//! A node's disk.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use super::adapter::Backend;
+use super::objects::Response;
+use super::{Damage, Objects, Request};
+use crate::Dice;
+
+pub(crate) struct Disk {
+    dice: Dice,
+    pub files: Mutex<Objects>,
+    full: AtomicBool,
+}
+
+impl Disk {
+    pub fn new(dice: Dice) -> Self {
+        Self { dice, files: Mutex::default(), full: AtomicBool::new(false) }
+    }
+
+    pub fn set_full(&self, full: bool) {
+        self.full.store(full, Ordering::Relaxed);
+    }
+
+    /// Damages or loses about this `share` of the files, as a power cut does to what was never
+    /// synced.
+    pub fn damage(&self, share: f64) {
+        self.files.lock().0.retain(|_, file| {
+            if !self.dice.chance(share) {
+                return true;
+            }
+            Damage::any(&self.dice).inflict(&mut file.bytes, &self.dice);
+            self.dice.chance(0.8)
+        });
+    }
+}
+
+impl Backend for Disk {
+    async fn send(&self, request: Request) -> Response {
+        let slowest = if self.dice.chance(0.02) { 100 } else { 3 };
+        sleep(self.dice.millis(1..=slowest)).await;
+        let response = match request {
+            Request::Put { .. } if self.full.load(Ordering::Relaxed) => {
+                Response::Failed("no space left on device")
+            }
+            _ => self.files.lock().apply(&request),
+        };
+        tracing::trace!("disk: {request} → {response}");
+        response
+    }
+}

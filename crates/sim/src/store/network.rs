@@ -1,0 +1,246 @@
+//! The bucket, and the way there and back.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use tidemark_bucket::format::Seal;
+use tidemark_bucket::{Host, Key, Nonce};
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{sleep, timeout};
+
+use super::adapter::Backend;
+use super::objects::{Object, Response};
+use super::weather::Mishap;
+use super::{Cut, Damage, Objects, Request, Weather};
+use crate::Dice;
+use crate::machine::Process;
+use crate::oracle::Referee;
+
+const RESET: Response = Response::Failed("connection reset");
+
+pub(crate) struct Network {
+    /// Carries the requests, so that they go on when their senders do not.
+    carrier: Arc<Process>,
+    referee: Arc<Referee>,
+    dice: Dice,
+    pub objects: Mutex<Objects>,
+    pub weather: Mutex<Weather>,
+    /// Delayed writes, each waiting for its key to change.
+    ambushes: Mutex<BTreeMap<Key, Vec<oneshot::Sender<()>>>>,
+    /// What the objects that are now damaged held before.
+    pristine: Mutex<BTreeMap<Key, Object>>,
+    healed: Notify,
+}
+
+impl Network {
+    pub fn new(carrier: Arc<Process>, referee: Arc<Referee>, dice: Dice) -> Self {
+        Self {
+            carrier,
+            referee,
+            dice,
+            objects: Mutex::default(),
+            weather: Mutex::default(),
+            ambushes: Mutex::default(),
+            pristine: Mutex::default(),
+            healed: Notify::new(),
+        }
+    }
+
+    /// Ends the bad weather. Whatever is delayed lands now.
+    pub fn calm(&self) {
+        *self.weather.lock() = Weather::default();
+        self.ambushes.lock().clear();
+        self.healed.notify_waiters();
+    }
+
+    /// Damages a stored object, as a failing disk in the store would.
+    pub fn damage(&self, key: Key, damage: Damage) {
+        if let Some(object) = self.objects.lock().0.get_mut(&key) {
+            tracing::info!("FAULT: {key} suffers a {damage:?}");
+            self.pristine.lock().entry(key).or_insert_with(|| object.clone());
+            damage.inflict(&mut object.bytes, &self.dice);
+        }
+    }
+
+    /// Undoes the damage that nobody has mended or swept.
+    pub fn restore(&self) {
+        let mut objects = self.objects.lock();
+        for (key, pristine) in std::mem::take(&mut *self.pristine.lock()) {
+            if let Some(object) = objects.0.get_mut(&key).filter(|it| it.tag == pristine.tag) {
+                tracing::info!("{key} is restored");
+                *object = pristine;
+            }
+        }
+    }
+
+    /// Lets `request` take effect.
+    pub fn land(&self, sender: &Arc<Process>, request: &Request) -> Response {
+        let response = self.objects.lock().apply(request);
+        if request.is_write() {
+            tracing::debug!("{}: {request} → {response}", sender.name);
+        } else {
+            tracing::trace!("{}: {request} → {response}", sender.name);
+        }
+        match (request, &response) {
+            (Request::Put { key, bytes, .. }, Response::Stored { .. }) => {
+                let objects = self.objects.lock();
+                self.referee.check(|oracle| oracle.stored(*key, bytes, sender, &objects));
+                self.ambushes.lock().remove(key);
+            }
+            (Request::Delete(keys), _) => keys.iter().for_each(|&key| self.on_deleted(key)),
+            _ => {}
+        }
+        response
+    }
+
+    fn on_deleted(&self, key: Key) {
+        self.ambushes.lock().remove(&key);
+        let false_seal = self.weather.lock().false_seal;
+        let was_filled = self.referee.check(|oracle| oracle.deleted(key));
+        if was_filled == Some(true) && self.dice.chance(false_seal) {
+            let successor = Nonce(self.dice.bits());
+            let seal = if let Key::Tide(..) = key { Seal { successor } } else { Seal::FINAL };
+            self.land(&self.carrier, &Request::seal(key, seal));
+        }
+    }
+
+    /// Waits a long time, or for the worst moment: a delayed PUT lands just after its slot is swept,
+    /// and a delayed DELETE just after its key is written again.
+    async fn delay(&self, request: &Request) {
+        let target = match request {
+            Request::Put { key, .. } => Some(*key),
+            Request::Delete(keys) => Some(self.dice.pick(keys)),
+            Request::Get { .. } | Request::List(_) => None,
+        };
+        if let Some(key) = target.filter(|_| self.dice.chance(0.5)) {
+            let (spring, sprung) = oneshot::channel();
+            self.ambushes.lock().entry(key).or_default().push(spring);
+            sprung.await.ok();
+        } else {
+            self.dawdle().await;
+        }
+    }
+
+    async fn dawdle(&self) {
+        timeout(self.dice.long_or_short(), self.healed.notified()).await.ok();
+    }
+
+    /// Takes `request` to the bucket, and its answer back. Dropping `reply` is a silent loss.
+    async fn carry(
+        self: Arc<Self>,
+        sender: Arc<Process>,
+        request: Request,
+        round_trip: Duration,
+        reply: oneshot::Sender<Response>,
+    ) {
+        let one_way = round_trip.as_millis() as u64 / 2;
+        let travel = || sleep(self.dice.millis(one_way..=one_way + one_way / 8 + 1));
+        travel().await;
+        let mishap = self.weather.lock().mishap(&request, &self.dice);
+        if let Some(mishap) = mishap {
+            tracing::debug!("{}: {request} meets with a mishap: {mishap:?}", sender.name);
+        }
+        let land = || self.land(&sender, &request);
+        let mut response = match mishap {
+            Some(Mishap::Unavailable) => Response::Failed("503 slow down"),
+            Some(Mishap::Conflict) => Response::Conflict,
+            Some(Mishap::Late | Mishap::Twice) => {
+                let first = if mishap == Some(Mishap::Twice) { land() } else { RESET };
+                // The sender hears of the first attempt, or else waits for the second.
+                if self.dice.chance(0.6) {
+                    reply.send(first).ok();
+                    self.delay(&request).await;
+                    return drop(land());
+                }
+                self.delay(&request).await;
+                land()
+            }
+            _ => land(),
+        };
+        match (mishap, &mut response) {
+            (Some(Mishap::LostAnswer), _) if self.dice.chance(0.5) => return,
+            (Some(Mishap::LostAnswer), response) => *response = RESET,
+            (Some(Mishap::SlowAnswer), _) => self.dawdle().await,
+            (Some(Mishap::Garbled), Response::Found(object)) => {
+                Damage::any(&self.dice).inflict(&mut object.bytes, &self.dice);
+            }
+            _ => {}
+        }
+        travel().await;
+        reply.send(response).ok();
+    }
+}
+
+/// Freezes a process at the first request that it matches.
+struct Tripwire {
+    matches: Box<dyn FnMut(&Request) -> bool + Send>,
+    /// Whether that request has left by then.
+    sent: bool,
+    tripped: oneshot::Sender<()>,
+}
+
+/// A node's line to the bucket.
+pub(crate) struct Line {
+    round_trip: Duration,
+    pub cut: Mutex<Option<Cut>>,
+    tripwire: Mutex<Option<Tripwire>>,
+}
+
+impl Line {
+    pub fn new(round_trip: Duration) -> Self {
+        Self { round_trip, cut: Mutex::default(), tripwire: Mutex::default() }
+    }
+
+    /// Dropping the receiver takes the tripwire away.
+    pub fn set_tripwire(
+        &self,
+        sent: bool,
+        matches: impl FnMut(&Request) -> bool + Send + 'static,
+    ) -> oneshot::Receiver<()> {
+        let (tripped, receiver) = oneshot::channel();
+        *self.tripwire.lock() = Some(Tripwire { matches: Box::new(matches), sent, tripped });
+        receiver
+    }
+
+    /// If `request` trips the wire, says whether it is to leave all the same.
+    fn trip(&self, request: &Request) -> Option<bool> {
+        let wire = self.tripwire.lock().take_if(|wire| (wire.matches)(request))?;
+        wire.tripped.send(()).ok().map(|()| wire.sent)
+    }
+}
+
+/// One process's connections to the bucket.
+pub(crate) struct Link {
+    pub network: Arc<Network>,
+    pub line: Arc<Line>,
+    pub process: Arc<Process>,
+}
+
+impl Backend for Link {
+    async fn send(&self, request: Request) -> Response {
+        let Self { network, line, process } = self;
+        process.checkpoint().await;
+        if let Some(sent) = line.trip(&request) {
+            tracing::info!("FAULT: frozen just {} {request}", ["before", "after"][sent as usize]);
+            process.freeze_after(0);
+            if !sent {
+                process.checkpoint().await;
+            }
+        }
+        let cut = line.cut.lock().filter(|cut| cut.stops(&request));
+        if let Some(cut) = cut {
+            sleep(if cut.silent { Duration::MAX } else { Duration::from_millis(2) }).await;
+            return RESET;
+        }
+        let (reply, answer) = oneshot::channel();
+        let carry = network.clone().carry(process.clone(), request, line.round_trip, reply);
+        network.carrier.spawn(carry.boxed());
+        match answer.await {
+            Ok(response) => response,
+            Err(_) => std::future::pending().await,
+        }
+    }
+}

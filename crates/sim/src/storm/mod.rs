@@ -1,0 +1,44 @@
+//! The random story: clients write and read while anything may break, and then everything heals.
+//!
+//! Each seed draws only a few kinds of fault. That finds more than drawing from all of them every
+//! time, since a fault that is always present hides the paths that it cuts short.
+
+mod faults;
+mod workload;
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use tracing::Level;
+
+pub use self::workload::Workload;
+use crate::{Broken, Dice, Node, Plan, Promise, Report, World, simulate};
+
+/// A watch may have to move to another replica before it hears of the last changes.
+const WATCH_CATCHES_UP_IN: Duration = Duration::from_secs(10);
+
+/// Runs the storm that `seed` picks.
+pub fn storm(seed: u64, level: Level) -> Report {
+    simulate(seed, Plan::any(&Dice::new(!seed)), level, story)
+}
+
+async fn story(world: &World) -> Result<(), Broken> {
+    let dice = world.dice();
+    let workload = Workload::any(dice);
+    tracing::info!("{workload:?}");
+    let watcher = world.watcher(workload.any_prefix(dice));
+    let clients = workload.start(world);
+    let faults = world.spawn(faults::rage(world.clone()));
+    sleep(dice.millis(6_000..=24_000)).await;
+    drop((faults, clients));
+
+    match dice.below(4) {
+        0 => world.compactors.iter().for_each(Node::kill),
+        1 => {}
+        _ => world.compactors.iter().for_each(Node::start),
+    }
+    world.heal();
+    world.converge().await?;
+    world.within(WATCH_CATCHES_UP_IN, Promise::Watch, || watcher.is_current()).await?;
+    world.sweep().await
+}

@@ -1,0 +1,169 @@
+//! Clients that do anything the interface allows, to few enough rows that they often collide.
+
+use std::time::Duration;
+
+use tidemark_bucket::Task;
+use tidemark_crdt::{Change, Json, Op, RowKey, Text};
+use tidemark_replica::{Pull, Scan};
+use tokio::time::sleep;
+
+use crate::{Client, Dice, Node, World};
+
+const TABLE: &str = "shipments";
+const QUEUE: &str = "queue";
+/// Enough deleted rows side by side for scans to remember the stretch as barren.
+const QUEUE_LENGTH: usize = 600;
+
+/// What the clients do.
+#[derive(Clone, Copy, Debug)]
+pub struct Workload {
+    /// How many sessions there are.
+    pub clients: usize,
+    /// How many rows they choose among.
+    pub rows: usize,
+    /// The longest that a client thinks between two calls.
+    pub longest_pause_ms: u64,
+    /// The share of operations that delete a row.
+    pub deletes: f64,
+    /// The share of calls that go to another replica than the last.
+    pub failovers: f64,
+    /// Whether one more client uses a table as a queue.
+    pub queue: bool,
+}
+
+impl Default for Workload {
+    fn default() -> Self {
+        Self {
+            clients: 4,
+            rows: 30,
+            longest_pause_ms: 200,
+            deletes: 0.05,
+            failovers: 0.1,
+            queue: false,
+        }
+    }
+}
+
+impl Workload {
+    pub(super) fn any(dice: &Dice) -> Self {
+        Self {
+            clients: dice.pick(&[3, 6, 10]),
+            rows: dice.pick(&[2, 8, 40, 100]),
+            longest_pause_ms: dice.pick(&[50, 300, 1_000]),
+            deletes: dice.pick(&[0.02, 0.1, 0.25]),
+            failovers: dice.pick(&[0.02, 0.2, 1.0]),
+            queue: dice.chance(0.02),
+        }
+    }
+
+    /// Starts the clients. Dropping the tasks stops them, and hangs up their calls.
+    pub fn start(self, world: &World) -> Vec<Task<()>> {
+        let clients = (0..self.clients).map(|_| world.spawn(self.work(world.clone())));
+        clients.chain(self.queue.then(|| world.spawn(work_queue(world.clone())))).collect()
+    }
+
+    async fn work(self, world: World) {
+        let (dice, mut client) = (world.dice().fork(), world.client());
+        let mut node = dice.pick(&world.replicas);
+        client.hangs_up = dice.chance(0.5);
+        loop {
+            sleep(dice.millis(1..=self.longest_pause_ms)).await;
+            client.timeout = Duration::from_millis(dice.pick(&[300, 2_000, 2_000, 5_000]));
+            if dice.chance(0.1) {
+                client.forget();
+            }
+            let succeeded = self.call(&mut client, &node, &dice).await;
+            if !succeeded {
+                sleep(dice.millis(50..=400)).await;
+            }
+            if dice.chance(if succeeded { self.failovers } else { 0.7 }) {
+                node = dice.pick(&world.replicas);
+            }
+        }
+    }
+
+    async fn call(&self, client: &mut Client, node: &Node, dice: &Dice) -> bool {
+        let pull = dice.pick(&[Pull::Recent, Pull::Recent, Pull::None, Pull::None, Pull::Strong]);
+        match dice.below(20) {
+            0..9 => client.write(node, self.any_write(dice)).await.is_ok(),
+            9..11 => client.update(node, self.any_write(dice)).await.is_ok(),
+            11..17 => client.read(node, self.any_keys(dice), pull).await.is_ok(),
+            17..19 => client.scan(node, self.any_scan(dice), pull).await.is_ok(),
+            _ => client.digest(node, pull).await.is_ok(),
+        }
+    }
+
+    /// Low numbers come up more often, so that some rows are fought over and others lie cold.
+    fn any_key(&self, dice: &Dice) -> RowKey {
+        let number = dice.below(1 + dice.below(self.rows));
+        RowKey::new(TABLE, &format!("S{number}")).expect("it is a good key")
+    }
+
+    /// One row or several.
+    pub fn any_keys(&self, dice: &Dice) -> Vec<RowKey> {
+        (0..dice.pick(&[1, 1, 3, 8])).map(|_| self.any_key(dice)).collect()
+    }
+
+    pub(super) fn any_prefix(&self, dice: &Dice) -> RowKey {
+        RowKey::prefix(TABLE, dice.pick(&["", "", "S1"])).expect("it is a good prefix")
+    }
+
+    fn any_scan(&self, dice: &Dice) -> Scan {
+        let after = dice.chance(0.5).then(|| self.any_key(dice));
+        Scan { prefix: self.any_prefix(dice), after, limit: dice.pick(&[1, 5, 100]) }
+    }
+
+    /// The operations of one write.
+    pub fn any_write(&self, dice: &Dice) -> Vec<Op> {
+        let mut ops: Vec<Op> = Vec::new();
+        for _ in 0..=dice.below(4) {
+            let op = Op { row: self.any_key(dice), change: self.any_change(dice) };
+            // A write may not both delete a row and change it.
+            let deletes = |op: &Op| op.change == Change::Delete;
+            if ops.iter().all(|other| other.row != op.row || deletes(other) == deletes(&op)) {
+                ops.push(op);
+            }
+        }
+        ops
+    }
+
+    fn any_change(&self, dice: &Dice) -> Change {
+        if dice.chance(self.deletes) {
+            return Change::Delete;
+        }
+        let field = Text::from(dice.pick(&["a", "a", "b"]));
+        let member = Text::from(dice.pick(&["x", "y"]));
+        match dice.below(10) {
+            0..3 => Change::Set { field, value: Json::of(&dice.bits()).expect("it is a number") },
+            3 => Change::Unset { field },
+            4..6 => Change::Incr { field, by: dice.pick(&[-1, 0, 1, 7, i64::MAX]) },
+            6..8 => Change::Add { field, member },
+            _ => Change::Remove { field, member },
+        }
+    }
+}
+
+/// Fills a table, empties it, and then keeps scanning it while a few rows come and go.
+async fn work_queue(world: World) {
+    let (dice, mut client) = (world.dice().fork(), world.client());
+    let op = |number: usize, change: &Change| Op {
+        row: RowKey::new(QUEUE, &format!("{number:03}")).expect("it is a good key"),
+        change: change.clone(),
+    };
+    let changes = [Change::Incr { field: "tries".into(), by: 1 }, Change::Delete];
+    for change in &changes {
+        let ops: Vec<_> = (0..QUEUE_LENGTH).map(|number| op(number, change)).collect();
+        while client.write(&dice.pick(&world.replicas), ops.clone()).await.is_err() {
+            sleep(Duration::from_millis(300)).await;
+        }
+    }
+    let prefix = RowKey::prefix(QUEUE, "").expect("it is a good prefix");
+    loop {
+        sleep(dice.millis(100..=500)).await;
+        let node = dice.pick(&world.replicas);
+        let scan = Scan { prefix: prefix.clone(), after: None, limit: 10 };
+        client.scan(&node, scan.clone(), Pull::None).await.ok();
+        client.write(&node, vec![op(dice.below(QUEUE_LENGTH), &dice.pick(&changes))]).await.ok();
+        client.scan(&node, scan, Pull::None).await.ok();
+    }
+}

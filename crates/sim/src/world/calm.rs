@@ -1,0 +1,128 @@
+//! How a story ends: heal everything, demand convergence, and then demand a clean bucket.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use tidemark_bucket::Key;
+use tidemark_bucket::format::Seal;
+use tidemark_replica::{Hold, Pull};
+use tokio::time::sleep;
+
+use super::{Node, World};
+use crate::oracle::ensure;
+use crate::{Broken, Promise, Region, ReplicaPlan};
+
+const CONVERGENCE: Duration = Duration::from_secs(10);
+/// Beyond what the settings call for, compacting and sweeping get this long.
+const TIDYING: Duration = Duration::from_secs(60);
+
+impl World {
+    /// Heals, converges and sweeps. Writes must have stopped.
+    pub async fn settle(&self) -> Result<(), Broken> {
+        self.heal();
+        self.converge().await?;
+        self.sweep().await
+    }
+
+    /// Ends every fault, and starts the replicas that are down. Dead compactors stay dead.
+    pub fn heal(&self) {
+        tracing::info!("everything heals");
+        self.stage.network.calm();
+        self.restore_damaged_objects();
+        for node in self.nodes() {
+            node.reconnect();
+            node.thaw();
+        }
+        for replica in &self.replicas {
+            replica.set_disk_full(false);
+            replica.start();
+        }
+    }
+
+    /// Demands that in 10 s every replica takes writes, and shows every write there has been.
+    pub async fn converge(&self) -> Result<(), Broken> {
+        sleep(CONVERGENCE).await;
+        for replica in &self.replicas {
+            ensure!(replica.is_ready(), Convergence, "{} takes no writes", replica.name());
+        }
+        try_join_all(self.replicas.iter().map(|it| self.shows_everything(it, Pull::None))).await?;
+        try_join_all(self.replicas.iter().map(|it| self.shows_everything(it, Pull::Strong)))
+            .await?;
+        Ok(())
+    }
+
+    /// Demands that a new session at `replica` is shown every write that is in the bucket.
+    pub async fn shows_everything(&self, replica: &Node, pull: Pull) -> Result<(), Broken> {
+        let (name, mut client) = (replica.name(), self.client());
+        let everything = self.stage.referee.oracle().counted();
+        if let Err(error) = client.digest(replica, pull).await {
+            ensure!(false, Convergence, "a {pull:?} digest at {name} fails: {error:?}");
+        }
+        let missing = everything.missing_from(&client.known);
+        ensure!(missing.is_none(), Convergence, "{name} does not show write {missing:?}");
+        Ok(())
+    }
+
+    /// Demands that with a compactor running, the bucket comes down to the live rows, and that a
+    /// newcomer finds them all there.
+    pub async fn sweep(&self) -> Result<(), Broken> {
+        if self.compactors.iter().all(|node| node.compactor_status().is_none()) {
+            self.compactors.iter().take(1).for_each(Node::start);
+        }
+        let settings = self.plan().settings;
+        let limit = TIDYING + 2 * (settings.retire_after + settings.keep);
+        self.within(limit, Promise::Bounded, || self.is_compact()).await?;
+
+        // An idle cluster still writes heartbeats, so only what is here by now has to go.
+        let mut suspects = self.objects();
+        let is_clean = || {
+            suspects.retain(|&key| self.stage.network.objects.lock().contains(key));
+            let garbage = suspects.iter().find(|&&key| !self.may_stay(key));
+            garbage.map_or(Ok(()), |key| Err(format!("{key} is still in the bucket")))
+        };
+        self.within(limit, Promise::Bounded, is_clean).await?;
+
+        let plan = ReplicaPlan::roomy(Region::UsEast, Hold::Hot);
+        let newcomer = Node::new(&self.stage, "newcomer".into(), Some(plan));
+        newcomer.start();
+        let is_up = || newcomer.replica_status().map(drop).ok_or("a newcomer is not up".into());
+        self.within(CONVERGENCE, Promise::Convergence, is_up).await?;
+        self.shows_everything(&newcomer, Pull::Recent).await?;
+        newcomer.kill();
+        Ok(())
+    }
+
+    /// Whether only the living have logs, and the snapshot is the live rows as bare values.
+    fn is_compact(&self) -> Result<(), String> {
+        let oracle = self.stage.referee.oracle();
+        let (manifest, everything) = (oracle.manifest(), oracle.counted());
+        let logs = manifest.header.owners.len();
+        if logs != self.replicas.len() {
+            return Err(format!("{logs} logs are live"));
+        }
+        let folded = oracle.writes_up_to(manifest.header.tide).unwrap_or_default();
+        if let Some(write) = everything.missing_from(&folded) {
+            return Err(format!("write {write} is not in the snapshot"));
+        }
+        if let Some(file) = manifest.files().find(|file| file.meta.unsettled > 0) {
+            return Err(format!("{} still holds metadata", file.key()));
+        }
+        let stored: usize = manifest.files().map(|file| file.meta.rows as usize).sum();
+        match oracle.rows(&everything).count() {
+            live if live == stored => Ok(()),
+            live => Err(format!("the snapshot stores {stored} rows for {live} that exist")),
+        }
+    }
+
+    fn may_stay(&self, key: Key) -> bool {
+        let is_seal = self.stage.network.objects.lock().size_of(key) == Some(Seal::SIZE);
+        let oracle = self.stage.referee.oracle();
+        match key {
+            Key::Manifest => true,
+            Key::File(_) => oracle.manifest().files().any(|file| file.key() == key),
+            Key::Tide(..) => is_seal,
+            Key::Segment(position) => is_seal && oracle.may_leave_seal(position),
+            _ => false,
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! A cluster to tell a story in.
+//!
+//! A story starts, freezes, cuts off and kills [`Node`]s, and talks to them through [`Client`]s and
+//! [`Watcher`]s. It need not check what they are told: the oracle sees every answer. `calm` is how
+//! stories end, with everything healed, converged and swept.
+
+mod calm;
+mod client;
+mod node;
+mod watcher;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use object_store::PutMode;
+use tidemark_bucket::format::{Header, Manifest, Seal};
+use tidemark_bucket::{Key, Nonce, Task};
+use tidemark_crdt::LogId;
+use tokio::time::{Instant, sleep};
+
+pub use self::client::Client;
+pub use self::node::Node;
+pub use self::watcher::Watcher;
+use crate::machine::{Process, Scheduler, WallClock};
+use crate::oracle::Referee;
+use crate::store::Network;
+use crate::{Broken, Damage, Dice, Plan, Promise, Request, Tally, Weather, trace};
+
+/// What all of a world's nodes and clients share.
+struct Stage {
+    plan: Plan,
+    dice: Dice,
+    scheduler: Arc<Scheduler>,
+    referee: Arc<Referee>,
+    network: Arc<Network>,
+    /// Runs the simulator's own tasks, and never fails.
+    simulator: Arc<Process>,
+}
+
+/// A bucket, and the nodes around it. Clones share it.
+#[derive(Clone)]
+pub struct World {
+    stage: Arc<Stage>,
+    /// The replicas, in the order of the plan.
+    pub replicas: Vec<Node>,
+    /// The compactors.
+    pub compactors: Vec<Node>,
+}
+
+impl World {
+    /// Creates the database, and starts every node.
+    pub(crate) fn new(
+        plan: Plan,
+        dice: Dice,
+        scheduler: Arc<Scheduler>,
+        referee: Arc<Referee>,
+    ) -> Self {
+        let simulator = Process::start("·", scheduler.clone(), WallClock::new(), dice.fork());
+        let network = Arc::new(Network::new(simulator.clone(), referee.clone(), dice.fork()));
+        let bytes = Manifest::new(Nonce(dice.bits()), Nonce(dice.bits()), plan.settings).encode();
+        network
+            .land(&simulator, &Request::Put { key: Key::Manifest, bytes, mode: PutMode::Create });
+
+        let stage = Arc::new(Stage { plan, dice, scheduler, referee, network, simulator });
+        let replica = |(at, &plan)| Node::new(&stage, format!("replica-{at}"), Some(plan));
+        let compactor = |at| Node::new(&stage, format!("compactor-{at}"), None);
+        let world = Self {
+            replicas: stage.plan.replicas.iter().enumerate().map(replica).collect(),
+            compactors: (0..stage.plan.compactors).map(compactor).collect(),
+            stage,
+        };
+        world.nodes().for_each(Node::start);
+        world
+    }
+
+    /// How it was set up.
+    pub fn plan(&self) -> &Plan {
+        &self.stage.plan
+    }
+
+    /// For a story's own choices.
+    pub fn dice(&self) -> &Dice {
+        &self.stage.dice
+    }
+
+    /// Every node.
+    pub fn nodes(&self) -> impl Iterator<Item = &Node> {
+        self.replicas.iter().chain(&self.compactors)
+    }
+
+    /// Runs `work` beside the story, until the task is dropped.
+    pub fn spawn<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
+        self.stage.simulator.env().spawn(work)
+    }
+
+    /// Waits until `holds`. If that takes longer than `limit`, `promise` is broken.
+    pub async fn within(
+        &self,
+        limit: Duration,
+        promise: Promise,
+        mut holds: impl FnMut() -> Result<(), String>,
+    ) -> Result<(), Broken> {
+        let deadline = Instant::now() + limit;
+        while let Err(why) = holds() {
+            if Instant::now() >= deadline {
+                return Err(Broken { promise, detail: format!("after {limit:?}, {why}") });
+            }
+            sleep((limit / 200).min(deadline - Instant::now())).await;
+        }
+        Ok(())
+    }
+
+    /// Sets how often requests meet with mishaps.
+    pub fn set_weather(&self, weather: Weather) {
+        tracing::info!("{weather:?}");
+        self.stage.referee.oracle().damage_done |= weather.garbled > 0.0;
+        *self.stage.network.weather.lock() = weather;
+    }
+
+    /// Damages an object in the bucket.
+    pub fn damage(&self, key: Key, damage: Damage) {
+        self.stage.referee.oracle().damage_done = true;
+        self.stage.network.damage(key, damage);
+    }
+
+    /// Undoes the damage to the bucket, as an operator with a backup would.
+    pub fn restore_damaged_objects(&self) {
+        self.stage.network.restore();
+    }
+
+    /// Seals a replica's log from outside, as a gatherer that thinks it overdue does.
+    pub fn seal(&self, log: LogId) {
+        tracing::info!("FAULT: log {log} is sealed");
+        let key = self.stage.referee.oracle().end_of(log);
+        self.stage.network.land(&self.stage.simulator, &Request::seal(key, Seal::FINAL));
+    }
+
+    /// What is in the bucket.
+    pub fn objects(&self) -> Vec<Key> {
+        self.stage.network.objects.lock().keys()
+    }
+
+    /// The manifest.
+    pub fn manifest(&self) -> Arc<Manifest> {
+        self.stage.referee.oracle().manifest().clone()
+    }
+
+    /// The header of the newest tide.
+    pub fn newest_tide(&self) -> Arc<Header> {
+        self.stage.referee.oracle().newest_tide().clone()
+    }
+
+    /// How much has happened so far.
+    pub fn tally(&self) -> Tally {
+        self.stage.referee.oracle().tally
+    }
+
+    /// How many alarms the nodes have raised.
+    pub fn alarms(&self) -> u64 {
+        trace::alarms()
+    }
+}

@@ -1,0 +1,267 @@
+//! A machine that runs a replica or a compactor, one life after another.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidemark_bucket::{Bucket, Task};
+use tidemark_compactor::Compactor;
+use tidemark_replica::Replica;
+use tokio::time::sleep;
+
+use super::Stage;
+use crate::machine::{Process, WallClock};
+use crate::store::{Adapter, Disk, Line, Link, Objects};
+use crate::{Cut, Region, ReplicaPlan, Request};
+
+/// A program that refuses to start is started again after this long.
+const RESTART_AFTER: Duration = Duration::from_millis(500);
+
+/// A machine. Clones share it.
+#[derive(Clone)]
+pub struct Node(Arc<Machine>);
+
+struct Machine {
+    stage: Arc<Stage>,
+    name: String,
+    /// Absent for a compactor.
+    plan: Option<ReplicaPlan>,
+    clock: Arc<WallClock>,
+    line: Arc<Line>,
+    disk: Arc<Disk>,
+    backup: Mutex<Objects>,
+    life: Mutex<Option<Life>>,
+}
+
+struct Life {
+    process: Arc<Process>,
+    /// Absent while it starts.
+    program: Option<Program>,
+    starting: Option<Task<()>>,
+}
+
+impl Drop for Life {
+    fn drop(&mut self) {
+        self.process.kill();
+    }
+}
+
+enum Program {
+    Replica(Replica),
+    Compactor(Compactor),
+}
+
+impl Node {
+    pub(super) fn new(stage: &Arc<Stage>, name: String, plan: Option<ReplicaPlan>) -> Self {
+        let region = plan.map_or(Region::UsEast, |plan| plan.region);
+        Self(Arc::new(Machine {
+            stage: stage.clone(),
+            name,
+            plan,
+            clock: WallClock::new(),
+            line: Arc::new(Line::new(region.round_trip())),
+            disk: Arc::new(Disk::new(stage.dice.fork())),
+            backup: Mutex::default(),
+            life: Mutex::default(),
+        }))
+    }
+
+    /// Its name.
+    pub fn name(&self) -> &str {
+        &self.0.name
+    }
+
+    /// Starts its program, unless that is running.
+    pub fn start(&self) {
+        let Machine { stage, name, clock, life, .. } = &*self.0;
+        life.lock().get_or_insert_with(|| {
+            tracing::info!("{name} starts");
+            let (scheduler, dice) = (stage.scheduler.clone(), stage.dice.fork());
+            let process = Process::start(name, scheduler, clock.clone(), dice);
+            let starting = process.env().spawn(boot(self.0.clone(), process.clone()));
+            Life { process, program: None, starting: Some(starting) }
+        });
+    }
+
+    /// Ends its program at once, as `SIGKILL` does.
+    pub fn kill(&self) {
+        if self.0.life.lock().take().is_some() {
+            tracing::info!("FAULT: {} is killed", self.name());
+        }
+    }
+
+    /// Ends its program cleanly, as `SIGTERM` does. Dropping the future kills it.
+    pub async fn shut_down(&self) {
+        let Some(mut life) = self.0.life.lock().take() else { return };
+        tracing::info!("{} shuts down", self.name());
+        life.starting = None;
+        let program = life.program.take();
+        let farewell = async move {
+            match program {
+                Some(Program::Replica(replica)) => replica.shutdown().await,
+                Some(Program::Compactor(compactor)) => compactor.shutdown().await,
+                None => {}
+            }
+        };
+        life.process.env().spawn(farewell).await;
+    }
+
+    /// Stops its program until [`Self::thaw`], as `SIGSTOP` does.
+    pub fn freeze(&self) {
+        self.freeze_after(0);
+    }
+
+    /// The same, once its tasks have taken so many more `steps`.
+    pub fn freeze_after(&self, steps: usize) {
+        tracing::info!("FAULT: {} freezes", self.name());
+        self.process().inspect(|process| process.freeze_after(steps));
+    }
+
+    /// The same, at its next request that `matches`, just before or after that is `sent`. Returns
+    /// when it is frozen.
+    pub async fn freeze_at(
+        &self,
+        sent: bool,
+        matches: impl FnMut(&Request) -> bool + Send + 'static,
+    ) {
+        self.0.line.set_tripwire(sent, matches).await.ok();
+    }
+
+    /// Lets a frozen program go on.
+    pub fn thaw(&self) {
+        tracing::info!("{} wakes", self.name());
+        self.process().inspect(|process| process.thaw());
+    }
+
+    /// Cuts its line to the bucket.
+    pub fn cut_off(&self, cut: Cut) {
+        tracing::info!("FAULT: {} is cut off: {cut:?}", self.name());
+        *self.0.line.cut.lock() = Some(cut);
+    }
+
+    /// Mends its line to the bucket.
+    pub fn reconnect(&self) {
+        if self.0.line.cut.lock().take().is_some() {
+            tracing::info!("{} is reconnected", self.name());
+        }
+    }
+
+    /// Sets its wall clock ahead of the true time, or behind it.
+    pub fn skew_clock(&self, skew_ms: i64) {
+        tracing::info!("FAULT: the clock of {} is off by {skew_ms} ms", self.name());
+        self.0.clock.set_skew(skew_ms);
+    }
+
+    /// Makes every write to its disk fail, or work again.
+    pub fn set_disk_full(&self, full: bool) {
+        tracing::info!("the disk of {} is {}", self.name(), if full { "FULL" } else { "not full" });
+        self.0.disk.set_full(full);
+    }
+
+    /// Damages or loses about this `share` of the files on its disk.
+    pub fn damage_disk(&self, share: f64) {
+        tracing::info!("FAULT: the disk of {} is damaged", self.name());
+        self.0.disk.damage(share);
+    }
+
+    /// Empties its disk.
+    pub fn wipe_disk(&self) {
+        tracing::info!("FAULT: the disk of {} is wiped", self.name());
+        *self.0.disk.files.lock() = Objects::default();
+    }
+
+    /// Takes a copy of its disk.
+    pub fn back_up_disk(&self) {
+        *self.0.backup.lock() = self.0.disk.files.lock().clone();
+    }
+
+    /// Puts the last copy of its disk back.
+    pub fn roll_back_disk(&self) {
+        tracing::info!("FAULT: the disk of {} is rolled back", self.name());
+        *self.0.disk.files.lock() = self.0.backup.lock().clone();
+    }
+
+    /// Whether it is a replica that takes writes.
+    pub fn is_ready(&self) -> bool {
+        self.replica().is_some_and(|(_, replica)| replica.is_ready())
+    }
+
+    /// What it says of itself, if it is a running replica.
+    pub fn replica_status(&self) -> Option<tidemark_replica::Status> {
+        self.replica().map(|(_, replica)| replica.status())
+    }
+
+    /// What it says of itself, if it is a running compactor.
+    pub fn compactor_status(&self) -> Option<tidemark_compactor::Status> {
+        match &self.0.life.lock().as_ref()?.program {
+            Some(Program::Compactor(compactor)) => Some(compactor.status()),
+            _ => None,
+        }
+    }
+
+    fn process(&self) -> Option<Arc<Process>> {
+        self.0.life.lock().as_ref().map(|life| life.process.clone())
+    }
+
+    fn replica(&self) -> Option<(Arc<Process>, Replica)> {
+        match self.0.life.lock().as_ref()? {
+            Life { process, program: Some(Program::Replica(replica)), .. } => {
+                Some((process.clone(), replica.clone()))
+            }
+            _ => None,
+        }
+    }
+
+    /// Runs a client's `call` inside the replica's process, where it is frozen or killed with the
+    /// rest. `None` means that nothing is listening.
+    pub(super) fn serve<F>(&self, call: impl FnOnce(Replica) -> F) -> Option<Task<F::Output>>
+    where
+        F: Future<Output: Send + 'static> + Send + 'static,
+    {
+        let (process, replica) = self.replica()?;
+        Some(process.env().spawn(call(replica)))
+    }
+}
+
+/// Starts the program as a supervisor would: again and again, until it stays up.
+async fn boot(machine: Arc<Machine>, process: Arc<Process>) {
+    let program = loop {
+        match machine.launch(&process).await {
+            Ok(program) => break program,
+            Err(error) => tracing::info!(%error, "refuses to start"),
+        }
+        sleep(RESTART_AFTER).await;
+    };
+    if let Some(life) = &mut *machine.life.lock() {
+        life.program = Some(program);
+    }
+}
+
+impl Machine {
+    async fn launch(&self, process: &Arc<Process>) -> tidemark_bucket::Result<Program> {
+        let Stage { plan: cluster, network, .. } = &*self.stage;
+        let connect = || {
+            let (network, line) = (network.clone(), self.line.clone());
+            let link = Link { network, line, process: process.clone() };
+            Bucket::new(Arc::new(Adapter(Arc::new(link))), process.env())
+        };
+        let (name, tide_gap, effort) = (self.name.clone(), cluster.tide_gap, cluster.effort);
+        let Some(ReplicaPlan { region, hold, memory, disk }) = self.plan else {
+            let config = tidemark_compactor::Config { name, tide_gap, effort };
+            return Compactor::start(connect(), connect(), config).await.map(Program::Compactor);
+        };
+        let (region, push_gap) = (format!("{region:?}"), cluster.push_gap);
+        let config = tidemark_replica::Config {
+            name,
+            region,
+            hold,
+            memory,
+            disk,
+            push_gap,
+            tide_gap,
+            effort,
+        };
+        let disk = Bucket::local(Arc::new(Adapter(self.disk.clone())), process.env());
+        Replica::start(connect(), disk, config).await.map(Program::Replica)
+    }
+}
