@@ -9,14 +9,22 @@ use http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, X_CONTENT_TYPE_OPTION
 use super::route::not_found;
 use crate::http::{Problem, Response, respond};
 
-const HTML: &str = "text/html; charset=utf-8";
+const SCRIPT: &str = "text/javascript; charset=utf-8";
 
 /// Rows are other people's text, so the page may load and run nothing but these files.
 const POLICY: &str = "default-src 'self'; base-uri 'none'; frame-ancestors 'none'";
 
 pub fn asset(path: &str) -> Result<Response, Problem> {
     let (content_type, text) = match path {
-        "/" => (HTML, include_str!("../../console/index.html")),
+        "/" => ("text/html; charset=utf-8", include_str!("../../console/index.html")),
+        "/console/style.css" => ("text/css", include_str!("../../console/style.css")),
+        "/console/icon.svg" => ("image/svg+xml", include_str!("../../console/icon.svg")),
+        "/console/main.js" => (SCRIPT, include_str!("../../console/main.js")),
+        "/console/api.js" => (SCRIPT, include_str!("../../console/api.js")),
+        "/console/page.js" => (SCRIPT, include_str!("../../console/page.js")),
+        "/console/fleet.js" => (SCRIPT, include_str!("../../console/fleet.js")),
+        "/console/chart.js" => (SCRIPT, include_str!("../../console/chart.js")),
+        "/console/rows.js" => (SCRIPT, include_str!("../../console/rows.js")),
         _ => return Err(not_found()),
     };
     let mut response = respond(content_type, text);

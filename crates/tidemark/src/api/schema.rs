@@ -1,7 +1,7 @@
 //! The OpenAPI descriptions of what several calls share, and of types from the other crates.
 //!
 //! Those crates know nothing of HTTP, so their types are described here by stand-ins.
-//! `scripts/test-openapi` checks a live replica's answers against the result.
+//! `scripts/test-web` checks a live replica's answers against the result.
 
 #![expect(dead_code, reason = "these types are only ever described")]
 

@@ -1,0 +1,64 @@
+// The console is an ordinary client of the HTTP API.
+
+const TOKEN = "tidemark-token";
+
+export const hasToken = () => sessionStorage.getItem(TOKEN) !== null;
+export const setToken = (token) => sessionStorage.setItem(TOKEN, token);
+export const forgetToken = () => sessionStorage.removeItem(TOKEN);
+
+/** An error answer, with the API's `code`. */
+export class Problem extends Error {
+  constructor({ code, detail }) {
+    super(detail);
+    this.code = code;
+  }
+}
+
+async function request(path, query, signal) {
+  const headers = hasToken() ? { Authorization: `Bearer ${sessionStorage.getItem(TOKEN)}` } : {};
+  const url = `v1/${path}?${new URLSearchParams({ ...query, vector: "short" })}`;
+  const answer = await fetch(url, { headers, signal });
+  if (!answer.ok) throw new Problem(await answer.json());
+  return answer;
+}
+
+/** Keeps the digits of numbers that JavaScript would round, such as a large counter's. */
+function parseExactly(text) {
+  return JSON.parse(text, (_, value, context) => {
+    const rounded = typeof value === "number" && context && String(value) !== context.source;
+    return rounded ? JSON.rawJSON(context.source) : value;
+  });
+}
+
+export async function status() {
+  return (await request("status", {}, AbortSignal.timeout(3000))).json();
+}
+
+export async function scan(table, query, signal) {
+  const answer = await request(`tables/${encodeURIComponent(table)}/rows`, query, signal);
+  return parseExactly(await answer.text());
+}
+
+/**
+ * Starts a watch, and returns its events as `{event, data}`.
+ *
+ * This reads the stream itself because `EventSource` cannot send a token.
+ */
+export async function watch(table, prefix, signal) {
+  const answer = await request(`tables/${encodeURIComponent(table)}/watch`, { prefix }, signal);
+  return events(answer.body.pipeThrough(new TextDecoderStream()).getReader());
+}
+
+async function* events(reader) {
+  let unfinished = "";
+  for (let read = await reader.read(); !read.done; read = await reader.read()) {
+    const blocks = (unfinished + read.value).split("\n\n");
+    unfinished = blocks.pop();
+    for (const block of blocks) {
+      const lines = block.split("\n");
+      const field = (name) => lines.find((line) => line.startsWith(name))?.slice(name.length);
+      const event = field("event: ");
+      if (event) yield { event, data: parseExactly(field("data: ")) };
+    }
+  }
+}
