@@ -32,7 +32,9 @@ slot, and the store decides the race. Tides are a sealed log too, so the same tw
 - **A seal can be false.** A frozen sealer can wake and seal a slot that was filled, absorbed and
   swept. An owner whose PUT lost its answer then retries, finds a seal, and must not say "refused":
   the write is in the snapshot. It says so only if a manifest read afterwards does not cover the
-  slot (`end_at`). Otherwise the outcome is unknown.
+  slot, or the log is retired and this is its last seal (`is_true_seal`). The first version called
+  every write in flight unknown once its log was retired. That was safe, but a failover test showed
+  it leaving clients in doubt about writes whose fate was plain to see.
 - **A 404 is ambiguous**, and the follower checks it against the manifest, but only once 1.3 s have
   passed with no tide. Checking every 404 would double the requests of an idle fleet, and a wrong
   guess only makes a replica late.

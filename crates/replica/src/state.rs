@@ -42,6 +42,8 @@ pub(crate) struct State {
     pub barrens: Barrens,
     /// Absent while joining.
     pub own: Option<OwnLog>,
+    /// The own log, from when a tide retires it until its waiting writes are seen to.
+    pub retired: Option<OwnLog>,
     pub clock: HybridClock,
     pub health: Health,
     /// The newest manifest seen, and when. It may be ahead of `header`, or behind `layers`.
@@ -66,6 +68,7 @@ impl Shared {
                 rows: RowCache::new(budget.rows),
                 barrens: Barrens::default(),
                 own: None,
+                retired: None,
                 clock: HybridClock::default(),
                 health: Health::new(),
                 manifest: (manifest, Instant::now()),
@@ -151,7 +154,9 @@ impl State {
 
     /// Makes `header` the present, and lets go of the own segments that it covers.
     pub fn move_to(&mut self, header: Arc<Header>) {
-        self.own.take_if(|own| header.vector.is_retired(own.id()));
+        if let Some(own) = self.own.take_if(|own| header.vector.is_retired(own.id())) {
+            self.retired = Some(own);
+        }
         if let Some(own) = &mut self.own {
             own.on_tide(&header);
         }

@@ -4,10 +4,11 @@
 //! takes a third longer than usual gets a twin, and the first answer wins. Twins come out of a
 //! budget, because a store that is slow for everyone is not helped by twice the load.
 
+use std::pin::pin;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::FutureExt;
+use futures::future::{Fuse, FusedFuture};
 use metrics::Counter;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -17,6 +18,9 @@ use crate::{Error, Result};
 const ATTEMPTS: u32 = 4;
 /// A request gets this long, and a second more for each megabyte that it carries.
 const PATIENCE: Duration = Duration::from_secs(4);
+/// Requests that were sent into a black hole stay lost after it has closed, so a twin that is
+/// silent for this long gives way to a fresh one.
+const REPLACE_TWIN_EVERY: Duration = Duration::from_millis(700);
 const LARGEST_HEDGED: usize = 4 << 20;
 /// Each request earns this share of a twin, and so many twins can be saved up.
 const TWINS_EARNED: f64 = 0.1;
@@ -107,23 +111,35 @@ impl Lane {
         };
         let slow =
             self.usual_time().mul_f64(1.3) + Duration::from_millis(10 + size as u64 / 50_000);
-        let mut running = FuturesUnordered::from_iter([timed()]);
-        let (mut made, mut next) = (1, Instant::now() + slow);
+        let began = Instant::now();
+        let (mut original, mut twin) = (pin!(timed().fuse()), pin!(Fuse::terminated()));
+        let (mut failures, mut next) = (0, began + slow);
         loop {
-            tokio::select! {
+            let result = tokio::select! {
                 biased;
-                Some(result) = running.next() => match result.inspect_err(|_| self.failures.increment(1)) {
-                    Err(Error::Unreachable(_)) if !running.is_empty() => {}
-                    Err(Error::Unreachable(_)) if made < ATTEMPTS => next = Instant::now() + backoff(made),
-                    result => return result,
-                },
-                () = sleep_until(next), if made < ATTEMPTS => {
-                    if running.is_empty() || self.afford_twin() {
-                        running.push(timed());
-                        made += 1;
+                result = &mut original => result,
+                result = &mut twin => result,
+                () = sleep_until(next) => {
+                    let is_hedge = began.elapsed() < REPLACE_TWIN_EVERY;
+                    if original.is_terminated() {
+                        original.set(timed().fuse());
+                    } else if !is_hedge || self.afford_twin() {
+                        twin.set(timed().fuse());
                     }
-                    next = Instant::now() + slow * made;
+                    next = Instant::now() + REPLACE_TWIN_EVERY.max(slow);
+                    continue;
                 }
+            };
+            let Err(Error::Unreachable(_)) = result else { return result };
+            self.failures.increment(1);
+            failures += 1;
+            if failures == ATTEMPTS || began.elapsed() >= PATIENCE {
+                return result;
+            }
+            if original.is_terminated() && twin.is_terminated() {
+                sleep(backoff(failures)).await;
+                original.set(timed().fuse());
+                next = Instant::now() + slow;
             }
         }
     }

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::{FuturesOrdered, FuturesUnordered};
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, Stream, StreamExt, stream};
 use tidemark_bucket::format::{Join, Pulse, Seal};
 use tidemark_bucket::log::{Holder, fill};
 use tidemark_bucket::{Bucket, Folder, Key, Nonce, Result};
 use tidemark_crdt::{LogId, Position, TideNo};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::OwnLog;
 use crate::health::CAUGHT_UP;
@@ -24,6 +24,8 @@ const STEADY_AFTER: u32 = 5;
 const REPEAT_JOIN_EVERY: Duration = Duration::from_secs(2);
 /// A saved segment that no tide has covered after this long is checked for damage.
 const SUSPECT_AFTER: Duration = Duration::from_secs(2);
+/// After this long, the writes of an ended log are left unknown, so that the next log can begin.
+const WIND_UP_WITHIN: Duration = Duration::from_secs(2);
 const LONGEST_HEARTBEAT: Duration = Duration::from_secs(10);
 
 /// Returns only after a clean shutdown.
@@ -110,13 +112,11 @@ impl<'a> Pusher<'a> {
         let mut storing = FuturesOrdered::new();
         let mut mending = std::pin::pin!(mend_for_ever(shared));
         loop {
-            let (unsent, closing) = {
+            let status = {
                 let state = shared.lock();
-                let Some(own) = &state.own else {
-                    return tracing::warn!("this replica's log was retired");
-                };
-                (own.has_unsent(), state.closing)
+                state.own.as_ref().map(|own| (own.has_unsent(), state.closing))
             };
+            let Some((unsent, closing)) = status else { return wind_up(shared, storing).await };
             if closing && !unsent && storing.is_empty() {
                 return seal_own_log(shared).await;
             }
@@ -128,8 +128,7 @@ impl<'a> Pusher<'a> {
                 // In order: a slot counts only when all before it do.
                 Some((position, holder)) = storing.next() => {
                     if !on_stored(shared, position, holder) {
-                        drop(storing);
-                        return end_at(shared, position, holder).await;
+                        return wind_up(shared, stream::iter([(position, holder)]).chain(storing)).await;
                     }
                 }
                 // A timer would round a push that is already due up to the next millisecond.
@@ -182,22 +181,51 @@ fn on_stored(shared: &Shared, position: Position, holder: Holder) -> bool {
     own.has_saved(position)
 }
 
-/// Ends the log at a slot that something else holds, and tells the waiting writes what is known.
-async fn end_at(shared: &Shared, position: Position, holder: Holder) {
-    let Some(mut own) = shared.lock().own.take() else { return };
-    tracing::warn!(log = position.log, seq = position.seq, "this replica's log was sealed");
+/// Takes no more writes into a log that has ended, and tells the waiting ones what can be known.
+/// `stored` yields what holds each of the slots in flight, in order.
+async fn wind_up(shared: &Shared, mut stored: impl Stream<Item = (Position, Holder)> + Unpin) {
+    let Some(mut own) = take_own_log(shared) else { return };
+    tracing::warn!(log = own.id(), "this replica's log was sealed");
     own.refuse_from(own.next_position().seq);
-    // The seal may be false: put there by a sleeper, after our segment was absorbed and swept.
-    if let Holder::Seal(_) = holder
-        && let Ok(manifest) = shared.bucket.manifest().await
-        && !manifest.value.header.vector.includes(position)
-    {
-        own.refuse_from(position.seq);
+    let settle = async {
+        while let Some((position, holder)) = stored.next().await {
+            if holder == Holder::Us || own.has_saved(position) {
+                own.acknowledge(position.seq);
+                continue;
+            }
+            if holder != Holder::Other
+                && is_true_seal(&shared.bucket, position).await.unwrap_or(false)
+            {
+                own.refuse_from(position.seq);
+            }
+            break;
+        }
+    };
+    timeout(WIND_UP_WITHIN, settle).await.ok();
+}
+
+fn take_own_log(shared: &Shared) -> Option<OwnLog> {
+    let mut state = shared.lock();
+    state.own.take().or(state.retired.take())
+}
+
+/// A seal is false if a sleeper put it there after our segment was absorbed and swept.
+async fn is_true_seal(bucket: &Bucket, at: Position) -> Result<bool> {
+    let manifest = bucket.manifest().await?.value;
+    if !manifest.header.vector.is_retired(at.log) {
+        return Ok(!manifest.header.vector.includes(at));
     }
+    // Nobody seals beyond the true seal, and nobody but us deletes that one.
+    Ok(seals_of(bucket, at.log).await?.into_iter().max() == Some(Key::Segment(at)))
+}
+
+async fn seals_of(bucket: &Bucket, log: LogId) -> Result<Vec<Key>> {
+    let objects = bucket.list(Folder::Log(log), usize::MAX).await?;
+    Ok(objects.iter().filter(|object| object.size <= Seal::SIZE).map(|seal| seal.key).collect())
 }
 
 async fn seal_own_log(shared: &Shared) {
-    let Some(own) = shared.lock().own.take() else { return };
+    let Some(own) = take_own_log(shared) else { return };
     let key = Key::Segment(own.next_position());
     fill(&shared.bucket, key, Seal::FINAL.encode(key)).await;
 }
@@ -206,11 +234,7 @@ async fn seal_own_log(shared: &Shared) {
 /// once it has stopped acknowledging, and the gatherer has read the seal.
 async fn delete_seals(shared: &Shared, log: LogId) {
     shared.wait(|state| state.header.vector.is_retired(log).then_some(())).await;
-    let attempt = async || {
-        let objects = shared.bucket.list(Folder::Log(log), usize::MAX).await?;
-        let seals = objects.iter().filter(|object| object.size <= Seal::SIZE);
-        shared.bucket.delete(&seals.map(|seal| seal.key).collect::<Vec<_>>()).await
-    };
+    let attempt = async || shared.bucket.delete(&seals_of(&shared.bucket, log).await?).await;
     while attempt().await.is_err() {
         sleep(Duration::from_secs(1)).await;
     }
