@@ -32,7 +32,8 @@ impl<'a> Claim<'a> {
                 return Err(Error::NotEmpty("this database already has imported rows"));
             }
             let epoch = old.value.epoch + 1;
-            let new = Manifest { epoch, ..Manifest::clone(&old.value) };
+            let compactor = Manifest::IMPORTER.into();
+            let new = Manifest { epoch, compactor, ..Manifest::clone(&old.value) };
             // Without a clear success the epoch may be a rival's, so the next round takes another.
             if let Some(manifest) = bucket.swap_manifest(&old, new).await? {
                 let claim = Self { bucket, manifest };

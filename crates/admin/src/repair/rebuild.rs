@@ -32,9 +32,8 @@ pub(super) async fn rebuild(
 ) -> Result<OrWhyNot<Bytes>> {
     let key = walk.end();
     if let Ok((header, pulse)) = Tide::decode_header(key, damaged) {
-        let checksum = Tide::rows_checksum(key, damaged)?;
         let logs = read_between(bucket, &walk.head, &header).await?;
-        return Ok(logs.and_then(|logs| from_header(key, &header, pulse, checksum, &logs)));
+        return Ok(logs.and_then(|logs| from_header(&header, pulse, damaged, &logs)));
     }
     let Some(next) = next_tide(bucket, walk).await? else {
         return Ok(Err("its header is lost, and no readable tide after it shows what it held"));
@@ -94,21 +93,17 @@ fn orders<'a>(
     starts.into_iter().map(move |start| [&writes[start..], &writes[..start]].concat())
 }
 
-fn from_header(
-    key: Key,
-    header: &Header,
-    pulse: Pulse,
-    checksum: Option<u32>,
-    logs: &[Stretch],
-) -> OrWhyNot<Bytes> {
-    let whole = || logs.iter().map(|stretch| (stretch.log, &stretch.segments[..]));
+/// Gathers `logs` again, in the order that comes closest to the `damaged` bytes.
+fn from_header(header: &Header, pulse: Pulse, damaged: &[u8], logs: &[Stretch]) -> OrWhyNot<Bytes> {
     let encode = |writes| Tide::encode(header, pulse, gather(header.tide, writes));
-    let is_original = |bytes: &Bytes| Tide::rows_checksum(key, bytes).is_ok_and(|s| s == checksum);
-    // Another version of zstd may give other bytes for the same rows.
-    let same_rows = || logs.iter().all(|it| it.ends_surely).then(|| orders(whole()).next())?;
-    (orders(whole()).map(encode).find(is_original))
-        .or_else(|| same_rows().map(encode))
-        .ok_or("the logs no longer show which segments it held")
+    let likeness = |bytes: &Bytes| bytes.iter().zip(damaged).filter(|(a, b)| a == b).count();
+    let whole = logs.iter().map(|stretch| (stretch.log, &stretch.segments[..]));
+    let closest = orders(whole).map(encode).max_by_key(likeness);
+    // Where the end of a log is in doubt, the counts and sizes beside the header must bear it out.
+    let meta = |bytes: &[u8]| Tide::decode_meta(Key::Tide(header.term, header.tide), bytes).ok();
+    let is_sure = logs.iter().all(|stretch| stretch.ends_surely);
+    let proven = closest.filter(|bytes| is_sure || meta(bytes) == meta(damaged));
+    proven.ok_or("the logs no longer show which segments it held")
 }
 
 /// The tide after the slot at which `walk` ended.

@@ -30,7 +30,7 @@ pub struct Status {
     pub corrupt: Option<String>,
     /// Who wrote the newest tide, if anyone has yet.
     pub gatherer: Option<GathererStatus>,
-    /// Who last claimed the snapshot, if anyone has yet.
+    /// Who last claimed the snapshot, unless it has stepped down.
     pub compactor: Option<CompactorStatus>,
     /// The live logs.
     pub logs: Vec<LogStatus>,
@@ -154,7 +154,7 @@ pub async fn status(bucket: &Bucket) -> Result<Status> {
             alive: walk.damage.is_none() && fills_soon(bucket, walk.end()).await?,
         }),
     };
-    let compactor = (!manifest.compactor.is_empty()).then(|| CompactorStatus {
+    let compactor = (!manifest.is_vacant()).then(|| CompactorStatus {
         name: manifest.compactor.clone(),
         epoch: manifest.epoch,
         backlog_tides: head.tide - manifest.header.tide,

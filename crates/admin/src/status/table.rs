@@ -65,7 +65,7 @@ impl Status {
             }
         }
         match &self.compactor {
-            None => writeln!(f, "Compactor  none yet"),
+            None => writeln!(f, "Compactor  none"),
             Some(it) => writeln!(
                 f,
                 "Compactor  {}  (epoch {}, {} tides to fold)",

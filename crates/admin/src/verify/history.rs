@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::StreamExt;
-use tidemark_bucket::format::{Header, Join, Segment, Slot, Tide};
+use tidemark_bucket::format::{Header, Join, Seal, Segment, Slot, Tide};
 use tidemark_bucket::log::read_slot;
 use tidemark_bucket::{Bucket, Error as BucketError, Folder, Key, Listed, Nonce};
 use tidemark_crdt::{LogId, Position, Seq, TideNo};
@@ -59,32 +59,55 @@ impl History {
         let walk = Walk::to_end(bucket, &mut chain).await?;
         let Chain { included, problems, .. } = chain;
         let mut history = Self { walk, tides, segments, problems };
-        history.check_end();
+        history.check_end(bucket).await?;
         history.find_gaps(bucket, included).await?;
         history.report(&joins);
         Ok(history)
     }
 
-    /// Notes whether the slot at which the tides end is damaged, or is known to have been filled.
-    fn check_end(&mut self) {
+    /// Whether the slot at which the tides end is known to have been filled before it was read.
+    async fn end_was_filled(&self, bucket: &Bucket) -> Result<bool> {
         let next = self.walk.head.tide + 1;
-        let was_seen = |held: &Held| matches!(held, Held::Entry { seen } if *seen >= next);
+        let has_seen = |held: &Held| matches!(held, Held::Entry { seen } if *seen >= next);
         // A later tide of the same term proves nothing, since several are stored at once.
-        let is_proof = |(key, held): (&Key, &Held)| match *key {
-            Key::Tide(term, tide) if tide >= next && !self.is_behind_seal(*key) => {
-                let is_seal = matches!(held, Held::Seal { .. });
-                !self.walk.terms.contains(&term) || (is_seal && term == self.walk.term())
+        let (mut sealed_later, mut other_terms) = (false, BTreeSet::new());
+        for (&key, held) in &self.tides {
+            match key {
+                Key::Tide(term, tide) if tide >= next && term == self.walk.term() => {
+                    sealed_later |= matches!(held, Held::Seal { .. });
+                }
+                Key::Tide(term, tide) if tide >= next && !self.walk.terms.contains(&term) => {
+                    other_terms.insert(term);
+                }
+                _ => {}
             }
-            _ => false,
-        };
-        if self.segments.values().any(was_seen) || self.tides.iter().any(is_proof) {
-            self.walk.damage.get_or_insert_with(|| MISSING.into());
+        }
+        // A term that the walk never reached is a later one, unless it had already been sealed.
+        // That may have happened since the first listing.
+        if !other_terms.is_empty() {
+            for object in bucket.list(Folder::Tides, usize::MAX).await? {
+                if let Key::Tide(term, tide) = object.key
+                    && tide < next
+                    && object.size <= Seal::SIZE
+                {
+                    other_terms.remove(&term);
+                }
+            }
+        }
+        Ok(sealed_later || !other_terms.is_empty() || self.segments.values().any(has_seen))
+    }
+
+    /// Notes whether the slot at which the tides end is damaged or missing.
+    async fn check_end(&mut self, bucket: &Bucket) -> Result<()> {
+        if self.walk.damage.is_none() && self.end_was_filled(bucket).await? {
+            self.walk.damage = Some(MISSING.into());
         }
         match self.walk.damage.clone() {
             Some(why) => drop(self.tides.insert(self.walk.end(), Held::Damaged(why))),
             // Whatever was read there earlier has been mended, or it would have ended the walk.
             None => drop(self.tides.remove(&self.walk.end())),
         }
+        Ok(())
     }
 
     /// Reads the slots that must have been filled and were not listed. `included` has the last
@@ -141,7 +164,7 @@ impl History {
     }
 
     /// Whether a seal that may be true lies before the slot `key` in its log.
-    pub fn is_behind_seal(&self, key: Key) -> bool {
+    fn is_behind_seal(&self, key: Key) -> bool {
         let Header { term: current, tide, vector, .. } = &*self.walk.head;
         let mut before = match key {
             // A seal in a slot that is known to have held an entry is a false one.

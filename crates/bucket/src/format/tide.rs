@@ -46,10 +46,10 @@ impl Tide {
         Ok((header, pulse))
     }
 
-    /// The checksum that the header records for the rows, if there are any.
-    pub fn rows_checksum(key: Key, bytes: &[u8]) -> Result<Option<u32>> {
+    /// The description of the rows, if there are any. It lies beside the header.
+    pub fn decode_meta(key: Key, bytes: &[u8]) -> Result<Option<TableMeta>> {
         let ((.., table), _) = frame::unpack::<Front<Header>>(key, Kind::Tide, bytes)?;
-        Ok(table.map(|(_, sum)| sum))
+        Ok(table.map(|(meta, _)| meta))
     }
 }
 

@@ -1,0 +1,217 @@
+//! An import stores every row, or none.
+
+use std::fmt;
+use std::io::Cursor;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use futures::stream::BoxStream;
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::{
+    CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
+    PutMultipartOptions, PutOptions, PutPayload, PutResult,
+};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use tidemark_admin::Error;
+use tidemark_admin::import::{Options, import};
+use tidemark_bucket::format::Manifest;
+use tidemark_bucket::{FileName, Folder, Key, Nonce};
+
+use crate::stage::{Meddler, Stage};
+
+/// Lines as an export prints them, in key order.
+fn lines(count: u64) -> Vec<String> {
+    let line = |n: u64| {
+        let (table, noise) =
+            (if n < count / 2 { "a" } else { "a-b" }, n.wrapping_mul(u64::MAX / 77_777));
+        format!(
+            r#"{{"table":"{table}","key":"k{n:07}","registers":{{"r":[{noise},null]}},"counters":{{"n":-1{n}}},"sets":{{"s":["x","y{n}"]}}}}"#
+        ) + "\n"
+    };
+    (0..count).map(line).collect()
+}
+
+fn shuffled(mut lines: Vec<String>) -> Vec<String> {
+    lines.shuffle(&mut StdRng::seed_from_u64(1));
+    lines
+}
+
+/// So little memory that there are many spills, which must be merged in several passes.
+fn cramped() -> Options {
+    Options { memory: 256 << 10, file_size: 16 << 10, ..Options::default() }
+}
+
+async fn assert_empty(stage: &Stage) {
+    assert_eq!(stage.export().await.unwrap(), "");
+    assert_eq!(stage.bucket.list(Folder::Snapshots, usize::MAX).await.unwrap(), []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rows_in_any_order_come_back_sorted_whatever_the_memory() {
+    let sorted = lines(100_000);
+    let roomy = Options { file_size: 64 << 10, threads: 3, ..Options::default() };
+    for input in [sorted.concat(), shuffled(sorted.clone()).concat()] {
+        for options in [cramped(), roomy.clone()] {
+            let stage = Stage::new().await;
+            let imported = stage.import(&input, &options).await.unwrap();
+            assert_eq!(imported.rows, 100_000);
+            assert!(imported.files > 5);
+            assert!(stage.export().await.unwrap() == sorted.concat());
+            assert_eq!(stage.problems().await, []);
+        }
+    }
+}
+
+#[tokio::test]
+async fn loose_input_is_tidied() {
+    let stage = Stage::new().await;
+    let input = [
+        r#"{"table":"t","key":"b", "sets":{"s":["y","x","y"],"none":[]}}"#,
+        "\r",
+        r#"{"table":"t","key":"without fields"}"#,
+        r#"{"key":"a","table":"t","counters":{"n":170141183460469231731687303715884105727}}"#,
+    ];
+    assert_eq!(stage.import(&input.join("\n"), &cramped()).await.unwrap().rows, 2);
+    let expected = [
+        r#"{"table":"t","key":"a","registers":{},"counters":{"n":170141183460469231731687303715884105727},"sets":{}}"#,
+        r#"{"table":"t","key":"b","registers":{},"counters":{},"sets":{"s":["x","y"]}}"#,
+    ];
+    assert_eq!(stage.export().await.unwrap().lines().collect::<Vec<_>>(), expected);
+}
+
+#[tokio::test]
+async fn the_first_bad_line_is_named_and_the_database_stays_empty() {
+    let stage = Stage::new().await;
+    for (bad, reason) in [
+        ("{\"table\":\"t\",\n", "EOF"),
+        ("[\"t\",\"k\"]\n", "JSON object"),
+        ("{\"table\":\"t t\",\"key\":\"k\"}\n", "table name"),
+        ("{\"table\":\"t\",\"key\":\"k\",\"colour\":1}\n", "unknown field"),
+        ("{\"table\":\"t\",\"key\":\"k\",\"counters\":{\"n\":1.5}}\n", "column"),
+    ] {
+        let mut input = lines(30_000);
+        (input[17_000], input[25_000]) = (bad.into(), bad.into());
+        let error = stage.import(&input.concat(), &Options::default()).await.unwrap_err();
+        let error = error.to_string();
+        assert!(error.starts_with("line 17001: ") && error.contains(reason), "{error}");
+        assert_empty(&stage).await;
+    }
+    stage.import(&lines(10).concat(), &cramped()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_duplicate_in_another_spill_is_found_and_the_files_so_far_are_deleted() {
+    for memory in [256 << 10, 2 << 20] {
+        let (stage, mut input) = (Stage::new().await, lines(50_000));
+        input.insert(6, input[49_990].clone());
+        let error = stage.import(&input.concat(), &Options { memory, ..cramped() }).await;
+        let error = error.unwrap_err().to_string();
+        assert!(
+            error.starts_with("line 49992: the row a-b/k0049990 is already on line 7"),
+            "{error}"
+        );
+        assert_empty(&stage).await;
+    }
+}
+
+#[tokio::test]
+async fn a_database_that_is_in_use_or_has_rows_is_refused() {
+    let (used, loaded) = (Stage::new().await, Stage::new().await);
+    used.bucket.open_manifest().await.unwrap();
+    loaded.import(&lines(10).concat(), &cramped()).await.unwrap();
+    for stage in [used, loaded] {
+        let before = stage.bytes(Key::Manifest).await;
+        let refused = stage.import(&lines(20).concat(), &cramped()).await;
+        assert!(matches!(refused, Err(Error::NotEmpty(_))));
+        assert_eq!(stage.bytes(Key::Manifest).await, before);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_starts_midway_wins() {
+    let stage = Stage::new().await;
+    let bucket = stage.bucket.clone();
+    let meddler = Meddler::with(async move |stage| {
+        if stage == "storing" {
+            bucket.open_manifest().await.unwrap();
+        }
+    });
+    let input = Cursor::new(lines(5000).concat());
+    let result = import(&stage.bucket, input, None, &cramped(), meddler).await;
+    assert!(matches!(result, Err(Error::NotEmpty(_))));
+    assert_empty(&stage).await;
+}
+
+#[tokio::test]
+async fn what_a_killed_import_left_is_deleted_by_the_next() {
+    let stage = Stage::new().await;
+    stage.publish(|old| Manifest { epoch: 1, ..old }).await;
+    let orphan = Key::File(FileName { epoch: 1, id: Nonce(7) });
+    stage.bucket.put(orphan, "half".into()).await.unwrap();
+    stage.import(&lines(10).concat(), &cramped()).await.unwrap();
+    assert_eq!(stage.bucket.head(orphan).await.unwrap(), None);
+}
+
+#[tokio::test]
+async fn a_swap_that_collides_with_itself_is_a_success() {
+    let stage = Stage::on(Arc::new(Stutter::default())).await;
+    stage.import(&lines(10).concat(), &cramped()).await.unwrap();
+    assert_eq!(stage.export().await.unwrap(), lines(10).concat());
+}
+
+/// A store that receives a manifest with files twice, and reports on the second time.
+#[derive(Debug, Default)]
+struct Stutter(InMemory);
+
+impl fmt::Display for Stutter {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+type Answer<T> = object_store::Result<T>;
+
+#[async_trait]
+impl ObjectStore for Stutter {
+    async fn put_opts(&self, at: &Path, body: PutPayload, how: PutOptions) -> Answer<PutResult> {
+        let bytes = bytes::Bytes::from(body.clone());
+        if Manifest::decode(&bytes).is_ok_and(|manifest| manifest.files().next().is_some()) {
+            self.0.put_opts(at, body.clone(), how.clone()).await?;
+        }
+        self.0.put_opts(at, body, how).await
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        at: &Path,
+        how: PutMultipartOptions,
+    ) -> Answer<Box<dyn MultipartUpload>> {
+        self.0.put_multipart_opts(at, how).await
+    }
+
+    async fn get_opts(&self, at: &Path, how: GetOptions) -> Answer<GetResult> {
+        self.0.get_opts(at, how).await
+    }
+
+    fn delete_stream(
+        &self,
+        all: BoxStream<'static, Answer<Path>>,
+    ) -> BoxStream<'static, Answer<Path>> {
+        self.0.delete_stream(all)
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Answer<ObjectMeta>> {
+        self.0.list(prefix)
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Answer<ListResult> {
+        self.0.list_with_delimiter(prefix).await
+    }
+
+    async fn copy_opts(&self, from: &Path, to: &Path, how: CopyOptions) -> Answer<()> {
+        self.0.copy_opts(from, to, how).await
+    }
+}

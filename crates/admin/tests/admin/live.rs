@@ -1,0 +1,144 @@
+//! The commands beside real replicas and a real compactor that keeps nothing.
+
+use std::collections::BTreeMap;
+use std::io::Cursor;
+use std::sync::Arc;
+use std::time::Duration;
+
+use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
+use parking_lot::Mutex;
+use tidemark_admin::repair::{Remedy, repair};
+use tidemark_admin::status::status;
+use tidemark_admin::verify::verify;
+use tidemark_admin::{export, import};
+use tidemark_bucket::format::Settings;
+use tidemark_bucket::{Bucket, Env, Key};
+use tidemark_compactor::{Compactor, Effort};
+use tidemark_crdt::{Batch, Position, RowValue};
+use tidemark_replica::{Call, Config, Hold, Pull, Replica};
+use tokio::time::sleep;
+
+use crate::stage::{export_with, incr, row};
+
+const ROWS: usize = 20_000;
+
+struct Cluster(InMemory);
+
+impl Cluster {
+    /// A database of imported counters, all at 0.
+    async fn new() -> Self {
+        let cluster = Self(InMemory::new());
+        let snapshot_every = Duration::from_millis(300);
+        let settings = Settings { snapshot_every, keep: Duration::ZERO, ..Settings::default() };
+        tidemark_bucket::init(&cluster.connect(0), settings).await.unwrap();
+        let line = |n| format!(r#"{{"table":"t","key":"k{n}","counters":{{"n":0}}}}"#) + "\n";
+        let input = Cursor::new((0..ROWS).map(line).collect::<String>());
+        let options = import::Options { file_size: 4 << 10, ..import::Options::default() };
+        import::import(&cluster.connect(0), input, None, &options, Arc::new(())).await.unwrap();
+        cluster
+    }
+
+    fn connect(&self, millis: u64) -> Bucket {
+        let wait = Duration::from_millis(millis);
+        let delays = ThrottleConfig {
+            wait_get_per_call: wait,
+            wait_put_per_call: wait,
+            ..Default::default()
+        };
+        Bucket::new(Arc::new(ThrottledStore::new(self.0.clone(), delays)), Env::system(1))
+    }
+
+    async fn compactor(&self) -> Compactor {
+        let effort = Effort { file_size: 4 << 10, ..Effort::COMPACTOR };
+        let config = tidemark_compactor::Config { name: "c".into(), tide_gap: None, effort };
+        Compactor::start(self.connect(5), self.connect(5), config).await.unwrap()
+    }
+
+    async fn replica(&self) -> Replica {
+        let disk = Bucket::local(Arc::new(InMemory::new()), Env::system(1));
+        let config = Config { hold: Hold::Hot, ..Config::default() };
+        let replica = Replica::start(self.connect(10), disk, config).await.unwrap();
+        replica.ready().await;
+        replica
+    }
+}
+
+async fn save(replica: &Replica, keys: &[String]) -> Option<Position> {
+    let batch = Batch::new(keys.iter().map(|key| incr(key, 1)).collect()).unwrap();
+    loop {
+        match replica.write(batch.clone(), false, &Call::default()).await {
+            Ok(saved) => return Some(saved.position),
+            Err(failure) if failure.outcome == tidemark_replica::Outcome::Refused => {}
+            Err(_) => return None,
+        }
+        sleep(Duration::from_millis(50)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn under_load_an_export_is_exactly_its_version_and_verify_finds_nothing() {
+    let cluster = Cluster::new().await;
+    let _compactor = cluster.compactor().await;
+    let (bucket, stop) = (cluster.connect(40), Arc::new(Mutex::new(false)));
+    let mut writers = Vec::new();
+    for mut next in [0, 5] {
+        let (replica, stop) = (cluster.replica().await, stop.clone());
+        writers.push(tokio::spawn(async move {
+            let mut saved = Vec::new();
+            while !*stop.lock() {
+                let keys: Vec<_> =
+                    (next..next + 200).map(|n| format!("k{}", n * 7919 % ROWS)).collect();
+                saved.push((save(&replica, &keys).await.expect("the bucket is healthy"), keys));
+                next += 200;
+            }
+            saved
+        }));
+    }
+
+    let mut exports = Vec::new();
+    for _ in 0..5 {
+        let before = status(&bucket).await.unwrap();
+        let options = export::Options::default();
+        let (text, done) = export_with(&bucket, &options, Arc::new(())).await.unwrap();
+        assert!(done.version.tide >= before.tide && before.logs.len() == 2);
+        exports.push((text, done.version));
+        assert_eq!(verify(&bucket, Arc::new(())).await.unwrap().problems, []);
+    }
+    *stop.lock() = true;
+    let saved: Vec<_> = futures::future::try_join_all(writers).await.unwrap().concat();
+
+    for (text, version) in exports {
+        let mut expected: BTreeMap<_, i128> = (0..ROWS).map(|n| (format!("k{n}"), 0)).collect();
+        for (_, keys) in saved.iter().filter(|(position, _)| version.vector.includes(*position)) {
+            keys.iter().for_each(|key| *expected.get_mut(key).unwrap() += 1);
+        }
+        let rows = text.lines().map(|line| serde_json::from_str::<RowValue>(line).unwrap());
+        assert!(rows.map(|row| (row.key.to_string(), row.counters["n"])).eq(expected));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn after_a_repair_the_log_is_retired_and_strong_reads_work_again() {
+    let cluster = Cluster::new().await;
+    let (compactor, owner) = (cluster.compactor().await, cluster.replica().await);
+    // With no gatherer, these stay in the log.
+    drop(compactor);
+    let mut slots = Vec::new();
+    for key in ["k1", "k2", "k3"] {
+        slots.push(save(&owner, &[key.into()]).await.unwrap());
+    }
+    drop(owner);
+    let bucket = cluster.connect(0);
+    bucket.put(Key::Segment(slots[1]), "not what was saved".into()).await.unwrap();
+
+    let (_compactor, reader) = (cluster.compactor().await, cluster.replica().await);
+    let findings = repair(&bucket, true, Arc::new(())).await.unwrap();
+    assert!(matches!(&findings[0].remedy, Remedy::Retire(lost) if lost.rows == [row("k3")].into()));
+
+    let strong = Call { pull: Pull::Strong, ..Call::default() };
+    let rows = reader.read(&["k1", "k2", "k3"].map(row), &strong).await.unwrap().value;
+    assert!(rows.iter().flatten().map(|row| row.counters["n"]).eq([1, 0, 0]));
+    assert!(status(&bucket).await.unwrap().logs.iter().all(|log| log.log != slots[1].log));
+    assert_eq!(verify(&bucket, Arc::new(())).await.unwrap().problems, []);
+}

@@ -1,0 +1,12 @@
+//! The operator's commands, on a bucket in memory.
+//!
+//! Most tests build their history by hand on a `stage`, so that they can damage one chosen object.
+//! Those in `live` run beside real replicas and a real compactor.
+
+mod export;
+mod import;
+mod live;
+mod repair;
+mod stage;
+mod status;
+mod verify;

@@ -1,0 +1,243 @@
+//! A database whose replicas, gatherer and compactor are played by the test.
+
+use std::collections::BTreeMap;
+use std::io::{self, Cursor};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use object_store::ObjectStore;
+use object_store::memory::InMemory;
+use parking_lot::Mutex;
+use tidemark_admin::verify::Problem;
+use tidemark_admin::{Progress, Result, export, import, verify};
+use tidemark_bucket::format::{
+    File, Header, Join, Manifest, Owner, Pulse, Run, Seal, Segment, Settings, Tide,
+};
+use tidemark_bucket::table::{KeyRange, TableOptions, TableWriter};
+use tidemark_bucket::{Bucket, Env, FileName, Folder, Key, Nonce};
+use tidemark_crdt::{Change, LogId, Op, Position, Row, RowKey, Span, Write, gather};
+
+pub struct Stage {
+    pub bucket: Bucket,
+    /// That of the last tide, but with the term and the logs of the next.
+    pub header: Header,
+    /// The last slot filled in each log.
+    pushed: BTreeMap<LogId, u64>,
+    waiting: Vec<(LogId, Arc<Write>)>,
+    /// Every row, as of the last tide.
+    rows: BTreeMap<RowKey, Row>,
+}
+
+impl Stage {
+    pub async fn new() -> Self {
+        Self::on(Arc::new(InMemory::new())).await
+    }
+
+    pub async fn on(store: Arc<dyn ObjectStore>) -> Self {
+        let bucket = Bucket::new(store, Env::system(1));
+        let manifest = Manifest::new(Nonce(1), Nonce(2), Settings::default());
+        bucket.put(Key::Manifest, manifest.encode()).await.unwrap();
+        let header = Header::clone(&manifest.header);
+        Self { bucket, header, pushed: [].into(), waiting: vec![], rows: [].into() }
+    }
+
+    /// Two logs, a snapshot of 3,000 rows, and one tide after it.
+    pub async fn in_use() -> Self {
+        let mut stage = Self::new().await;
+        stage.take_over().await;
+        stage.admit("london-1");
+        stage.admit("sydney-2");
+        stage.tide().await;
+        stage.push(1, (0..3000).map(|n| incr(&format!("k{n:04}"), n)).collect()).await;
+        stage.tide().await;
+        stage.compact().await;
+        stage.push(2, vec![incr("k0001", 100), delete("k0002")]).await;
+        stage.tide().await;
+        stage
+    }
+
+    pub fn admit(&mut self, name: &str) -> LogId {
+        let log = self.header.vector.next_log;
+        self.header.vector.next_log += 1;
+        let join = Join { name: name.into(), region: name.split('-').next().unwrap().into() };
+        let owner = Owner { floor: self.header.tide + 1, nonce: Nonce(log.into()), join };
+        self.header.owners.insert(log, owner);
+        self.pushed.insert(log, 0);
+        log
+    }
+
+    /// Saves one write, which has seen the last tide.
+    pub async fn push(&mut self, log: LogId, ops: Vec<Op>) -> Key {
+        self.push_behind(log, 0, ops).await
+    }
+
+    /// Saves one write, which has not seen the last `behind` tides.
+    pub async fn push_behind(&mut self, log: LogId, behind: u64, ops: Vec<Op>) -> Key {
+        let seen = self.header.tide - behind;
+        let write = Arc::new(Write { seen, timestamp: seen, ops });
+        self.waiting.push((log, write.clone()));
+        let segment = Segment {
+            pulse: Pulse::default(),
+            floor: seen,
+            wants_drain: false,
+            writes: vec![write],
+        };
+        let seq = self.pushed.entry(log).and_modify(|seq| *seq += 1).or_default();
+        let position = Position { log, seq: *seq };
+        self.bucket.put(Key::Segment(position), segment.encode(position)).await.unwrap();
+        Key::Segment(position)
+    }
+
+    /// Gathers all that was pushed, in the order in which it was.
+    pub async fn tide(&mut self) -> Key {
+        self.header.tide += 1;
+        self.header.vector.logs = self.pushed.clone();
+        let timestamps = self.waiting.iter().map(|(_, write)| write.timestamp);
+        self.header.highest = timestamps.fold(self.header.highest, u64::max);
+        let writes = self.waiting.iter().map(|(log, write)| (*log, &**write));
+        let rows: Vec<_> = gather(self.header.tide, writes).collect();
+        for (key, row) in rows.clone() {
+            self.rows.entry(key.clone()).or_default().join(row, 0);
+        }
+        let key = Key::Tide(self.header.term, self.header.tide);
+        let bytes = Tide::encode(&self.header, Pulse::default(), rows.into_iter());
+        self.bucket.put(key, bytes).await.unwrap();
+        self.waiting.clear();
+        key
+    }
+
+    /// Seals the term, and begins another.
+    pub async fn take_over(&mut self) -> Key {
+        let key = Key::Tide(self.header.term, self.header.tide + 1);
+        self.header.term = Nonce(self.bucket.env().random());
+        self.header.gatherer.name = "compactor-0".into();
+        self.bucket.put(key, Seal { successor: self.header.term }.encode(key)).await.unwrap();
+        key
+    }
+
+    /// Rewrites the snapshot as one file with small blocks, and sweeps at once.
+    pub async fn compact(&mut self) {
+        let name = FileName { epoch: 1, id: Nonce(self.bucket.env().random()) };
+        let options = TableOptions { block_size: 256, ..TableOptions::UPPER };
+        let mut writer = TableWriter::new(Key::File(name), options);
+        self.rows.iter().for_each(|(key, row)| writer.push(key.as_bytes(), row));
+        let (file, bytes) = File::encode(name, writer).unwrap();
+        self.bucket.put(file.key(), bytes).await.unwrap();
+        let (header, span) =
+            (Arc::new(self.header.clone()), Span { after: 0, upto: self.header.tide });
+        let runs = vec![Run { span, tidemark: 1, keys: KeyRange::ALL, files: vec![file] }];
+        let compactor = "compactor-0".into();
+        self.publish(|old| Manifest { opened: true, epoch: 1, compactor, header, runs, ..old })
+            .await;
+        for folder in [Folder::Snapshots, Folder::Tides, Folder::Logs] {
+            for object in self.bucket.list(folder, usize::MAX).await.unwrap() {
+                if object.size > Seal::SIZE && object.key != Key::File(name) {
+                    self.bucket.delete(&[object.key]).await.unwrap();
+                }
+            }
+        }
+    }
+
+    pub async fn publish(&self, change: impl FnOnce(Manifest) -> Manifest) {
+        let old = self.bucket.manifest().await.unwrap();
+        let new = change(Manifest::clone(&old.value));
+        self.bucket.swap_manifest(&old, new).await.unwrap().unwrap();
+    }
+
+    pub async fn files(&self) -> Vec<File> {
+        self.bucket.manifest().await.unwrap().value.files().cloned().collect()
+    }
+
+    pub async fn bytes(&self, key: Key) -> Bytes {
+        self.bucket.get(key).await.unwrap().unwrap()
+    }
+
+    /// Flips a bit in the byte that `choose` picks, given the object's size.
+    pub async fn flip(&self, key: Key, choose: impl FnOnce(usize) -> usize) {
+        let mut bytes = self.bytes(key).await.to_vec();
+        let at = choose(bytes.len());
+        bytes[at] ^= 4;
+        self.bucket.put(key, bytes.into()).await.unwrap();
+    }
+
+    pub async fn truncate(&self, key: Key, size: usize) {
+        self.bucket.put(key, self.bytes(key).await.slice(..size)).await.unwrap();
+    }
+
+    /// What an export at the last tide must print.
+    pub fn expected(&self) -> String {
+        let rows = self.rows.iter().filter_map(|(key, row)| row.value(key));
+        rows.map(|row| serde_json::to_string(&row).unwrap() + "\n").collect()
+    }
+
+    pub async fn import(&self, text: &str, options: &import::Options) -> Result<import::Imported> {
+        import::import(&self.bucket, Cursor::new(text.to_owned()), None, options, Arc::new(()))
+            .await
+    }
+
+    pub async fn export(&self) -> Result<String> {
+        Ok(export_with(&self.bucket, &export::Options::default(), Arc::new(())).await?.0)
+    }
+
+    pub async fn problems(&self) -> Vec<Problem> {
+        verify::verify(&self.bucket, Arc::new(())).await.unwrap().problems
+    }
+
+    /// The objects that `verify` names.
+    pub async fn named(&self) -> Vec<Key> {
+        self.problems().await.iter().map(|problem| problem.key).collect()
+    }
+}
+
+pub fn row(key: &str) -> RowKey {
+    RowKey::new("t", key).unwrap()
+}
+
+pub fn incr(key: &str, by: i64) -> Op {
+    Op { row: row(key), change: Change::Incr { field: "n".into(), by } }
+}
+
+pub fn delete(key: &str) -> Op {
+    Op { row: row(key), change: Change::Delete }
+}
+
+pub async fn export_with(
+    bucket: &Bucket,
+    options: &export::Options,
+    progress: Arc<dyn Progress>,
+) -> Result<(String, export::Exported)> {
+    let out = Output::default();
+    let done = export::export(bucket, out.clone(), options, progress).await?;
+    Ok((String::from_utf8(out.0.lock().clone()).unwrap(), done))
+}
+
+#[derive(Clone, Default)]
+struct Output(Arc<Mutex<Vec<u8>>>);
+
+impl io::Write for Output {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.lock().write_all(bytes).map(|()| bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Holds a command up at the start of each stage, to change the database under it.
+pub struct Meddler<F>(Mutex<F>);
+
+impl<F: AsyncFnMut(&'static str) + Send + 'static> Meddler<F> {
+    pub fn with(meddle: F) -> Arc<Self> {
+        Arc::new(Self(Mutex::new(meddle)))
+    }
+}
+
+impl<F: AsyncFnMut(&'static str) + Send + 'static> Progress for Meddler<F> {
+    fn begin(&self, stage: &'static str, _: Option<u64>) {
+        let runtime = tokio::runtime::Handle::current();
+        tokio::task::block_in_place(|| runtime.block_on(self.0.lock()(stage)));
+    }
+
+    fn advance(&self, _: u64) {}
+}

@@ -1,0 +1,31 @@
+//! `status` shows who is at work, and who is behind.
+
+use serde_json::json;
+use tidemark_admin::status::status;
+
+use crate::stage::{Stage, incr};
+
+#[tokio::test(start_paused = true)]
+async fn a_new_database_has_nobody_at_work() {
+    let status = status(&Stage::new().await.bucket).await.unwrap();
+    assert!(status.gatherer.is_none() && status.compactor.is_none() && status.logs.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_gatherer_and_what_waits_for_it_are_shown() {
+    let mut stage = Stage::in_use().await;
+    stage.push(2, vec![incr("a", 1)]).await;
+    let status = status(&stage.bucket).await.unwrap();
+
+    let json = serde_json::to_value(&status).unwrap();
+    assert_eq!(json["compactor"], json!({"name": "compactor-0", "epoch": 1, "backlog_tides": 1}));
+    assert_eq!((&json["tide"], &json["snapshot"]["rows"]), (&json!(4), &json!(3000)));
+    assert_eq!(json["logs"][1]["lag_segments"], 1);
+
+    let table = status.to_string();
+    assert!(table.contains("Gatherer   compactor-0  (SILENT)"), "{table}");
+    let logs = "REPLICA   REGION  LOG  SEQ  FLOOR  TIDES BEHIND  UNGATHERED\n\
+                london-1  london    1    1      2             2           0\n\
+                sydney-2  sydney    2    1      2             2           1\n";
+    assert!(table.ends_with(logs), "{table}");
+}
