@@ -1,0 +1,116 @@
+//! Stored bytes are a contract, and they are hostile.
+//!
+//! - `tests/fixtures` has one of each object as format 1 wrote it, and `samples` what they mean.
+//!   The files must never change: a new format gets new ones beside them.
+//! - `objects` reads each kind of object to the last row.
+//! - `hostile` wraps any bytes in valid checksums, so that they reach the decoders behind those.
+//!   The coverage-guided fuzzer in `fuzz/` uses it too.
+
+mod hostile;
+mod objects;
+mod samples;
+
+use proptest::prelude::*;
+use proptest::sample::Index;
+use tidemark_bucket::{Error, FileName, Key, Nonce};
+use tidemark_crdt::Position;
+
+use self::hostile::Decoder;
+use self::objects::{FIXTURES, read};
+
+#[test]
+fn every_fixture_still_means_what_it_did() {
+    let samples = samples::encoded();
+    for ((path, stored), fresh) in FIXTURES.into_iter().zip(&samples) {
+        let key = Key::parse(path).unwrap();
+        let meant = objects::read_with(&samples[0], key, fresh).unwrap();
+        assert_eq!(read(key, stored).unwrap(), meant, "{path}");
+    }
+}
+
+#[test]
+fn any_flipped_bit_is_an_error() {
+    for (path, stored) in FIXTURES {
+        for bit in 0..stored.len() * 8 {
+            let mut damaged = stored.to_vec();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert_corrupt(Key::parse(path).unwrap(), &damaged, format_args!("bit {bit}"));
+        }
+    }
+}
+
+#[test]
+fn any_truncation_is_an_error() {
+    for (path, stored) in FIXTURES {
+        for size in 0..stored.len() {
+            assert_corrupt(
+                Key::parse(path).unwrap(),
+                &stored[..size],
+                format_args!("{size} bytes"),
+            );
+        }
+    }
+}
+
+#[test]
+fn good_bytes_in_the_wrong_place_are_an_error() {
+    for (path, stored) in FIXTURES {
+        let elsewhere = match Key::parse(path).unwrap() {
+            Key::Join(_) => Key::Join(Nonce(1)),
+            Key::Segment(at) => Key::Segment(Position { log: at.log + 1, ..at }),
+            Key::Tide(_, tide) => Key::Tide(Nonce(1), tide),
+            Key::File(name) => Key::File(FileName { epoch: name.epoch + 1, ..name }),
+            _ => continue,
+        };
+        assert_corrupt(elsewhere, stored, format_args!("{path}"));
+    }
+}
+
+#[test]
+fn a_later_format_asks_for_an_upgrade_and_is_not_called_corrupt() {
+    let later = hostile::envelope(Key::Manifest, b'M', 2, b"anything");
+    assert!(matches!(read(Key::Manifest, &later), Err(Error::Misconfigured(_))));
+}
+
+#[test]
+fn the_seeds_get_past_every_check() {
+    for decoder in Decoder::ALL {
+        decoder.feed(&decoder.seed()).unwrap();
+    }
+}
+
+fn assert_corrupt(key: Key, bytes: &[u8], what: std::fmt::Arguments) {
+    let result = read(key, bytes);
+    let is_named = matches!(&result, Err(Error::Corrupt { key: named, .. }) if *named == key);
+    assert!(is_named, "{key}, {what}: {result:?}");
+}
+
+/// Replaces a few bytes with a few others, which are often ones that mean much in a length.
+fn edits() -> impl Strategy<Value = Vec<(Index, usize, Vec<u8>)>> {
+    let byte = prop_oneof![any::<u8>(), 0..4u8, Just(0x7f), Just(0xff)];
+    let replace = (any::<Index>(), Just(1), prop::collection::vec(byte.clone(), 1));
+    let splice = (any::<Index>(), 0..8usize, prop::collection::vec(byte, 0..12));
+    prop::collection::vec(prop_oneof![3 => replace, 1 => splice], 1..4)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(20_000))]
+
+    #[test]
+    fn no_change_under_a_valid_checksum_makes_a_decoder_panic(
+        decoder in prop::sample::select(&Decoder::ALL),
+        edits in edits(),
+    ) {
+        let mut bytes = decoder.seed();
+        for (at, removed, added) in edits {
+            let at = at.index(bytes.len() + 1);
+            bytes.splice(at..bytes.len().min(at + removed), added);
+        }
+        decoder.feed(&bytes).ok();
+    }
+
+    #[test]
+    fn no_noise_makes_a_decoder_panic(decoder in prop::sample::select(&Decoder::ALL), bytes: Vec<u8>) {
+        decoder.feed(&bytes).ok();
+    }
+}

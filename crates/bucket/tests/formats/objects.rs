@@ -1,0 +1,100 @@
+//! The fixtures, and reading an object as thoroughly as any process would.
+
+use std::fmt::Write;
+
+use bytes::Bytes;
+use tidemark_bucket::format::{File, Join, Manifest, Segment, Slot, Tide};
+use tidemark_bucket::table::{KeyHash, Resident, Source};
+use tidemark_bucket::{Error, Key, Result};
+use tidemark_crdt::{Row, RowKey, gather};
+
+/// The key of an object, and its bytes.
+pub type Fixture = (&'static str, &'static [u8]);
+
+pub const MANIFEST: Fixture = ("manifest", include_bytes!("../fixtures/v1-manifest"));
+pub const JOIN: Fixture = ("joins/00000000000000b2", include_bytes!("../fixtures/v1-join"));
+pub const SEGMENT: Fixture = ("logs/2/000000000017", include_bytes!("../fixtures/v1-segment"));
+pub const LOG_SEAL: Fixture = ("logs/2/000000000018", include_bytes!("../fixtures/v1-log-seal"));
+pub const TIDE: Fixture =
+    ("tides/00000000000000a1/1/000000000041", include_bytes!("../fixtures/v1-tide"));
+pub const EMPTY_TIDE: Fixture =
+    ("tides/00000000000000a1/2/000000000042", include_bytes!("../fixtures/v1-empty-tide"));
+pub const TERM_SEAL: Fixture =
+    ("tides/00000000000000a1/3/000000000043", include_bytes!("../fixtures/v1-term-seal"));
+pub const BOTTOM_FILE: Fixture =
+    ("snapshots/3/00/00000000000000f0", include_bytes!("../fixtures/v1-bottom-file"));
+pub const UPPER_FILE: Fixture =
+    ("snapshots/3/00/00000000000000f1", include_bytes!("../fixtures/v1-upper-file"));
+
+pub const FIXTURES: [Fixture; 9] =
+    [MANIFEST, JOIN, SEGMENT, LOG_SEAL, TIDE, EMPTY_TIDE, TERM_SEAL, BOTTOM_FILE, UPPER_FILE];
+
+/// All that the object at `key` means, as text. A file is described by `manifest`.
+pub fn read_with(manifest: &[u8], key: Key, bytes: &[u8]) -> Result<String> {
+    let bytes = Bytes::copy_from_slice(bytes);
+    Ok(match key {
+        Key::Join(nonce) => format!("{:?}", Join::decode(nonce, &bytes)?),
+        Key::Segment(position) => {
+            let slot = Slot::<Segment>::decode(key, bytes)?;
+            if let Slot::Filled(segment) = &slot {
+                // Whatever passes for a segment goes on to the gatherer.
+                let header = Manifest::decode(MANIFEST.1)?.header;
+                let writes = segment.writes.iter().map(|write| (position.log, &**write));
+                Tide::encode(&header, segment.pulse, gather(header.tide, writes));
+            }
+            format!("{slot:?}")
+        }
+        Key::Tide(..) => match Slot::<Tide>::decode(key, bytes)? {
+            Slot::Sealed(seal) => format!("{seal:?}"),
+            Slot::Filled(Tide { header, pulse, rows }) => {
+                format!("{header:?} {pulse:?} {:?}", rows.as_deref().map(read_table).transpose()?)
+            }
+        },
+        Key::File(name) => {
+            let manifest = Manifest::decode(manifest)?;
+            let described = manifest.files().find(|file| file.name.id == name.id);
+            let meta = described.ok_or(Error::Gone(key))?.meta.clone();
+            read_file(&File { name, meta }, bytes)?
+        }
+        _ => {
+            let mut manifest = Manifest::decode(&bytes)?;
+            // These depend on the version of zstd. Reading the files shows that they are right.
+            for file in manifest.runs.iter_mut().flat_map(|run| &mut run.files) {
+                (file.meta.blocks_size, file.meta.index_size) = (0, 0);
+            }
+            format!("{manifest:?}")
+        }
+    })
+}
+
+/// All that the object at `key` means, as text.
+pub fn read(key: Key, bytes: &[u8]) -> Result<String> {
+    read_with(MANIFEST.1, key, bytes)
+}
+
+pub fn read_file(file: &File, bytes: Bytes) -> Result<String> {
+    // A replica reads parts of a file without checking the whole, so that must be safe too.
+    let rows = Resident::new(file.table(), bytes.clone()).and_then(|table| read_table(&table));
+    file.check(&bytes).and(rows)
+}
+
+fn read_table(table: &Resident) -> Result<String> {
+    let corrupt = |why| Error::corrupt(table.table().key, why);
+    let (index, filter, mut text) = (table.resident_index(), table.filter()?, String::new());
+    for (number, block) in table.decode_all()?.iter().enumerate() {
+        for (key, encoded) in block.entries() {
+            let is_found = index.find(key) == number
+                && *index.divider(number) <= *key
+                && block.get(key).is_some()
+                && filter.as_ref().is_none_or(|filter| filter.may_contain(KeyHash::of(key)));
+            let key = RowKey::from_bytes(key).map_err(corrupt)?;
+            let row = Row::decode(encoded).map_err(corrupt)?;
+            assert_eq!(Row::decode_tombstone(encoded), Ok(row.tombstone()));
+            let mut joined = row.clone();
+            joined.join(row.clone(), 0);
+            joined.trim(u64::MAX, true);
+            writeln!(text, "{key:?} {is_found} {row:?} {:?}", joined.value(&key)).unwrap();
+        }
+    }
+    Ok(text)
+}

@@ -1,0 +1,124 @@
+//! What the fixtures were made from. Neighbouring fields differ, so that none can pass for another.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidemark_bucket::format::{
+    File, Gatherer, Header, Join, Manifest, Owner, Pulse, Role, Run, Seal, Segment, Settings, Tide,
+};
+use tidemark_bucket::table::{KeyRange, TableOptions, TableWriter};
+use tidemark_bucket::{FileName, Key, Nonce};
+use tidemark_crdt::{
+    Change, Json, Op, Position, Row, RowKey, RowValue, Span, VersionVector, Write, gather,
+};
+
+const TERM: Nonce = Nonce(0xa1);
+const PULSE: Pulse = Pulse { at_ms: 123_456, gap_ms: 100, steady: true, spread_ms: 35 };
+
+/// Each object as this version writes it, in the order of the fixtures.
+pub fn encoded() -> [Bytes; 9] {
+    let (position, writes) = (Position { log: 2, seq: 17 }, writes());
+    let rows = |tide| gather(tide, [2, 5, 2].into_iter().zip(&writes));
+    let shared = writes.iter().cloned().map(Arc::new).collect();
+    let segment = Segment { pulse: PULSE, floor: 37, wants_drain: true, writes: shared };
+
+    let small_blocks = TableOptions { block_size: 100, ..TableOptions::BOTTOM };
+    let (bottom, bottom_bytes) = file(0xf0, small_blocks, (0..6).map(bare_row));
+    let (upper, upper_bytes) =
+        file(0xf1, TableOptions::UPPER, rows(40).map(|(key, row)| (key.clone(), row)));
+    [
+        manifest(bottom, upper).encode(),
+        join().encode(Nonce(0xb2)),
+        segment.encode(position),
+        Seal::FINAL.encode(Key::Segment(Position { seq: 18, ..position })),
+        Tide::encode(&header(41), PULSE, rows(41)),
+        Tide::encode(&header(42), PULSE, [].into_iter()),
+        Seal { successor: Nonce(0xa2) }.encode(Key::Tide(TERM, 43)),
+        bottom_bytes,
+        upper_bytes,
+    ]
+}
+
+fn join() -> Join {
+    Join { name: "dispatch-7".into(), region: "sydney".into() }
+}
+
+fn header(tide: u64) -> Header {
+    Header {
+        term: TERM,
+        gatherer: Gatherer { role: Role::Replica, name: "dispatch-1".into() },
+        tide,
+        vector: VersionVector { next_log: 6, logs: [(2, 17)].into() },
+        owners: [(2, Owner { floor: 37, nonce: Nonce(0xb2), join: join() })].into(),
+        tidemark: 36,
+        highest: 1_800_000_000_099,
+        drain_asked: 33,
+        drained: 31,
+    }
+}
+
+fn manifest(bottom: File, upper: File) -> Manifest {
+    let [retire_after, snapshot_every, keep] = [61_000, 9_500, 301_000].map(Duration::from_millis);
+    let keys = KeyRange { from: b"a".to_vec(), until: Some(b"z".to_vec()) };
+    Manifest {
+        database: Nonce(0xdb),
+        generation: 12,
+        epoch: 3,
+        compactor: "compactor-0".into(),
+        opened: true,
+        settings: Settings { retire_after, snapshot_every, keep },
+        header: Arc::new(header(40)),
+        runs: vec![
+            Run {
+                span: Span { after: 0, upto: 39 },
+                tidemark: 35,
+                keys: KeyRange::ALL,
+                files: vec![bottom],
+            },
+            Run { span: Span { after: 39, upto: 40 }, tidemark: 36, keys, files: vec![upper] },
+        ],
+    }
+}
+
+fn file(
+    id: u64,
+    options: TableOptions,
+    rows: impl Iterator<Item = (RowKey, Row)>,
+) -> (File, Bytes) {
+    let name = FileName { epoch: 3, id: Nonce(id) };
+    let mut writer = TableWriter::new(Key::File(name), options);
+    rows.for_each(|(key, row)| writer.push(key.as_bytes(), &row));
+    File::encode(name, writer).unwrap()
+}
+
+fn bare_row(number: i128) -> (RowKey, Row) {
+    let row = RowValue {
+        table: "shipments".into(),
+        key: format!("S{number}").into(),
+        registers: [("route".into(), Json::of(&["LON", "SYD"]).unwrap())].into(),
+        counters: [("scans".into(), -(number << 70))].into(),
+        sets: [("tags".into(), vec!["fragile".into(), "größer".into()])].into(),
+    };
+    (row.check().unwrap(), row.into())
+}
+
+/// Every kind of change, from writes that have and have not seen the tide before.
+fn writes() -> [Write; 3] {
+    let op = |key, change| Op { row: RowKey::new("shipments", key).unwrap(), change };
+    let changes = |status: &str| {
+        [
+            Change::Set { field: "status".into(), value: Json::of(&status).unwrap() },
+            Change::Unset { field: "route".into() },
+            Change::Incr { field: "scans".into(), by: -2 },
+            Change::Add { field: "tags".into(), member: status.into() },
+            Change::Remove { field: "tags".into(), member: "fragile".into() },
+        ]
+    };
+    let write = |seen, status| {
+        let ops = changes(status).map(|change| op("S1", change)).into();
+        Write { seen, timestamp: 1_800_000_000_000 + seen, ops }
+    };
+    let delete = Write { ops: vec![op("S2", Change::Delete)], ..write(39, "") };
+    [write(37, "booked"), write(39, "loaded"), delete]
+}
