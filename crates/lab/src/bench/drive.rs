@@ -21,8 +21,9 @@ use super::workload::standard::Generator;
 use super::workload::trace::Trace;
 use crate::cluster::Cluster;
 
-const REQUESTS_PER_THREAD: f64 = 15_000.0;
-const MOST_THREADS: usize = 8;
+/// About a quarter of a core, so that a thread keeps up even when it has to share one.
+const REQUESTS_PER_THREAD: f64 = 8_000.0;
+const MOST_THREADS: usize = 16;
 const DEFAULT_SECONDS: u64 = 30;
 
 /// All that happened while the load ran.
@@ -95,7 +96,7 @@ fn plan(
         }
         None => {
             let seconds = options.seconds.unwrap_or(DEFAULT_SECONDS);
-            let start = options.warm_up.map_or((seconds / 4).min(15) * SECOND, micros);
+            let start = options.warm_up.map_or((seconds / 3).min(20) * SECOND, micros);
             let total = |per_second: u64| (per_second * seconds) as f64;
             let (writes, reads) = (total(options.traffic.rate), total(options.traffic.reads()));
             (start..start + seconds * SECOND, Forecast { seconds: seconds as f64, writes, reads })
@@ -157,7 +158,7 @@ fn generate<'a>(load: &'a Arc<Load>, options: &Options) -> LocalBoxFuture<'a, Re
     let start_thread = |thread| {
         let (load, part) = (load.clone(), (thread, load.threads));
         let Options { shipments, traffic, .. } = options;
-        let generator = Generator::new(shipments, traffic, &regions, part, load.measured.end);
+        let generator = Generator::new(shipments, traffic, &regions, part, load.measured.clone());
         on_thread("load", async move || dispatch::generated(load, generator).await)
     };
     let threads = try_join_all((0..load.threads).map(start_thread));

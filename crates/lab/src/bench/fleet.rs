@@ -58,6 +58,10 @@ impl Fleet {
         Ok(Fleet { replicas, compactor_urls, store, http: http_client()? })
     }
 
+    pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> {
+        self.replicas.iter().map(|replica| replica.address)
+    }
+
     pub fn regions(&self) -> Vec<Region> {
         self.replicas.iter().map(|replica| replica.region).collect()
     }

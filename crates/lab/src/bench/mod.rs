@@ -136,6 +136,9 @@ async fn check(run: &mut Run, preload: Preload, options: &Options) -> Result<Che
     if behind > 0 {
         failures.push(format!("{behind} replicas never showed every saved write"));
     }
+    if tally.visible_samples.is_empty() && tally.failures.refused + tally.failures.unknown > 0 {
+        failures.push("no write was saved in the measured time".into());
+    }
     let digests = check::digests::compare(fleet, &observations.caught_up, preload.rows()?).await;
     let (digests_compared, agree) = digests.unwrap_or_else(|error| {
         failures.push(format!("a digest failed: {error:#}"));

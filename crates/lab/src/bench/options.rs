@@ -20,8 +20,8 @@ pub struct Options {
     /// How long to measure [default: 30, or the whole trace].
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
     pub(super) seconds: Option<u64>,
-    /// Offer the load for this long first, checked but not timed [default: a quarter of the
-    /// measured time and at most 15s; none for a trace].
+    /// Work up to the full load for this long first, checked but not timed [default: a third of
+    /// the measured time and at most 20s; none for a trace].
     #[arg(long, value_parser = humantime::parse_duration)]
     pub(super) warm_up: Option<Duration>,
     /// Replay DIR/rows.jsonl and DIR/trace.jsonl in place of the standard workload.
@@ -122,7 +122,7 @@ pub struct ClusterOptions {
 #[derive(Clone, Debug, Args)]
 #[command(next_help_heading = "The benchmark's own effort")]
 pub struct Effort {
-    /// Threads that offer the load [default: one for each 15,000 requests a second].
+    /// Threads that offer the load [default: one for each 8,000 requests a second].
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     pub threads: Option<u16>,
     /// Check the answers about one row in N [default: all, up to 10,000 reads a second].

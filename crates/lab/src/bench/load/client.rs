@@ -10,18 +10,16 @@ use tokio::time::timeout_at;
 use super::http::{Pool, Response, Silence};
 use super::watch::SpotCheck;
 use super::wire::{self, Problem, ReadAnswer, WriteAnswer};
-use super::{Failures, Load, Tally};
+use super::{Failures, Load, SEND_WITHIN, Tally};
 use crate::bench::check::history::{Answer, Dot, Version};
 use crate::bench::check::journal::{Attempt, Entry};
 use crate::bench::check::row::{Change, Row, RowId};
 use crate::bench::check::scans::Scan;
-use crate::bench::clock::{MILLISECOND, Micros, SECOND};
+use crate::bench::clock::{MILLISECOND, Micros};
 use crate::bench::measure::latency::Measure;
 use crate::bench::measure::visibility::SavedWrite;
 use crate::bench::workload::{Action, Request};
 
-/// A replica gives up after five seconds. A client waits a little longer, to hear it say so.
-const PATIENCE: Micros = 7 * SECOND;
 const SPOT_CHECK_EVERY: Micros = 200 * MILLISECOND;
 
 /// What a client session carries from one request to the next.
@@ -57,7 +55,7 @@ struct Call<'a> {
 
 impl Client {
     pub fn new(load: Arc<Load>) -> Client {
-        let pool = Pool::new(&load.fleet, load.connections / load.threads);
+        let pool = Pool::new(load.fleet.addresses(), load.connections / load.threads);
         let (saved, next_spot_check) = (Cell::new(0), Cell::new(load.measured.start));
         Client { load, pool, tally: RefCell::default(), saved, next_spot_check }
     }
@@ -93,18 +91,18 @@ impl Client {
     }
 
     async fn send(&self, request: &Request, token: &str, now: Micros) -> Result<Response, Silence> {
-        let deadline = self.load.clock.instant(now + PATIENCE);
+        let send_by = self.load.clock.instant(now + SEND_WITHIN);
         let gate = &self.load.gates[request.replica];
         let _place = match gate.try_acquire() {
             Ok(place) => place,
             Err(_) => {
                 let healthy = self.load.fleet.replicas[request.replica].healthy_during(now, now);
                 self.tally.borrow_mut().held_back += u64::from(healthy);
-                let place = timeout_at(deadline, gate.acquire()).await;
+                let place = timeout_at(send_by, gate.acquire()).await;
                 place.ok().and_then(Result::ok).ok_or(Silence::NotSent)?
             }
         };
-        self.pool.exchange(request.replica, &wire::request(&request.action, token), deadline).await
+        self.pool.exchange(request.replica, &wire::request(&request.action, token), send_by).await
     }
 
     fn wrote(

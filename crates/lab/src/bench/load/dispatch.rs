@@ -18,6 +18,9 @@ use crate::bench::workload::standard::Generator;
 /// A trace that leaves less than this between a session's requests means them to follow each other.
 const BACK_TO_BACK: Micros = 100 * MILLISECOND;
 
+/// A thread runs some 60 tasks in each turn, and a request needs two or three of those runs.
+const STARTS_PER_TURN: u32 = 12;
+
 /// Offers generated traffic. Each request takes the session that has rested longest at its
 /// replica, or a new one, so a slow answer never holds a later request back.
 pub async fn generated(load: Arc<Load>, generator: Generator) -> Tally {
@@ -97,8 +100,10 @@ pub async fn replayed(load: Arc<Load>, mut requests: UnboundedReceiver<(u64, Req
 async fn wait_until_due(client: &Client, request: &Request) {
     let Load { clock, measured, .. } = &*client.load;
     clock.sleep_until(request.due).await;
-    // When behind, this makes way for the requests already started, so that the lag shows here.
-    tokio::task::coop::consume_budget().await;
+    // A thread that has fallen behind must not start requests faster than it can see them through.
+    if rand::random_ratio(1, STARTS_PER_TURN) {
+        tokio::task::yield_now().await;
+    }
     if measured.contains(&request.due) {
         client.tally.borrow_mut().latencies.lag.record(clock.now().saturating_sub(request.due));
     }

@@ -9,15 +9,16 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use httparse::Status;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, timeout_at};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::bench::fleet::Fleet;
-
+/// A replica gives up after five seconds. A client waits a little longer, to hear it say so.
+const PATIENCE: Duration = Duration::from_secs(7);
 const READ_SIZE: usize = 1024;
 
 /// An answer with any status.
@@ -41,74 +42,123 @@ struct Connection {
     _slot: OwnedSemaphorePermit,
 }
 
+impl Connection {
+    fn is_open(&self) -> bool {
+        self.stream.try_read(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+    }
+}
+
+/// One replica's part of the pool.
+struct Lane {
+    address: SocketAddr,
+    /// The most recently used comes last.
+    idle: RefCell<VecDeque<Connection>>,
+    returned: Notify,
+    waiting: Queue,
+}
+
+/// Counts waiting requests. Each holds a place for just as long as it waits.
+#[derive(Default)]
+struct Queue(Rc<()>);
+
+impl Queue {
+    fn join(&self) -> Rc<()> {
+        self.0.clone()
+    }
+
+    fn len(&self) -> usize {
+        Rc::strong_count(&self.0) - 1
+    }
+}
+
 /// Connections to every replica, within a budget of file descriptors.
 pub struct Pool {
-    addresses: Vec<SocketAddr>,
-    /// For each replica, the most recently used comes last.
-    idle: RefCell<Vec<VecDeque<Connection>>>,
+    lanes: Vec<Lane>,
     slots: Arc<Semaphore>,
-    /// Each request that waits for a slot holds a clone, for just as long as it waits.
-    waiting: Rc<()>,
-    /// How often a request has had to wait, because every connection was in use.
+    waiting: Queue,
+    /// How many requests have had to wait, because every connection was in use.
     pub waits: Cell<u64>,
 }
 
 impl Pool {
-    pub fn new(fleet: &Fleet, budget: usize) -> Pool {
+    pub fn new(addresses: impl Iterator<Item = SocketAddr>, budget: usize) -> Pool {
+        let lane = |address| Lane {
+            address,
+            idle: RefCell::default(),
+            returned: Notify::new(),
+            waiting: Queue::default(),
+        };
         Pool {
-            addresses: fleet.replicas.iter().map(|replica| replica.address).collect(),
-            idle: RefCell::new(fleet.replicas.iter().map(|_| VecDeque::new()).collect()),
+            lanes: addresses.map(lane).collect(),
             slots: Semaphore::new(budget).into(),
-            waiting: Rc::default(),
+            waiting: Queue::default(),
             waits: Cell::new(0),
         }
     }
 
-    /// Sends a request once. It is never retried.
+    /// Sends a request once, if there is a connection for it by `send_by`. It is never retried.
+    ///
+    /// The wait for the answer has a limit of its own. With one deadline for both, a long queue
+    /// would give each free connection to a request that is about to expire, and none would succeed.
     pub async fn exchange(
         &self,
         replica: usize,
         request: &[u8],
-        deadline: Instant,
+        send_by: Instant,
     ) -> Result<Response, Silence> {
-        let mut silence = Silence::NotSent;
+        let lane = &self.lanes[replica];
+        let mut connection = self.take(lane, send_by).await.map_err(|_| Silence::NotSent)?;
         let exchange = async {
-            let mut connection = self.take(replica).await?;
-            silence = Silence::Unanswered;
             connection.stream.write_all(request).await?;
-            let response = read_response(&mut connection.stream).await?;
-            // If others are waiting, closing the connection frees its slot for one of them.
-            if Rc::strong_count(&self.waiting) == 1 {
-                self.idle.borrow_mut()[replica].push_back(connection);
-            }
-            io::Result::Ok(response)
+            read_response(&mut connection.stream).await
         };
-        let result = timeout_at(deadline, exchange).await;
-        result.ok().and_then(Result::ok).ok_or(silence)
+        let Ok(Ok(response)) = timeout(PATIENCE, exchange).await else {
+            return Err(Silence::Unanswered);
+        };
+        self.put_back(lane, connection);
+        Ok(response)
     }
 
-    async fn take(&self, replica: usize) -> io::Result<Connection> {
-        let take_idle = || self.idle.borrow_mut()[replica].pop_back();
-        let is_open = |connection: &Connection| {
-            connection.stream.try_read(&mut [0]).is_err_and(|it| it.kind() == ErrorKind::WouldBlock)
-        };
-        if let Some(connection) = std::iter::from_fn(take_idle).find(is_open) {
-            return Ok(connection);
+    async fn take(&self, lane: &Lane, send_by: Instant) -> io::Result<Connection> {
+        let mut places = None;
+        loop {
+            let take_idle = || lane.idle.borrow_mut().pop_back();
+            if let Some(connection) = std::iter::from_fn(take_idle).find(Connection::is_open) {
+                return Ok(connection);
+            }
+            if places.is_none() && self.slots.available_permits() == 0 && !self.close_one_idle() {
+                self.waits.set(self.waits.get() + 1);
+            }
+            places.get_or_insert_with(|| (self.waiting.join(), lane.waiting.join()));
+            let slot = tokio::select! {
+                biased;
+                slot = self.slots.clone().acquire_owned() => slot.map_err(io::Error::other)?,
+                () = lane.returned.notified() => continue,
+                () = sleep_until(send_by) => return Err(ErrorKind::TimedOut.into()),
+            };
+            drop(places);
+            let stream = timeout(PATIENCE, TcpStream::connect(lane.address)).await??;
+            stream.set_nodelay(true)?;
+            return Ok(Connection { stream, _slot: slot });
         }
-        if self.slots.available_permits() == 0 && !self.close_one_idle() {
-            self.waits.set(self.waits.get() + 1);
+    }
+
+    /// Connecting is dear, so a connection is closed only if requests wait for other replicas and
+    /// none for this one.
+    fn put_back(&self, lane: &Lane, connection: Connection) {
+        let mut idle = lane.idle.borrow_mut();
+        let is_wanted_here = lane.waiting.len() > idle.len();
+        if is_wanted_here || self.waiting.len() == 0 {
+            idle.push_back(connection);
         }
-        let waiting = self.waiting.clone();
-        let slot = self.slots.clone().acquire_owned().await.map_err(io::Error::other)?;
-        drop(waiting);
-        let stream = TcpStream::connect(self.addresses[replica]).await?;
-        stream.set_nodelay(true)?;
-        Ok(Connection { stream, _slot: slot })
+        if is_wanted_here {
+            lane.returned.notify_one();
+        }
     }
 
     fn close_one_idle(&self) -> bool {
-        let mut idle = self.idle.borrow_mut();
-        idle.iter_mut().max_by_key(|pool| pool.len()).and_then(VecDeque::pop_front).is_some()
+        let fullest = self.lanes.iter().max_by_key(|lane| lane.idle.borrow().len());
+        fullest.and_then(|lane| lane.idle.borrow_mut().pop_front()).is_some()
     }
 }
 
@@ -175,5 +225,33 @@ mod tests {
             let Response { status, cold, body } = parse(&bytes).unwrap().unwrap();
             assert_eq!((status, cold, body.as_slice()), (200, true, b"hello".as_slice()));
         }
+    }
+
+    /// Answers each request of one byte after a millisecond.
+    async fn slow_server() -> SocketAddr {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let serve = async |mut stream: TcpStream| {
+            while stream.read_u8().await.is_ok() {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+                stream.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\n\r\n").await.unwrap();
+            }
+        };
+        tokio::spawn(async move {
+            while let Ok((stream, _)) = listener.accept().await {
+                tokio::spawn(serve(stream));
+            }
+        });
+        address
+    }
+
+    #[tokio::test]
+    async fn many_requests_share_few_connections() {
+        let servers = [slow_server().await, slow_server().await, slow_server().await];
+        let pool = Pool::new(servers.into_iter(), 2);
+        let send_by = Instant::now() + Duration::from_secs(60);
+        let exchanges = (0..90).map(|index| pool.exchange(index % 3, b"?", send_by));
+        assert!(futures::future::join_all(exchanges).await.iter().all(Result::is_ok));
+        assert!(pool.waits.get() > 0);
     }
 }

@@ -25,11 +25,14 @@ use super::check::Findings;
 use super::check::history::Dot;
 use super::check::journal::Journal;
 use super::check::scans::Scan;
-use super::clock::{Clock, Micros};
+use super::clock::{Clock, Micros, SECOND};
 use super::fleet::Fleet;
 use super::measure::latency::Latencies;
 use super::measure::visibility::SavedWrite;
 use super::workload::Forecast;
+
+/// A request that finds no connection in this time is dropped, and counts as refused or failed.
+const SEND_WITHIN: Micros = 2 * SECOND;
 
 /// What all of the load's threads share.
 pub struct Load {

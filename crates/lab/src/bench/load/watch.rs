@@ -16,9 +16,9 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 
-use super::Load;
 use super::http::Pool;
 use super::wire::{self, FullAnswer, ReadAnswer};
+use super::{Load, SEND_WITHIN};
 use crate::bench::check::history::{Answer, Dot};
 use crate::bench::check::row::RowId;
 use crate::bench::check::tides::{Sighting, Vector};
@@ -27,7 +27,6 @@ use crate::bench::measure::visibility::SavedWrite;
 use crate::bench::workload::Action;
 
 const QUIET: Micros = 10 * MILLISECOND;
-const PATIENCE: Micros = 5 * SECOND;
 const CATCH_UP_PATIENCE: Micros = 30 * SECOND;
 
 /// Two replicas pin a tide down, since each can be ahead only in its own log. The third is a spare.
@@ -85,7 +84,7 @@ pub async fn run(
 ) -> Observations {
     let replicas = load.fleet.replicas.len();
     let watch = Rc::new(Watch {
-        pool: Pool::new(&load.fleet, connections(replicas)),
+        pool: Pool::new(load.fleet.addresses(), connections(replicas)),
         load,
         probe_row: RowId { table: "lab".into(), key: "probe".into() },
         next_probe: vec![Cell::new(0); replicas],
@@ -201,8 +200,8 @@ impl Watch {
     }
 
     async fn get(&self, replica: usize, request: &[u8]) -> Option<Vec<u8>> {
-        let deadline = self.load.clock.instant(self.load.clock.now() + PATIENCE);
-        let response = self.pool.exchange(replica, request, deadline).await.ok()?;
+        let send_by = self.load.clock.instant(self.load.clock.now() + SEND_WITHIN);
+        let response = self.pool.exchange(replica, request, send_by).await.ok()?;
         (response.status == 200).then_some(response.body)
     }
 }

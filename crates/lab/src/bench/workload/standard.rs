@@ -1,5 +1,6 @@
 //! The standard workload, and the ways in which real traffic departs from it.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::distr::weighted::WeightedIndex;
@@ -95,7 +96,7 @@ pub struct Generator {
     share: f64,
     random: SmallRng,
     now: f64,
-    end: Micros,
+    measured: Range<Micros>,
     next_booking: u64,
     booking_step: u64,
 }
@@ -108,7 +109,7 @@ impl Generator {
         traffic: &Traffic,
         regions: &[Region],
         (thread, threads): (usize, usize),
-        end: Micros,
+        measured: Range<Micros>,
     ) -> Generator {
         let mut sites = sites(traffic, regions);
         let weight_of = |sites: &[Site]| sites.iter().map(|site| site.weight).sum::<f64>();
@@ -128,7 +129,7 @@ impl Generator {
             share,
             random: SmallRng::seed_from_u64(shipments.hash([u64::MAX, thread as u64])),
             now: 0.0,
-            end,
+            measured,
             next_booking: shipments.rows + thread as u64,
             booking_step: threads as u64,
         }
@@ -145,7 +146,12 @@ impl Generator {
         let period = micros(self.traffic.burst_every).max(SECOND);
         let in_burst = self.now as Micros % period >= period - SECOND;
         let factor = if in_burst { self.traffic.burst } else { 1 };
-        let per_second = (self.traffic.requests() * factor) as f64 * self.share;
+        // The rate climbs through most of the warm-up, because at first every read is cold.
+        let climb = match self.measured.start {
+            0 => 1.0,
+            warm_up => (1.5 * self.now / warm_up as f64).clamp(0.2, 1.0),
+        };
+        let per_second = (self.traffic.requests() * factor) as f64 * self.share * climb;
         self.now -= (1.0 - self.random.random::<f64>()).ln() / per_second * SECOND as f64;
         self.now as Micros
     }
@@ -254,7 +260,7 @@ impl Iterator for Generator {
         if self.traffic.requests() == 0 {
             return None;
         }
-        let due = Some(self.advance()).filter(|&due| due < self.end)?;
+        let due = Some(self.advance()).filter(|&due| due < self.measured.end)?;
         let site = self.random.sample(&self.pick_site);
         let Site { replica, team, .. } = self.sites[site];
         let is_write = self.random.random_range(0..self.traffic.requests()) < self.traffic.rate;
@@ -317,7 +323,7 @@ mod tests {
         let flags = Flags::parse_from(["bench", "--rate", "20000", "--focus", "sydney"]);
         let regions = Region::ALL.repeat(21);
         let generator = |thread| {
-            Generator::new(&flags.shipments, &flags.traffic, &regions, (thread, 2), SECOND)
+            Generator::new(&flags.shipments, &flags.traffic, &regions, (thread, 2), 0..SECOND)
         };
         let (mut writes, mut deletes, mut in_sydney, mut failovers) = (0, 0, 0, 0);
         for (request, previous) in (0..2).flat_map(generator) {
