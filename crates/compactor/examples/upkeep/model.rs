@@ -15,7 +15,7 @@ use crate::tally::Tally;
 
 const BOTTOM_ROW_SIZE: f64 = 39.1;
 /// What the tides of one fold take.
-const TIDES_SIZE: u64 = 8_300_000;
+const TIDES_SIZE: u64 = 7_800_000;
 /// The rows and bytes of a fold's writes that are spread evenly.
 const SPREAD: (f64, f64) = (135e3, 3.78e6);
 /// The rows and bytes that writes to the working set come to, however many there are.
