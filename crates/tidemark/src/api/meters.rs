@@ -22,8 +22,7 @@ impl Meters {
         let requests =
             |code| counter!("tidemark_http_requests_total", "call" => call, "code" => code);
         let Some(problem) = problem else {
-            let find =
-                || (requests("ok"), histogram!("tidemark_http_request_seconds", "call" => call));
+            let find = || (requests("ok"), time_of(endpoint));
             let (count, time) = self.0[endpoint as usize].get_or_init(find);
             count.increment(1);
             time.record(took);
@@ -33,6 +32,14 @@ impl Meters {
         if problem.outcome == Some(Outcome::Unknown) {
             counter!("tidemark_http_unknown_writes_total").increment(1);
         }
+    }
+}
+
+/// A save takes a round trip to the bucket, so mixed with the other calls it would drown them.
+fn time_of(endpoint: Endpoint) -> Histogram {
+    match endpoint {
+        Endpoint::Write => histogram!("tidemark_save_seconds"),
+        _ => histogram!("tidemark_http_request_seconds", "call" => <&str>::from(endpoint)),
     }
 }
 

@@ -83,10 +83,7 @@ impl Fleet {
 
     /// Starts everything, and returns once every replica takes writes.
     pub async fn start(&mut self) -> Result<()> {
-        eprintln!(
-            "Starting a store, {COMPACTORS} compactors and {} replicas…",
-            self.replicas.len()
-        );
+        eprintln!("Starting a cluster in {}…", self.data.display());
         let logs = self.data.join("logs");
 
         let mut store = self.server("store", &self.store)?;

@@ -1,5 +1,7 @@
 //! Collects what every crate reports through the `metrics` facade, and renders it for Prometheus.
 
+mod catalogue;
+
 use std::fmt::Write;
 use std::time::Duration;
 
@@ -33,6 +35,7 @@ impl Telemetry {
                 untidy.run_upkeep();
             }
         });
+        catalogue::describe();
         metrics::gauge!("tidemark_build_info", "version" => env!("CARGO_PKG_VERSION")).set(1);
         Ok(Self { recorded, dollars_per_gb })
     }

@@ -1,0 +1,71 @@
+//! What each metric means. Names are given without their prefix, `tidemark_`.
+
+use metrics::{counter, describe_counter, describe_gauge, describe_histogram};
+
+const HISTOGRAMS: &[(&str, &str)] = &[
+    ("save_seconds", "From a write's arrival until it is in the bucket."),
+    ("http_request_seconds", "From arrival to answer, for successful calls other than writes."),
+];
+
+const GAUGES: &[(&str, &str)] = &[
+    ("build_info", "Always 1. Its label is the version."),
+    ("ready", "Whether /readyz succeeds."),
+    ("pull_age_seconds", "The time since the replica's last successful pull."),
+    ("tide", "The last tide that the replica has applied."),
+    ("tidemark_lag_tides", "How far the tidemark is behind the last tide."),
+    ("live_logs", "Replicas whose logs have not been retired."),
+    ("cached_rows", "Rows in the replica's memory."),
+    ("gathering", "Whether this process is the gatherer."),
+    ("tide_spread_seconds", "How much later than usual the slowest recent tides were stored."),
+    ("compacting", "Whether this process folds and sweeps."),
+    ("fold_backlog_tides", "Tides that are not in the snapshot yet."),
+    ("snapshot_bytes", "The size of the snapshot."),
+    ("snapshot_files", "Files in the snapshot."),
+    ("snapshot_runs", "Runs in the snapshot. A cold read may have to ask each."),
+    ("http_connections", "Open connections."),
+    ("http_requests_in_flight", "Requests under /v1/ that are being worked on."),
+    ("http_bytes_in_flight", "Bytes of request bodies, and of large answers not yet read."),
+];
+
+const COUNTERS: &[(&str, &str)] = &[
+    ("http_requests_total", "Requests answered, by call and by `ok` or the problem's code."),
+    ("store_requests_total", "Requests to the bucket, counting retries and hedges."),
+    ("store_bytes_total", "Bytes sent to the bucket and fetched from it."),
+    ("store_hedges_total", "Requests sent again because the first was slow."),
+    ("store_failures_total", "Requests to the bucket that got no clear answer."),
+    ("tides_total", "Tides that this process has gathered."),
+    ("gathered_writes_total", "Writes in those tides."),
+    ("compactions_total", "Folds and merges finished."),
+    ("folded_bytes_total", "Bytes of tides folded into the snapshot."),
+    ("compaction_written_bytes_total", "Bytes of snapshot files written."),
+    ("swept_objects_total", "Objects deleted from the bucket."),
+];
+
+/// Counters of rare events. They are shown from zero, or an alert on their increase would miss the
+/// first event, which is the one that matters.
+const RARE_COUNTERS: &[(&str, &str)] = &[
+    ("corrupt_objects_total", "Objects that failed their checksum even when fetched again."),
+    ("overruled_writes_total", "This replica's writes that a concurrent delete overruled."),
+    ("http_unknown_writes_total", "Writes answered with the outcome `unknown`."),
+    ("abandoned_writes_total", "Writes left unstamped because their client had hung up."),
+    ("leaps_total", "Times the replica started over from the snapshot."),
+    ("local_copy_failures_total", "Failures to keep the replica's copy on disk."),
+    ("takeovers_total", "Times this process took over gathering."),
+    ("epochs_claimed_total", "Times this process took over compacting."),
+    ("compaction_failures_total", "Folds and merges that failed."),
+    ("sweep_failures_total", "Sweeps that failed."),
+];
+
+/// Tells the recorder all of the above.
+pub fn describe() {
+    let all = |metrics: &'static [(&str, &str)]| {
+        metrics.iter().map(|(name, meaning)| (format!("tidemark_{name}"), *meaning))
+    };
+    all(HISTOGRAMS).for_each(|(name, meaning)| describe_histogram!(name, meaning));
+    all(GAUGES).for_each(|(name, meaning)| describe_gauge!(name, meaning));
+    all(COUNTERS).for_each(|(name, meaning)| describe_counter!(name, meaning));
+    for (name, meaning) in all(RARE_COUNTERS) {
+        counter!(name.clone()).increment(0);
+        describe_counter!(name, meaning);
+    }
+}

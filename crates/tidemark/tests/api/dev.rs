@@ -1,0 +1,58 @@
+//! `tidemark dev`
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::process::Stdio;
+
+use rustix::process::{Pid, Signal, kill_process};
+use tidemark_lab::cluster::Port;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::{Child, Command};
+
+use crate::client::Client;
+use crate::{BINARY, eventually, set};
+
+fn command(data: &Path, port: &Port) -> Command {
+    let mut command = Command::new(BINARY);
+    command.args(["dev", "--replicas=1", "--latency=none", "--data"]).arg(data);
+    command.env("TIDEMARK_PORT", port.address().port().to_string()).kill_on_drop(true);
+    command
+}
+
+/// Starts a cluster, and returns a client of each process that it says it has.
+async fn start(data: &Path, port: &Port) -> (Child, Vec<Client>) {
+    let mut dev = command(data, port).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    let mut lines = BufReader::new(dev.stdout.take().unwrap()).lines();
+    let mut members = Vec::new();
+    loop {
+        let line = lines.next_line().await.unwrap().expect("`dev` to say what to try");
+        if line.contains("curl") {
+            return (dev, members);
+        }
+        let url = line.split_whitespace().find_map(|word| word.strip_prefix("http://"));
+        members.extend(url.map(|addr| Client::at(addr.parse::<SocketAddr>().unwrap())));
+    }
+}
+
+#[tokio::test]
+async fn its_data_outlives_it_and_its_children_do_not() {
+    let (data, port) = (tempfile::tempdir().unwrap(), Port::reserve().unwrap());
+    let mut saved = Vec::new();
+    for (life, signal) in [("1", Signal::INT), ("2", Signal::KILL), ("3", Signal::TERM)] {
+        let (mut dev, members) = start(data.path(), &port).await;
+        assert_eq!(members.len(), 4, "a replica, two compactors and the store");
+        let replica = Client::at(port.address());
+        saved.push(life);
+        replica.write(&[set(life, 1)]).await.ok();
+        assert_eq!(replica.keys().await, saved);
+
+        let rival = command(data.path(), &port).output().await.unwrap();
+        assert!(String::from_utf8_lossy(&rival.stderr).contains("another `tidemark dev`"));
+
+        kill_process(Pid::from_raw(dev.id().unwrap().cast_signed()).unwrap(), signal).unwrap();
+        assert_eq!(dev.wait().await.unwrap().success(), signal != Signal::KILL);
+        for member in members {
+            eventually("the child has gone", async || !member.is_listening().await).await;
+        }
+    }
+}

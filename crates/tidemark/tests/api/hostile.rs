@@ -1,0 +1,127 @@
+//! Clients that are slow, that are too many, or that have gone.
+
+use serde_json::json;
+
+use crate::client::Client;
+use crate::{FIRST, eventually, set, start};
+
+/// A whole write, as it goes on the wire.
+fn write(client: &Client, key: &str, query: &str) -> Vec<u8> {
+    client.request("POST", &format!("/v1/write{query}"), json!({"ops": [set(key, 1)]}).to_string())
+}
+
+#[tokio::test]
+async fn a_write_whose_client_has_hung_up_is_never_stamped() {
+    let (cluster, client) = start(1, &[]).await;
+    // The harness keeps a connection of its own.
+    let connections = async || client.metric("tidemark_http_connections").await.unwrap();
+    let others = connections().await;
+    let mut pooled = Vec::new();
+    for _ in 0..10 {
+        let mut connection = client.connect().await;
+        connection.send(client.request("GET", "/healthz", "")).await;
+        connection.answer().await;
+        pooled.push(connection);
+    }
+
+    // Far too short a pause for the replica to notice that it was frozen. When it wakes, each
+    // request is in its socket with the FIN behind it.
+    cluster.pause(FIRST).unwrap();
+    tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    for mut connection in pooled {
+        connection.send(write(&client, "pooled", "")).await;
+        client.connect().await.send(write(&client, "fresh", "")).await;
+        // With a second request unread, the server does not read on as far as the FIN.
+        client.connect().await.send(write(&client, "pipelined", "").repeat(2)).await;
+    }
+    cluster.resume(FIRST).unwrap();
+
+    eventually("the connections are gone", async || connections().await <= others).await;
+    eventually("a write is saved", async || client.write(&[set("waited", 1)]).await.status == 200)
+        .await;
+    assert_eq!(client.keys().await, ["waited"]);
+}
+
+#[tokio::test]
+async fn slow_headers_and_bodies_run_out_of_time() {
+    let (_cluster, client) = start(1, &[]).await;
+    let mut idle = client.connect().await;
+
+    let request = write(&client, "slow", "?timeout_ms=300");
+    let (most, rest) = request.split_at(request.len() - 1);
+    let mut slow_body = client.connect().await;
+    slow_body.send(most).await;
+    slow_body.answer().await.refused(504, "timeout");
+    slow_body.send(rest).await;
+    assert!(slow_body.is_closed().await);
+
+    let mut slow_head = client.connect().await;
+    slow_head.send(&request[..40]).await;
+    slow_head.answer().await.refused(504, "timeout");
+    assert!(slow_head.is_closed().await);
+
+    // A pooled connection that has been silent for as long is not held to that deadline.
+    idle.send(write(&client, "pooled", "")).await;
+    idle.answer().await.ok();
+    assert_eq!(client.keys().await, ["pooled"]);
+}
+
+#[tokio::test]
+async fn too_many_requests_are_told_429() {
+    let (_cluster, client) = start(1, &["--max-requests", "2"]).await;
+    let request = write(&client, "held", "?timeout_ms=60000");
+    let mut holders = [client.connect().await, client.connect().await];
+    for holder in &mut holders {
+        holder.send(&request[..request.len() - 1]).await;
+    }
+    eventually("both are in flight", async || {
+        client.metric("tidemark_http_requests_in_flight").await == Some(2.0)
+    })
+    .await;
+
+    let answer = client.write(&[set("excess", 1)]).await;
+    answer.refused(429, "overloaded");
+    assert_eq!(answer.headers["retry-after"], "1");
+    assert_eq!(client.get("/healthz").await.status, 200);
+
+    for holder in &mut holders {
+        holder.send(&request[request.len() - 1..]).await;
+        holder.answer().await.ok();
+    }
+    assert_eq!(client.keys().await, ["held"]);
+}
+
+#[tokio::test]
+async fn too_many_connections_are_told_429() {
+    let (_cluster, client) = start(1, &["--max-connections", "4"]).await;
+    let mut holders = Vec::new();
+    for _ in 0..4 {
+        holders.push(client.connect().await);
+    }
+    eventually("they are all taken", async || {
+        holders.push(client.connect().await);
+        client.get("/v1/status").await.status == 429
+    })
+    .await;
+
+    drop(holders);
+    eventually("there is room again", async || client.get("/v1/status").await.status == 200).await;
+}
+
+#[tokio::test]
+async fn answers_that_nobody_reads_count_against_the_bytes_in_flight() {
+    let (_cluster, client) = start(1, &["--max-bytes", "1MiB"]).await;
+    let large = |key: &str| set(key, "v".repeat(60_000));
+    client.write(&vec![large("too much"); 20]).await.refused(429, "overloaded");
+    client.write(&[large("large")]).await.ok();
+
+    // 30 MB is more than the kernel will take off the server's hands.
+    let names = json!({"rows": vec![json!({"table": "t", "key": "large"}); 500]});
+    let mut reader = client.connect().await;
+    reader.send(client.request("POST", "/v1/read?timeout_ms=60000", names.to_string())).await;
+    eventually("the budget is spent", async || client.get("/v1/status").await.status == 429).await;
+
+    assert_eq!(reader.answer().await.ok_keys().len(), 500);
+    eventually("the budget is back", async || client.get("/v1/status").await.status == 200).await;
+    assert_eq!(client.keys().await, ["large"]);
+}

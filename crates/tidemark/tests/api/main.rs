@@ -1,0 +1,57 @@
+//! The HTTP API, as a client meets it: real processes, real sockets, and bytes sent exactly as
+//! written, since a well-behaved HTTP library would tidy away most of what is tested here.
+
+mod client;
+mod dev;
+mod hostile;
+mod input;
+mod lifecycle;
+mod rows;
+mod security;
+mod watch;
+
+use std::time::{Duration, Instant};
+
+use serde_json::{Value, json};
+use tidemark_lab::cluster::{Cluster, ClusterConfig, Extras, Node};
+
+use crate::client::Client;
+
+const BINARY: &str = env!("CARGO_BIN_EXE_tidemark");
+/// Only a broken system uses this up, however slow the machine.
+const PATIENCE: Duration = Duration::from_secs(60);
+const FIRST: Node = Node::Replica(0);
+const SECOND: Node = Node::Replica(1);
+
+/// One compactor and some replicas with these flags, beside their bucket.
+fn config(replicas: usize, flags: &[&str]) -> ClusterConfig {
+    ClusterConfig {
+        binary: Some(BINARY.into()),
+        replicas,
+        compactors: 1,
+        latency: "none".into(),
+        replica: Extras::args(flags.iter().copied()),
+        ..ClusterConfig::default()
+    }
+}
+
+/// A running cluster, and a client of its first replica.
+async fn start(replicas: usize, flags: &[&str]) -> (Cluster, Client) {
+    let cluster = Cluster::start(config(replicas, flags)).await.unwrap();
+    let client = Client::of(&cluster, FIRST);
+    (cluster, client)
+}
+
+/// The operation that sets the register `f` of a row of the table `t`.
+fn set(key: &str, value: impl Into<Value>) -> Value {
+    json!({"op": "set", "table": "t", "key": key, "field": "f", "value": value.into()})
+}
+
+/// Waits until `condition` holds.
+async fn eventually(what: &str, mut condition: impl AsyncFnMut() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !condition().await {
+        assert!(Instant::now() < deadline, "it never happened that {what}");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}

@@ -1,0 +1,110 @@
+//! Tokens, TLS and the loopback rule.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use serde_json::json;
+use tidemark_lab::cluster::{Cluster, Extras, Node};
+
+use crate::client::Client;
+use crate::{BINARY, FIRST, config, eventually, set};
+
+fn file(dir: &Path, name: &str, text: &str) -> String {
+    fs::write(dir.join(name), text).unwrap();
+    dir.join(name).display().to_string()
+}
+
+#[tokio::test]
+async fn each_role_may_do_its_own_and_no_more() {
+    let dir = tempfile::tempdir().unwrap();
+    let tokens = file(dir.path(), "tokens", "read r-secret\nwrite w-secret\nadmin a-secret\n");
+    let mut config = config(1, &["--token-file", &tokens, "--log-level", "trace"]);
+    config.compactor = Extras::args(["--token-file", &tokens]);
+    let cluster = Cluster::start(config).await.unwrap();
+    let nobody = Client::of(&cluster, FIRST);
+    let [reader, writer, admin, guesser] = ["r", "w", "a", "x"]
+        .map(|role| nobody.with("Authorization", &format!("Bearer {role}-secret")));
+
+    for stranger in [&nobody, &guesser] {
+        for path in ["status", "digest", "tables/t/rows", "tables/t/watch", "no-such-call"] {
+            let answer = stranger.get(&format!("/v1/{path}")).await;
+            answer.problem(401, "unauthenticated");
+            assert_eq!(answer.headers["www-authenticate"], "Bearer");
+        }
+        stranger.write(&[set("stranger", 1)]).await.refused(401, "unauthenticated");
+    }
+    for open in ["/healthz", "/readyz", "/metrics", "/openapi.json", "/"] {
+        assert_eq!(nobody.get(open).await.status, 200, "{open}");
+    }
+    Client::of(&cluster, Node::Compactor(0))
+        .get("/v1/status")
+        .await
+        .problem(401, "unauthenticated");
+
+    reader.write(&[set("reader", 1)]).await.refused(403, "forbidden");
+    writer.write(&[set("writer", 1)]).await.ok();
+    admin.write(&[set("admin", 1)]).await.ok();
+    writer.get("/v1/digest").await.problem(403, "forbidden");
+    admin.get("/v1/digest").await.ok();
+    assert_eq!(reader.keys().await, ["admin", "writer"]);
+
+    let log = fs::read_to_string(cluster.log_path(FIRST)).unwrap();
+    assert!(log.contains("listening") && !log.contains("-secret"));
+    assert!(!nobody.get("/metrics").await.body.contains("-secret"));
+}
+
+#[tokio::test]
+async fn with_a_certificate_it_speaks_only_tls() {
+    let issued = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let cluster = Cluster::start(config(1, &[])).await.unwrap();
+    let cert = file(cluster.dir(), "cert.pem", &issued.cert.pem());
+    let key = file(cluster.dir(), "key.pem", &issued.signing_key.serialize_pem());
+    cluster.set_extras(FIRST, Extras::args(["--tls-cert", &cert, "--tls-key", &key]));
+    cluster.restart(FIRST).await.unwrap();
+
+    let root = reqwest::Certificate::from_der(issued.cert.der()).unwrap();
+    let https = reqwest::Client::builder().no_proxy().tls_certs_only([root]).build().unwrap();
+    let url = format!("https://{}", cluster.address(FIRST));
+    let write = json!({"ops": [set("S1", "v".repeat(60_000))]});
+    eventually("a write is saved over TLS", async || {
+        let answer = https.post(format!("{url}/v1/write")).json(&write).send().await;
+        answer.is_ok_and(|answer| answer.status() == 200)
+    })
+    .await;
+    let read = https.get(format!("{url}/v1/tables/t/rows/S1")).send().await.unwrap();
+    assert!(read.text().await.unwrap().len() > 60_000);
+
+    assert!(https.get(cluster.url(FIRST) + "/healthz").send().await.is_err());
+    let silent = Client::of(&cluster, FIRST).connect().await.is_closed().await;
+    assert!(silent, "a handshake that never begins must not hold its connection");
+}
+
+#[test]
+fn an_unsafe_or_broken_setting_stops_the_start() {
+    let dir = tempfile::tempdir().unwrap();
+    let junk = file(dir.path(), "junk", "hunter2\n");
+    let complaint = |role: &[&str], flags: &[&str]| {
+        let mut command = Command::new(BINARY);
+        command.args(role).args(["--bucket", "no-bucket", "--data"]).arg(dir.path()).args(flags);
+        let output = command.output().unwrap();
+        assert!(!output.status.success());
+        String::from_utf8(output.stderr).unwrap()
+    };
+    let loopback = "--listen=127.0.0.1:0";
+    for role in [&["replica", "--name=a", "--region=b"][..], &["compactor"]] {
+        for (flags, advice) in [
+            (&["--listen=0.0.0.0:0"][..], "--token-file"),
+            (&["--listen=[::]:0"], "--insecure"),
+            // An address of no machine: it gets past the rule, and no further.
+            (&["--listen=192.0.2.1:7400", "--insecure"], "cannot listen on"),
+            (&[loopback, "--token-file", &junk], "line 1"),
+            (&[loopback, "--tls-cert", &junk], "--tls-key"),
+            (&[loopback, "--tls-cert", &junk, "--tls-key", &junk], "no certificate"),
+            (&[loopback], "s3://name/prefix"),
+        ] {
+            let complaint = complaint(role, flags);
+            assert!(complaint.contains(advice) && !complaint.contains("hunter2"), "{complaint}");
+        }
+    }
+}

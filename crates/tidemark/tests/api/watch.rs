@@ -1,0 +1,136 @@
+//! Live changes, as server-sent events.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use serde_json::{Value, json};
+use tidemark_lab::cluster::{Cluster, Extras};
+
+use crate::client::{Client, Connection};
+use crate::{FIRST, SECOND, config, eventually, set, start};
+
+/// A client of `watch`.
+struct Listener {
+    connection: Connection,
+    blocks: VecDeque<String>,
+    last_id: String,
+}
+
+impl Listener {
+    async fn start(client: &Client, query: &str) -> Self {
+        let mut connection = client.connect().await;
+        let target = format!("/v1/tables/t/watch?timeout_ms=60000&{query}");
+        connection.send(client.request("GET", &target, "")).await;
+        let head = connection.answer().await;
+        assert_eq!((head.status, &*head.headers["content-type"]), (200, "text/event-stream"));
+        Self { connection, blocks: VecDeque::new(), last_id: String::new() }
+    }
+
+    /// The name and data of the next event, or `None` if the stream has ended in good order.
+    async fn next(&mut self) -> Option<(String, Value)> {
+        loop {
+            let Some(block) = self.blocks.pop_front() else {
+                let chunk = self.connection.chunk().await?;
+                self.blocks.extend(chunk.split_terminator("\n\n").map(str::to_owned));
+                continue;
+            };
+            let field = |name: &str| block.lines().find_map(|line| line.strip_prefix(name));
+            self.last_id = field("id: ").expect("every block has an id").to_owned();
+            if let Some(event) = field("event: ") {
+                return Some((event.to_owned(), serde_json::from_str(field("data: ")?).unwrap()));
+            }
+        }
+    }
+
+    /// The next change that `is_wanted`. A change may be told twice, so others are passed over.
+    async fn change(&mut self, is_wanted: impl Fn(&Value) -> bool) -> Value {
+        loop {
+            let (event, change) = self.next().await.unwrap();
+            assert_eq!(event, "change");
+            if is_wanted(&change) {
+                return change;
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn changes_made_elsewhere_arrive_from_now_on() {
+    let (cluster, writer) = start(2, &[]).await;
+    let before = writer.write(&[set("S0", "before")]).await.ok();
+    let mut listener =
+        Listener::start(&Client::of(&cluster, SECOND).after(&before), "prefix=S").await;
+
+    writer.write(&[set("other", 1), set("S1\n\n", "booked")]).await.ok();
+    let change = listener.change(|_| true).await;
+    assert_eq!((&change["table"], &change["key"]), (&json!("t"), &json!("S1\n\n")));
+    assert_eq!(change["row"]["registers"]["f"], "booked");
+    assert!(change["version"]["logs"].is_object());
+
+    writer.write(&[json!({"op": "delete", "table": "t", "key": "S1\n\n"})]).await.ok();
+    assert_eq!(listener.change(|_| true).await["row"], Value::Null);
+
+    assert!(cluster.terminate(SECOND).await.unwrap().success());
+    assert_eq!(listener.next().await, None);
+}
+
+#[tokio::test]
+async fn a_listener_resumes_on_another_replica_and_misses_nothing() {
+    let (cluster, writer) = start(2, &[]).await;
+    let mut listener = Listener::start(&Client::of(&cluster, SECOND), "").await;
+    let mut unheard: BTreeSet<_> = (0..200).map(|number| format!("S{number}")).collect();
+    let ops: Vec<_> = unheard.iter().map(|key| set(key, 1)).collect();
+
+    // The listener loses its replica in the middle of one tide, and more is written meanwhile.
+    writer.write(&ops[..100]).await.ok();
+    for _ in 0..30 {
+        unheard.remove(listener.change(|_| true).await["key"].as_str().unwrap());
+    }
+    cluster.kill(SECOND).await.unwrap();
+    writer.write(&ops[100..]).await.ok();
+
+    let mut listener = Listener::start(&writer.with("Last-Event-ID", &listener.last_id), "").await;
+    while !unheard.is_empty() {
+        unheard.remove(listener.change(|_| true).await["key"].as_str().unwrap());
+    }
+}
+
+#[tokio::test]
+async fn a_listener_whose_place_is_gone_is_told_to_reset() {
+    let mut config = config(1, &[]);
+    config.init = Extras::args(["--snapshot-every", "200ms", "--keep", "0s"]);
+    let cluster = Cluster::start(config).await.unwrap();
+    let client = Client::of(&cluster, FIRST);
+    let mut listener = Listener::start(&client, "").await;
+    client.write(&[set("heard", 1)]).await.ok();
+    listener.change(|_| true).await;
+
+    client.write(&[set("missed", 1)]).await.ok();
+    client.keys().await;
+    let missed_by = client.get("/v1/status").await.ok()["tide"].as_u64();
+    eventually("the snapshot has absorbed it", async || {
+        client.get("/v1/status").await.ok()["snapshot"]["tide"].as_u64() > missed_by
+    })
+    .await;
+    cluster.wipe(FIRST).await.unwrap();
+    cluster.start_all([FIRST]).await.unwrap();
+
+    let mut listener = Listener::start(&client.with("Last-Event-ID", &listener.last_id), "").await;
+    assert_eq!(listener.next().await.unwrap().0, "reset");
+    client.write(&[set("later", 1)]).await.ok();
+    listener.change(|change| change["key"] == "later").await;
+}
+
+#[tokio::test]
+async fn a_listener_that_stops_reading_holds_up_nobody() {
+    let (_cluster, client) = start(1, &[]).await;
+    let _stuck = Listener::start(&client, "").await;
+    let mut brisk = Listener::start(&client, "").await;
+
+    // 24 MB of events, which is more than the sockets on the way can hold.
+    for round in 0..20 {
+        let key = |number| format!("{round}-{number:02}");
+        let ops: Vec<_> = (0..20).map(|number| set(&key(number), "v".repeat(60_000))).collect();
+        client.write(&ops).await.ok();
+        brisk.change(|change| change["key"] == key(19)).await;
+    }
+}
