@@ -39,7 +39,7 @@ pub struct Manifest {
     pub generation: u64,
     /// Rises when a compactor takes over.
     pub epoch: u64,
-    /// The name of the epoch's compactor, or nothing if it is an import or has stepped down.
+    /// The name of the epoch's compactor, or nothing once it has stepped down.
     pub compactor: String,
     /// Whether a replica or compactor has relied on what tide 1 holds. An import must come first.
     pub opened: bool,
@@ -77,6 +77,9 @@ pub struct File {
 }
 
 impl Manifest {
+    /// What an import puts in place of a compactor's name.
+    pub const IMPORTER: &str = "import";
+
     /// That of an empty database.
     pub fn new(database: Nonce, term: Nonce, settings: Settings) -> Self {
         let header = Arc::new(Header::first(term));
@@ -96,7 +99,7 @@ impl Manifest {
 
     /// Whether no compactor is at work in its epoch, so that a standby need not wait.
     pub fn is_vacant(&self) -> bool {
-        self.compactor.is_empty()
+        self.compactor.is_empty() || self.compactor == Self::IMPORTER
     }
 
     /// Every file of the snapshot.

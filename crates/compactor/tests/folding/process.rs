@@ -88,7 +88,8 @@ async fn racing_compactors_settle_on_one() {
 async fn an_import_does_not_delay_the_first_compactor() {
     let rig = database(Settings::default()).await;
     let old = rig.bucket.manifest().await.unwrap();
-    let imported = Manifest { epoch: 1, ..(*old.value).clone() };
+    let imported =
+        Manifest { epoch: 1, compactor: Manifest::IMPORTER.into(), ..(*old.value).clone() };
     rig.bucket.swap_manifest(&old, imported).await.unwrap();
     let (compactor, _) = start(&rig, "a").await;
     sleep(secs(1)).await;
