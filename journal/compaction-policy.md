@@ -71,10 +71,10 @@ prove dearer than rewriting. Upper ratios from 0.9 to 3 differ little, and 1.5 l
 With a replica's settings (4 MiB files, one merge at a time, files on disk), the same load on 4
 million rows took 0.24 cores, and at most 18 MiB of heap beyond the tides being folded.
 
-## A bound that is missed
+## Replaced files broke the bucket's bound
 
 The bucket should stay within twice the compacted size plus the last `keep` of traffic. The snapshot
-does, at 1.3 times. But replaced files stay for `keep` too, and they are the traffic *times the
+does, at 1.3 times. But at first replaced files stayed for `keep` too, and they are the traffic *times the
 amplification*. At full load and the default five minutes:
 
 | Rows | Snapshot and replaced files at their peak, over the bottom run | |
@@ -87,6 +87,8 @@ These are upper bounds. They take merges as instant, and keep even files that we
 At 400 million rows the difference matters: the bottom merge took 78 s for 40 million, so it would
 take about 13 minutes and `keep` would hold only 40% of it, for a peak of about 1.85.
 
-No ratio that was tried brings the smaller databases under 2. Deleting replaced files early would,
-and is safe, but `export --direct` reads one version for as long as it runs and relies on `keep`.
-So `keep` is honoured, and a small database under heavy load should be given a shorter one.
+No ratio that was tried brings the smaller databases under 2. So replaced files are now kept only
+while they come to less than 40% of the snapshot (or 32 MiB), and otherwise go once every replica
+has had time to move on. That is safe, since readers pin nothing. The price is paid by
+`export --direct`, which reads one version for as long as it runs, and on a small database under
+heavy load may have less than `keep` to do it in. The default export does not depend on it.
