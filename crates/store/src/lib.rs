@@ -34,6 +34,7 @@
 
 mod config;
 mod control;
+mod crowd;
 mod disk;
 mod network;
 pub mod prices;

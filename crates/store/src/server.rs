@@ -5,6 +5,7 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
@@ -17,6 +18,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{self, Handle};
 use tokio::sync::oneshot;
 
+use crate::crowd::{Crowd, Member};
 use crate::disk::Disk;
 use crate::network::Network;
 use crate::{Config, Faults, Stats, Target, control, s3};
@@ -188,9 +190,13 @@ async fn accept(
     network: Arc<Network>,
     disk: Arc<Disk>,
 ) {
+    let mut crowd = Crowd::new();
     for runtime in runtimes.iter().cycle() {
+        crowd.thin_out();
         match listener.accept().await.and_then(|(stream, _)| stream.into_std()) {
-            Ok(stream) => drop(runtime.spawn(converse(stream, network.clone(), disk.clone()))),
+            Ok(stream) => {
+                runtime.spawn(converse(stream, crowd.member(), network.clone(), disk.clone()));
+            }
             Err(error) => {
                 // Clients see no error when descriptors run out, only silence, so say it here.
                 tracing::error!(%error, "cannot accept a connection; is `ulimit -n` high enough?");
@@ -201,20 +207,36 @@ async fn accept(
 }
 
 /// Serves one connection until either side closes it.
-async fn converse(stream: std::net::TcpStream, network: Arc<Network>, disk: Arc<Disk>) {
+async fn converse(
+    stream: std::net::TcpStream,
+    member: Member,
+    network: Arc<Network>,
+    disk: Arc<Disk>,
+) {
     let Ok(stream) = stream.set_nodelay(true).and_then(|()| TcpStream::from_std(stream)) else {
         return;
     };
     let (network, disk) = (&network, &disk);
+    let member = &member;
     let service = service_fn(|request| async move {
+        member.touch();
         if control::is_addressed(&request) {
             Ok(control::answer(request, network, disk).await)
         } else {
             network.carry(request).await
         }
     });
-    if let Err(error) = http1::Builder::new().serve_connection(TokioIo::new(stream), service).await
-    {
+    let mut connection =
+        pin!(http1::Builder::new().serve_connection(TokioIo::new(stream), service));
+    let ending = tokio::select! {
+        biased;
+        ending = &mut connection => ending,
+        () = member.dismissed() => {
+            connection.as_mut().graceful_shutdown();
+            connection.await
+        }
+    };
+    if let Err(error) = ending {
         tracing::trace!(%error, "a connection ended abruptly");
     }
 }
