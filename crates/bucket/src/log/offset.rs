@@ -89,8 +89,13 @@ impl Offset {
     pub fn surprise(&mut self, surprised: bool) {
         self.surprises = if surprised { self.surprises + 1 } else { 0 };
         if self.surprises == SURPRISES_BELIEVED {
-            *self = Self::new(self.steps);
+            self.forget();
         }
+    }
+
+    /// Starts the search again.
+    pub fn forget(&mut self) {
+        *self = Self::new(self.steps);
     }
 
     fn haste(&self, in_a_row: u32) -> f64 {

@@ -8,6 +8,10 @@
 //!   answers about earlier slots. The round trip may be many gaps long.
 //! - While it is **quiet**, the first free slot is probed once a gap.
 //! - While the reader is **behind**, the number of slots asked for at once doubles with each find.
+//!
+//! A reader who has learnt the rhythm while the owner's requests were slow would go on finding each
+//! entry on time, seconds after it landed. So after a run of finds it sends a **lookout** to a slot
+//! that should still be free.
 
 use std::collections::BTreeMap;
 
@@ -26,6 +30,12 @@ const MISSES_UNTIL_QUIET: usize = 2;
 const SCOUT_EVERY: u64 = 6;
 /// Added to the owner's spread, for the reader's own unevenness.
 const SCOUTED_MARGIN: Ms = 6.0;
+/// While the rhythm is in doubt, the first lookout goes after this many finds with no miss.
+const LOOKOUT_AFTER: u64 = 4;
+/// They then thin out, to one in so many.
+const LOOKOUT_EVERY: u64 = 128;
+/// A lookout asks for a slot that is not due for this long, and for two gaps.
+const LOOKOUT_LEAD: Ms = 200.0;
 
 /// How a reader finds the moment to probe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +53,7 @@ pub enum Probing {
 pub(super) enum Ask {
     Probe(u64),
     Scout(u64),
+    Lookout(u64),
 }
 
 /// What has been asked about one slot.
@@ -73,6 +84,9 @@ pub(super) struct Schedule {
     pulse: Option<Pulse>,
     /// When the probe that found that slot was sent.
     last_found: Ms,
+    /// The slots found since a probe or a scout last found nothing.
+    unmissed: u64,
+    lookout_wanted: bool,
     offset: Offset,
     slots: BTreeMap<u64, Asked>,
     window: u64,
@@ -90,6 +104,8 @@ impl Schedule {
             head,
             pulse: None,
             last_found: Ms::NEG_INFINITY,
+            unmissed: 0,
+            lookout_wanted: false,
             offset: Offset::new(match probing {
                 Probing::Creeping => Steps::RARELY_MISS,
                 Probing::Scouted => Steps::MEDIAN,
@@ -127,6 +143,12 @@ impl Schedule {
     pub fn poll(&mut self, now: Ms, mut send: impl FnMut(Ask)) -> Option<Ms> {
         if now < self.paused_until {
             return Some(self.paused_until);
+        }
+        if std::mem::take(&mut self.lookout_wanted)
+            && let Some(due) = self.head_due()
+        {
+            let lead = now + LOOKOUT_LEAD.max(2.0 * self.gap()) - due;
+            send(Ask::Lookout(self.head + (lead / self.gap()).ceil() as u64));
         }
         let mut wake = Ms::INFINITY;
         for slot in self.head..self.head + self.window.max(STEADY_WINDOW) {
@@ -256,6 +278,11 @@ impl Schedule {
         }
     }
 
+    /// A lookout found its slot filled: the reader is behind, and has to learn the rhythm again.
+    pub fn overtaken(&mut self) {
+        self.offset.forget();
+    }
+
     fn answered(&mut self, slot: u64) -> Option<&mut Asked> {
         let asked = self.slots.get_mut(&slot)?;
         asked.in_flight = asked.in_flight.saturating_sub(1);
@@ -276,6 +303,13 @@ impl Schedule {
         let sent = asked.found.expect("only a slot that was found is handed over");
         self.learn(&asked, sent, pulse.at_ms as Ms);
         (self.head, self.pulse, self.last_found) = (self.head + 1, Some(pulse), sent);
+
+        let missed = asked.missed[0].is_some() || matches!(asked.scout, Some((_, Some(false))));
+        self.unmissed = if missed { 0 } else { self.unmissed + 1 };
+        let first =
+            if pulse.steady && !self.offset.is_searching() { LOOKOUT_EVERY } else { LOOKOUT_AFTER };
+        let every = self.unmissed.next_power_of_two().clamp(first, LOOKOUT_EVERY);
+        self.lookout_wanted |= !missed && self.unmissed.is_multiple_of(every);
 
         let behind = asked.missed[0].is_none() && self.due(self.head) <= sent;
         self.window = match (behind, pulse.steady) {

@@ -7,7 +7,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tidemark_crdt::{LogId, Position};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::offset::Ms;
 use super::schedule::{Ask, Probing, Schedule};
@@ -16,6 +16,8 @@ use crate::{Bucket, Error, Key, Nonce, Result};
 
 const RETRY_UNREACHABLE: Ms = 200.0;
 const RETRY_CORRUPT: Ms = 1000.0;
+/// A lookout that takes this much longer than usual may have looked late, and proves nothing.
+const LOOKOUT_SLACK: Duration = Duration::from_millis(100);
 
 /// Names a sealed log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,6 +53,7 @@ pub enum Found<T> {
 enum Answer<T> {
     Probe { slot: u64, sent: Ms, result: Result<Option<Slot<T>>> },
     Scout { slot: u64, result: Result<Option<u64>> },
+    Lookout { filled: bool },
 }
 
 /// Reads a log's slots in order.
@@ -149,6 +152,11 @@ impl<T: Entry> Tail<T> {
                     Ask::Scout(slot) => {
                         Answer::Scout { slot, result: bucket.head(log.slot(slot)).await }
                     }
+                    Ask::Lookout(slot) => {
+                        let limit = bucket.round_trip() + LOOKOUT_SLACK;
+                        let answer = timeout(limit, bucket.head(log.slot(slot))).await;
+                        Answer::Lookout { filled: matches!(answer, Ok(Ok(Some(_)))) }
+                    }
                 }
             };
             self.requests.push(request.boxed());
@@ -161,7 +169,8 @@ impl<T: Entry> Tail<T> {
     fn note(&mut self, answer: Answer<T>) -> Option<Key> {
         match answer {
             Answer::Scout { slot, result: Ok(size) } => self.schedule.scouted(slot, size.is_some()),
-            Answer::Scout { .. } => {}
+            Answer::Lookout { filled: true } => self.schedule.overtaken(),
+            Answer::Scout { .. } | Answer::Lookout { .. } => {}
             Answer::Probe { slot, .. } if slot < self.head() => {}
             Answer::Probe { slot, sent, result: Ok(Some(held)) } => {
                 self.schedule.found(slot, sent);

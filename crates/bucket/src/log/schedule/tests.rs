@@ -25,13 +25,14 @@ impl Outcome {
 }
 
 /// Reads entries that are sent at `beats`, and measures all but the first `warm_up`. From the
-/// middle entry on, the owner's path is `detour` longer.
-fn read(probing: Probing, one_way: u64, beats: &[u64], warm_up: usize, detour: u64) -> Outcome {
+/// middle entry on, the owner's path is `detour` longer, or shorter if that is negative.
+fn read(probing: Probing, one_way: u64, beats: &[u64], warm_up: usize, detour: i64) -> Outcome {
     let mut rng = SmallRng::seed_from_u64(1);
     let entry = |(at, &beat): (usize, &u64)| {
         let steady = beats.get(at + 1) == Some(&(beat + 1));
         let pulse = Pulse { at_ms: beat * GAP, gap_ms: GAP as u16, steady, spread_ms: 4 };
-        let path = 40 + rng.random_range(0..JITTER) + if at > beats.len() / 2 { detour } else { 0 };
+        let is_longer = (at > beats.len() / 2) == (detour > 0);
+        let path = 40 + rng.random_range(0..JITTER) + u64::from(is_longer) * detour.unsigned_abs();
         (SKEW + pulse.at_ms + path, pulse)
     };
     let entries: Vec<_> = beats.iter().enumerate().map(entry).collect();
@@ -42,10 +43,12 @@ fn read(probing: Probing, one_way: u64, beats: &[u64], warm_up: usize, detour: u
     for now in SKEW + 3000.. {
         while let Some((sent, ask)) = in_flight.pop_front_if(|(sent, _)| *sent + 2 * one_way <= now)
         {
-            let (Ask::Probe(slot) | Ask::Scout(slot)) = ask;
+            let (Ask::Probe(slot) | Ask::Scout(slot) | Ask::Lookout(slot)) = ask;
             let present = entries.get(slot as usize).is_some_and(|entry| entry.0 <= sent + one_way);
             match ask {
                 Ask::Scout(_) => schedule.scouted(slot, present),
+                Ask::Lookout(_) if present => schedule.overtaken(),
+                Ask::Lookout(_) => {}
                 Ask::Probe(_) if !present => schedule.missed(slot, sent as Ms),
                 Ask::Probe(_) => {
                     found[slot as usize] = true;
@@ -99,6 +102,16 @@ fn a_reader_learns_that_the_path_has_grown_longer() {
     for (probing, one_way) in [(Probing::Scouted, 150), (Probing::Creeping, 40)] {
         for detour in [30, 400, 5000] {
             let outcome = read(probing, one_way, &Vec::from_iter(0..2000), 1200, detour);
+            assert!(outcome.wait(0.9) <= 25, "{probing:?} {detour}: {}", outcome.wait(0.9));
+        }
+    }
+}
+
+#[test]
+fn a_reader_learns_that_the_path_has_grown_shorter() {
+    for (probing, one_way) in [(Probing::Scouted, 150), (Probing::Creeping, 40)] {
+        for detour in [-400, -5000] {
+            let outcome = read(probing, one_way, &Vec::from_iter(0..2000), 1300, detour);
             assert!(outcome.wait(0.9) <= 25, "{probing:?} {detour}: {}", outcome.wait(0.9));
         }
     }
