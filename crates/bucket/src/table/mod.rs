@@ -32,7 +32,7 @@ pub use self::index::Index;
 pub use self::merge::{Merge, Versions};
 pub use self::source::{Resident, Source, Stored};
 pub use self::writer::{TableOptions, TableWriter};
-use crate::format::frame;
+use crate::format::{Seal, frame};
 use crate::{Bucket, Error, Key, Result};
 
 /// The keys from `from` up to, but not including, `until`.
@@ -173,9 +173,17 @@ impl Table {
     ) -> Result<T> {
         let attempt = || async { decode(bucket.get_range(self.key, range.clone()).await?) };
         match attempt().await {
+            Err(Error::Corrupt { .. }) if self.gave_way_to_seal(bucket).await? => {
+                Err(Error::Gone(self.key))
+            }
             Err(Error::Corrupt { .. }) => attempt().await.inspect_err(Error::raise_alarm),
             result => result,
         }
+    }
+
+    /// Whether this is a tide that was swept, after which a sleeper put a false seal in its slot.
+    async fn gave_way_to_seal(&self, bucket: &Bucket) -> Result<bool> {
+        Ok(matches!(self.key, Key::Tide(..)) && bucket.head(self.key).await? == Some(Seal::SIZE))
     }
 
     /// Checks every checksum, given the whole `object`, without decompressing the rows.
