@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tidemark_bucket::format::Join;
-use tidemark_bucket::{Bucket, Folder, Key, Nonce, Task};
+use tidemark_bucket::{Bucket, Folder, Key, Listed, Nonce, Task};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 const LIST_EVERY: Duration = Duration::from_millis(300);
+/// Listings are not hedged, so one that is lost is given up early. The next gets twice as long.
+const PATIENCE: Duration = Duration::from_secs(1);
 const MOST_LISTED: usize = 2000;
 
 /// What the last listing of `joins/` held.
@@ -27,10 +29,13 @@ pub(super) fn watch_joins(bucket: &Bucket, term: Nonce) -> (watch::Receiver<Join
     let (sender, receiver) = watch::channel(none);
     let bucket = bucket.clone();
     let task = bucket.env().clone().spawn(async move {
+        let mut patience = PATIENCE;
         loop {
-            let known = sender.borrow().waiting.clone();
-            if let Some(joins) = list(&bucket, term, &known).await {
-                sender.send_replace(joins);
+            let listing = timeout(patience, bucket.list(Folder::Joins, MOST_LISTED)).await;
+            patience = if listing.is_ok() { PATIENCE } else { 2 * patience };
+            if let Ok(Ok(listed)) = listing {
+                let known = sender.borrow().waiting.clone();
+                sender.send_replace(read(&bucket, term, &listed, &known).await);
             }
             sleep(LIST_EVERY).await;
         }
@@ -38,8 +43,12 @@ pub(super) fn watch_joins(bucket: &Bucket, term: Nonce) -> (watch::Receiver<Join
     (receiver, task)
 }
 
-async fn list(bucket: &Bucket, term: Nonce, known: &BTreeMap<Nonce, Join>) -> Option<Joins> {
-    let listed = bucket.list(Folder::Joins, MOST_LISTED).await.ok()?;
+async fn read(
+    bucket: &Bucket,
+    term: Nonce,
+    listed: &[Listed],
+    known: &BTreeMap<Nonce, Join>,
+) -> Joins {
     let handover = listed.iter().any(|object| object.key == Key::Handover(term));
     let read = async |key: Key| {
         let Key::Join(nonce) = key else { return None };
@@ -52,5 +61,5 @@ async fn list(bucket: &Bucket, term: Nonce, known: &BTreeMap<Nonce, Join>) -> Op
     };
     let reads: Vec<_> = listed.iter().map(|object| read(object.key)).collect();
     let waiting = join_all(reads).await.into_iter().flatten().collect();
-    Some(Joins { listed_at: Instant::now(), waiting, handover })
+    Joins { listed_at: Instant::now(), waiting, handover }
 }
