@@ -14,6 +14,9 @@ use tracing::Level;
 pub use self::workload::Workload;
 use crate::{Broken, Dice, Node, Plan, Promise, Report, World, simulate};
 
+/// Under load, this long after the last fault, a write must again be shown everywhere so soon.
+const RECOVERS_IN: Duration = Duration::from_secs(10);
+const FLOWS_IN: Duration = Duration::from_secs(3);
 /// A watch may have to move to another replica before it hears of the last changes.
 const WATCH_CATCHES_UP_IN: Duration = Duration::from_secs(10);
 
@@ -30,7 +33,7 @@ async fn story(world: &World) -> Result<(), Broken> {
     let clients = workload.start(world);
     let faults = world.spawn(faults::rage(world.clone()));
     sleep(dice.millis(6_000..=24_000)).await;
-    drop((faults, clients));
+    drop(faults);
 
     match dice.below(4) {
         0 => world.compactors.iter().for_each(Node::kill),
@@ -38,6 +41,11 @@ async fn story(world: &World) -> Result<(), Broken> {
         _ => world.compactors.iter().for_each(Node::start),
     }
     world.heal();
+    if dice.chance(0.25) {
+        sleep(RECOVERS_IN).await;
+        world.flows_within(FLOWS_IN).await?;
+    }
+    drop(clients);
     world.converge().await?;
     world.within(WATCH_CATCHES_UP_IN, Promise::Watch, || watcher.is_current()).await?;
     world.sweep().await

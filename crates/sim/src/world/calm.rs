@@ -6,7 +6,7 @@ use futures::future::try_join_all;
 use tidemark_bucket::Key;
 use tidemark_bucket::format::Seal;
 use tidemark_replica::{Hold, Pull};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{Node, World};
 use crate::oracle::ensure;
@@ -45,9 +45,30 @@ impl World {
         for replica in &self.replicas {
             ensure!(replica.is_ready(), Convergence, "{} takes no writes", replica.name());
         }
-        try_join_all(self.replicas.iter().map(|it| self.shows_everything(it, Pull::None))).await?;
-        try_join_all(self.replicas.iter().map(|it| self.shows_everything(it, Pull::Strong)))
-            .await?;
+        let shows = |replica| async move {
+            self.shows_everything(replica, Pull::None).await?;
+            self.shows_everything(replica, Pull::Strong).await
+        };
+        try_join_all(self.replicas.iter().map(shows)).await.map(drop)
+    }
+
+    /// Demands that a write to each replica is saved, and shown by all of them, within `limit`.
+    pub async fn flows_within(&self, limit: Duration) -> Result<(), Broken> {
+        try_join_all(self.replicas.iter().map(|from| self.flows_from(from, limit))).await.map(drop)
+    }
+
+    async fn flows_from(&self, from: &Node, limit: Duration) -> Result<(), Broken> {
+        let (name, deadline) = (from.name(), Instant::now() + limit);
+        let saved = self.client().write(from, Vec::new()).await.map_err(|error| Broken {
+            promise: Promise::Available,
+            detail: format!("{name} does not save a write: {error:?}"),
+        })?;
+        sleep_until(deadline).await;
+        for to in &self.replicas {
+            let answer = self.client().read(to, Vec::new(), Pull::None).await;
+            let shown = answer.is_ok_and(|answer| answer.version.vector().includes(saved.position));
+            ensure!(shown, Available, "{} lacks {:?} after {limit:?}", to.name(), saved.position);
+        }
         Ok(())
     }
 
@@ -55,11 +76,16 @@ impl World {
     pub async fn shows_everything(&self, replica: &Node, pull: Pull) -> Result<(), Broken> {
         let (name, mut client) = (replica.name(), self.client());
         let everything = self.stage.referee.oracle().counted();
-        if let Err(error) = client.digest(replica, pull).await {
-            ensure!(false, Convergence, "a {pull:?} digest at {name} fails: {error:?}");
-        }
+        let keys = self.stage.referee.oracle().row_keys().cloned().collect();
+        let failure = client.read(replica, keys, pull).await.err();
+        ensure!(failure.is_none(), Convergence, "a {pull:?} read at {name} fails: {failure:?}");
         let missing = everything.missing_from(&client.known);
         ensure!(missing.is_none(), Convergence, "{name} does not show write {missing:?}");
+
+        // A digest goes through the files one after another, and here there can be hundreds.
+        client.timeout = Duration::from_secs(120);
+        let failure = client.digest(replica, Pull::None).await.err();
+        ensure!(failure.is_none(), Convergence, "a digest at {name} fails: {failure:?}");
         Ok(())
     }
 
