@@ -138,6 +138,10 @@ impl Follower {
                 // The tail's sense of time rests on a 404, which needs to have been checked.
                 let newest_until = newest_until.filter(|_| self.vouched_at.is_some());
                 self.vouched_at = self.vouched_at.max(newest_until);
+                // Probes that keep in step with a steady log would never bring that 404.
+                if self.vouched_at.is_none() && self.check.is_none() {
+                    self.tail.hurry();
+                }
                 self.move_to(tide.header.clone(), tide.pulse.steady, newest_until);
                 if newest_until.is_some_and(|until| until.elapsed() > self.catch_up.longest_replay)
                 {
