@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidemark_bucket::format::{File, Manifest};
 use tidemark_bucket::{FileName, Key};
@@ -14,6 +15,9 @@ use tokio::time::Instant;
 /// is many times its size. Beyond this share of the snapshot, the oldest go before `keep` is up.
 const REPLACED_SHARE: f64 = 0.4;
 const REPLACED_ALWAYS_KEPT: u64 = 32 << 20;
+/// Whatever `keep` says. A distant reader who starts from a manifest needs a few round trips to
+/// reach the newest tide, and would start over for ever if the tides on its way went sooner.
+const LEAST_KEEP: Duration = Duration::from_secs(2);
 
 pub(super) struct History {
     pub manifest: Arc<Manifest>,
@@ -32,7 +36,7 @@ impl History {
     }
 
     pub fn record(&mut self, manifest: Arc<Manifest>, now: Instant) {
-        let is_old = |at: Instant| now - at >= manifest.settings.keep;
+        let is_old = |at: Instant| now - at >= manifest.settings.keep.max(LEAST_KEEP);
         self.covered.push_back((manifest.header.tide, now));
         while self.covered.get(1).is_some_and(|&(_, at)| is_old(at)) {
             self.covered.pop_front();
@@ -68,7 +72,8 @@ impl History {
         match key {
             Key::Tide(_, tide) => {
                 let first_covered = self.covered.partition_point(|&(upto, _)| upto < tide);
-                self.covered.get(first_covered).is_some_and(|&(_, at)| is_old(at))
+                let covered = self.covered.get(first_covered);
+                covered.is_some_and(|&(_, at)| is_old(at) && now - at >= LEAST_KEEP)
             }
             Key::File(name) => match self.replaced.get(&name) {
                 Some(&(at, _)) => is_old(at),
