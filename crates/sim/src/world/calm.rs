@@ -15,6 +15,8 @@ use crate::{Broken, Promise, Region, ReplicaPlan};
 const CONVERGENCE: Duration = Duration::from_secs(10);
 /// Beyond what the settings call for, compacting and sweeping get this long.
 const TIDYING: Duration = Duration::from_secs(60);
+/// A tiny file takes a merge several round trips, and may go through several merges.
+const TIDYING_PER_FILE: Duration = Duration::from_secs(2);
 
 impl World {
     /// Heals, converges and sweeps. Writes must have stopped.
@@ -96,7 +98,8 @@ impl World {
             self.compactors.iter().take(1).for_each(Node::start);
         }
         let settings = self.plan().settings;
-        let limit = TIDYING + 2 * (settings.retire_after + settings.keep);
+        let merging = TIDYING_PER_FILE * self.manifest().files().count() as u32;
+        let limit = TIDYING + merging + 2 * (settings.retire_after + settings.keep);
         self.within(limit, Promise::Bounded, || self.is_compact()).await?;
 
         // An idle cluster still writes heartbeats, so only what is here by now has to go.
