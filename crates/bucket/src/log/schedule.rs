@@ -30,6 +30,8 @@ const MISSES_UNTIL_QUIET: usize = 2;
 const SCOUT_EVERY: u64 = 6;
 /// Added to the owner's spread, for the reader's own unevenness.
 const SCOUTED_MARGIN: Ms = 6.0;
+/// Finding the end of a log should take no longer than this.
+const HURRY_TAKES: Ms = 400.0;
 /// While the rhythm is in doubt, the first lookout goes after this many finds with no miss.
 const LOOKOUT_AFTER: u64 = 4;
 /// They then thin out, to one in so many.
@@ -94,6 +96,8 @@ pub(super) struct Schedule {
     paused_until: Ms,
     /// The end of the log must be seen by a probe sent after this.
     hurry: Ms,
+    /// The first such time since it was last seen.
+    hurried_since: Ms,
     clear_at: Ms,
 }
 
@@ -115,6 +119,7 @@ impl Schedule {
             widest_window,
             paused_until: Ms::NEG_INFINITY,
             hurry: Ms::NEG_INFINITY,
+            hurried_since: Ms::NEG_INFINITY,
             clear_at: Ms::NEG_INFINITY,
         }
     }
@@ -136,6 +141,9 @@ impl Schedule {
 
     /// Asks that `clear_at` reach `now` as soon as it can.
     pub fn hurry(&mut self, now: Ms) {
+        if self.clear_at >= self.hurried_since {
+            self.hurried_since = now;
+        }
         self.hurry = now;
     }
 
@@ -221,7 +229,9 @@ impl Schedule {
         }
         let due = self.due(slot);
         // To see the end of a log, ask for every slot that may exist and for one more.
-        let may_be_the_end = slot == self.head || self.expects(slot) && due - self.gap() <= now;
+        // If that keeps finding entries, they land sooner than we think, so ask further ahead.
+        let lead = self.gap() + self.margin() + (now - self.hurried_since - HURRY_TAKES).max(0.0);
+        let may_be_the_end = slot == self.head || self.expects(slot) && due - lead <= now;
         let hurried =
             self.clear_at < self.hurry && asked.last_sent.is_none_or(|sent| sent < self.hurry);
         if hurried && may_be_the_end {
