@@ -234,7 +234,17 @@ async fn seal_own_log(shared: &Shared) {
 /// once it has stopped acknowledging, and the gatherer has read the seal.
 async fn delete_seals(shared: &Shared, log: LogId) {
     shared.wait(|state| state.header.vector.is_retired(log).then_some(())).await;
-    let attempt = async || shared.bucket.delete(&seals_of(&shared.bucket, log).await?).await;
+    let bucket = &shared.bucket;
+    let attempt = async || {
+        let seals = seals_of(bucket, log).await?;
+        // A truncated segment is as small as a seal, and is not ours to sweep.
+        if !bucket.manifest().await?.value.header.vector.is_retired(log) {
+            for &key in &seals {
+                bucket.get(key).await?.map(|bytes| Seal::decode(key, &bytes)).transpose()?;
+            }
+        }
+        bucket.delete(&seals).await
+    };
     while attempt().await.is_err() {
         sleep(Duration::from_secs(1)).await;
     }
