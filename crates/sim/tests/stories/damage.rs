@@ -1,0 +1,147 @@
+//! Flipped bits and lost endings: an alarm or a silent refetch, and never a wrong answer.
+
+use tidemark_bucket::Key;
+use tidemark_replica::{Error, Hold, Pull};
+use tidemark_sim::{Broken, Damage, Node, Plan, Weather, Workload, World};
+use tokio::time::sleep;
+
+use crate::{all_ready, brisk, expect, key, millis, regions, secs, set, shows, tell};
+
+const DAMAGES: [Damage; 2] = [Damage::FlippedBit, Damage::Truncation];
+
+#[test]
+fn a_damaged_segment_stops_only_its_own_log_until_its_owner_mends_it() {
+    for damage in DAMAGES {
+        tell(Plan::default(), async |world| {
+            let [us_east, london, sydney] = regions(world);
+            all_ready(world).await?;
+            world.compactors.iter().for_each(Node::freeze);
+            let saved = world.client().write(us_east, set("damaged", "booked")).await.unwrap();
+            world.damage(Key::Segment(saved.position), damage);
+            us_east.freeze();
+            world.compactors.iter().for_each(Node::thaw);
+
+            world.client().write(london, set("sound", "booked")).await.unwrap();
+            sleep(secs(3)).await;
+            assert!(world.alarms() > 0);
+            assert!(shows(world, sydney, "sound").await && !shows(world, sydney, "damaged").await);
+
+            us_east.thaw();
+            world.converge().await
+        });
+    }
+}
+
+#[test]
+fn a_damaged_tide_is_written_again_or_else_passed_by_way_of_the_snapshot() {
+    // The gatherer mends a tide only if it reads the damage itself.
+    for (damage, gatherer_notices) in DAMAGES.into_iter().zip([true, false]) {
+        tell(Plan { compactors: 1, ..brisk() }, async |world| {
+            let (compactor, [.., sydney]) = (&world.compactors[0], regions(world));
+            let clients = Workload::default().start(world);
+            sleep(secs(5)).await;
+
+            let blindfolded = if gatherer_notices { compactor } else { sydney };
+            blindfolded.cut_off(tidemark_sim::Cut { reads: true, writes: false, silent: false });
+            sleep(millis(400)).await;
+            let newest = world.newest_tide();
+            world.damage(
+                Key::Tide(newest.term, newest.tide - u64::from(!gatherer_notices) * 3),
+                damage,
+            );
+            blindfolded.reconnect();
+
+            world.flows_within(secs(5)).await?;
+            assert!(world.alarms() > 0);
+            drop(clients);
+            world.converge().await
+        });
+    }
+}
+
+#[test]
+fn a_damaged_snapshot_file_gives_an_error_and_an_alarm_where_it_is_needed() {
+    tell(brisk(), async |world| {
+        let [us_east, london, sydney] = regions(world);
+        all_ready(world).await?;
+        world.client().write(us_east, set("S1", "booked")).await.unwrap();
+        sleep(secs(10)).await;
+        world.manifest().files().for_each(|file| world.damage(file.key(), Damage::Truncation));
+        london.kill();
+        london.start();
+        all_ready(world).await?;
+
+        // Unless the damage spared all that this row needs. Then the oracle vouches for the answer.
+        if let Err(error) = world.client().read(london, vec![key("S1")], Pull::Recent).await {
+            assert!(matches!(error, Error::Corrupt(_)) && world.alarms() > 0, "{error:?}");
+        }
+        assert!(shows(world, sydney, "S1").await, "it has a copy of its own");
+        world.settle().await
+    });
+}
+
+#[test]
+fn bytes_that_are_damaged_on_their_way_are_fetched_again() {
+    tell(brisk(), async |world| {
+        world.set_weather(Weather { garbled: 0.03, ..Weather::default() });
+        let clients = Workload::default().start(world);
+        sleep(secs(10)).await;
+        world.flows_within(secs(3)).await?;
+        drop(clients);
+        world.settle().await
+    });
+}
+
+/// Has `harm` befall the disk of a replica that holds every row. It must go on showing them all,
+/// and come to hold them all again.
+fn a_replica_gets_over(harm: impl AsyncFn(&World, &Node) -> Result<(), Broken> + Sync) {
+    tell(brisk(), async |world| {
+        let [.., sydney] = regions(world);
+        let holds_all = || sydney.replica_status().is_some_and(|status| status.hold == Hold::All);
+        let clients = Workload::default().start(world);
+        sleep(secs(4)).await;
+        sydney.back_up_disk();
+        sleep(secs(8)).await;
+        assert!(holds_all());
+
+        harm(world, sydney).await?;
+        all_ready(world).await?;
+        drop(clients);
+        world.converge().await?;
+        expect(world, secs(60), "it holds every row", holds_all).await?;
+        world.sweep().await
+    });
+}
+
+#[test]
+fn a_disk_that_is_damaged_under_a_running_replica_is_filled_again() {
+    a_replica_gets_over(async |world, replica| {
+        replica.damage_disk(1.0);
+        world.shows_everything(replica, Pull::Strong).await
+    });
+}
+
+#[test]
+fn a_replica_with_a_full_disk_reads_from_the_bucket() {
+    a_replica_gets_over(async |world, replica| {
+        replica.set_disk_full(true);
+        sleep(secs(5)).await;
+        assert_eq!(replica.replica_status().unwrap().hold, Hold::Hot);
+        world.flows_within(secs(3)).await?;
+        replica.set_disk_full(false);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_replica_restarts_on_an_old_disk_an_empty_one_and_a_damaged_one() {
+    let harms: [fn(&Node); 3] = [Node::roll_back_disk, Node::wipe_disk, |it| it.damage_disk(0.5)];
+    for harm in harms {
+        a_replica_gets_over(async |_, replica| {
+            replica.kill();
+            harm(replica);
+            replica.start();
+            Ok(())
+        });
+    }
+}

@@ -1,0 +1,102 @@
+//! Hard failures, each told as a story, and a bounded set of random storms.
+//!
+//! The oracle checks every answer in every story, so a story asserts only what is particular to it.
+
+mod compactors;
+mod damage;
+mod gathering;
+mod outages;
+mod paused_replica;
+mod sessions;
+mod storms;
+
+use std::num::NonZero;
+use std::ops::{ControlFlow, Range};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidemark_bucket::format::Settings;
+use tidemark_crdt::{Change, Json, Op, RowKey};
+use tidemark_replica::Pull;
+use tidemark_sim::{
+    Broken, Level, Node, Plan, Promise, Report, World, for_each_in_parallel, simulate,
+};
+
+/// The lines of a trace that are shown with a failure.
+const TRACE_SHOWN: usize = 80;
+
+/// Tells `story` with each of a few seeds.
+fn tell(plan: Plan, story: impl AsyncFn(&World) -> Result<(), Broken> + Sync) {
+    check_each(0..6, |seed| simulate(seed, plan.clone(), Level::INFO, &story));
+}
+
+/// Makes a run for each of `numbers`, and fails the test at the first that breaks a promise.
+fn check_each(numbers: Range<u64>, run: impl Fn(u64) -> Report + Sync) {
+    let failure = Mutex::new(None);
+    let threads = std::thread::available_parallelism().map_or(1, NonZero::get).min(6);
+    for_each_in_parallel(numbers, threads, |number| {
+        let report = run(number);
+        if report.broken.is_none() {
+            return ControlFlow::Continue(());
+        }
+        *failure.lock() = Some((number, report));
+        ControlFlow::Break(())
+    });
+    if let Some((number, report)) = failure.into_inner() {
+        let lines: Vec<_> = report.trace.lines().collect();
+        let ending = lines[lines.len().saturating_sub(TRACE_SHOWN)..].join("\n");
+        panic!("{ending}\n\nin run {number}, {report}");
+    }
+}
+
+/// The default cluster, in a hurry to retire, fold and sweep.
+fn brisk() -> Plan {
+    let settings = Settings { retire_after: secs(5), snapshot_every: secs(1), keep: secs(0) };
+    Plan { settings, ..Plan::default() }
+}
+
+fn secs(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+fn millis(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+fn key(name: &str) -> RowKey {
+    RowKey::new("shipments", name).unwrap()
+}
+
+fn set(name: &str, status: &str) -> Vec<Op> {
+    let change = Change::Set { field: "status".into(), value: Json::of(&status).unwrap() };
+    vec![Op { row: key(name), change }]
+}
+
+fn delete(name: &str) -> Vec<Op> {
+    vec![Op { row: key(name), change: Change::Delete }]
+}
+
+/// Whether a new session at `replica` is shown the row `name`.
+async fn shows(world: &World, replica: &Node, name: &str) -> bool {
+    world.client().read(replica, vec![key(name)], Pull::Recent).await.unwrap().value[0].is_some()
+}
+
+/// Waits for `holds`, which is described by `what`.
+async fn expect(
+    world: &World,
+    limit: Duration,
+    what: &str,
+    mut holds: impl FnMut() -> bool,
+) -> Result<(), Broken> {
+    let holds = || if holds() { Ok(()) } else { Err(format!("it is still not so that {what}")) };
+    world.within(limit, Promise::Available, holds).await
+}
+
+async fn all_ready(world: &World) -> Result<(), Broken> {
+    expect(world, secs(10), "all are ready", || world.replicas.iter().all(Node::is_ready)).await
+}
+
+/// The replicas of the default plan: US-East, London and Sydney.
+fn regions(world: &World) -> &[Node; 3] {
+    world.replicas.first_chunk().unwrap()
+}

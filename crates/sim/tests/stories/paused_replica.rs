@@ -1,0 +1,84 @@
+//! The replica that sleeps through the deletion of its rows.
+
+use futures::future::join_all;
+use tidemark_bucket::Key;
+use tidemark_replica::{Hold, Pull};
+use tidemark_sim::{Broken, Plan, Request, Workload, World};
+use tokio::time::sleep;
+
+use crate::{all_ready, check_each, delete, expect, key, millis, regions, secs, set, shows};
+
+const DOOMED: [&str; 4] = ["cached", "in-flight", "in-hand", "in-socket"];
+
+#[test]
+fn a_replica_paused_for_ten_minutes_loses_no_write_and_revives_no_row() {
+    // At default settings, once with a whole copy on its disk and once with only a cache.
+    check_each(0..2, |seed| {
+        let mut plan = Plan::default();
+        plan.replicas[2].hold = [Hold::All, Hold::Hot][seed as usize];
+        tidemark_sim::simulate(seed, plan, tidemark_sim::Level::INFO, story)
+    });
+}
+
+async fn story(world: &World) -> Result<(), Broken> {
+    let [us_east, london, sydney] = regions(world);
+    all_ready(world).await?;
+    let mut dispatcher = world.client();
+    for name in DOOMED.into_iter().chain(["kept"]) {
+        dispatcher.write(sydney, set(name, "booked")).await.unwrap();
+    }
+    sleep(secs(15)).await;
+    dispatcher.read(sydney, DOOMED.map(key).into(), Pull::Recent).await.unwrap();
+    let old_log = sydney.replica_status().unwrap().log.unwrap();
+    let last_read = world.newest_tide();
+
+    // It freezes with one segment on its way to the bucket and the next about to leave. One more
+    // write reaches its socket after that. No client is heard to hang up.
+    let write_after = async |delay, name| {
+        let mut client = world.client();
+        client.hangs_up = false;
+        sleep(millis(delay)).await;
+        assert!(client.write(sydney, set(name, "delivered")).await.is_err());
+        client
+    };
+    let mut segments = 0;
+    let is_second_segment = move |request: &Request| {
+        segments += u32::from(matches!(request, Request::Put { key: Key::Segment(_), .. }));
+        segments == 2
+    };
+    let writes =
+        [write_after(0, "in-flight"), write_after(50, "in-hand"), write_after(900, "in-socket")];
+    let ((), _sockets) =
+        futures::join!(sydney.freeze_at(false, is_second_segment), join_all(writes));
+
+    // Its rows are deleted elsewhere, and life goes on for ten minutes.
+    for name in DOOMED {
+        dispatcher.write(london, delete(name)).await.unwrap();
+    }
+    let workload = Workload::default();
+    for _ in 0..20 {
+        dispatcher.write(us_east, workload.any_write(world.dice())).await.unwrap();
+        sleep(secs(30)).await;
+    }
+    let is_what_it_missed = |object: &Key| match *object {
+        Key::Tide(_, tide) => tide <= last_read.tide + 100,
+        Key::Segment(position) => position.log == old_log,
+        _ => false,
+    };
+    let left = world.objects().into_iter().filter(is_what_it_missed).count();
+    assert!(left <= 2, "only its log's seal and the first term's are left, not {left} objects");
+    let is_folded = || world.manifest().files().all(|file| file.meta.tombstones == 0);
+    expect(world, secs(120), "the tombstones are gone", is_folded).await?;
+
+    sydney.thaw();
+    world.converge().await?;
+    assert_ne!(sydney.replica_status().unwrap().log, Some(old_log));
+    for replica in &world.replicas {
+        assert!(shows(world, replica, "kept").await);
+        for name in DOOMED {
+            assert!(!shows(world, replica, name).await, "{name} is back at {}", replica.name());
+        }
+    }
+    let is_old = |object: &Key| matches!(object, Key::Segment(at) if at.log == old_log);
+    expect(world, secs(60), "its old log is gone", || !world.objects().iter().any(is_old)).await
+}
