@@ -1,0 +1,73 @@
+# A benchmark that can be believed at 300 replicas
+
+`tidemark-lab bench` has to offer 90,000 requests a second, say when the last of 300 replicas shows
+each write, and check the answers, all on the machine that also runs the cluster. The figures below
+come from a 32-core machine that was busy with other work, at a load average of 30 to 200. They
+describe the benchmark, and are not Tidemark's results.
+
+## When is a write visible everywhere?
+
+The plain way is to poll every replica for each sampled write. At 10 ms between polls and 700 ms
+until the write shows, that is up to 21,000 requests for one sample, and 1,000 samples in a minute
+would be four times the load itself. This was ruled out on paper.
+
+Every read answer already names a tide, and each replica gives 200 of them a second. So the
+benchmark notes when each replica first showed each tide, and works out afterwards which tide
+gathered each write. That costs a probe whenever a replica has been silent for 10 ms (about 30 a
+second per replica at the standard mix) and three full vectors per tide. It yields 200,000 samples.
+
+Three rules keep it from flattering:
+
+- An answer counts only if the request had no token from another replica, since such a token makes
+  the replica wait for the very tide that is being timed.
+- If nobody saw a tide's full vector, its writes are put in the next tide that was seen.
+- The time is when the answer arrived at the client.
+
+Five times a second, a spot check also reads a written row on another replica until the write
+appears. In a run of 30 replicas with faults, 199 spot checks gave a median of 481 ms and a p99 of
+1,606 ms, where the tides gave 451 and 1,565 ms for the same writes and replicas. Reading was 7 ms
+later at the median. It polls only every 10 ms, and its first read of a cold row takes a round trip
+of its own. Each report has both sets of numbers.
+
+## Checking
+
+A client learns where its write was saved, but neither its timestamp nor exactly what it had seen.
+It has bounds: at least the tide that the session or the replica had shown before, and at most the
+one that the replica showed after. So the checker works in yes, no and maybe. With up to eight
+doubtful writes on a row it tries each both ways, which catches half of a write appearing. With
+more, it judges each field alone and a counter by its range. Equal versions must always give equal
+answers.
+
+Judging waits until the load has ended. By then every outcome is known, and the checker takes no
+processor time from the cluster. The price is a journal of all writes in memory.
+
+A sample of rows alone would usually miss the 100 hubs, where the conflicts are. So at full scale
+the checker takes every answer about one row in N, and one in N of all other answers as well.
+
+The tests plant wrong answers in 1,000 random histories, and run the whole benchmark against a
+cluster that lacks the rows it was promised, which has to fail.
+
+## The load collapsed before the cluster did
+
+HTTP/1.1 needs a connection for each request in flight: 7,000 for the writes at peak, and 11,000
+more while every read is still cold. The limit on open files was 20,000. In the first run with 300
+replicas the pool ran dry, and successes fell to exactly zero for the rest of the run. Each request
+had one deadline for queueing and for its answer, so every free connection went to the oldest
+waiter, which then expired and closed it.
+
+Separate deadlines were not enough: 384 writes a second, with latencies of 22 s. Connecting still
+fell under the queue's deadline, and a thread that was behind started requests faster than it ran
+them. Now a request waits 2 s for a connection and then has its full time, a connection is handed to
+the next request for the same replica, a late thread yields, and the rate climbs during the warm-up.
+A dropped request counts as refused or failed, and the report says that the load fell behind.
+
+With that, 30,000 writes and 60,000 reads a second from 180,000 sessions to 30 replicas took 2.4
+cores, nearly half of it in `sendto`. Six threads still ran up to 1.8 s late at a load average of
+57, since each needed about all of the share that it got. There is now a thread for each 8,000
+requests a second. The lateness is reported, and is part of every latency.
+
+## Preloading
+
+A row is a function of the seed and its index, so the checker computes any row again and nothing is
+stored. Eight threads made 6.4 million rows a second. They come in scrambled order, because sorted
+input would flatter the import. Four million rows took 40 bytes each in the bucket.
