@@ -321,7 +321,9 @@ impl Schedule {
         let every = self.unmissed.next_power_of_two().clamp(first, LOOKOUT_EVERY);
         self.lookout_wanted |= !missed && self.unmissed.is_multiple_of(every);
 
-        let behind = asked.missed[0].is_none() && self.due(self.head) <= sent;
+        // A miss from when the window was wide says nothing of where the log has got to since.
+        let just_missed = asked.missed[0].is_some_and(|missed| sent - missed <= 2.0 * self.gap());
+        let behind = !just_missed && self.due(self.head) <= sent;
         self.window = match (behind, pulse.steady) {
             (true, _) => (self.window * 2).min(self.widest_window),
             (false, true) => STEADY_WINDOW,
@@ -341,6 +343,8 @@ impl Schedule {
         };
         let misses = asked.misses_since(stored + offset + self.margin());
         match (misses, asked.scout) {
+            // The estimate rested on a miss that came because the log had stopped.
+            _ if found - stored < offset - self.gap() => self.offset.hit(found - stored),
             (0, Some((sent, Some(true)))) => self.offset.hit(sent - stored),
             (0, Some((sent, Some(false)))) => self.offset.miss(sent - stored),
             (0, _) if asked.missed[0].is_none() || !self.is_steady() => {
