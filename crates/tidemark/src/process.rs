@@ -8,7 +8,7 @@ use tokio::signal::unix::{SignalKind, signal};
 /// Runs `work` to its end on `threads` threads.
 ///
 /// One thread is a runtime of its own kind, which never has to wake another thread or steal from
-/// one. That makes it much the cheapest for as long as one core is enough.
+/// one. That makes it the cheapest for as long as one core is enough.
 pub fn run(threads: usize, work: impl Future<Output = Result<()>>) -> Result<()> {
     let mut builder = if threads > 1 {
         let mut builder = Builder::new_multi_thread();

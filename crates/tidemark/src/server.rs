@@ -53,7 +53,7 @@ pub struct ServerFlags {
     #[arg(default_value_t = 4096, value_parser = RangedU64ValueParser::<usize>::new().range(1..))]
     max_requests: usize,
 
-    /// The most bytes of requests and answers to hold at once; beyond it requests are told 429
+    /// The most bytes of large requests and answers to hold at once; more are told 429
     #[arg(long, env = "TIDEMARK_MAX_BYTES", value_name = "SIZE", help_heading = "Limits")]
     #[arg(default_value = "64MiB", value_parser = flags::size)]
     max_bytes: u64,

@@ -51,7 +51,7 @@ pub enum Node {
 pub struct Limits {
     pub connections: Budget,
     pub requests: Budget,
-    /// The bodies of requests, and large answers that their clients have yet to read.
+    /// Large bodies: of requests, and of answers that their clients have yet to read.
     pub bytes: Budget,
 }
 
@@ -101,14 +101,22 @@ impl Api {
         }
     }
 
-    async fn handle(&self, route: Route<'_>, mut input: Input<'_>) -> Result<Response, Problem> {
+    async fn handle(&self, route: Route<'_>, input: Input<'_>) -> Result<Response, Problem> {
         if let (Some(tokens), Some(role)) = (&self.tokens, route.role) {
             tokens.check(&input.head.headers, role)?;
         }
         route.check_method(&input.head.method)?;
         // A server that is overloaded must still be able to say that it is alive, and how busy.
-        let _place = if route.role.is_some() { Some(self.admit(input.peer)?) } else { None };
+        let place = if route.role.is_some() { Some(self.admit(input.peer)?) } else { None };
+        let mut response = self.dispatch(route, input).await?;
+        // The answer to a write is never large, so a saved write is never told 429.
+        if place.is_some() && !response.body_mut().fits_in(&self.limits.bytes) {
+            return Err(Problem::too_many("bytes are in flight"));
+        }
+        Ok(response)
+    }
 
+    async fn dispatch(&self, route: Route<'_>, mut input: Input<'_>) -> Result<Response, Problem> {
         match route.endpoint {
             Endpoint::Write => write::write(self.replica()?, &mut input).await,
             Endpoint::Get => read::get(self.replica()?, route, &input).await,
@@ -127,17 +135,10 @@ impl Api {
     }
 
     fn admit(&self, peer: &Peer) -> Result<Share, Problem> {
-        let too_many = |what: &str| {
-            let detail = format!("too many {what}; wait a moment, or try another replica");
-            Problem::new(Code::Overloaded, detail)
-        };
         if peer.one_too_many {
-            return Err(too_many("connections are open"));
+            return Err(Problem::too_many("connections are open"));
         }
-        if self.limits.bytes.is_overdrawn() {
-            return Err(too_many("bytes are in flight"));
-        }
-        self.limits.requests.take(1).ok_or_else(|| too_many("requests are in flight"))
+        self.limits.requests.take(1).ok_or_else(|| Problem::too_many("requests are in flight"))
     }
 
     fn node(&self) -> Result<&Node, Problem> {
@@ -173,7 +174,6 @@ impl Site for Api {
         let answer = self.handle(route, input).await;
         self.meters.record(route.endpoint, answer.as_ref().err(), arrived.elapsed());
         let mut response = answer.unwrap_or_else(|problem| failure(route.endpoint, problem));
-        response.body_mut().charge_to(&self.limits.bytes);
         if !body_read || peer.one_too_many || self.closing.load(Ordering::Relaxed) {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }

@@ -16,7 +16,8 @@ use tokio::time::{Instant, timeout_at};
 use super::wire::Turn;
 use super::{Budget, Code, Problem, Response, Share};
 
-/// An answer this small goes straight into the kernel's buffer, however slowly its client reads.
+/// Bodies this small are bounded by the number of requests alone, so that a few clients with large
+/// ones cannot shut everybody else out.
 const SMALL: usize = 16 << 10;
 
 /// The body of an answer.
@@ -52,14 +53,20 @@ impl Body {
         Self { content: Content::Stream(chunks.boxed()), turn: None }
     }
 
-    /// Counts a large body against `budget` until its last byte has left the process.
-    pub fn charge_to(&mut self, budget: &Budget) {
+    /// Counts a large body against `budget` until its last byte has left the process. It may be the
+    /// one that overdraws the budget, so that no answer is too large ever to be sent.
+    #[must_use = "a body that does not fit should be dropped"]
+    pub fn fits_in(&mut self, budget: &Budget) -> bool {
         if let Content::Whole(Some(bytes)) = &mut self.content
             && bytes.len() > SMALL
         {
+            if budget.is_overdrawn() {
+                return false;
+            }
             let _share = budget.charge(bytes.len());
             *bytes = Bytes::from_owner(Charged { bytes: bytes.clone(), _share });
         }
+        true
     }
 }
 
@@ -111,38 +118,39 @@ impl hyper::body::Body for Body {
 
 /// Reads a request's body of up to `limit` bytes.
 ///
-/// `share` grows with the bytes that arrive, not with the length that is announced, so a client
-/// has to send megabytes in order to hold megabytes.
+/// `share` takes the announced length at once. If it grew only with the bytes that arrive, a crowd
+/// of large writes would each get a part of the budget, and none would get enough.
 pub async fn read_body(
     body: &mut Incoming,
     limit: usize,
     deadline: Instant,
     share: &mut Share,
 ) -> Result<Vec<u8>, Problem> {
-    let too_large = || {
-        let detail = format!("the body may have {} MiB; split the request", limit >> 20);
-        Problem::new(Code::TooLarge, detail)
+    let mut room = SMALL;
+    let mut make_room = |length: usize| {
+        if length > limit {
+            let detail = format!("the body may have {} MiB; split the request", limit >> 20);
+            return Err(Problem::new(Code::TooLarge, detail));
+        }
+        if length > room && !share.grow(length - room) {
+            return Err(Problem::too_many("bytes are in flight"));
+        }
+        room = room.max(length);
+        Ok(())
     };
     let too_slow = |_| {
         let detail = "the body did not arrive in time; send it faster, or raise `timeout_ms`";
         Problem::new(Code::Timeout, detail)
     };
-    if body.size_hint().lower() > limit as u64 {
-        return Err(too_large());
-    }
-    let mut bytes = Vec::new();
+    let announced = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
+    make_room(announced)?;
+    let mut bytes = Vec::with_capacity(announced);
     while !body.is_end_stream()
         && let Some(frame) = timeout_at(deadline, body.frame()).await.map_err(too_slow)?
     {
         let frame = frame.map_err(|_| Problem::invalid("the body broke off; send it again"))?;
         let Some(chunk) = frame.data_ref() else { continue };
-        if bytes.len() + chunk.len() > limit {
-            return Err(too_large());
-        }
-        if !share.grow(chunk.len()) {
-            let detail = "too many bytes are in flight; wait a moment, or try another replica";
-            return Err(Problem::new(Code::Overloaded, detail));
-        }
+        make_room(bytes.len() + chunk.len())?;
         bytes.extend_from_slice(chunk);
     }
     Ok(bytes)

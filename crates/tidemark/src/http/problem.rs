@@ -94,6 +94,12 @@ impl Problem {
         Self::new(Code::Invalid, detail)
     }
 
+    /// A limit has been reached.
+    pub fn too_many(what: &str) -> Self {
+        let detail = format!("too many {what}; wait a moment, or try another replica");
+        Self::new(Code::Overloaded, detail)
+    }
+
     /// The same problem, as the failure of a write.
     pub fn with_outcome(self, outcome: Outcome) -> Self {
         Self { outcome: Some(outcome), ..self }

@@ -24,7 +24,7 @@ const GAUGES: &[(&str, &str)] = &[
     ("snapshot_runs", "Runs in the snapshot. A cold read may have to ask each."),
     ("http_connections", "Open connections."),
     ("http_requests_in_flight", "Requests under /v1/ that are being worked on."),
-    ("http_bytes_in_flight", "Bytes of request bodies, and of large answers not yet read."),
+    ("http_bytes_in_flight", "Bytes of large requests, and of large answers not yet read."),
 ];
 
 const COUNTERS: &[(&str, &str)] = &[

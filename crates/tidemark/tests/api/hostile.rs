@@ -109,7 +109,7 @@ async fn too_many_connections_are_told_429() {
 }
 
 #[tokio::test]
-async fn answers_that_nobody_reads_count_against_the_bytes_in_flight() {
+async fn large_bodies_share_a_budget_and_leave_small_ones_alone() {
     let (_cluster, client) = start(1, &["--max-bytes", "1MiB"]).await;
     let large = |key: &str| set(key, "v".repeat(60_000));
     client.write(&vec![large("too much"); 20]).await.refused(429, "overloaded");
@@ -119,9 +119,12 @@ async fn answers_that_nobody_reads_count_against_the_bytes_in_flight() {
     let names = json!({"rows": vec![json!({"table": "t", "key": "large"}); 500]});
     let mut reader = client.connect().await;
     reader.send(client.request("POST", "/v1/read?timeout_ms=60000", names.to_string())).await;
-    eventually("the budget is spent", async || client.get("/v1/status").await.status == 429).await;
+    let large_read = async || client.get("/v1/tables/t/rows/large").await.status;
+    eventually("the budget is spent", async || large_read().await == 429).await;
+    client.write(&[set("small", 1)]).await.ok();
+    client.get("/v1/tables/t/rows/small").await.ok();
 
     assert_eq!(reader.answer().await.ok_keys().len(), 500);
-    eventually("the budget is back", async || client.get("/v1/status").await.status == 200).await;
-    assert_eq!(client.keys().await, ["large"]);
+    eventually("the budget is back", async || large_read().await == 200).await;
+    assert_eq!(client.keys().await, ["large", "small"]);
 }

@@ -1,13 +1,14 @@
 //! The processes of a development cluster, and the order in which they come and go.
 
 use std::fs::{self, File};
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::{join_all, select_all};
 use tidemark_store::{Latency, Region, prices};
+use tokio::net::TcpSocket;
 use tokio::process::Command;
 use tokio::time::Instant;
 
@@ -28,6 +29,23 @@ pub struct Member {
     pub name: String,
     pub region: Region,
     pub addr: SocketAddr,
+    _claim: TcpSocket,
+}
+
+impl Member {
+    /// Claims `port`, or any free one for 0.
+    ///
+    /// A port that was only looked at could go to some outgoing connection before the child binds
+    /// it. A socket that is bound but never listens keeps those away, and lets the child in.
+    fn at(name: String, region: Region, port: u16) -> Result<Self> {
+        let claim = TcpSocket::new_v4()?;
+        claim.set_reuseaddr(true)?;
+        claim
+            .bind((Ipv4Addr::UNSPECIFIED, port).into())
+            .with_context(|| format!("cannot listen on port {port}; choose another --port"))?;
+        let addr = (Ipv4Addr::LOCALHOST, claim.local_addr()?.port()).into();
+        Ok(Self { name, region, addr, _claim: claim })
+    }
 }
 
 /// The cluster.
@@ -54,25 +72,17 @@ impl Fleet {
             "another `tidemark dev` is using {dir}; stop it, or choose another --data and --port"
         );
 
-        // All ports are held until the last is chosen, so that none is chosen twice.
-        let mut held = Vec::new();
-        let mut member = |name: String, region: Region, port: u16| {
-            let socket = TcpListener::bind((Ipv4Addr::LOCALHOST, port))
-                .with_context(|| format!("cannot listen on port {port}; choose another --port"))?;
-            let addr = socket.local_addr()?;
-            held.push(socket);
-            anyhow::Ok(Member { name, region, addr })
-        };
         let last = args.port.checked_add(args.replicas - 1).context("choose a lower --port")?;
         let places = (args.port..=last).zip(Region::ALL.into_iter().cycle()).enumerate();
         let replicas =
-            places.map(|(i, (port, region))| member(format!("replica-{i}"), region, port));
+            places.map(|(i, (port, region))| Member::at(format!("replica-{i}"), region, port));
         let replicas = replicas.collect::<Result<_>>()?;
-        let compactors = (0..COMPACTORS).map(|i| member(format!("compactor-{i}"), Region::HOME, 0));
+        let compactors =
+            (0..COMPACTORS).map(|i| Member::at(format!("compactor-{i}"), Region::HOME, 0));
         Ok(Self {
             replicas,
             compactors: compactors.collect::<Result<_>>()?,
-            store: member("store".into(), Region::HOME, 0)?,
+            store: Member::at("store".into(), Region::HOME, 0)?,
             data: args.data.clone(),
             latency: args.latency,
             children: Vec::new(),

@@ -15,7 +15,7 @@ pub fn print(fleet: &Fleet) {
 
 fn members(fleet: &Fleet) -> String {
     let line = |member: &Member, note: String| {
-        let Member { name, region, addr } = member;
+        let Member { name, region, addr, .. } = member;
         let pid = fleet.pid(member).unwrap_or_default();
         let line = format!("  {name:<12} {region:<8} http://{addr:<16} pid {pid:<8} {note}");
         format!("{}\n", line.trim_end())
