@@ -94,7 +94,8 @@ impl Replica {
 
 impl Shared {
     /// Shows each row within `keys` to `visit`, until that says to stop. If the snapshot is swept
-    /// meanwhile, it begins again from `start` at a newer version.
+    /// meanwhile, it goes on in the next one if no row has changed, and otherwise begins again
+    /// from `start` at a newer version.
     async fn walk<T>(
         &self,
         keys: &KeyRange,
@@ -105,19 +106,29 @@ impl Shared {
         visit: impl Fn(&mut T, RowValue) -> bool,
     ) -> Result<Answer<T>, Error> {
         let attempt = || async {
-            let (view, walk, answer) = {
+            let (mut view, mut walk, answer) = {
                 let state = self.lock();
                 let own = state.own.as_ref().map_or(Vec::new(), |own| own.shown_rows(keys, 0));
                 // An own write needs its row's tombstone, which stepping over it would miss.
                 let mut barrens = state.barrens.clone();
                 own.iter().for_each(|(key, _)| barrens.exclude(key.as_bytes()));
                 let (tide, own) = (state.header.tide, own.into_iter().peekable());
-                let walk = Walk { shared: self, tide, own, barrens, dead: None };
+                let keys = barrens.skip(keys);
+                let walk = Walk { shared: self, tide, keys, own, barrens, dead: None };
                 (state.layers.view(), walk, self.answer(&state, call, start()))
             };
             let Some(mut answer) = answer else { return Ok(None) };
-            let rows = walk.run(&view, keys, readahead, |row| visit(&mut answer.value, row));
-            Ok(self.read_view(&view, deadline, rows).await?.map(|()| answer))
+            loop {
+                let rows = walk.run(&view, readahead, |row| visit(&mut answer.value, row));
+                if self.read_view(&view, deadline, rows).await?.is_some() {
+                    return Ok(Some(answer));
+                }
+                let layers = &self.lock().layers;
+                if layers.tides_after(walk.tide).is_none_or(|mut since| since.next().is_some()) {
+                    return Ok(None);
+                }
+                view = layers.view();
+            }
         };
         self.read_when_fresh(call, deadline, attempt).await
     }
@@ -127,6 +138,8 @@ impl Shared {
 struct Walk<'a> {
     shared: &'a Shared,
     tide: TideNo,
+    /// Those still to be visited.
+    keys: KeyRange,
     own: Peekable<std::vec::IntoIter<(RowKey, Vec<OwnOp>)>>,
     barrens: Barrens,
     /// The first key, and the length, of the run of dead rows that the walk is in.
@@ -135,29 +148,29 @@ struct Walk<'a> {
 
 impl Walk<'_> {
     async fn run(
-        mut self,
+        &mut self,
         view: &View,
-        keys: &KeyRange,
         readahead: Readahead,
         mut visit: impl FnMut(RowValue) -> bool,
     ) -> tidemark_bucket::Result<()> {
         let env = self.shared.bucket.env();
-        let mut keys = self.barrens.skip(keys);
-        let mut merge = Merge::open(env, view.layers(), &keys, readahead).await?;
+        let mut merge = Merge::open(env, view.layers(), &self.keys, readahead).await?;
         while let Some(versions) = merge.next().await? {
             if let Some(end) = self.barrens.end_of(versions.key()) {
-                keys.from = end.to_vec();
-                merge = Merge::open(env, view.layers(), &keys, readahead).await?;
+                self.keys.from = end.to_vec();
+                merge = Merge::open(env, view.layers(), &self.keys, readahead).await?;
                 continue;
             }
             let (key, row) = (versions.row_key()?, versions.join(0)?);
             self.track_dead(key.as_bytes(), row.exists());
+            self.keys.from.clear();
+            self.keys.from.extend(key.as_bytes().iter().chain(&[0]));
             if !self.visit_up_to(Some((key, row)), &mut visit) {
                 return Ok(());
             }
         }
-        if let Some(end) = &keys.until {
-            self.track_dead(end, true);
+        if let Some(end) = self.keys.until.clone() {
+            self.track_dead(&end, true);
         }
         self.visit_up_to(None, &mut visit);
         Ok(())
