@@ -5,7 +5,7 @@
 //! trial whose faults come from a seed; the [`stories`], and those among this crate's tests, are
 //! trials whose faults were chosen by hand.
 //!
-//! - [`api`], `session` and `recorder` speak HTTP and write the history.
+//! - [`api`], `session`, `watch` and `recorder` speak HTTP and write the history.
 //! - [`workload`] and `load` decide what is sent, and when.
 //! - `plan` draws faults, and `inflict` carries them out.
 //! - `settle` demands what has a deadline: recovery, convergence and a bucket that shrinks.
@@ -29,6 +29,7 @@ mod settle;
 pub mod stories;
 mod trial;
 mod verdict;
+mod watch;
 pub mod workload;
 
 use std::path::PathBuf;
@@ -48,6 +49,7 @@ pub use self::recorder::Recorder;
 pub use self::session::Session;
 pub use self::trial::{Trial, within};
 pub use self::verdict::Verdict;
+pub use self::watch::{Tally, Watcher};
 use crate::cluster::{Cluster, ClusterConfig, Extras};
 
 /// What to torture, and for how long.
@@ -102,6 +104,7 @@ async fn torture(trial: &Trial<'_>, options: &Options) -> Result<()> {
     let faults: usize = storms.iter().flat_map(|storm| &storm.0).map(|hit| hit.nodes.len()).sum();
 
     trial.preload(options.rows).await?;
+    let watcher = trial.watch("cargo").await?;
     let load = trial.load(options.sessions);
     sleep(Duration::from_secs(3)).await;
     for node in cluster.compactors().chain(cluster.replicas()) {
@@ -121,6 +124,7 @@ async fn torture(trial: &Trial<'_>, options: &Options) -> Result<()> {
     sleep(Duration::from_secs(1)).await;
     load.stop().await;
     trial.converge().await?;
+    trial.watcher_is_current(&watcher).await?;
 
     if ends_without_compactors {
         cluster.start_all(cluster.compactors()).await?;

@@ -38,6 +38,8 @@ pub enum Promise {
     Strong,
     /// A replica that comes back catches up before it answers.
     CatchUp,
+    /// A watcher hears of every change, or is told to start over.
+    Watch,
     /// Answers and errors are as documented, and no process crashes.
     Interface,
 }
@@ -60,6 +62,7 @@ impl fmt::Display for Promise {
             Self::IfExists => "A write with if_exists is refused unless its rows exist",
             Self::Strong => "A strong read sees every write saved before it began",
             Self::CatchUp => "A replica that comes back catches up before it answers",
+            Self::Watch => "A watcher misses no change, also when it resumes elsewhere",
             Self::Interface => "Answers and errors are as documented, and nothing crashes",
         })
     }

@@ -9,7 +9,9 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
 
-use super::api::{Answer, Digest, Failure, Outcome, Pull, Query, Row, RowId, Slot, Version, Write};
+use super::api::{
+    Answer, Digest, Failure, Outcome, Pull, Query, Row, RowId, Scan, Slot, Version, Write,
+};
 use super::history::{Call, Exchange, Micros};
 use super::recorder::Recorder;
 
@@ -114,6 +116,31 @@ impl Session {
         self.read(replica, Query::Get(row.clone()), Pull::Recent).await
     }
 
+    /// Reads a whole table, page by page.
+    pub async fn scan_table(
+        &mut self,
+        replica: usize,
+        table: &str,
+        pull: Pull,
+    ) -> Result<Vec<Row>, Failure> {
+        let mut scan =
+            Scan { table: table.to_owned(), prefix: String::new(), after: None, limit: 1000 };
+        let mut rows = Vec::new();
+        loop {
+            let page = self.read(replica, Query::Scan(scan.clone()), pull).await?;
+            rows.extend(page.rows.into_iter().flatten());
+            if page.next <= scan.after {
+                return Ok(rows);
+            }
+            scan.after = page.next;
+        }
+    }
+
+    /// The token that it would send with its next call.
+    pub fn token(&self) -> Option<&str> {
+        self.token.as_deref()
+    }
+
     /// Asks whether a replica is caught up and taking writes.
     pub async fn is_ready(&mut self, replica: usize) -> bool {
         let sent = self.recorder.now();
@@ -148,7 +175,7 @@ impl Session {
         }
     }
 
-    fn record(&self, replica: usize, sent: Micros, exchange: Exchange) {
+    pub(super) fn record(&self, replica: usize, sent: Micros, exchange: Exchange) {
         let call =
             Call { session: self.id, replica, sent, answered: self.recorder.now(), exchange };
         self.recorder.history().calls.push(call);

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use tokio::time::sleep;
 
-use super::api::{Digest, Outcome, Pull, Query, Row, RowId, Scan, Slot};
+use super::api::{Digest, Outcome, Pull, Query, Row, RowId, Slot};
 use super::history::{Call, Event, Exchange, Micros};
 use super::promise::Promise;
 use super::trial::{Trial, within};
@@ -77,15 +77,7 @@ impl Trial<'_> {
         let tables: BTreeSet<String> = self.rows_written().into_iter().map(|id| id.table).collect();
         let (mut session, mut rows) = (self.session(), Vec::new());
         for table in tables {
-            let mut scan = Scan { table, prefix: String::new(), after: None, limit: 1000 };
-            loop {
-                let page = session.read(replica, Query::Scan(scan.clone()), Pull::Recent).await?;
-                rows.extend(page.rows.into_iter().flatten());
-                if page.next <= scan.after {
-                    break;
-                }
-                scan.after = page.next;
-            }
+            rows.extend(session.scan_table(replica, &table, Pull::Recent).await?);
         }
         Ok(rows)
     }

@@ -92,7 +92,7 @@ fn bad_writes() -> Vec<(&'static str, Value)> {
     ]
 }
 
-async fn expect_rejection(
+pub async fn expect_rejection(
     trial: &Trial<'_>,
     what: &str,
     request: RequestBuilder,

@@ -12,6 +12,8 @@ mod cut_off;
 mod damage;
 mod failover;
 mod gatherer;
+mod tokens_and_vectors;
+mod watch;
 
 use std::sync::LazyLock;
 use std::time::Duration;
