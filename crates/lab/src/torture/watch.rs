@@ -143,8 +143,8 @@ impl Client {
 
     async fn follow(&mut self, mut stream: Stream) -> Result<()> {
         let mut left = self.rng.random_range(1..100_u32);
-        // Until it has an id, it has nothing to resume from.
-        while !self.must_scan && (left > 0 || self.last_id.is_none()) {
+        let resumed_from = self.last_id.clone();
+        while !self.must_scan && left > 0 {
             let message = match self.last_id {
                 Some(_) => timeout(PATIENCE, stream.next_message()).await??,
                 None => stream.next_message().await?,
@@ -160,7 +160,11 @@ impl Client {
                 }
                 _ => continue,
             }
-            left = left.saturating_sub(1);
+            // Several events may share an id, and are then sent again. A client that always hung up
+            // among them would never get ahead.
+            if self.last_id != resumed_from {
+                left -= 1;
+            }
         }
         Ok(())
     }
