@@ -142,7 +142,7 @@ impl Client {
     }
 
     async fn follow(&mut self, mut stream: Stream) -> Result<()> {
-        let mut left = self.rng.random_range(1..100_u32);
+        let mut left = self.rng.random_range(1..20_u32);
         let resumed_from = self.last_id.clone();
         while !self.must_scan && left > 0 {
             let message = match self.last_id {
