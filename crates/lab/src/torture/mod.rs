@@ -125,6 +125,7 @@ async fn torture(trial: &Trial<'_>, options: &Options) -> Result<()> {
     load.stop().await;
     trial.converge().await?;
     trial.watcher_is_current(&watcher).await?;
+    trial.export_is_complete().await?;
 
     if ends_without_compactors {
         cluster.start_all(cluster.compactors()).await?;

@@ -120,6 +120,28 @@ impl Trial<'_> {
         }
     }
 
+    /// Demands that `tidemark export` writes the rows that the replicas show, once they agree.
+    pub async fn export_is_complete(&self) -> Result<()> {
+        let replica = *self.running_replicas().first().context("no replica is running")?;
+        // Only what is in a tide has to be exported, and a strong read waits for that.
+        let before = self.session().read(replica, Query::Digest, Pull::Strong).await?;
+        let export = self.cluster.run_tool("export", &[]).await?;
+        let shown = self.read_everything(replica).await?;
+        let after = self.session().read(replica, Query::Digest, Pull::Strong).await?;
+
+        let exported = export.lines().map(serde_json::from_str::<Row>);
+        let mut exported = exported.collect::<Result<Vec<_>, _>>().context("a bad export")?;
+        exported.sort_by_key(Row::id);
+        if before.digest != after.digest {
+            self.note("a late write has landed, so the export cannot be compared");
+        } else if exported != shown {
+            let first = exported.iter().zip(&shown).find(|(exported, shown)| exported != shown);
+            let counts = format!("{} rows are exported and {} shown", exported.len(), shown.len());
+            self.broken(Promise::Vector, format!("{counts}; the first to differ: {first:?}"));
+        }
+        Ok(())
+    }
+
     /// Waits until compactor processes are doing both of their jobs, and returns the gatherer.
     pub async fn compactors_at_work(&self) -> Result<Node> {
         within(OVERTIME, async || {

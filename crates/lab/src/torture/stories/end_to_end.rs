@@ -31,6 +31,7 @@ pub async fn end_to_end(cluster: &Cluster) -> Result<Verdict> {
         load.stop().await;
 
         trial.converge().await?;
+        trial.export_is_complete().await?;
         trial.empty_the_database(100).await?;
         trial.verify().await;
         Ok(())
