@@ -74,9 +74,8 @@ async fn bad_seals_and_joins_harm_nobody() -> Result<()> {
         kill_compactors(trial).await?;
         let later = trial.bucket.list("").await?;
         lasting.retain(|name, _| later.contains_key(name));
-        trial.restart(Node::Replica(1)).await?;
-        trial.cluster.wait_ready(Node::Replica(1)).await?;
-        lasting.extend(trial.bucket.list("joins/").await?);
+        lasting.retain(|name, _| !name.starts_with("joins/"));
+        lasting.extend(freeze_a_joiner(trial).await?);
 
         let mut originals = Vec::new();
         for kind in ["logs/", "tides/", "joins/"] {
@@ -90,7 +89,7 @@ async fn bad_seals_and_joins_harm_nobody() -> Result<()> {
         }
 
         // Whatever the sleeper makes of its seal, it must not save into the log behind it.
-        trial.cluster.resume(sleeper)?;
+        trial.cluster.replicas().try_for_each(|node| trial.cluster.resume(node))?;
         let load = trial.load(6);
         sleep(Duration::from_secs(4)).await;
         let left = trial.bucket.list("").await?;
@@ -103,6 +102,25 @@ async fn bad_seals_and_joins_harm_nobody() -> Result<()> {
         named.into_iter().collect()
     })
     .await
+}
+
+/// A join goes soon after it is admitted. So this freezes replica 0, which might admit it, and
+/// then replica 1 as soon as it has asked. Returns that request.
+async fn freeze_a_joiner(trial: &Trial<'_>) -> Result<Listing> {
+    trial.cluster.pause(Node::Replica(0))?;
+    let before = trial.bucket.list("joins/").await?;
+    trial.restart(Node::Replica(1)).await?;
+    let join = within(TEN_SECONDS, async || {
+        let mut joins = trial.bucket.list("joins/").await?;
+        joins.retain(|name, _| !before.contains_key(name));
+        ensure!(!joins.is_empty(), "replica 1 does not ask to join");
+        Ok(joins)
+    })
+    .await?;
+    trial.cluster.pause(Node::Replica(1))?;
+    // A request that was already on its way could still overwrite the damage.
+    sleep(Duration::from_millis(300)).await;
+    Ok(join)
 }
 
 #[tokio::test]
