@@ -55,11 +55,13 @@ every story and every torture run. Stories are in `crates/lab/tests/stories`.
 | Bad bytes give an error and an alarm, or a silent refetch | The `corruption` stories: snapshot files, tides, segments, seals, joins, the manifest and cache files. `verify` names the object, the owner writes a segment again, and `repair` gets past one whose owner is gone. |
 | Errors have a documented status, `code` and `outcome`; no input gives a 500 | `check/answers.rs`, and the `bad_input` story. A process that exits or panics by itself fails the run. |
 | Scans are in key order, within `prefix`, `after` and `limit` | `check/answers.rs`. |
+| `watch` resumes on any replica and misses nothing, or sends `reset` | A client keeps a copy of a table while it hops between replicas every few events. Each event is checked as a read, and the copy must equal the table in the end (`watch.rs`). A reset hides what was missed before it, so the `watch` story has a stretch in which none is allowed. |
+| A short vector names the writes shown; a token of another database is `invalid` | The `tokens_and_vectors` stories. |
+| `export` writes every row | It equals a scan of every table, once the replicas agree (`settle.rs`). |
 
-Not checked here: `watch`, `vector=short`, `age_ms`, tokens of another database, authentication,
-TLS, `import`, `export`, and the counting of overruled writes. All processes share one clock, so
-skew is the simulator's to test. A killed process leaves the kernel's page cache behind, so this
-cannot show that an `fsync` is missing.
+Not checked here: `age_ms`, authentication, TLS, `import`, `export` under load, and the counting of
+overruled writes. All processes share one clock, so skew is the simulator's to test. A killed
+process leaves the kernel's page cache behind, so this cannot show that an `fsync` is missing.
 
 ## How to judge a read without seeing inside
 
@@ -107,3 +109,31 @@ back all the time.
 
 A seed fixes the storms and each client's dice, not how real processes interleave. That is why a
 failure keeps its history.
+
+## What it found
+
+No run has shown a wrong answer, a lost write or a missed deadline. The `failover` story found two
+faults in one go, both since fixed:
+
+- **One lost GET cost five seconds.** A replica whose GETs vanished for 0.8 s applied no tide for
+  4.4 s after they worked again. That was long enough for it to be retired while healthy.
+- **A write behind a true seal was called unknown.** The same replica then took a write into its
+  retired log, and answered `unknown` where the design says `refused`.
+
+The story passed its second run before either was fixed, so one pass of it proves little.
+
+`watch` has a weakness that breaks no promise. Only the last event of a batch moves the id, and a
+resume sends all that is newer as one batch. A client whose connections carried fewer than 100
+events was sent the same rows for 40 s and never got ahead.
+
+Two tests were wrong. That client was one, since nothing promises an id for each event. The other
+damaged a join that was already admitted, which could be gone before `verify` looked.
+
+## The ten-minute pause
+
+At default settings, on commit 77866fe, the Sydney replica was frozen with 31 writes unanswered, and
+40 more were sent into its sockets. Its 1,000 rows were deleted elsewhere. After 391 s its log was
+retired and all that it had missed was swept, tombstones too. It woke at 600 s. Within 2.2 s it was
+current, had saved a write and had the same digest as the others. No row came back, no saved write
+was lost, and none of the 40 took effect. The closing `verify` came from ae5e625, as the earlier
+commit had none.
