@@ -126,8 +126,9 @@ The story passed its second run before either was fixed, so one pass of it prove
 resume sends all that is newer as one batch. A client whose connections carried fewer than 100
 events was sent the same rows for 40 s and never got ahead.
 
-Two tests were wrong. That client was one, since nothing promises an id for each event. The other
-damaged a join that was already admitted, which could be gone before `verify` looked.
+Three tests were wrong. That client was one, since nothing promises an id for each event. Another
+damaged a join that was already admitted, which could be gone before `verify` looked. And the
+`failover` story once sent a write down an idle connection to the process that it had just killed.
 
 ## The ten-minute pause
 

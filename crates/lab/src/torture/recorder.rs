@@ -16,6 +16,7 @@ use crate::cluster::Cluster;
 #[derive(Debug)]
 pub struct Recorder {
     pub(super) http: reqwest::Client,
+    pub(super) http_without_pool: reqwest::Client,
     pub(super) replicas: Vec<Url>,
     began: Instant,
     sessions: AtomicU64,
@@ -26,9 +27,11 @@ impl Recorder {
     /// Starts an empty history of calls to this cluster's replicas.
     pub fn new(cluster: &Cluster) -> Result<Arc<Self>> {
         let replicas = cluster.replicas().map(|node| cluster.url(node).parse());
+        // A retry out of sight would send a write twice and record it once.
+        let client = || reqwest::Client::builder().no_proxy().retry(reqwest::retry::never());
         Ok(Arc::new(Self {
-            // A retry out of sight would send a write twice and record it once.
-            http: reqwest::Client::builder().no_proxy().retry(reqwest::retry::never()).build()?,
+            http: client().build()?,
+            http_without_pool: client().pool_max_idle_per_host(0).build()?,
             replicas: replicas.collect::<Result<_, _>>()?,
             began: Instant::now(),
             sessions: AtomicU64::new(0),

@@ -22,6 +22,8 @@ pub struct Session {
     pub timeout: Duration,
     /// When it hangs up on a replica that does not answer at all.
     pub patience: Duration,
+    /// Whether it takes idle connections, which may lead to a process that has just been killed.
+    pub reuses_connections: bool,
     recorder: Arc<Recorder>,
     id: u64,
     token: Option<String>,
@@ -67,7 +69,7 @@ struct Setback {
 impl Session {
     pub(super) fn new(recorder: Arc<Recorder>, id: u64) -> Self {
         let (timeout, patience) = (Duration::from_secs(5), Duration::from_secs(6));
-        Self { timeout, patience, recorder, id, token: None }
+        Self { timeout, patience, reuses_connections: true, recorder, id, token: None }
     }
 
     /// Sends one write to a replica.
@@ -166,7 +168,9 @@ impl Session {
     fn request(&self, method: Method, replica: usize, path: &[&str]) -> RequestBuilder {
         let mut url = self.recorder.replicas[replica].clone();
         url.path_segments_mut().expect("an HTTP URL has a path").clear().extend(path);
-        let request = (self.recorder.http.request(method, url))
+        let Recorder { http, http_without_pool, .. } = &*self.recorder;
+        let http = if self.reuses_connections { http } else { http_without_pool };
+        let request = (http.request(method, url))
             .query(&[("timeout_ms", self.timeout.as_millis() as u64)])
             .timeout(self.patience);
         match &self.token {

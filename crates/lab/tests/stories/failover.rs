@@ -64,7 +64,10 @@ struct Traveller<'a> {
 
 impl<'a> Traveller<'a> {
     fn new(trial: &'a Trial<'a>) -> Self {
-        Self { trial, session: trial.session(), diary: RowId::new("diary", "traveller"), steps: 0 }
+        // It must be sure of each write's outcome, and a dead connection would leave that unknown.
+        let mut session = trial.session();
+        session.reuses_connections = false;
+        Self { trial, session, diary: RowId::new("diary", "traveller"), steps: 0 }
     }
 
     async fn write_and_cause(&mut self, trouble: Trouble, from: usize, to: usize) -> Result<()> {
