@@ -1,11 +1,12 @@
 //! From a captured version to lines of JSON.
 
-use std::io::Write;
+use std::io::{self, Write};
 use std::sync::Arc;
 
 use futures::StreamExt;
 use tidemark_bucket::Env;
 use tidemark_bucket::table::{KeyRange, Layer, Merge, Readahead, Source};
+use tokio::sync::mpsc;
 
 use super::Options;
 use super::capture::{HeldLayer, Version};
@@ -16,13 +17,15 @@ use crate::{Error, LostRange, Progress, Result};
 const PIECE: usize = 64;
 /// Only one block in so many is considered as a place to cut.
 const STRIDE: usize = 8;
+/// Pieces that wait for the thread that writes.
+const WRITE_QUEUE: usize = 8;
 const WHOLE_PIECE: Readahead = Readahead { first: 2 * PIECE, most: 2 * PIECE, depth: 1 };
 
 /// Writes out every row of `version`, and says how many there were.
 pub(super) async fn print(
     env: &Env,
     version: &Version,
-    mut out: impl Write + Send + 'static,
+    out: impl Write + Send + 'static,
     options: &Options,
     progress: &dyn Progress,
 ) -> Result<u64> {
@@ -40,15 +43,28 @@ pub(super) async fn print(
     };
     let mut rendered =
         futures::stream::iter(pieces).map(start).buffered(2 * options.threads.max(1));
-    let mut total = 0;
-    while let Some((piece, size)) = rendered.next().await {
-        let (text, rows) = piece?;
-        let write = move || out.write_all(&text).and_then(|()| out.flush()).map(|()| out);
-        out = crate::compute(write).await.map_err(Error::Output)?;
-        total += rows;
-        progress.advance(size);
+    let (sender, receiver) = mpsc::channel(WRITE_QUEUE);
+    let produce = async move {
+        let mut total = 0;
+        while let Some((piece, size)) = rendered.next().await {
+            let (text, rows) = piece?;
+            if sender.send(text).await.is_err() {
+                break;
+            }
+            total += rows;
+            progress.advance(size);
+        }
+        Ok(total)
+    };
+    let (total, written) = futures::join!(produce, crate::compute(|| write_all(receiver, out)));
+    written.map_err(Error::Output).and(total)
+}
+
+fn write_all(mut texts: mpsc::Receiver<Vec<u8>>, mut out: impl Write) -> io::Result<()> {
+    while let Some(text) = texts.blocking_recv() {
+        out.write_all(&text)?;
     }
-    Ok(total)
+    out.flush()
 }
 
 fn readable(layer: &HeldLayer) -> Layer {

@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_crdt::{Position, Text, TideNo, Write};
+use tidemark_crdt::{Op, Position, Text, TideNo, Write};
 
 use super::frame::{self, Kind};
 use super::{Entry, Pulse};
-use crate::{Key, Nonce, Result};
+use crate::table::LONGEST_KEY;
+use crate::{Error, Key, Nonce, Result};
 
 /// The writes that a replica took since its last segment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,7 +33,13 @@ impl Segment {
 
 impl Entry for Segment {
     fn decode(key: Key, bytes: Bytes) -> Result<Self> {
-        Ok(frame::unpack(key, Kind::Segment, &bytes)?.0)
+        let (segment, _): (Self, _) = frame::unpack(key, Kind::Segment, &bytes)?;
+        // No table can hold such a key, so it would bring down one gatherer after another.
+        let fits = |op: &Op| (1..=LONGEST_KEY).contains(&op.row.as_bytes().len());
+        if !segment.writes.iter().flat_map(|write| &write.ops).all(fits) {
+            return Err(Error::corrupt(key, "it holds a key that is empty or too long"));
+        }
+        Ok(segment)
     }
 
     fn pulse(&self) -> Pulse {

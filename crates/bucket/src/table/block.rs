@@ -11,7 +11,7 @@
 use crate::format::frame;
 
 /// A table name, a separator and a key.
-const LONGEST_KEY: usize = tidemark_crdt::limits::NAME + 1 + tidemark_crdt::limits::KEY;
+pub(crate) const LONGEST_KEY: usize = tidemark_crdt::limits::NAME + 1 + tidemark_crdt::limits::KEY;
 
 type Lengths = Vec<(u16, u16, u32)>;
 

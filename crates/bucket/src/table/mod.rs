@@ -26,6 +26,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::block::Block;
+pub(crate) use self::block::LONGEST_KEY;
 pub use self::cursor::{Layer, Readahead};
 pub use self::filter::{Filter, KeyHash};
 pub use self::index::Index;

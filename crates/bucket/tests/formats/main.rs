@@ -12,8 +12,9 @@ mod samples;
 
 use proptest::prelude::*;
 use proptest::sample::Index;
+use tidemark_bucket::format::{Pulse, Segment};
 use tidemark_bucket::{Error, FileName, Key, Nonce};
-use tidemark_crdt::Position;
+use tidemark_crdt::{Change, Op, Position, RowKey, Write};
 
 use self::hostile::Decoder;
 use self::objects::{FIXTURES, read};
@@ -70,6 +71,17 @@ fn good_bytes_in_the_wrong_place_are_an_error() {
 fn a_later_format_asks_for_an_upgrade_and_is_not_called_corrupt() {
     let later = hostile::envelope(Key::Manifest, b'M', 2, b"anything");
     assert!(matches!(read(Key::Manifest, &later), Err(Error::Misconfigured(_))));
+}
+
+#[test]
+fn a_segment_with_a_key_that_no_table_can_hold_is_corrupt() {
+    for size in [0, 70_000] {
+        let row = RowKey::from_bytes(&vec![b'k'; size]).unwrap();
+        let write = Write { seen: 1, timestamp: 1, ops: vec![Op { row, change: Change::Delete }] };
+        let (pulse, position) = (Pulse::default(), Position { log: 1, seq: 1 });
+        let segment = Segment { pulse, floor: 1, wants_drain: false, writes: vec![write.into()] };
+        assert_corrupt(Key::Segment(position), &segment.encode(position), format_args!("{size}"));
+    }
 }
 
 #[test]
