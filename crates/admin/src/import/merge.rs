@@ -46,8 +46,8 @@ pub(super) async fn store(
     options: &Options,
     progress: Arc<dyn Progress>,
 ) -> Result<Vec<File>> {
-    // A file is held twice while it is finished.
-    let memory_each = spills.len() * BLOCK + options.file_size * 5 / 2;
+    // A file is held twice while it is finished, once in a vector that grew by doubling.
+    let memory_each = spills.len() * BLOCK + options.file_size * 7 / 2;
     let at_once = (options.memory / memory_each).clamp(1, 2 * options.threads.max(1));
     let ranges = divide(&spills, options.file_size as u64);
     progress.begin("storing", Some(ranges.iter().map(|(_, size)| size).sum()));

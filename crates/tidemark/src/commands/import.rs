@@ -39,7 +39,7 @@ impl Args {
         options.temp = self.temp.unwrap_or(options.temp);
         options.memory = self.memory.unwrap_or(options.memory);
         // A file is built in memory, so with little of that the files must be smaller.
-        options.file_size = options.file_size.min(options.memory / 6);
+        options.file_size = options.file_size.min(options.memory / 24);
         let (input, size) =
             open(&self.file).with_context(|| format!("cannot read {}", self.file.display()))?;
         let began = Instant::now();
