@@ -12,7 +12,7 @@ from pathlib import Path
 import httpx
 
 ROOT = Path(__file__).parents[3]
-PROGRAM = os.environ.get("TIDEMARK_PROGRAM", str(ROOT / "target/debug/tidemark"))
+PROGRAM = os.environ.get("TIDEMARK_BINARY", str(ROOT / "target/debug/tidemark"))
 REGIONS = ["us-east", "london", "sydney"]
 BUCKET = "--bucket=s3://test/db"
 

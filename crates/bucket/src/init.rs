@@ -6,11 +6,12 @@ use futures::future::try_join_all;
 use crate::format::{Manifest, Settings};
 use crate::{Bucket, Error, Key, Nonce};
 
-/// A store that only checks and then writes loses about one race in ten of this size.
-const RACERS: usize = 8;
-const RACES: usize = 40;
+/// Many small races, since a larger one catches little more, and a store that locks each key can
+/// take seconds over it. s3s-fs, which checks and then writes, fails a third of these on one core.
+const RACERS: usize = 3;
+const RACES: usize = 48;
 /// Races run side by side, so that a distant bucket is tested in seconds.
-const RACES_AT_ONCE: usize = 4;
+const RACES_AT_ONCE: usize = 8;
 
 /// Why no database was created.
 #[derive(Debug, thiserror::Error)]

@@ -1,0 +1,36 @@
+//! Stores that would lose writes, and on which `init` must therefore create nothing.
+
+use anyhow::Result;
+use tidemark_acceptance::{Kind, Store, run};
+use tidemark_bucket::Key;
+use tidemark_lab::cluster::{Cluster, ClusterConfig};
+
+use crate::{conformance, turn_to_run};
+
+async fn is_refused(kind: Kind, reason: &str) -> Result<()> {
+    let _turn = turn_to_run().await;
+    let store = Store::start(kind).await?;
+    let external = Some(store.database("db"));
+    let cluster = Cluster::new(ClusterConfig { external, ..ClusterConfig::default() })?;
+    // A race is a matter of chance, so once would show little.
+    for _ in 0..20 {
+        let init = run(cluster.tool("init")).await?;
+        assert!(init.status == Some(1) && init.stderr.contains(reason), "{init:#?}");
+    }
+    assert_eq!(store.connect("db")?.get(Key::Manifest).await?, None);
+
+    // The suite would be worth little if such a store could pass it.
+    let failure = conformance::check(&store).await.unwrap_err();
+    println!("{kind:?} fails {failure:#}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn rclone_ignores_conditions() -> Result<()> {
+    is_refused(Kind::Rclone, "it ignores `If-None-Match`").await
+}
+
+#[tokio::test]
+async fn s3s_fs_has_several_winners_in_a_race() -> Result<()> {
+    is_refused(Kind::S3sFs, "its conditional writes are not atomic").await
+}

@@ -1,0 +1,70 @@
+# For `promtool test rules`: the alerts that depend on something being absent, or on arithmetic.
+rule_files: [alerts.yml]
+
+tests:
+  - name: the compactors die after ten minutes, and a replica gathers
+    interval: 1m
+    input_series:
+      - series: up{job="tidemark-replica", instance="r", database="d"}
+        values: 1x40
+      - series: tidemark_compacting{job="tidemark-compactor", instance="c", database="d"}
+        values: 1x9 stale
+      - series: tidemark_tides_total{job="tidemark-compactor", instance="c", database="d"}
+        values: 0+600x9 stale
+      - series: tidemark_gathering{job="tidemark-replica", instance="r", database="d"}
+        values: 0x9 1x10 0x20
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="TidemarkNoTides"})
+        eval_time: 9m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="TidemarkNoTides"})
+        eval_time: 18m
+        exp_samples:
+          - { labels: '{alertname="TidemarkNoCompactor"}', value: 1 }
+          - { labels: '{alertname="TidemarkReplicaGathering"}', value: 1 }
+
+  - name: tides stop after ten minutes
+    interval: 15s
+    input_series:
+      - series: up{job="tidemark-compactor", instance="c", database="d"}
+        values: 1x80
+      - series: tidemark_tides_total{job="tidemark-compactor", instance="c", database="d"}
+        values: 0+150x40 6000x40
+    alert_rule_test:
+      - { alertname: TidemarkNoTides, eval_time: 10m, exp_alerts: [] }
+      - alertname: TidemarkNoTides
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: { database: d, severity: page }
+            exp_annotations:
+              summary: Nobody is gathering d, so no write reaches another replica.
+
+  - name: the tidemark stands still at ten tides a second
+    interval: 1m
+    input_series:
+      - series: tidemark_tides_total{job="tidemark-compactor", instance="c", database="d"}
+        values: 0+600x20
+      - series: tidemark_tidemark_lag_tides{job="tidemark-replica", instance="r", database="d"}
+        values: 0+600x20
+    alert_rule_test:
+      - { alertname: TidemarkHeldBack, eval_time: 14m, exp_alerts: [] }
+      - alertname: TidemarkHeldBack
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { database: d, severity: page }
+            exp_annotations:
+              summary: The tidemark of d is 20m 0s behind.
+
+  - name: one corrupt object is enough
+    interval: 1m
+    input_series:
+      - series: tidemark_corrupt_objects_total{job="tidemark-replica", instance="r", database="d"}
+        values: 0x4 1x10
+    alert_rule_test:
+      - { alertname: TidemarkCorruptObject, eval_time: 4m, exp_alerts: [] }
+      - alertname: TidemarkCorruptObject
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { job: tidemark-replica, instance: r, database: d, severity: page }
+            exp_annotations:
+              summary: r has read an object that fails its checksum.
