@@ -19,6 +19,7 @@ const RECONNECT_GAP: Duration = Duration::from_millis(250);
 
 /// What a [`Watch`] has to tell.
 #[derive(Clone, Debug)]
+#[allow(clippy::large_enum_variant, reason = "nearly every event is the large one")]
 pub enum Event {
     /// A row was written to. Quick changes may come as one, and one may come twice.
     Change(Change),
