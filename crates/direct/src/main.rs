@@ -38,6 +38,9 @@ struct Options {
     /// Probe as the gatherer does, in place of as a replica does for tides.
     #[arg(long)]
     creeping: bool,
+    /// Probe this many milliseconds later, so that fewer of the many probes miss.
+    #[arg(long, default_value_t = 20)]
+    margin: u16,
     /// Be the replica with this log.
     #[arg(long, hide = true, requires = "start")]
     log: Option<u32>,

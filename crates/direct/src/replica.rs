@@ -65,8 +65,9 @@ impl Replica<'_> {
     /// Cuts a segment at every beat, and seals the log when the load is over.
     async fn push(&self) {
         let seed = self.options.seed << 32 | u64::from(self.log);
-        let mut workload = Workload::new(seed, self.options.rate);
-        let mut beat = self.bucket.env().random() % PUSH_GAP_MS;
+        // A tail probes most while it learns a log's rhythm, so the logs do not all begin at once.
+        let mut beat = self.bucket.env().random() % (self.options.warm_up * 500 + PUSH_GAP_MS);
+        let mut workload = Workload::new(seed, self.options.rate, beat);
         let (mut storing, mut store_times) = (FuturesOrdered::new(), Vec::new());
         let mut position = Position { log: self.log, seq: 1 };
         while beat < self.load_ms + PUSH_GAP_MS || !storing.is_empty() {
@@ -76,7 +77,7 @@ impl Replica<'_> {
                 Some(sent) = storing.next() => store_times.push(self.note_arrival(self.log) - sent),
                 () = sleep_until(self.instant(beat)), if may_push => {
                     let (due, writes) = workload.due_by(beat);
-                    let pulse = pulse(beat, &store_times);
+                    let pulse = pulse(beat, &store_times, self.options.margin);
                     let bytes = Segment { pulse, floor: 0, wants_drain: false, writes }.encode(position);
                     let mut notes = self.notes.borrow_mut();
                     notes.due.push(due);
@@ -146,10 +147,10 @@ impl Replica<'_> {
 }
 
 /// Tells readers how uneven the recent pushes were, as the gatherer does for its tides.
-fn pulse(beat: u64, store_times: &[u64]) -> Pulse {
+fn pulse(beat: u64, store_times: &[u64], margin_ms: u16) -> Pulse {
     let mut recent = store_times[store_times.len().saturating_sub(200)..].to_vec();
     recent.sort_unstable();
     let at = |permille: usize| recent.get(recent.len() * permille / 1000).copied().unwrap_or(0);
-    let spread_ms = (at(990) - at(500)).min(120) as u16;
+    let spread_ms = (at(990) - at(500)).min(120) as u16 + margin_ms;
     Pulse { at_ms: beat, gap_ms: PUSH_GAP_MS as u16, steady: true, spread_ms }
 }

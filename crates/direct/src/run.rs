@@ -58,7 +58,8 @@ fn spawn(cluster: &Cluster, log: LogId, start: u64) -> Result<Child> {
 /// Running totals.
 struct Meters {
     at: Duration,
-    store: StoreStats,
+    /// A fleet that has collapsed leaves no connection free to ask for these.
+    store: Option<StoreStats>,
     store_cpu_seconds: f64,
     replica_cpu_seconds: f64,
     load_average: f64,
@@ -69,7 +70,7 @@ impl Meters {
         let usages = replicas.iter().filter_map(|replica| Usage::of(replica.id()?));
         let load = std::fs::read_to_string("/proc/loadavg")?;
         Ok(Self {
-            store: cluster.store()?.stats().await?,
+            store: cluster.store()?.stats().await.ok(),
             at: since_1970(),
             store_cpu_seconds: cluster.usage(Node::Store).cpu_seconds,
             replica_cpu_seconds: usages.map(|usage| usage.cpu_seconds).sum(),
@@ -77,11 +78,15 @@ impl Meters {
         })
     }
 
+    /// Not a number if the store did not answer, which the report shows as null.
+    fn of_store(&self, total: fn(&StoreStats) -> u64) -> f64 {
+        self.store.as_ref().map_or(f64::NAN, |stats| total(stats) as f64)
+    }
+
     fn dollars(&self) -> f64 {
-        let requests = self.store.requests;
-        (requests.put + requests.list) as f64 * 0.005 / 1e3
-            + requests.get as f64 * 0.0004 / 1e3
-            + self.store.cross_region_bytes as f64 * 0.02 / 1e9
+        self.of_store(|it| it.requests.put + it.requests.list) * 0.005 / 1e3
+            + self.of_store(|it| it.requests.get) * 0.0004 / 1e3
+            + self.of_store(|it| it.cross_region_bytes) * 0.02 / 1e9
     }
 }
 
@@ -115,9 +120,9 @@ fn report(options: &Options, fleet: &[Notes], before: &Meters, after: &Meters) -
         "saved_ms": Value::from_iter(saved.into_iter().map(|(at, waits)| (at, percentiles(waits)))),
         "segment_bytes": fleet.iter().map(|notes| notes.bytes).sum::<usize>() / segments.max(1),
         "store_requests_per_s": {
-            "put": rate(|meters| meters.store.requests.put as f64),
-            "get": rate(|meters| meters.store.requests.get as f64),
-            "list": rate(|meters| meters.store.requests.list as f64),
+            "put": rate(|meters| meters.of_store(|it| it.requests.put)),
+            "get": rate(|meters| meters.of_store(|it| it.requests.get)),
+            "list": rate(|meters| meters.of_store(|it| it.requests.list)),
         },
         "dollars_per_million_writes": rate(Meters::dollars) / offered_per_s * 1e6,
         "cores": {

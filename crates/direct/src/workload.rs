@@ -18,8 +18,8 @@ pub struct Workload {
 }
 
 impl Workload {
-    pub fn new(seed: u64, rate: f64) -> Self {
-        Self { random: SmallRng::seed_from_u64(seed), rate, next_due_ms: 0.0 }
+    pub fn new(seed: u64, rate: f64, first_due_ms: u64) -> Self {
+        Self { random: SmallRng::seed_from_u64(seed), rate, next_due_ms: first_due_ms as f64 }
     }
 
     /// The writes that have come due by `now_ms`, each with the time at which it did.
