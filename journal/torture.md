@@ -112,8 +112,12 @@ failure keeps its history.
 
 ## What it found
 
-No run has shown a wrong answer, a lost write or a missed deadline. The `failover` story found two
-faults in one go, both since fixed:
+Seeds 2 to 37 ran for two minutes each, on five successive builds up to 802d838, with 2 to 12
+replicas and at all three latencies. They saved 447,776 writes and checked 885,070 reads, and showed
+no wrong answer, lost write or missed deadline. The slowest recovery from a storm took 7.4 s of the
+10 s allowed, and the slowest convergence 3.4 s.
+
+The `failover` story found two faults in one go, both since fixed:
 
 - **One lost GET cost five seconds.** A replica whose GETs vanished for 0.8 s applied no tide for
   4.4 s after they worked again. That was long enough for it to be retired while healthy.
@@ -138,3 +142,5 @@ retired and all that it had missed was swept, tombstones too. It woke at 600 s. 
 current, had saved a write and had the same digest as the others. No row came back, no saved write
 was lost, and none of the 40 took effect. The closing `verify` came from ae5e625, as the earlier
 commit had none.
+
+A second run, wholly on 47ac52f, went the same way and was current after 2.7 s.
