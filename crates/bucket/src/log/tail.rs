@@ -1,12 +1,14 @@
 //! Reading one log in order, as it grows.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tidemark_crdt::{LogId, Position};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::offset::Ms;
@@ -60,6 +62,7 @@ enum Answer<T> {
 pub struct Tail<T> {
     bucket: Bucket,
     log: Log,
+    turns: Option<Arc<Semaphore>>,
     origin: Instant,
     schedule: Schedule,
     requests: FuturesUnordered<BoxFuture<'static, Answer<T>>>,
@@ -74,12 +77,19 @@ impl<T: Entry> Tail<T> {
         Self {
             bucket,
             log,
+            turns: None,
             origin: Instant::now(),
             schedule: Schedule::new(head, probing, widest_window),
             requests: FuturesUnordered::new(),
             early: BTreeMap::new(),
             reported_clear_at: Ms::NEG_INFINITY,
         }
+    }
+
+    /// Has each request wait for one of `turns`, so that many tails that fall behind together do
+    /// not open thousands of connections.
+    pub fn taking_turns(self, turns: Arc<Semaphore>) -> Self {
+        Self { turns: Some(turns), ..self }
     }
 
     /// The first slot not yet returned.
@@ -141,8 +151,9 @@ impl<T: Entry> Tail<T> {
     fn send_due(&mut self) -> Instant {
         let sent = self.now();
         let wake = self.schedule.poll(sent, |ask| {
-            let (bucket, log) = (self.bucket.clone(), self.log);
+            let (bucket, log, turns) = (self.bucket.clone(), self.log, self.turns.clone());
             let request = async move {
+                let _turn = OptionFuture::from(turns.map(Semaphore::acquire_owned)).await;
                 match ask {
                     Ask::Probe(slot) => Answer::Probe {
                         slot,

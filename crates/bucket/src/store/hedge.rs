@@ -2,7 +2,8 @@
 //!
 //! A write is visible only when the slowest of hundreds of requests has returned, so a request that
 //! takes a third longer than usual gets a twin, and the first answer wins. Twins come out of a
-//! budget, because a store that is slow for everyone is not helped by twice the load.
+//! budget, because a store that is slow for everyone is not helped by twice the load, and because
+//! the loser of each race takes its connection with it.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -22,9 +23,9 @@ const PATIENCE: Duration = Duration::from_secs(4);
 /// silent for this long gives way to a fresh one.
 const REPLACE_TWIN_EVERY: Duration = Duration::from_millis(700);
 const LARGEST_HEDGED: usize = 4 << 20;
-/// Each request earns this share of a twin, and so many twins can be saved up.
-const TWINS_EARNED: f64 = 0.1;
-const TWINS_SAVED: f64 = 32.0;
+/// Each request earns this share of a twin. So many can be saved up, or what a second has earned.
+const TWINS_EARNED: f64 = 0.04;
+const TWINS_SAVED: f64 = 8.0;
 
 /// What is known about one kind of request.
 pub(super) struct Lane {
@@ -40,7 +41,11 @@ pub(super) struct Lane {
 struct State {
     median: Option<Duration>,
     twins_left: f64,
+    /// Answers in about the last second.
+    rate: f64,
     last_answer: Option<Instant>,
+    /// When answers last began again, after none for `REPLACE_TWIN_EVERY`.
+    resumed: Option<Instant>,
 }
 
 impl Lane {
@@ -120,10 +125,9 @@ impl Lane {
                 result = &mut original => result,
                 result = &mut twin => result,
                 () = sleep_until(next) => {
-                    let is_hedge = began.elapsed() < REPLACE_TWIN_EVERY;
                     if original.is_terminated() {
                         original.set(timed().fuse());
-                    } else if !is_hedge || self.afford_twin() {
+                    } else if self.may_be_lost(began) || self.afford_twin() {
                         twin.set(timed().fuse());
                     }
                     next = Instant::now() + REPLACE_TWIN_EVERY.max(slow);
@@ -151,8 +155,21 @@ impl Lane {
         let took = now - sent;
         let step = |median: Duration| took.clamp(median * 15 / 16, median * 33 / 32 + took / 64);
         state.median = Some(state.median.map_or(took, step));
-        state.twins_left = TWINS_SAVED.min(state.twins_left + TWINS_EARNED);
-        state.last_answer = Some(now);
+        let quiet_for = state.last_answer.replace(now).map_or(Duration::MAX, |last| now - last);
+        if quiet_for >= REPLACE_TWIN_EVERY {
+            state.resumed = Some(now);
+        }
+        state.rate = 1.0 + state.rate * (-quiet_for.as_secs_f64()).exp();
+        let most = TWINS_SAVED.max(state.rate * TWINS_EARNED);
+        state.twins_left = most.min(state.twins_left + TWINS_EARNED);
+    }
+
+    /// Whether a request that `began` then has been out during a silence of the whole store. If
+    /// other answers kept coming, the store is more likely slow, and a twin has to be paid for.
+    fn may_be_lost(&self, began: Instant) -> bool {
+        let state = self.state.lock();
+        let silent = state.last_answer.is_none_or(|last| last.elapsed() >= REPLACE_TWIN_EVERY);
+        began.elapsed() >= REPLACE_TWIN_EVERY && (silent || state.resumed > Some(began))
     }
 
     fn afford_twin(&self) -> bool {

@@ -1,12 +1,13 @@
 //! Tailing one replica's log, on the gatherer's behalf.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_bucket::format::{Seal, Segment};
 use tidemark_bucket::log::{Found, Log, Probing, Tail};
 use tidemark_bucket::{Bucket, Task};
 use tidemark_crdt::{LogId, Seq, TideNo};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::Instant;
 
 /// Segments read but not yet in a tide. When tides cannot be stored, reading stops here.
@@ -37,11 +38,13 @@ pub(super) struct Reader {
 }
 
 impl Reader {
-    /// Reads `log` from the segment after `included`.
-    pub fn start(bucket: &Bucket, log: LogId, included: Seq) -> Self {
+    /// Reads `log` from the segment after `included`. Each request takes one of `turns`.
+    pub fn start(bucket: &Bucket, log: LogId, included: Seq, turns: &Arc<Semaphore>) -> Self {
         let (sender, reports) = mpsc::channel(BACKLOG);
         let (orders, receiver) = watch::channel(Orders::default());
-        let work = read(bucket.clone(), Log::Replica(log), included + 1, receiver, sender);
+        let log = Log::Replica(log);
+        let tail = Tail::new(bucket.clone(), log, included + 1, Probing::Creeping, WIDEST_WINDOW);
+        let work = read(bucket.clone(), log, tail.taking_turns(turns.clone()), receiver, sender);
         Self { reports, orders, _task: bucket.env().spawn(async { work.await.unwrap_or(()) }) }
     }
 
@@ -62,11 +65,10 @@ impl Reader {
 async fn read(
     bucket: Bucket,
     log: Log,
-    first: Seq,
+    mut tail: Tail<Segment>,
     mut orders: watch::Receiver<Orders>,
     reports: mpsc::Sender<Report>,
 ) -> Option<()> {
-    let mut tail = Tail::new(bucket.clone(), log, first, Probing::Creeping, WIDEST_WINDOW);
     let (mut drain_after, mut draining_since) = (0, None);
     let mut next_seal = Instant::now();
     loop {

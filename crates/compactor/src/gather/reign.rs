@@ -11,7 +11,7 @@ use tidemark_bucket::format::{Role, Tide};
 use tidemark_bucket::log::{Holder, Progress, fill};
 use tidemark_bucket::{Key, Nonce, Task};
 use tidemark_crdt::{LogId, Op, TideNo, Write, gather};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep_until};
 
 use super::joins::{Joins, watch_joins};
@@ -22,6 +22,8 @@ use super::standby::Standby;
 
 /// Tides being stored at once.
 const PIPELINE: usize = 24;
+/// Enough for 300 busy logs from the far side of the world.
+const PROBES_AT_ONCE: usize = 1200;
 /// A tide stops taking segments at this size, so that a backlog comes out in pieces.
 const LARGEST_TIDE: usize = 4 << 20;
 /// A gatherer that cannot read must not look alive, or nobody would replace it.
@@ -38,6 +40,7 @@ pub(super) struct Reign<'a> {
     ledger: Ledger,
     rhythm: Rhythm,
     readers: BTreeMap<LogId, Reader>,
+    turns: Arc<Semaphore>,
     /// The log that the next tide takes from first, so that large tides starve none.
     first_served: LogId,
     joins: watch::Receiver<Joins>,
@@ -53,6 +56,7 @@ impl<'a> Reign<'a> {
     pub fn new(process: &'a Standby, term: Nonce, after: Progress) -> Self {
         let Standby { bucket, config, .. } = process;
         let (joins, listing) = watch_joins(bucket, term);
+        let turns = Arc::new(Semaphore::new(PROBES_AT_ONCE));
         let logs = after.header.vector.logs.iter();
         Self {
             process,
@@ -61,7 +65,10 @@ impl<'a> Reign<'a> {
             began: Instant::now(),
             ledger: Ledger::new(&after.header, term, config.gatherer.clone()),
             rhythm: Rhythm::new(config.tide_gap),
-            readers: logs.map(|(&log, &seq)| (log, Reader::start(bucket, log, seq))).collect(),
+            readers: logs
+                .map(|(&log, &seq)| (log, Reader::start(bucket, log, seq, &turns)))
+                .collect(),
+            turns,
             first_served: 0,
             joins,
             _listing: listing,
@@ -138,7 +145,8 @@ impl<'a> Reign<'a> {
             for (&nonce, join) in &self.joins.borrow_and_update().waiting {
                 if let Some(log) = self.ledger.admit(nonce, join.clone()) {
                     tracing::info!(log, name = %join.name, "admitting a replica");
-                    self.readers.insert(log, Reader::start(&self.process.bucket, log, 0));
+                    self.readers
+                        .insert(log, Reader::start(&self.process.bucket, log, 0, &self.turns));
                 }
             }
         }

@@ -11,7 +11,7 @@ use tidemark_bucket::table::Source;
 use crate::layers::{Handle, Parts, Snapshot};
 use crate::state::Shared;
 
-const LOADS_AT_ONCE: usize = 24;
+const LOADS_AT_ONCE: usize = 12;
 
 /// Drops the aids of `snapshot` and its tides that do not fit the budget, and loads those that do.
 pub(super) async fn balance(shared: Arc<Shared>, snapshot: Arc<Snapshot>) {

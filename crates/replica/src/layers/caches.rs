@@ -15,15 +15,13 @@ use hashlink::LinkedHashMap;
 use parking_lot::Mutex;
 use tidemark_bucket::table::{Block, Table};
 use tidemark_bucket::{Bucket, Error, Key, Result};
-use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::Xxh3DefaultBuilder;
 
 use super::disk_cache::DiskCache;
+use super::turnstile::Turnstile;
 use crate::Config;
 use crate::config::Budget;
 
-/// Ranged GETs in flight for readers. Each needs a connection.
-const FETCHES: usize = 256;
 /// How many blocks are remembered as having been asked for once.
 const ASKED_ONCE: usize = 8192;
 
@@ -35,7 +33,7 @@ pub(crate) struct Caches {
     pub disk: Bucket,
     pub disk_cache: DiskCache,
     memory: Mutex<MemoryCache>,
-    fetches: Semaphore,
+    fetches: Turnstile,
     /// Set when the copy of the database on disk has failed a reader.
     pub copy_is_damaged: AtomicBool,
 }
@@ -65,7 +63,7 @@ impl Caches {
             disk_cache: DiskCache::new(disk.clone(), config),
             disk,
             memory: Mutex::new(MemoryCache { blocks, size: 0, budget: budget.blocks, asked_once }),
-            fetches: Semaphore::new(FETCHES),
+            fetches: Turnstile::new(),
             copy_is_damaged: AtomicBool::new(false),
         }
     }
@@ -117,7 +115,6 @@ impl Caches {
             });
         }
         FETCHED.try_with(|fetched| fetched.set(true)).ok();
-        let _turn = self.fetches.acquire().await;
-        table.fetch(&self.bucket, range, decode).await
+        self.fetches.pass(table.fetch(&self.bucket, range, decode)).await
     }
 }

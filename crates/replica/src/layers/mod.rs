@@ -15,6 +15,7 @@ mod disk_cache;
 mod handle;
 mod row_cache;
 mod snapshot;
+mod turnstile;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
