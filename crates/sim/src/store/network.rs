@@ -205,6 +205,10 @@ impl Line {
         receiver
     }
 
+    pub fn clear_tripwire(&self) {
+        self.tripwire.lock().take();
+    }
+
     /// If `request` trips the wire, says whether it is to leave all the same.
     fn trip(&self, request: &Request) -> Option<bool> {
         let wire = self.tripwire.lock().take_if(|wire| (wire.matches)(request))?;

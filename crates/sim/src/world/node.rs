@@ -127,8 +127,9 @@ impl Node {
         self.0.line.set_tripwire(sent, matches).await.ok();
     }
 
-    /// Lets a frozen program go on.
+    /// Lets a frozen program go on, and calls off a freeze that has yet to come.
     pub fn thaw(&self) {
+        self.0.line.clear_tripwire();
         tracing::info!("{} wakes", self.name());
         self.process().inspect(|process| process.thaw());
     }
