@@ -5,8 +5,8 @@
 The promises are about interleavings: a sealer who wakes just after a sweep, a swap of the manifest
 that collides with its own twin. Real processes meet those once in hours, and cannot be made to meet
 them again. A model meets them at once, but says nothing about the code. `crates/sim` runs the real
-`Replica::start` and `Compactor::start` on virtual time, where a minute of a cluster's life costs
-about a tenth of a second and a seed brings back every step.
+`Replica::start` and `Compactor::start` on virtual time, where a whole storm, from boot to a clean
+bucket, costs 85 ms and a seed brings back every step.
 
 ```sh
 cargo run --profile sim -p tidemark-sim -- --seeds 0..10000    # storms, on every core
@@ -36,7 +36,7 @@ operation with the whole set of writes in its past, and knows nothing of layers,
 
 **Bad luck is aimed.** A delay drawn at random almost never lands a PUT just after its slot is swept.
 So half of all delayed writes wait until their key next changes. Half the seeds also put false seals
-into freshly swept slots, and freezes wait for a seal, a swap or a delete. A storm has 20 objects land
+into freshly swept slots, and freezes wait for a seal, a swap or a delete. A storm has 24 objects land
 in swept slots, on average.
 
 **Each seed draws a few kinds of fault**, not all. With all at once hardly a write gets saved.
@@ -55,7 +55,7 @@ Nearly everything was in what had not been, the timing of probes, and needs a fa
 |---|---|---|---|
 | 1 | No crash | A `Task` whose future had vanished with its process panicked if it was polled a second time. | Its receiver is fused. |
 | 441 | A false alarm | A replica short of memory reads old tides by range. One was swept, a sleeper sealed its slot, and the 22 bytes were reported to the client as a truncated tide. | A tide that has given way to a seal is *gone*, and the read moves to the next snapshot. |
-| 735 | Convergence | The gatherer's LIST of joins lost its answer. Listings are not hedged, so nobody was admitted for 4 s, and then a dead compactor's request for a handover cost 5 s more. | That listing is given up after 1 s. |
+| 735 | Convergence | Nobody was admitted for 4 s, which is how long a LIST whose answer is lost took to time out: listings are not hedged. Then a dead compactor's request for a handover cost 5 s more. | That listing is given up after 1 s. |
 | 192 | A strong read timed out | The gatherer was 3.5 s behind one log and took a slot per round trip. Reading the schedule showed that a rhythm learnt in a slow spell is unlearnt at 3 ms an entry at best, since every probe finds what it asks for. | After a run of finds, a *lookout* asks for a slot that should be free. If it is filled, the rhythm is learnt again. That was real, but the next two were the likelier cause here. |
 | 4774 | A strong read timed out | A steady log had stopped during a takeover. The new gatherer took "found 6 s late, and the next slot is free" for an offset of 6 s, and ignored the early finds that followed. | A find that is more than a gap early is always believed. |
 | 4578 | Flow within 3 s | Slots that had been asked for long ago, with a wide window, still counted as just missed. So a reader that was behind narrowed its window to one, and fell further behind. | Only a recent miss counts. |
