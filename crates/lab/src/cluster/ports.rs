@@ -6,8 +6,20 @@ use std::ops::Range;
 use anyhow::{Result, bail};
 use tokio::net::TcpSocket;
 
-/// Below the ephemeral range, so that no outgoing connection takes a dead node's port.
-const CANDIDATES: Range<u16> = 20_000..32_000;
+const CANDIDATES: u16 = 12_000;
+const FIRST_UNPRIVILEGED: u16 = 1024;
+/// No common system starts its ephemeral range below this unless it is told to.
+const USUAL_END: u16 = 32_000;
+
+/// Below the ephemeral range, so that no outgoing connection takes the port of a node that is down
+/// or has yet to start.
+fn candidates() -> Range<u16> {
+    let ephemeral = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").ok();
+    let first_ephemeral = ephemeral.and_then(|range| range.split_whitespace().next()?.parse().ok());
+    let leaves_room = |&first: &u16| first >= FIRST_UNPRIVILEGED + CANDIDATES;
+    let end = first_ephemeral.filter(leaves_room).unwrap_or(USUAL_END).min(USUAL_END);
+    end - CANDIDATES..end
+}
 
 /// A TCP port that no other cluster will pick.
 ///
@@ -22,8 +34,10 @@ pub struct Port {
 impl Port {
     /// Claims a free port.
     pub fn reserve() -> Result<Port> {
-        for _ in CANDIDATES {
-            let address = SocketAddr::from((Ipv4Addr::LOCALHOST, rand::random_range(CANDIDATES)));
+        let candidates = candidates();
+        for _ in 0..CANDIDATES {
+            let port = rand::random_range(candidates.clone());
+            let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
             let Ok(claim) = UdpSocket::bind(address) else { continue };
             let probe = TcpSocket::new_v4()?;
             probe.set_reuseaddr(true)?;
@@ -31,7 +45,7 @@ impl Port {
                 return Ok(Port { address, _claim: claim });
             }
         }
-        bail!("no loopback port in {CANDIDATES:?} is free")
+        bail!("no loopback port in {candidates:?} is free")
     }
 
     /// The address to listen on.
