@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 /// A replica gives up after five seconds. A client waits a little longer, to hear it say so.
 const PATIENCE: Duration = Duration::from_secs(7);
+const SPARE_AFTER: Duration = Duration::from_secs(1);
 const READ_SIZE: usize = 1024;
 
 /// An answer with any status.
@@ -39,7 +40,9 @@ pub enum Silence {
 
 struct Connection {
     stream: TcpStream,
+    last_used: Instant,
     _slot: OwnedSemaphorePermit,
+    _counted: Rc<()>,
 }
 
 impl Connection {
@@ -55,9 +58,10 @@ struct Lane {
     idle: RefCell<VecDeque<Connection>>,
     returned: Notify,
     waiting: Queue,
+    open: Queue,
 }
 
-/// Counts waiting requests. Each holds a place for just as long as it waits.
+/// Counts waiting requests or open connections. Each holds a place for just as long as it lasts.
 #[derive(Default)]
 struct Queue(Rc<()>);
 
@@ -87,6 +91,7 @@ impl Pool {
             idle: RefCell::default(),
             returned: Notify::new(),
             waiting: Queue::default(),
+            open: Queue::default(),
         };
         Pool {
             lanes: addresses.map(lane).collect(),
@@ -126,7 +131,8 @@ impl Pool {
             if let Some(connection) = std::iter::from_fn(take_idle).find(Connection::is_open) {
                 return Ok(connection);
             }
-            if places.is_none() && self.slots.available_permits() == 0 && !self.close_one_idle() {
+            if places.is_none() && self.slots.available_permits() == 0 && !self.close_one_idle(lane)
+            {
                 self.waits.set(self.waits.get() + 1);
             }
             places.get_or_insert_with(|| (self.waiting.join(), lane.waiting.join()));
@@ -137,28 +143,33 @@ impl Pool {
                 () = sleep_until(send_by) => return Err(ErrorKind::TimedOut.into()),
             };
             drop(places);
+            let _counted = lane.open.join();
             let stream = timeout(PATIENCE, TcpStream::connect(lane.address)).await??;
             stream.set_nodelay(true)?;
-            return Ok(Connection { stream, _slot: slot });
+            return Ok(Connection { stream, last_used: Instant::now(), _slot: slot, _counted });
         }
     }
 
-    /// Connecting is dear, so a connection is closed only if requests wait for other replicas and
-    /// none for this one.
+    /// Connecting is dear for both ends, and doing more of it when the machine is overloaded keeps
+    /// it overloaded. So a connection in use is given up only for a replica that has none.
     fn put_back(&self, lane: &Lane, connection: Connection) {
         let mut idle = lane.idle.borrow_mut();
         let is_wanted_here = lane.waiting.len() > idle.len();
-        if is_wanted_here || self.waiting.len() == 0 {
-            idle.push_back(connection);
+        let is_starved = |lane: &Lane| lane.waiting.len() > 0 && lane.open.len() == 0;
+        if is_wanted_here || self.waiting.len() == 0 || !self.lanes.iter().any(is_starved) {
+            idle.push_back(Connection { last_used: Instant::now(), ..connection });
         }
         if is_wanted_here {
             lane.returned.notify_one();
         }
     }
 
-    fn close_one_idle(&self) -> bool {
-        let fullest = self.lanes.iter().max_by_key(|lane| lane.idle.borrow().len());
-        fullest.and_then(|lane| lane.idle.borrow_mut().pop_front()).is_some()
+    /// Makes room for `needy`, if some connection is to spare.
+    fn close_one_idle(&self, needy: &Lane) -> bool {
+        let now = Instant::now();
+        let is_spare =
+            |it: &mut Connection| needy.open.len() == 0 || now - it.last_used > SPARE_AFTER;
+        self.lanes.iter().any(|lane| lane.idle.borrow_mut().pop_front_if(is_spare).is_some())
     }
 }
 
