@@ -26,6 +26,8 @@ const LARGEST_HEDGED: usize = 4 << 20;
 /// Each request earns this share of a twin. So many can be saved up, or what a second has earned.
 const TWINS_EARNED: f64 = 0.04;
 const TWINS_SAVED: f64 = 8.0;
+/// A quiet process earns few twins, and each of its requests matters. It gets one this often anyway.
+const FREE_TWIN_EVERY: Duration = Duration::from_millis(500);
 
 /// What is known about one kind of request.
 pub(super) struct Lane {
@@ -41,6 +43,7 @@ pub(super) struct Lane {
 struct State {
     median: Option<Duration>,
     twins_left: f64,
+    last_twin: Option<Instant>,
     /// Answers in about the last second.
     rate: f64,
     last_answer: Option<Instant>,
@@ -174,9 +177,11 @@ impl Lane {
 
     fn afford_twin(&self) -> bool {
         let mut state = self.state.lock();
-        let affordable = state.twins_left >= 1.0;
+        let free = state.last_twin.is_none_or(|last| last.elapsed() >= FREE_TWIN_EVERY);
+        let affordable = free || state.twins_left >= 1.0;
         if affordable {
-            state.twins_left -= 1.0;
+            state.twins_left = (state.twins_left - 1.0).max(0.0);
+            state.last_twin = Some(Instant::now());
             self.twins.increment(1);
         }
         affordable
