@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures::future::try_join_all;
+use futures::future::join_all;
 use tidemark_bucket::Result;
 use tidemark_bucket::format::{Manifest, Run};
 use tidemark_bucket::table::{KeyHash, Layer, Source};
@@ -69,7 +69,9 @@ impl View {
     }
 
     /// The state of each of `keys`. Every table that may have one is asked at the same time.
-    pub async fn rows(&self, keys: &[&RowKey]) -> Result<Vec<Row>> {
+    ///
+    /// If a table fails, the rows that did not need it are still returned, beside its error.
+    pub async fn rows(&self, keys: &[&RowKey]) -> (Vec<Option<Row>>, Result<()>) {
         let hashes: Vec<_> = keys.iter().map(|key| KeyHash::of(key.as_bytes())).collect();
         let numbered = || keys.iter().copied().enumerate();
         let mut lookups = Vec::new();
@@ -81,20 +83,33 @@ impl View {
                     by_file.entry(file).or_default().push((at, key));
                 }
             }
-            lookups.extend(by_file.into_iter().map(|(file, wanted)| files[file].rows(wanted)));
+            lookups.extend(by_file.into_iter().map(|(file, wanted)| (&files[file], wanted)));
         }
         for tide in &self.tides {
             let wanted: Vec<_> =
                 numbered().filter(|&(at, key)| tide.may_contain(key, hashes[at])).collect();
             if !wanted.is_empty() {
-                lookups.push(tide.rows(wanted));
+                lookups.push((tide, wanted));
             }
         }
 
-        let mut rows = vec![Row::default(); keys.len()];
-        for (at, delta) in try_join_all(lookups).await?.into_iter().flatten() {
-            rows[at].join(delta, 0);
+        let fetches: Vec<_> =
+            lookups.iter().map(|(table, wanted)| table.rows(wanted.clone())).collect();
+        let (mut rows, mut outcome) = (vec![Some(Row::default()); keys.len()], Ok(()));
+        for (fetched, (_, wanted)) in join_all(fetches).await.into_iter().zip(&lookups) {
+            if fetched.is_err() {
+                wanted.iter().for_each(|&(at, _)| rows[at] = None);
+            }
+            let deltas = fetched.unwrap_or_else(|error| {
+                outcome = Err(error);
+                Vec::new()
+            });
+            for (at, delta) in deltas {
+                if let Some(row) = &mut rows[at] {
+                    row.join(delta, 0);
+                }
+            }
         }
-        Ok(rows)
+        (rows, outcome)
     }
 }

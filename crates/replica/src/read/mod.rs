@@ -118,11 +118,13 @@ impl Shared {
     ) -> Result<(), Error> {
         let (missing, slots): (Vec<_>, Vec<_>) =
             keys.iter().zip(&mut in_hand.rows).filter(|(_, row)| row.is_none()).unzip();
-        let fetched = self.read_view(view, deadline, view.rows(&missing)).await?;
-        for (slot, row) in slots.into_iter().zip(fetched.into_iter().flatten()) {
-            *slot = Some(Arc::new(row));
-        }
-        Ok(())
+        // A large batch might never finish if each file swept under it cost all of its rows.
+        let fetch = async {
+            let (rows, outcome) = view.rows(&missing).await;
+            slots.into_iter().zip(rows).for_each(|(slot, row)| *slot = row.map(Arc::new));
+            outcome
+        };
+        self.read_view(view, deadline, fetch).await.map(drop)
     }
 
     /// Runs `read`, which reads from `view`. `None` means that it should be tried with a new view.
