@@ -64,10 +64,27 @@ Nearly everything was in what had not been, the timing of probes, and needs a fa
 | 37 | Never ready | With `keep` at 0, Sydney leapt to the snapshot, found the tides after it swept by the time it asked, and leapt again, once a second for ever. | Absorbed tides stay for 2 s at least. |
 | 128 | A needed object deleted | An owner tidying up its retired log took a truncated segment for a seal, by its size. | Until the snapshot covers the log, it reads what it deletes. |
 | 16692 | A digest never ended | The walk took longer than `keep`, and began again each time a merge replaced a file, although no row was changing. | If no row has changed, it goes on from its last key in the new snapshot. |
+| 94539 | Convergence | A replica that had just taken over lost the answer to one GET of a join. Its budget for twins was spent and a quiet process earns hardly any, so it waited out the 4 s, and then obeyed a dead compactor's request for a handover. | One twin every half second is free. |
+| 95043 | A strong read timed out | A cold batch of 200 blocks from Sydney took over a second, a merge swept one of its files about as often, and each time all its rows were thrown away. | Only the rows that needed that file are fetched again. |
 
-Seen and left: while no compactor is alive nobody sweeps joins, so one whose owner failed to delete
+Seen and left: a dead compactor's request for a handover still unseats a replica once, which costs
+about 5 s of the 10. And while no compactor is alive nobody sweeps joins, so one whose owner failed to delete
 it is admitted again after each retirement. That leaves a seal for each `retire-after`, until a
 compactor returns.
+
+## The long runs
+
+Seeds 0 to 99,999, each time in 10 to 12 minutes on 11 or 12 cores.
+
+| Commit | Failed | |
+|---|---|---|
+| `54c9850` | 2 | Both the simulator's own fault: see 6892 below. |
+| `04a4ed6` | 2 | 94539 and 95043 above. |
+| `a7eaabd` | **0** | |
+
+The last had 6.8 million saved writes, 3.3 million refused, and 0.8 million that counted without
+their client hearing so. It checked 18.6 million answers, 1.2 million of them strong, across 271,000
+terms, 203,000 epochs, 215,000 retired logs and 2.3 million objects that landed in swept slots.
 
 ## Where the simulator itself was wrong
 
