@@ -50,7 +50,7 @@ pub struct ServerFlags {
 
     /// The most requests to work on at once; more are told 429
     #[arg(long, env = "TIDEMARK_MAX_REQUESTS", value_name = "N", help_heading = "Limits")]
-    #[arg(default_value_t = 4096, value_parser = RangedU64ValueParser::<usize>::new().range(1..))]
+    #[arg(default_value_t = 8192, value_parser = RangedU64ValueParser::<usize>::new().range(1..))]
     max_requests: usize,
 
     /// The most bytes of large requests and answers to hold at once; more are told 429

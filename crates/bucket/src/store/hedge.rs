@@ -42,6 +42,7 @@ pub(super) struct Lane {
 #[derive(Default)]
 struct State {
     median: Option<Duration>,
+    quickest: Option<Duration>,
     twins_left: f64,
     last_twin: Option<Instant>,
     /// Answers in about the last second.
@@ -70,6 +71,10 @@ impl Lane {
 
     pub fn usual_time(&self) -> Duration {
         self.state.lock().median.unwrap_or(Duration::from_millis(300))
+    }
+
+    pub fn quickest_time(&self) -> Option<Duration> {
+        self.state.lock().quickest
     }
 
     pub fn last_answer(&self) -> Option<Instant> {
@@ -158,6 +163,8 @@ impl Lane {
         let took = now - sent;
         let step = |median: Duration| took.clamp(median * 15 / 16, median * 33 / 32 + took / 64);
         state.median = Some(state.median.map_or(took, step));
+        // It creeps up, so that a path which has become longer for good is accepted in the end.
+        state.quickest = Some(state.quickest.map_or(took, |least| took.min(least.mul_f64(1.0002))));
         let quiet_for = state.last_answer.replace(now).map_or(Duration::MAX, |last| now - last);
         if quiet_for >= REPLACE_TWIN_EVERY {
             state.resumed = Some(now);

@@ -96,6 +96,11 @@ impl Bucket {
         self.0.gets.usual_time()
     }
 
+    /// About the least time that a read takes: how far away the bucket is, however busy.
+    pub fn distance(&self) -> Duration {
+        self.0.gets.quickest_time().unwrap_or_default()
+    }
+
     /// When a read was last answered, if only with "no such object".
     pub fn last_read(&self) -> Option<Instant> {
         self.0.gets.last_answer()

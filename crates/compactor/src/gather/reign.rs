@@ -122,7 +122,7 @@ impl<'a> Reign<'a> {
     }
 
     fn on_beat(&mut self) {
-        let beat = self.rhythm.step();
+        let beat = self.rhythm.step(self.readers.len());
         self.mend();
         if self.storing.len() >= PIPELINE {
             return;

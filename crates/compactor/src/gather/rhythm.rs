@@ -10,16 +10,21 @@ use tokio::time::Instant;
 pub(super) const HEARTBEAT: Duration = Duration::from_secs(1);
 /// Tides keep coming at every beat for this long after the last write.
 const LINGER: Duration = Duration::from_secs(2);
-const TIDE_GAP: Duration = Duration::from_millis(50);
 /// The spread is judged from this many tides, and ignores the very slowest few.
 const SAMPLES: usize = 400;
 const OUTLIERS: usize = 2;
 /// Beyond this, waiting for every tide costs readers more than missing the slow ones.
 const WIDEST_SPREAD: Duration = Duration::from_millis(120);
 
+/// Every replica fetches every tide, so a larger fleet gets fewer: about 4,000 GETs a second in all.
+fn gap_for(live_logs: usize) -> Duration {
+    Duration::from_millis(10 * live_logs.div_ceil(40).clamp(5, 15) as u64)
+}
+
 /// Tides go out only on a regular beat, so that readers can time their probes.
 pub(super) struct Rhythm {
     origin: Instant,
+    fixed_gap: Option<Duration>,
     gap: Duration,
     beat: Instant,
     last_tide: Option<Instant>,
@@ -29,11 +34,12 @@ pub(super) struct Rhythm {
 }
 
 impl Rhythm {
-    pub fn new(gap: Option<Duration>) -> Self {
+    pub fn new(fixed_gap: Option<Duration>) -> Self {
         let now = Instant::now();
         Self {
             origin: now,
-            gap: gap.unwrap_or(TIDE_GAP),
+            fixed_gap,
+            gap: fixed_gap.unwrap_or(gap_for(0)),
             beat: now,
             last_tide: None,
             steady_until: now,
@@ -47,9 +53,10 @@ impl Rhythm {
     }
 
     /// Moves on from the beat that has come. Those lost to a stall are skipped.
-    pub fn step(&mut self) -> Instant {
+    pub fn step(&mut self, live_logs: usize) -> Instant {
         let missed = self.beat.elapsed().div_duration_f64(self.gap) as u32;
         let current = self.beat + self.gap * missed;
+        self.gap = self.fixed_gap.unwrap_or(gap_for(live_logs));
         self.beat = current + self.gap;
         current
     }

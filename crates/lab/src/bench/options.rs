@@ -85,6 +85,10 @@ pub struct ClusterOptions {
     /// Passed to `init`.
     #[arg(long, value_name = "DURATION")]
     pub keep: Option<String>,
+    /// Lower the replicas' priority by this much. The store, the compactors and the clients stand
+    /// for other machines, which would not queue for a core behind hundreds of replicas.
+    #[arg(long, value_name = "N", default_value_t = 10)]
+    pub replica_niceness: u8,
     /// More for the replicas, split at spaces: flags, or NAME=VALUE for the environment.
     #[arg(long, value_name = "WORDS", allow_hyphen_values = true)]
     pub replica_args: Vec<String>,
@@ -155,6 +159,7 @@ impl ClusterOptions {
             init: Extras::args(self.init_args()),
             compactor: extras(&self.compactor_args),
             replica,
+            replica_niceness: self.replica_niceness,
             ..ClusterConfig::default()
         }
     }

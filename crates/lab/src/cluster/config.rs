@@ -129,6 +129,8 @@ pub struct ClusterConfig {
     pub compactor: Extras,
     /// For every replica, such as `--hold hot`.
     pub replica: Extras,
+    /// How much lower the replicas' priority is than that of the other processes.
+    pub replica_niceness: u8,
     /// How long to wait for a process to become ready, or to shut down, before giving up.
     pub patience: Duration,
 }
@@ -147,6 +149,7 @@ impl Default for ClusterConfig {
             store: Extras::default(),
             compactor: Extras::default(),
             replica: Extras::default(),
+            replica_niceness: 0,
             patience: Duration::from_secs(90),
         }
     }

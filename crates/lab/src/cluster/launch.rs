@@ -96,7 +96,15 @@ impl Cluster {
 
     /// `tidemark SUBCOMMAND`, as a process that will not outlive the cluster.
     pub fn command(&self, subcommand: &str) -> Command {
+        self.nice_command(subcommand, 0)
+    }
+
+    fn nice_command(&self, subcommand: &str, niceness: u8) -> Command {
         let mut command = Command::new(&self.binary);
+        if niceness > 0 {
+            command = Command::new("nice");
+            command.args(["-n", &niceness.to_string()]).arg(&self.binary);
+        }
         command.arg(subcommand).stdin(Stdio::null()).env("NO_COLOR", "1");
         self.warden.guard(&mut command);
         command
@@ -108,7 +116,8 @@ impl Cluster {
             Node::Compactor(_) => ("compactor", &self.config.compactor),
             Node::Replica(_) => ("replica", &self.config.replica),
         };
-        let mut command = self.command(subcommand);
+        let niceness = if let Node::Replica(_) = node { self.config.replica_niceness } else { 0 };
+        let mut command = self.nice_command(subcommand, niceness);
         command.arg("--listen").arg(self.address(node).to_string());
         command.arg("--data").arg(self.data_dir(node));
         if node == Node::Store {

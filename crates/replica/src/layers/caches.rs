@@ -115,6 +115,6 @@ impl Caches {
             });
         }
         FETCHED.try_with(|fetched| fetched.set(true)).ok();
-        self.fetches.pass(table.fetch(&self.bucket, range, decode)).await
+        self.fetches.pass(self.bucket.distance(), table.fetch(&self.bucket, range, decode)).await
     }
 }

@@ -18,36 +18,31 @@ const SLOW_BY: Duration = Duration::from_millis(20);
 
 pub(super) struct Turnstile {
     turns: Semaphore,
-    state: Mutex<State>,
-}
-
-struct State {
-    limit: usize,
-    quickest: Duration,
+    limit: Mutex<usize>,
 }
 
 impl Turnstile {
     pub fn new() -> Self {
-        let state = State { limit: AT_FIRST, quickest: Duration::from_secs(3600) };
-        Self { turns: Semaphore::new(AT_FIRST), state: Mutex::new(state) }
+        Self { turns: Semaphore::new(AT_FIRST), limit: Mutex::new(AT_FIRST) }
     }
 
-    /// Runs `fetch` when it is its turn.
-    pub async fn pass<T, E>(&self, fetch: impl Future<Output = Result<T, E>>) -> Result<T, E> {
+    /// Runs `fetch` when it is its turn. It should take about `distance`.
+    pub async fn pass<T, E>(
+        &self,
+        distance: Duration,
+        fetch: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
         let turn = self.turns.acquire().await.expect("the semaphore is never closed");
         let began = Instant::now();
         let fetched = fetch.await?;
-        let took = began.elapsed();
+        let slow = began.elapsed() > distance.mul_f64(1.25) + SLOW_BY;
 
-        let mut state = self.state.lock();
-        // It creeps up, so that a path which has become longer for good is accepted in the end.
-        state.quickest = took.min(state.quickest.mul_f64(1.0005));
-        let slow = took > state.quickest.mul_f64(1.25) + SLOW_BY;
-        if slow && state.limit > FEWEST {
-            state.limit -= 1;
+        let mut limit = self.limit.lock();
+        if slow && *limit > FEWEST {
+            *limit -= 1;
             turn.forget();
-        } else if !slow && state.limit < MOST && self.turns.available_permits() == 0 {
-            state.limit += 1;
+        } else if !slow && *limit < MOST && self.turns.available_permits() == 0 {
+            *limit += 1;
             self.turns.add_permits(1);
         }
         Ok(fetched)

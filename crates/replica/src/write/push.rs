@@ -16,7 +16,11 @@ use super::OwnLog;
 use crate::health::CAUGHT_UP;
 use crate::state::Shared;
 
-const PUSH_GAP: Duration = Duration::from_millis(100);
+/// PUTs are most of the bill. They are best spent far from the bucket, since the writes from there
+/// are the last to be seen, while a near replica has time in hand.
+const NEAR_PUSH_GAP: Duration = Duration::from_millis(110);
+const FAR_PUSH_GAP: Duration = Duration::from_millis(70);
+const FAR: Duration = Duration::from_millis(220);
 /// Segments being stored at once.
 const PIPELINE: usize = 32;
 /// After this many segments with no pause between them, the log calls itself steady.
@@ -97,9 +101,14 @@ struct Pusher<'a> {
 
 impl<'a> Pusher<'a> {
     fn new(shared: &'a Shared) -> Self {
-        let (gap, origin) = (shared.config.push_gap.unwrap_or(PUSH_GAP), Instant::now());
+        let (gap, origin) = (Self::gap(shared), Instant::now());
         let heartbeat = origin + Self::heartbeat_every(shared);
         Self { shared, gap, origin, last_push: None, back_to_back: 0, heartbeat, floor: 0 }
+    }
+
+    fn gap(shared: &Shared) -> Duration {
+        let usual = if shared.bucket.distance() < FAR { NEAR_PUSH_GAP } else { FAR_PUSH_GAP };
+        shared.config.push_gap.unwrap_or(usual)
     }
 
     fn heartbeat_every(shared: &Shared) -> Duration {
@@ -158,7 +167,7 @@ impl<'a> Pusher<'a> {
         let at = if on_the_beat { due } else { now };
         self.back_to_back = if on_the_beat { self.back_to_back + 1 } else { self.back_to_back / 2 };
         self.back_to_back = self.back_to_back.min(2 * STEADY_AFTER);
-        (self.last_push, self.floor) = (Some(at), floor);
+        (self.last_push, self.floor, self.gap) = (Some(at), floor, Self::gap(self.shared));
         let pulse = Pulse {
             at_ms: (at - self.origin).as_millis() as u64,
             gap_ms: self.gap.as_millis().try_into().unwrap_or(u16::MAX),
