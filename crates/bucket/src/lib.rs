@@ -25,6 +25,7 @@ mod key;
 pub mod log;
 mod store;
 pub mod table;
+pub mod trial;
 
 pub use env::{Env, Host, Task};
 pub use error::{Error, Result};
