@@ -9,6 +9,8 @@ use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, ObjectStoreScheme, RetryConfig};
 use url::Url;
 
+use super::hedge::Lane;
+use super::pools::Pools;
 use crate::{Bucket, Env, Error, Result};
 
 /// [`Bucket`] times each request by its size, so the client's own flat limit must not get there first.
@@ -18,13 +20,16 @@ impl Bucket {
     /// The database at `url`, with the credentials in its cloud's usual environment variables.
     /// Sends nothing yet.
     pub fn connect(url: &str, env: Env) -> Result<Self> {
-        let store = open(url).map_err(|why| {
-            Error::Misconfigured(format!(
-                "cannot use the bucket `{url}`: {why}. A bucket looks like s3://name/prefix, \
+        let pool = || {
+            open(url).map_err(|why| {
+                Error::Misconfigured(format!(
+                    "cannot use the bucket `{url}`: {why}. A bucket looks like s3://name/prefix, \
                  gs://name/prefix or az://container/prefix"
-            ))
-        })?;
-        Ok(Self::new(store, env))
+                ))
+            })
+        };
+        let pools = Pools { tides: pool()?, segments: pool()?, rest: pool()? };
+        Ok(Self::with_lanes(pools, env, Lane::remote))
     }
 }
 

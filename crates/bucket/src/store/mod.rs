@@ -7,6 +7,7 @@
 mod connect;
 mod hedge;
 mod manifest;
+mod pools;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use self::hedge::{Lane, within};
+use self::pools::Pools;
 use crate::format::Manifest;
 use crate::{Env, Error, Folder, Key, Result};
 
@@ -52,7 +54,7 @@ pub struct Listed {
 pub struct Bucket(Arc<Shared>);
 
 struct Shared {
-    store: Arc<dyn ObjectStore>,
+    pools: Pools,
     env: Env,
     gets: Lane,
     puts: Lane,
@@ -65,18 +67,18 @@ struct Shared {
 impl Bucket {
     /// The database at the root of `store`, across a network.
     pub fn new(store: Arc<dyn ObjectStore>, env: Env) -> Self {
-        Self::with_lanes(store, env, Lane::remote)
+        Self::with_lanes(Pools::shared(store), env, Lane::remote)
     }
 
     /// A store on this machine's disk, whose requests are neither hedged nor counted.
     pub fn local(store: Arc<dyn ObjectStore>, env: Env) -> Self {
-        Self::with_lanes(store, env, |_| Lane::local())
+        Self::with_lanes(Pools::shared(store), env, |_| Lane::local())
     }
 
-    fn with_lanes(store: Arc<dyn ObjectStore>, env: Env, lane: fn(&'static str) -> Lane) -> Self {
+    fn with_lanes(pools: Pools, env: Env, lane: fn(&'static str) -> Lane) -> Self {
         let [gets, puts, lists, deletes] = ["get", "put", "list", "delete"].map(lane);
         Self(Arc::new(Shared {
-            store,
+            pools,
             env,
             gets,
             puts,
@@ -120,7 +122,7 @@ impl Bucket {
     pub async fn head(&self, key: Key) -> Result<Option<u64>> {
         let path = key.path();
         let attempt = || async {
-            match self.0.store.head(&path).await {
+            match self.0.pools.of(key).head(&path).await {
                 Err(object_store::Error::NotFound { .. }) => Ok(None),
                 other => Ok(Some(other?.size)),
             }
@@ -146,8 +148,10 @@ impl Bucket {
 
     async fn fetch(&self, key: Key, options: GetOptions) -> Result<Fetched> {
         let path = key.path();
+        // A part of a tide is wanted by a cold read, and not by the tide's follower.
+        let pool = if options.range.is_some() { &*self.0.pools.rest } else { self.0.pools.of(key) };
         let attempt = || async {
-            match self.0.store.get_opts(&path, options.clone()).await {
+            match pool.get_opts(&path, options.clone()).await {
                 Ok(answer) => Ok(Ok(answer)),
                 Err(object_store::Error::NotFound { .. }) => Ok(Err(Fetched::Missing)),
                 Err(object_store::Error::NotModified { .. }) => Ok(Err(Fetched::Unchanged)),
@@ -204,7 +208,7 @@ impl Bucket {
         use object_store::Error::{AlreadyExists, Precondition};
         self.0.puts.count_bytes(body.len());
         let conditional = mode != PutMode::Overwrite;
-        match self.0.store.put_opts(&key.path(), body.clone().into(), mode.into()).await {
+        match self.0.pools.of(key).put_opts(&key.path(), body.clone().into(), mode.into()).await {
             Ok(stored) => Ok(Some(Revision(stored.into()))),
             Err(AlreadyExists { .. } | Precondition { .. }) if conditional => Ok(None),
             Err(error) => Err(error.into()),
@@ -229,7 +233,7 @@ impl Bucket {
     pub async fn list(&self, folder: Folder, limit: usize) -> Result<Vec<Listed>> {
         let prefix = folder.path();
         let attempt = || async {
-            let mut listing = self.0.store.list(Some(&prefix));
+            let mut listing = self.0.pools.rest.list(Some(&prefix));
             let mut found = Vec::new();
             while found.len() < limit
                 && let Some(object) = within(0, listing.try_next()).await??
@@ -248,7 +252,8 @@ impl Bucket {
         for keys in keys.chunks(PAGE) {
             let attempt = || async {
                 let paths: Vec<_> = keys.iter().map(|key| Ok(key.path())).collect();
-                let mut results = self.0.store.delete_stream(futures::stream::iter(paths).boxed());
+                let mut results =
+                    self.0.pools.rest.delete_stream(futures::stream::iter(paths).boxed());
                 while let Some(result) = within(keys.len() << 14, results.next()).await? {
                     match result {
                         Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
