@@ -71,6 +71,8 @@ struct Asked {
     scout: Option<(Ms, Option<bool>)>,
     /// When the probe that found it was sent.
     found: Option<Ms>,
+    /// How much later than usual that probe may have reached the store.
+    held_up: Ms,
 }
 
 impl Asked {
@@ -270,9 +272,12 @@ impl Schedule {
     }
 
     /// A probe of `slot` that was sent at `sent` found something.
-    pub fn found(&mut self, slot: u64, sent: Ms) {
-        if let Some(asked) = self.answered(slot) {
-            asked.found.get_or_insert(sent);
+    ///
+    /// If it took `held_up` longer than usual, it may have spent that on opening a connection, and
+    /// then it does not show that the entry could be had so early.
+    pub fn found(&mut self, slot: u64, sent: Ms, held_up: Ms) {
+        if let Some(asked) = self.answered(slot).filter(|asked| asked.found.is_none()) {
+            (asked.found, asked.held_up) = (Some(sent), held_up);
         }
     }
 
@@ -345,7 +350,8 @@ impl Schedule {
         sent
     }
 
-    fn learn(&mut self, asked: &Asked, found: Ms, stored: Ms) {
+    fn learn(&mut self, asked: &Asked, sent: Ms, stored: Ms) {
+        let found = sent + asked.held_up;
         let Some(offset) = self.offset.get() else {
             self.offset.hit(found - stored);
             if let Some(missed) = asked.missed[0] {
@@ -353,6 +359,8 @@ impl Schedule {
             }
             return;
         };
+        // A slow answer cannot bring the estimate forward by a leap, but it still bears it out.
+        let found = found.min(sent.max(stored + offset));
         let misses = asked.misses_since(stored + offset + self.margin());
         match (misses, asked.scout) {
             // The estimate rested on a miss that came because the log had stopped.
@@ -365,7 +373,11 @@ impl Schedule {
             (1, _) => self.offset.miss(offset),
             _ => {}
         }
-        self.offset.surprise(misses > 1 || misses == 1 && self.probing == Probing::Scouted);
+        // A probe that missed by an older, earlier estimate says nothing in favour of this one.
+        let by_older_estimate = misses == 0 && asked.missed[0].is_some() && self.is_steady();
+        if !by_older_estimate {
+            self.offset.surprise(misses > 1 || misses == 1 && self.probing == Probing::Scouted);
+        }
     }
 
     /// Goes on from a later slot, remembering only the offset.

@@ -185,7 +185,7 @@ impl<T: Entry> Tail<T> {
             Answer::Scout { .. } | Answer::Lookout { .. } => {}
             Answer::Probe { slot, .. } if slot < self.head() => {}
             Answer::Probe { slot, sent, result: Ok(Some(held)) } => {
-                self.schedule.found(slot, sent);
+                self.schedule.found(slot, sent, self.held_up(sent));
                 self.early.entry(slot).or_insert(held);
             }
             Answer::Probe { slot, sent, result: Ok(None) } => self.schedule.missed(slot, sent),
@@ -202,6 +202,11 @@ impl<T: Entry> Tail<T> {
             }
         }
         None
+    }
+
+    /// How much longer than the distance explains a request that was sent at `sent` has taken.
+    fn held_up(&self, sent: Ms) -> Ms {
+        (self.now() - sent - self.bucket.distance().as_secs_f64() * 1000.0).max(0.0)
     }
 
     fn now(&self) -> Ms {

@@ -52,7 +52,7 @@ fn read(probing: Probing, one_way: u64, beats: &[u64], warm_up: usize, detour: i
                 Ask::Probe(_) if !present => schedule.missed(slot, sent as Ms),
                 Ask::Probe(_) => {
                     found[slot as usize] = true;
-                    schedule.found(slot, sent as Ms);
+                    schedule.found(slot, sent as Ms, 0.0);
                 }
             }
         }
@@ -115,4 +115,20 @@ fn a_reader_learns_that_the_path_has_grown_shorter() {
             assert!(outcome.wait(0.9) <= 25, "{probing:?} {detour}: {}", outcome.wait(0.9));
         }
     }
+}
+
+#[test]
+fn a_probe_that_was_held_up_on_its_way_does_not_make_the_reader_early() {
+    let pulse = |slot| Pulse { at_ms: slot * GAP, gap_ms: GAP as u16, steady: true, spread_ms: 0 };
+    let mut schedule = Schedule::new(0, Probing::Scouted, 32);
+    schedule.poll(1000.0, drop);
+    schedule.missed(0, 990.0);
+    schedule.found(0, 1000.0, 0.0);
+    schedule.advance(pulse(0));
+    let due = schedule.head_due().expect("a miss and a find bracket the offset");
+
+    // It went out 300 ms before the entry was due, and spent them on a handshake.
+    schedule.found(1, due - 300.0, 300.0);
+    schedule.advance(pulse(1));
+    assert!(schedule.head_due() >= Some(due + GAP as Ms - 2.0 * TOLERANCE));
 }
