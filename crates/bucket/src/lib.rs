@@ -25,7 +25,6 @@ mod key;
 pub mod log;
 mod store;
 pub mod table;
-pub mod trial;
 
 pub use env::{Env, Host, Task};
 pub use error::{Error, Result};

@@ -48,8 +48,6 @@ pub enum Probing {
     /// Sends an early HEAD now and then to find when entries usually land, and probes well after
     /// that. For readers of whom none may miss, because the slowest sets the time for all.
     Scouted,
-    /// Asks once a gap for every slot that may have been filled, whatever the pulse says.
-    Blind,
 }
 
 /// A request to send.
@@ -103,8 +101,6 @@ pub(super) struct Schedule {
     /// The first such time since it was last seen.
     hurried_since: Ms,
     clear_at: Ms,
-    /// Only a blind reader needs it.
-    pub round_trip: Ms,
 }
 
 impl Schedule {
@@ -117,7 +113,7 @@ impl Schedule {
             unmissed: 0,
             lookout_wanted: false,
             offset: Offset::new(match probing {
-                Probing::Creeping | Probing::Blind => Steps::RARELY_MISS,
+                Probing::Creeping => Steps::RARELY_MISS,
                 Probing::Scouted => Steps::MEDIAN,
             }),
             slots: BTreeMap::new(),
@@ -127,7 +123,6 @@ impl Schedule {
             hurry: Ms::NEG_INFINITY,
             hurried_since: Ms::NEG_INFINITY,
             clear_at: Ms::NEG_INFINITY,
-            round_trip: 0.0,
         }
     }
 
@@ -196,9 +191,7 @@ impl Schedule {
 
     fn margin(&self) -> Ms {
         match (self.probing, self.pulse) {
-            (Probing::Scouted, Some(pulse)) => {
-                Ms::from(pulse.spread_ms) + crate::trial::MARGIN.unwrap_or(SCOUTED_MARGIN)
-            }
+            (Probing::Scouted, Some(pulse)) => Ms::from(pulse.spread_ms) + SCOUTED_MARGIN,
             _ => 0.0,
         }
     }
@@ -235,11 +228,6 @@ impl Schedule {
         let asked = self.slots.get(&slot).unwrap_or(&untouched);
         if asked.found.is_some() || asked.in_flight >= OVERLAP {
             return None;
-        }
-        if self.probing == Probing::Blind {
-            let reach = (self.round_trip / self.gap()).ceil() as u64 + 1;
-            let again = asked.last_sent.map_or(now, |sent| sent + self.gap());
-            return (slot < self.head + reach).then_some(again);
         }
         let due = self.due(slot);
         // To see the end of a log, ask for every slot that may exist and for one more.

@@ -79,7 +79,7 @@ impl<T: Entry> Tail<T> {
             log,
             turns: None,
             origin: Instant::now(),
-            schedule: Schedule::new(head, crate::trial::probing(probing), widest_window),
+            schedule: Schedule::new(head, probing, widest_window),
             requests: FuturesUnordered::new(),
             early: BTreeMap::new(),
             reported_clear_at: Ms::NEG_INFINITY,
@@ -150,7 +150,6 @@ impl<T: Entry> Tail<T> {
     /// Sends what is due, and says when to look again.
     fn send_due(&mut self) -> Instant {
         let sent = self.now();
-        self.schedule.round_trip = self.bucket.round_trip().as_secs_f64() * 1000.0;
         let wake = self.schedule.poll(sent, |ask| {
             let (bucket, log, turns) = (self.bucket.clone(), self.log, self.turns.clone());
             let request = async move {

@@ -185,7 +185,7 @@ impl Lane {
     fn afford_twin(&self) -> bool {
         let mut state = self.state.lock();
         let free = state.last_twin.is_none_or(|last| last.elapsed() >= FREE_TWIN_EVERY);
-        let affordable = (free || state.twins_left >= 1.0) && *crate::trial::HEDGING;
+        let affordable = free || state.twins_left >= 1.0;
         if affordable {
             state.twins_left = (state.twins_left - 1.0).max(0.0);
             state.last_twin = Some(Instant::now());

@@ -107,11 +107,6 @@ impl<'a> Pusher<'a> {
     }
 
     fn gap(shared: &Shared) -> Duration {
-        // Such as `TIDEMARK_TRY_GAP_sydney=60`.
-        let switch = format!("GAP_{}", shared.config.region.replace('-', "_"));
-        if let Some(gap) = tidemark_bucket::trial::switch(&switch) {
-            return Duration::from_millis(gap);
-        }
         let usual = if shared.bucket.distance() < FAR { NEAR_PUSH_GAP } else { FAR_PUSH_GAP };
         shared.config.push_gap.unwrap_or(usual)
     }
