@@ -67,7 +67,7 @@ pub struct Replica {
 struct Tasks {
     gathering: Gathering,
     pushing: Mutex<Option<Task<()>>>,
-    _others: [Task<()>; 3],
+    _others: [Task<()>; 4],
 }
 
 impl Replica {
@@ -116,6 +116,7 @@ impl Replica {
             _others: [
                 env.spawn(pull::pull_for_ever(shared.clone(), follower)),
                 env.spawn(keeper.run()),
+                env.spawn(read::wade_for_ever(shared.clone())),
                 env.spawn(health::tick_for_ever(shared.clone())),
             ],
         };

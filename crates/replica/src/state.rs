@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
 use tidemark_bucket::format::{Header, Manifest, Settings};
+use tidemark_bucket::table::KeyRange;
 use tidemark_bucket::{Bucket, Nonce};
 use tidemark_crdt::HybridClock;
 use tokio::sync::{Notify, Semaphore};
@@ -40,6 +41,8 @@ pub(crate) struct State {
     pub layers: Layers,
     pub rows: RowCache,
     pub barrens: Barrens,
+    /// Keys that start with a long run of dead rows, whose end is being looked for.
+    pub wading: Option<KeyRange>,
     /// Absent while joining.
     pub own: Option<OwnLog>,
     /// The own log, from when a tide retires it until its waiting writes are seen to.
@@ -67,6 +70,7 @@ impl Shared {
                 layers: Layers::new(Snapshot::in_bucket(&manifest, &caches, None)),
                 rows: RowCache::new(budget.rows),
                 barrens: Barrens::default(),
+                wading: None,
                 own: None,
                 retired: None,
                 clock: HybridClock::default(),

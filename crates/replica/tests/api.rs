@@ -105,6 +105,23 @@ async fn a_scan_finds_a_row_that_is_written_among_many_deleted_ones() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn scans_that_meet_long_runs_of_deleted_rows_together_all_find_what_lies_between() {
+    let (_, [near, far]) = two_replicas().await;
+    let mut session = Call::default();
+    for thousand in 0..9 {
+        let op = |n| if n % 3000 == 2999 { incr } else { delete }(&format!("k{n:04}"));
+        session = save(&near, (0..1000).map(|n| op(thousand * 1000 + n)).collect(), &session).await;
+    }
+    let session = save(&far, json!([incr("k2500")]), &session).await;
+
+    let scan = Scan { prefix: RowKey::prefix("t", "k").unwrap(), after: None, limit: 10 };
+    for page in futures::future::join_all((0..8).map(|_| far.scan(&scan, &session))).await {
+        let keys: Vec<_> = page.unwrap().value.rows.into_iter().map(|row| row.key).collect();
+        assert_eq!(keys, ["k2500", "k2999", "k5999", "k8999"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_watch_resumes_on_another_replica() {
     let (_, [near, far]) = two_replicas().await;
     let (prefix, fresh) = (RowKey::prefix("t", "").unwrap(), Call::default());

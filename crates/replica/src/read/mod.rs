@@ -15,6 +15,7 @@ use std::time::Duration;
 use tidemark_crdt::{Row, RowKey, RowValue, TideNo, limits};
 use tokio::time::{Instant, timeout_at};
 
+pub(crate) use self::scan::wade_for_ever;
 pub use self::scan::{Digest, Page, Scan};
 use crate::health::RECENT;
 use crate::layers::{View, noting_fetches};

@@ -2,6 +2,8 @@
 
 use std::iter::Peekable;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use serde::Serialize;
 use tidemark_bucket::table::{KeyRange, Merge, Readahead};
@@ -16,6 +18,11 @@ use crate::{Answer, Call, Error, Replica};
 
 /// This many dead rows in a row are worth remembering as barren.
 const BARREN_AFTER: u64 = 512;
+/// After this many, a scan leaves the rest of the run to [`wade_for_ever`].
+const WADE_AFTER: u64 = 4 * BARREN_AFTER;
+const LONGEST_WADE: Duration = Duration::from_secs(60);
+/// For walks that are known to be long.
+const FAR_AHEAD: Readahead = Readahead { first: 32, most: 96, depth: 4 };
 /// About how many rows a block holds, for sizing a scan's first request.
 const ROWS_PER_BLOCK: usize = 100;
 
@@ -83,12 +90,25 @@ impl Replica {
             *rows += 1;
             true
         };
-        let readahead = Readahead { first: 32, most: 96, depth: 4 };
         let start = || (Box::new(Xxh3::new()), 0);
         let answer =
-            self.shared.walk(&KeyRange::ALL, readahead, call, deadline, start, absorb).await?;
+            self.shared.walk(&KeyRange::ALL, FAR_AHEAD, call, deadline, start, absorb).await?;
         Ok(answer
             .map(|(hasher, rows)| Digest { digest: format!("{:032x}", hasher.digest128()), rows }))
+    }
+}
+
+/// Finds where long runs of dead rows end, on behalf of all the scans that have met them.
+///
+/// Left to themselves, each would fetch the whole run, and together they would all time out.
+pub(crate) async fn wade_for_ever(shared: Arc<Shared>) {
+    loop {
+        let keys = shared.wait(|state| state.wading.clone()).await;
+        let (call, deadline) = (Call::default(), Instant::now() + LONGEST_WADE);
+        // If it fails, the scans go on by themselves and meet the error.
+        shared.walk(&keys, FAR_AHEAD, &call, deadline, || (), |(), _| false).await.ok();
+        shared.lock().wading = None;
+        shared.announce();
     }
 }
 
@@ -105,6 +125,8 @@ impl Shared {
         start: impl Fn() -> T,
         visit: impl Fn(&mut T, RowValue) -> bool,
     ) -> Result<Answer<T>, Error> {
+        // A walk that reads far ahead is as quick as the wader, or is the wader.
+        let may_wait = AtomicBool::new(readahead.most < FAR_AHEAD.most);
         let attempt = || async {
             let (mut view, mut walk, answer) = {
                 let state = self.lock();
@@ -119,9 +141,15 @@ impl Shared {
             };
             let Some(mut answer) = answer else { return Ok(None) };
             loop {
-                let rows = walk.run(&view, readahead, |row| visit(&mut answer.value, row));
-                if self.read_view(&view, deadline, rows).await?.is_some() {
-                    return Ok(Some(answer));
+                let patient = may_wait.load(Ordering::Relaxed);
+                let rows = walk.run(&view, readahead, patient, |row| visit(&mut answer.value, row));
+                match self.read_view(&view, deadline, rows).await? {
+                    Some(Walked::ToTheEnd) => return Ok(Some(answer)),
+                    Some(Walked::UntilWaded) => {
+                        may_wait.store(false, Ordering::Relaxed);
+                        return Ok(None);
+                    }
+                    None => {}
                 }
                 let layers = &self.lock().layers;
                 if layers.tides_after(walk.tide).is_none_or(|mut since| since.next().is_some()) {
@@ -132,6 +160,13 @@ impl Shared {
         };
         self.read_when_fresh(call, deadline, attempt).await
     }
+}
+
+/// How a walk ended.
+enum Walked {
+    ToTheEnd,
+    /// It waited for the wader, and should begin again with what that has learnt.
+    UntilWaded,
 }
 
 /// One pass over a view, with the own writes that are shown on top of it.
@@ -151,8 +186,9 @@ impl Walk<'_> {
         &mut self,
         view: &View,
         readahead: Readahead,
+        may_wait: bool,
         mut visit: impl FnMut(RowValue) -> bool,
-    ) -> tidemark_bucket::Result<()> {
+    ) -> tidemark_bucket::Result<Walked> {
         let env = self.shared.bucket.env();
         let mut merge = Merge::open(env, view.layers(), &self.keys, readahead).await?;
         while let Some(versions) = merge.next().await? {
@@ -163,17 +199,31 @@ impl Walk<'_> {
             }
             let (key, row) = (versions.row_key()?, versions.join(0)?);
             self.track_dead(key.as_bytes(), row.exists());
+            if may_wait && self.call_wader() {
+                drop(merge);
+                self.shared.wait(|state| state.wading.is_none().then_some(())).await;
+                return Ok(Walked::UntilWaded);
+            }
             self.keys.from.clear();
             self.keys.from.extend(key.as_bytes().iter().chain(&[0]));
             if !self.visit_up_to(Some((key, row)), &mut visit) {
-                return Ok(());
+                return Ok(Walked::ToTheEnd);
             }
         }
         if let Some(end) = self.keys.until.clone() {
             self.track_dead(&end, true);
         }
         self.visit_up_to(None, &mut visit);
-        Ok(())
+        Ok(Walked::ToTheEnd)
+    }
+
+    /// Whether the run of dead rows has just become long, and the wader is now at work on it.
+    fn call_wader(&self) -> bool {
+        let Some((first, WADE_AFTER)) = &self.dead else { return false };
+        let wanted = || KeyRange { from: first.clone(), until: self.keys.until.clone() };
+        let wading = self.shared.lock().wading.get_or_insert_with(wanted).clone();
+        self.shared.announce();
+        wading.from <= *first && !wading.ends_before(first)
     }
 
     /// Visits the rows that only own writes have before `stored`, and then that. Says whether to go on.
