@@ -1,0 +1,150 @@
+"""The clients, and the record of all that they send and get back.
+
+Every write signs its work. In each row that it changes it increments a counter named after itself,
+its *mark*, and it puts one more in a row of `receipts`. So a row tells which writes made it, and how
+often each was applied, and an export tells which writes it includes.
+"""
+
+import json
+import random
+import time
+from urllib.parse import quote, urlencode
+
+from .wire import call, events
+
+KEYS = {
+    "kept": [f"k{n:02}" for n in range(20)] + ["k/ %?", "ké", "k\uffee", "k😀"],  # Never deleted.
+    "churn": [f"c{n:02}" for n in range(24)],  # Deleted and written again all the time.
+    "cold": [f"d{n:04}" for n in range(3000)],  # Seldom touched, so seldom cached.
+    "once": [f"o{n:03}" for n in range(150)],  # Changed only with if_exists, so deleted for good.
+    "receipts": [f"r{n:03}" for n in range(200)],
+}
+IMPORTED = {"registers": {"a": "imported"}, "counters": {"n": 7, "w0": 1}, "sets": {"s": ["x"]}}
+TIMEOUT_MS = 1500
+
+
+def imported_rows():
+    return [{"table": table, "key": key, **IMPORTED} for table in KEYS for key in KEYS[table]]
+
+
+class Session:
+    """One client. With no name it carries no token."""
+
+    def __init__(self, storm, name, seed):
+        self.storm, self.name, self.random = storm, name, random.Random(seed)
+        self.token = None
+
+    def ask(self, node, kind, method, path, body=None, timeout_ms=TIMEOUT_MS, **query):
+        headers = {"Tidemark-Session": self.token} if self.token else {}
+        target = f"{path}?{urlencode(query | {'timeout_ms': timeout_ms}, quote_via=quote)}"
+        born, start = node.born, time.monotonic()
+        answer = call(node.port, method, target, body, headers, timeout_ms / 1000 + 1)
+        entry = {
+            "kind": kind, "session": self.name, "replica": node.name, "hold": node.hold,
+            "born": born if born == node.born else None, "start": start, "end": time.monotonic(),
+            "path": path, "query": query, "sent": body, "connected": answer.connected,
+            "status": answer.status, "body": answer.body,
+            "type": answer.headers.get("content-type"),
+            "cache": answer.headers.get("tidemark-cache"),
+        }  # fmt: skip
+        if self.name and answer.status == 200:
+            self.token = answer.body["session"]
+        self.storm.record.append(entry)
+        return entry
+
+    def any_row(self, tables=("kept", "kept", "churn", "churn", "cold", "once")):
+        table = self.random.choice(tables)
+        return table, self.random.choice(KEYS[table])
+
+    def any_change(self, mark):
+        pick = self.random.choice
+        value = pick([mark, {"by": [mark, None, 1.5]}])
+        return pick([
+            {"op": "set", "field": pick("ab"), "value": value},
+            {"op": "set", "field": pick("ab"), "value": value},
+            {"op": "unset", "field": pick("ab")},
+            {"op": "incr", "field": "n", "by": pick([1, -3, 0, 2**63 - 1, -(2**63)])},
+            {"op": "add", "field": "s", "member": pick("xyz")},
+            {"op": "remove", "field": "s", "member": pick("xyz")},
+        ])  # fmt: skip
+
+    def write(self, node):
+        mark = f"w{next(self.storm.write_numbers)}"
+        signature = {"op": "incr", "field": mark, "by": 1}
+        rows = sorted({self.any_row() for _ in range(self.random.randint(1, 3))})
+        ops = []
+        for table, key in rows:
+            if table != "kept" and self.random.random() < 0.15:
+                changes = [{"op": "delete"}]
+            else:
+                changes = [self.any_change(mark) for _ in range(self.random.randint(1, 3))]
+                changes.append(signature)
+            ops += [{"table": table, "key": key, **change} for change in changes]
+        ops.append({"table": "receipts", "key": self.any_row(["receipts"])[1], **signature})
+        if_exists = any(table == "once" for table, _ in rows) or self.random.random() < 0.1
+        self.ask(node, "write", "POST", "/v1/write", {"ops": ops, "if_exists": if_exists})
+
+    def get(self, node, pull):
+        table, key = self.any_row()
+        self.ask(node, "get", "GET", f"/v1/tables/{table}/rows/{quote(key, safe='')}", pull=pull)
+
+    def batch(self, node, pull):
+        rows = [dict(zip(["table", "key"], self.any_row())) for _ in range(6)]
+        self.ask(node, "batch", "POST", "/v1/read", {"rows": rows}, pull=pull)
+
+    def scan(self, node, pull):
+        table, key = self.any_row()
+        query = {"prefix": key[: self.random.randint(0, 3)], "limit": self.random.randint(1, 12)}
+        if self.random.random() < 0.7:
+            query["after"] = self.any_row([table])[1]
+        self.ask(node, "scan", "GET", f"/v1/tables/{table}/rows", pull=pull, **query)
+
+    def hop(self):
+        node = self.random.choice(self.storm.replicas)
+        while not self.storm.calm.wait(self.random.uniform(0, 0.1)):
+            if self.random.random() < 0.4:
+                node = self.random.choice(self.storm.replicas)
+            if self.random.random() < 0.45:
+                self.write(node)
+            else:
+                read = self.random.choice([self.get, self.get, self.batch, self.scan])
+                read(node, self.random.choice(["recent", "recent", "none", "none", "strong"]))
+
+    def keep_writing(self, node):
+        while not self.storm.calm.wait(0.15):
+            self.write(node)
+            self.ask(node, "ready", "GET", "/readyz")
+
+    def keep_reading(self, node, pulls, gap):
+        while not self.storm.calm.wait(gap):
+            self.get(node, self.random.choice(pulls))
+
+    def watch(self, table):
+        """Keeps a board of a table current, as the documents advise, across many replicas."""
+        board, last_id, needs_load = {}, None, True
+        while not self.storm.over.is_set():
+            node = self.random.choice(self.storm.replicas)
+            leave_at = time.monotonic() + self.random.uniform(1, 6)
+            for event in events(node.port, f"/v1/tables/{table}/watch", last_id, wait=2):
+                last_id = event.get("id", last_id)
+                needs_load |= event.get("event") == "reset"
+                if needs_load:
+                    board, needs_load = self.load(table), False
+                if event.get("event") == "change":
+                    change, now = json.loads(event["data"]), time.monotonic()
+                    board[change["key"]] = change["row"]
+                    entry = {"kind": "change", "replica": node.name, "start": now, "end": now}
+                    self.storm.record.append(entry | {"status": 200, "body": change})
+                if time.monotonic() > leave_at and not self.storm.calm.is_set():
+                    break
+            time.sleep(0.05)
+        rows = [row for row in board.values() if row]
+        self.storm.record.append({"kind": "board", "table": table, "rows": rows})
+
+    def load(self, table):
+        while not self.storm.over.wait(0.05):
+            node = self.random.choice(self.storm.replicas)
+            page = self.ask(node, "scan", "GET", f"/v1/tables/{table}/rows", pull="strong")
+            if page["status"] == 200:
+                return {row["key"]: row for row in page["body"]["rows"]}
+        return {}
