@@ -13,10 +13,13 @@ from pathlib import Path
 from .checker import Verdict, check
 from .claims_api import check_api
 from .claims_commands import check_command_line
+from .claims_faults import check_single_faults
 from .cluster import Cluster
 from .forgeries import try_forgeries
 from .history import History
 from .storm import Storm
+
+CLAIMS = {"api": check_api, "commands": check_command_line, "faults": check_single_faults}
 
 
 def run_storm(binary, folder, seed, seconds):
@@ -42,12 +45,14 @@ def describe(history):
     landed = sum(write.mark in history.in_the_end for write in unknown)
     cold = sum(read["cache"] == "miss" for read in history.reads)
     faults = Counter(fault["fault"] for fault in history.of_kind["fault"])
+    status = history.of_kind["status"][0]["status_of_replica"] or {}
     return (
         f"{len(history.saved)} writes saved, {refused} refused, {len(unknown)} unknown "
         f"({landed} appeared); {len(history.reads)} reads ({cold} cold), "
         f"{len(history.of_kind['change'])} watch events, {len(history.of_kind['export'])} exports; "
         f"the audit itself stalled for at most {history.of_kind['stall'][0]['seconds']:.2f} s\n"
-        f"  faults: {', '.join(f'{count} {kind}' for kind, count in sorted(faults.items()))}"
+        f"  faults: {', '.join(f'{count} {kind}' for kind, count in sorted(faults.items()))}\n"
+        f"  in the end: tide {status.get('tide')}, tidemark {status.get('tidemark')}"
     )
 
 
@@ -106,13 +111,13 @@ def main():
 
     binary, folder = options.binary.resolve(), Path(tempfile.mkdtemp(prefix="tidemark-audit-"))
     print(f"Auditing {binary}, in {folder}", flush=True)
-    with ProcessPoolExecutor(options.storms + 2) as pool:
+    with ProcessPoolExecutor(options.storms + len(CLAIMS)) as pool:
         jobs = {}
         for seed in range(options.seed, options.seed + options.storms):
             name = f"seed-{seed}"
             jobs[name] = pool.submit(run_storm, binary, folder / name, seed, options.seconds)
         if not options.no_claims:
-            for name, claims in {"api": check_api, "commands": check_command_line}.items():
+            for name, claims in CLAIMS.items():
                 jobs[name] = pool.submit(run_claims, claims, binary, folder / name)
         passed = report({name: outcome(job) for name, job in jobs.items()})
     if passed and not options.keep:

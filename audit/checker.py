@@ -150,7 +150,9 @@ def check_recovery(history, verdict):
     for fault in history.of_kind["fault"]:
         if "exit" in fault and not overlaps(fault, store_outages(history)):
             verdict.expect("SIGTERM ends it cleanly", fault["exit"] == 0, fault)
-    verdict.expect("no process dies by itself", not history.of_kind["died"], history.of_kind["died"])
+    verdict.expect(
+        "no process dies by itself", not history.of_kind["died"], history.of_kind["died"]
+    )
 
 
 def overlaps(entry, spans):

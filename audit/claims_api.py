@@ -70,7 +70,9 @@ def check_bad_writes(node, verdict):
         refused = is_problem(answer, "invalid", "too_large") and answer.body["outcome"] == "refused"
         verdict.expect("a bad write is refused, and says why", refused, answer, index)
     answer = write(node, good, if_exists=True)
-    verdict.expect("a bad write is refused, and says why", is_problem(answer, "no_such_row"), answer)
+    verdict.expect(
+        "a bad write is refused, and says why", is_problem(answer, "no_such_row"), answer
+    )
     verdict.expect("a refused write never appears", get(node, "untouched").body["row"] is None)
 
 

@@ -31,7 +31,16 @@ def check_init_and_import(cluster, verdict):
         refused = done.returncode != 0 and done.stderr and "panicked" not in done.stderr
         verdict.expect("commands refuse what they must", refused, done.stderr, arguments)
 
-    replica = ["replica", "--name", "r", "--region", "x", "--data", cluster.folder / "r", "--listen"]
+    replica = [
+        "replica",
+        "--name",
+        "r",
+        "--region",
+        "x",
+        "--data",
+        cluster.folder / "r",
+        "--listen",
+    ]
     for command in ("export", "verify", "repair", "status"):
         expect_refusal(command)
     expect_refusal(*replica, f"127.0.0.1:{free_ports()}")

@@ -1,4 +1,4 @@
-"""What is done to the processes while the clients work. Each fault is recorded when it has ended."""
+"""What is done to the processes while the clients work. A fault is recorded when it ends."""
 
 import shutil
 import signal

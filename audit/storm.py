@@ -14,7 +14,11 @@ from .wire import call
 from .workload import KEYS, Session, imported_rows
 
 SHORT = ["--retire-after", "4s", "--snapshot-every", "1s", "--keep", "3s"]
-HOLDS = ["all", "hot", "auto", "hot", "all", "hot", "all"]
+CRAMPED = ["--memory", "1MiB", "--disk", "16KiB"]  # Too little to hold every row.
+REPLICAS = [
+    ("all", []), ("hot", CRAMPED), ("auto", []), ("hot", []), ("all", []), ("auto", CRAMPED),
+    ("all", []),
+]  # fmt: skip
 SESSIONS = 36
 
 
@@ -54,7 +58,7 @@ class Storm:
         random.Random(self.seed).shuffle(rows)
         self.cluster.run("import", "--bucket", BUCKET, "-", stdin="".join(rows), check=True)
         self.compactors = [self.cluster.compactor(index) for index in range(2)]
-        self.replicas = [self.cluster.replica(index, hold) for index, hold in enumerate(HOLDS)]
+        self.replicas = [self.cluster.replica(index, *kind) for index, kind in enumerate(REPLICAS)]
         for replica in self.replicas:
             replica.await_ready()
 

@@ -1,8 +1,8 @@
 """The clients, and the record of all that they send and get back.
 
 Every write signs its work. In each row that it changes it increments a counter named after itself,
-its *mark*, and it puts one more in a row of `receipts`. So a row tells which writes made it, and how
-often each was applied, and an export tells which writes it includes.
+its *mark*, and it puts one more in a row of `receipts`. So a row tells which writes made it, and
+how often each was applied, and an export tells which writes it includes.
 """
 
 import json
@@ -89,7 +89,7 @@ class Session:
         self.ask(node, "get", "GET", f"/v1/tables/{table}/rows/{quote(key, safe='')}", pull=pull)
 
     def batch(self, node, pull):
-        rows = [dict(zip(["table", "key"], self.any_row())) for _ in range(6)]
+        rows = [dict(zip(["table", "key"], self.any_row(), strict=True)) for _ in range(6)]
         self.ask(node, "batch", "POST", "/v1/read", {"rows": rows}, pull=pull)
 
     def scan(self, node, pull):
