@@ -66,6 +66,8 @@ pub mod limits {
     pub const WRITE: usize = 4 << 20;
     /// Rows in one batch read, or in one page of a scan.
     pub const ROWS: usize = 1000;
+    /// Bytes of rows after which a batch read, or a page, takes no further row.
+    pub const ANSWER: usize = 128 << 20;
 }
 
 /// Why input was turned away. The text says what to change.

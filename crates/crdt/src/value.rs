@@ -35,4 +35,12 @@ impl RowValue {
         self.sets.values().flatten().try_for_each(|member| check_length("member", member))?;
         RowKey::new(&self.table, &self.key)
     }
+
+    /// Roughly the memory that its fields take.
+    pub fn size(&self) -> usize {
+        let names = self.registers.keys().chain(self.counters.keys()).chain(self.sets.keys());
+        let texts = names.chain(self.sets.values().flatten()).map(Text::as_str);
+        let values = self.registers.values().map(Json::as_str);
+        texts.chain(values).map(|text| size_of::<Text>() + text.len()).sum()
+    }
 }

@@ -1,7 +1,7 @@
 //! Failures, sorted by what the caller does next.
 
 use serde::Serialize;
-use tidemark_crdt::{Invalid, RowKey};
+use tidemark_crdt::{Invalid, RowKey, limits};
 
 /// Why a call failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -9,6 +9,9 @@ pub enum Error {
     /// The request is wrong, and will be wrong anywhere.
     #[error("{0}")]
     Invalid(String),
+    /// The rows asked for are too much for one answer.
+    #[error("these rows come to more than {} MiB; read fewer at once", limits::ANSWER >> 20)]
+    TooLarge,
     /// `if_exists` named a row that is not there.
     #[error("the row {0:?} does not exist; leave out `if_exists` to create it")]
     NoSuchRow(RowKey),

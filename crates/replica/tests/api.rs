@@ -8,7 +8,7 @@ use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use serde_json::{Value, json};
 use tidemark_bucket::format::Settings;
 use tidemark_bucket::{Bucket, Env, Folder};
-use tidemark_crdt::{Batch, JsonOp, RowKey};
+use tidemark_crdt::{Batch, JsonOp, RowKey, limits};
 use tidemark_replica::{Call, Config, Error, Event, Hold, Outcome, Pull, Replica, Scan, Session};
 
 async fn two_replicas() -> (Bucket, [Replica; 2]) {
@@ -102,6 +102,43 @@ async fn a_scan_finds_a_row_that_is_written_among_many_deleted_ones() {
     assert_eq!(first(&from_elsewhere).await, "k0700");
     let from_here = save(&far, json!([incr("k0300")]), &from_elsewhere).await;
     assert_eq!(first(&from_here).await, "k0300");
+}
+
+/// Saves a row of nearly 4 MB.
+async fn save_large_row(replica: &Replica, key: &str) {
+    let value = "v".repeat(65_000);
+    let set = |n| json!({"op": "set", "table": "t", "key": key, "field": format!("f{n}"), "value": value});
+    save(replica, (0..60).map(set).collect(), &Call::default()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_request_cannot_ask_for_gigabytes() {
+    let (_, [near, _far]) = two_replicas().await;
+    save_large_row(&near, "large").await;
+    let fresh = save(&near, json!([incr("small")]), &Call::default()).await;
+    let key = |key| RowKey::new("t", key).unwrap();
+    let failure = near.read(&vec![key("large"); limits::ROWS], &fresh).await.err();
+    assert_eq!(failure, Some(Error::TooLarge));
+
+    let rows =
+        near.read(&["small", "large", "none", "small"].map(key), &fresh).await.unwrap().value;
+    let found: Vec<_> = rows.iter().map(|row| Some(row.as_ref()?.key.as_str())).collect();
+    assert_eq!(found, [Some("small"), Some("large"), None, Some("small")]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_page_of_large_rows_ends_early_and_the_next_goes_on() {
+    let (_, [near, _far]) = two_replicas().await;
+    let keys: Vec<_> = (0..37).map(|n| format!("k{n:02}")).collect();
+    for key in &keys {
+        save_large_row(&near, key).await;
+    }
+    let mut scan = Scan { prefix: RowKey::prefix("t", "").unwrap(), after: None, limit: 100 };
+    let first = near.scan(&scan, &Call::default()).await.unwrap().value;
+    scan.after = Some(RowKey::new("t", &first.next.expect("it is not all on one page")).unwrap());
+    let second = near.scan(&scan, &Call::default()).await.unwrap().value;
+    assert!(first.rows.iter().chain(&second.rows).map(|row| row.key.as_str()).eq(&keys));
+    assert_eq!(second.next, None);
 }
 
 #[tokio::test(start_paused = true)]

@@ -9,6 +9,7 @@
 mod freshness;
 mod scan;
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -45,6 +46,7 @@ impl Replica {
             return Err(Error::Invalid(format!("a read takes up to {} rows", limits::ROWS)));
         }
         let (shared, deadline) = (&*self.shared, call.deadline());
+        let (asked, keys) = (keys, &*sorted_once_each(keys));
         let attempt = || {
             shared.with_rows(keys, deadline, |state, mut rows| {
                 if let Some(own) = &state.own {
@@ -56,8 +58,37 @@ impl Replica {
             })
         };
         let answer = shared.read_when_fresh(call, deadline, attempt).await?;
-        Ok(answer.map(|rows| rows.iter().zip(keys).map(|(row, key)| row.value(key)).collect()))
+        let value = |key| answer.value[keys.partition_point(|other| other < key)].value(key);
+        let values = one_answer(asked.iter().map(value))?;
+        Ok(answer.map(|_| values))
     }
+}
+
+/// A row that is named many times is still fetched and joined only once.
+fn sorted_once_each(keys: &[RowKey]) -> Cow<'_, [RowKey]> {
+    if keys.is_sorted_by(|a, b| a < b) {
+        return keys.into();
+    }
+    let mut keys = keys.to_vec();
+    keys.sort_unstable();
+    keys.dedup();
+    keys.into()
+}
+
+/// Collects `rows`, unless they are too much. Nothing limits the size of a row, so a request of a
+/// few kilobytes could otherwise ask for more memory than there is.
+fn one_answer(
+    rows: impl Iterator<Item = Option<RowValue>>,
+) -> Result<Vec<Option<RowValue>>, Error> {
+    let (mut answer, mut size) = (Vec::<Option<RowValue>>::new(), 0);
+    for row in rows {
+        size += answer.last().and_then(Option::as_ref).map_or(0, RowValue::size);
+        if size > limits::ANSWER {
+            return Err(Error::TooLarge);
+        }
+        answer.push(row);
+    }
+    Ok(answer)
 }
 
 impl Shared {

@@ -66,16 +66,18 @@ impl Replica {
             keys.from = keys.from.max([after.as_bytes(), &[0]].concat());
         }
         let readahead = Readahead { first: 2 + scan.limit / ROWS_PER_BLOCK, most: 64, depth: 2 };
-        let collect = |page: &mut Page, row| {
-            if page.rows.len() == scan.limit {
+        let collect = |(page, size): &mut (Page, usize), row: RowValue| {
+            if page.rows.len() == scan.limit || *size > limits::ANSWER {
                 page.next = page.rows.last().map(|last| last.key.clone());
             } else {
+                *size += row.size();
                 page.rows.push(row);
             }
             page.next.is_none()
         };
-        let empty = || Page { rows: Vec::new(), next: None };
-        self.shared.walk(&keys, readahead, call, call.deadline(), empty, collect).await
+        let empty = || (Page { rows: Vec::new(), next: None }, 0);
+        let answer = self.shared.walk(&keys, readahead, call, call.deadline(), empty, collect);
+        Ok(answer.await?.map(|(page, _)| page))
     }
 
     /// A hash of the whole database, at one version. It reads every row.

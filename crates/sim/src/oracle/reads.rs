@@ -65,7 +65,7 @@ impl Oracle {
     /// Most errors are fair while there are faults. These are not.
     pub fn check_error(&self, error: &Error) -> Result<(), Broken> {
         let fair = match error {
-            Error::Invalid(_) | Error::NoSuchRow(_) => false,
+            Error::Invalid(_) | Error::TooLarge | Error::NoSuchRow(_) => false,
             Error::Corrupt(_) => self.damage_done,
             _ => true,
         };

@@ -198,6 +198,7 @@ impl From<Error> for Problem {
     fn from(error: Error) -> Self {
         let code = match error {
             Error::Invalid(_) => Code::Invalid,
+            Error::TooLarge => Code::TooLarge,
             Error::NoSuchRow(_) => Code::NoSuchRow,
             Error::Overloaded => Code::Overloaded,
             Error::BucketUnreachable => Code::BucketUnreachable,
