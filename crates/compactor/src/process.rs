@@ -1,20 +1,18 @@
 //! A compactor process: the follower, and the standbys for gathering and for folding.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_bucket::format::{Gatherer, Manifest, Role};
+use tidemark_bucket::format::{Gatherer, Role};
 use tidemark_bucket::log::{CatchUp, Follower, Step};
-use tidemark_bucket::{Bucket, Error, Result, Task};
+use tidemark_bucket::{Bucket, Result, Task};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::fold::{Folding, Recent};
 use crate::gather::{self, Gathering};
 use crate::status::Board;
 use crate::{Effort, Status};
 
-const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// A compactor that wakes from a freeze has no use for tides that another has folded.
 const CATCH_UP: CatchUp = CatchUp { window: 128, longest_replay: Duration::from_secs(10) };
 /// Giving up the epoch only saves a successor some waiting, so it is not worth waiting long for.
@@ -49,7 +47,7 @@ impl Compactor {
         let Config { name, tide_gap, effort } = config;
         // In a manifest, no name means no compactor.
         let name = if name.is_empty() { "compactor".into() } else { name };
-        let manifest = open(&gather_bucket).await?;
+        let manifest = gather_bucket.open_manifest().await?;
         let (board, recent) = (Board::new(name.clone(), &manifest), Recent::new(&manifest.header));
         let env = gather_bucket.env().clone();
 
@@ -83,18 +81,6 @@ impl Compactor {
         drop(self.gathering);
         self.stop.send_replace(true);
         timeout(FAREWELL, self.folding).await.ok();
-    }
-}
-
-async fn open(bucket: &Bucket) -> Result<Arc<Manifest>> {
-    loop {
-        match bucket.open_manifest().await {
-            Err(error @ Error::Unreachable(_)) => {
-                tracing::warn!(%error, "waiting for the bucket");
-                sleep(RETRY_AFTER).await;
-            }
-            result => return result.map(|manifest| manifest.value),
-        }
     }
 }
 

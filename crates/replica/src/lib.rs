@@ -40,7 +40,7 @@ use std::time::Duration;
 
 use object_store::local::LocalFileSystem;
 use parking_lot::Mutex;
-use tidemark_bucket::format::{Gatherer, Manifest, Role};
+use tidemark_bucket::format::{Gatherer, Role};
 use tidemark_bucket::{Bucket, Env, Task};
 use tidemark_compactor::gather::{self, Gathering};
 
@@ -99,7 +99,7 @@ impl Replica {
         disk: Bucket,
         config: Config,
     ) -> tidemark_bucket::Result<Self> {
-        let manifest = first_manifest(&bucket).await?;
+        let manifest = bucket.open_manifest().await?;
         let shared = Arc::new(Shared::new(bucket.clone(), disk, config, manifest));
         let keeper = keep::Keeper::recover(shared.clone()).await;
         let follower = pull::follower(&shared);
@@ -143,18 +143,6 @@ impl Replica {
         let pushing = self.tasks.pushing.lock().take();
         if let Some(pushing) = pushing {
             tokio::time::timeout(SHUTDOWN_PATIENCE, pushing).await.ok();
-        }
-    }
-}
-
-async fn first_manifest(bucket: &Bucket) -> tidemark_bucket::Result<Arc<Manifest>> {
-    loop {
-        match bucket.open_manifest().await {
-            Err(error @ tidemark_bucket::Error::Unreachable(_)) => {
-                tracing::warn!(%error, "waiting for the bucket");
-                tokio::time::sleep(Duration::from_millis(500)).await;
-            }
-            result => return result.map(|manifest| manifest.value),
         }
     }
 }

@@ -1,12 +1,15 @@
 //! Reading and swapping the manifest.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use object_store::GetOptions;
 
 use super::Fetched;
 use crate::format::Manifest;
 use crate::{Bucket, Error, Key, Result, Versioned};
+
+const RETRY_AFTER: Duration = Duration::from_millis(500);
 
 impl Bucket {
     /// The manifest, as it was at some moment after this call began.
@@ -53,8 +56,20 @@ impl Bucket {
     }
 
     /// The manifest, once it is marked as [`Manifest::opened`]. Every replica and compactor
-    /// starts here.
-    pub async fn open_manifest(&self) -> Result<Versioned<Arc<Manifest>>> {
+    /// starts here, and waits for as long as the bucket cannot be reached.
+    pub async fn open_manifest(&self) -> Result<Arc<Manifest>> {
+        loop {
+            match self.mark_opened().await {
+                Err(error @ Error::Unreachable(_)) => {
+                    tracing::warn!(%error, "waiting for the bucket");
+                    tokio::time::sleep(RETRY_AFTER).await;
+                }
+                result => return result.map(|manifest| manifest.value),
+            }
+        }
+    }
+
+    async fn mark_opened(&self) -> Result<Versioned<Arc<Manifest>>> {
         loop {
             let manifest = self.manifest().await?;
             if manifest.value.opened {
