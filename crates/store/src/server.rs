@@ -111,11 +111,6 @@ impl Server {
     pub fn set_faults(&self, target: Target, faults: Faults) {
         self.network.faults.set(target, faults);
     }
-
-    /// Ends every fault, as `DELETE /_store/faults` does.
-    pub fn clear_faults(&self) {
-        self.network.faults.clear_all();
-    }
 }
 
 impl Drop for Server {

@@ -78,11 +78,6 @@ impl StoreControl {
     pub async fn clear_fault(&self, target: &str) -> Result<()> {
         send(self.http.delete(format!("{}/faults/{target}", self.url))).await.map(drop)
     }
-
-    /// Clears every fault.
-    pub async fn clear_faults(&self) -> Result<()> {
-        send(self.http.delete(format!("{}/faults", self.url))).await.map(drop)
-    }
 }
 
 async fn send(request: reqwest::RequestBuilder) -> Result<reqwest::Response> {

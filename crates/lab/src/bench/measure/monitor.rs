@@ -15,6 +15,11 @@ use crate::cluster::{Cluster, Node, StoreStats, Usage};
 const PATIENCE: Duration = Duration::from_millis(800);
 const PROGRESS_EVERY: usize = 5;
 
+// S3's list prices. The lab has its own copy, so that no build can change the bill it is judged by.
+const DOLLARS_PER_PUT_OR_LIST: f64 = 0.005 / 1e3;
+const DOLLARS_PER_GET: f64 = 0.0004 / 1e3;
+const DOLLARS_PER_CROSS_REGION_BYTE: f64 = 0.02 / 1e9;
+
 /// A total that keeps rising when its source starts again from zero.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Odometer {
@@ -75,9 +80,9 @@ impl Bucket {
 
     /// What all requests and traffic so far would have cost on S3.
     pub fn dollars(&self) -> f64 {
-        (self.put.total + self.list.total) as f64 * 0.005 / 1e3
-            + self.get.total as f64 * 0.0004 / 1e3
-            + self.cross_region_bytes.total as f64 * 0.02 / 1e9
+        (self.put.total + self.list.total) as f64 * DOLLARS_PER_PUT_OR_LIST
+            + self.get.total as f64 * DOLLARS_PER_GET
+            + self.cross_region_bytes.total as f64 * DOLLARS_PER_CROSS_REGION_BYTE
     }
 }
 
