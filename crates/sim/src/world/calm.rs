@@ -17,6 +17,11 @@ const CONVERGENCE: Duration = Duration::from_secs(10);
 const TIDYING: Duration = Duration::from_secs(60);
 /// A tiny file takes a merge several round trips, and may go through several merges.
 const TIDYING_PER_FILE: Duration = Duration::from_secs(2);
+/// A merge that is still going publishes a new file at least this often.
+const MERGE_STEP: Duration = Duration::from_secs(15);
+/// A digest goes through the files one after another: from Sydney, up to three round trips each.
+const DIGEST_PER_FILE: Duration = Duration::from_secs(1);
+const LONGEST_DIGEST: Duration = Duration::from_secs(120);
 
 impl World {
     /// Heals, converges and sweeps. Writes must have stopped.
@@ -84,8 +89,7 @@ impl World {
         let missing = everything.missing_from(&client.known);
         ensure!(missing.is_none(), Convergence, "{name} does not show write {missing:?}");
 
-        // A digest goes through the files one after another, and here there can be hundreds.
-        client.timeout = Duration::from_secs(120);
+        client.timeout = LONGEST_DIGEST.min(client.timeout + DIGEST_PER_FILE * self.files());
         let failure = client.digest(replica, Pull::None).await.err();
         ensure!(failure.is_none(), Convergence, "a digest at {name} fails: {failure:?}");
         Ok(())
@@ -98,9 +102,8 @@ impl World {
             self.compactors.iter().take(1).for_each(Node::start);
         }
         let settings = self.plan().settings;
-        let merging = TIDYING_PER_FILE * self.manifest().files().count() as u32;
-        let limit = TIDYING + merging + 2 * (settings.retire_after + settings.keep);
-        self.within(limit, Promise::Bounded, || self.is_compact()).await?;
+        let limit = TIDYING + 2 * (settings.retire_after + settings.keep);
+        self.compacts_within(limit).await?;
 
         // An idle cluster still writes heartbeats, so only what is here by now has to go.
         let mut suspects = self.objects();
@@ -119,6 +122,25 @@ impl World {
         self.shows_everything(&newcomer, Pull::Recent).await?;
         newcomer.kill();
         Ok(())
+    }
+
+    /// Many files earn more time than `limit`, but only for as long as merges keep replacing them.
+    async fn compacts_within(&self, limit: Duration) -> Result<(), Broken> {
+        let files = || self.manifest().files().map(|file| file.key()).collect::<Vec<_>>();
+        let deadline = Instant::now() + limit + TIDYING_PER_FILE * self.files();
+        let mut outcome = self.within(limit, Promise::Bounded, || self.is_compact()).await;
+        while outcome.is_err() && Instant::now() < deadline {
+            let (before, more) = (files(), MERGE_STEP.min(deadline - Instant::now()));
+            outcome = self.within(more, Promise::Bounded, || self.is_compact()).await;
+            if files() == before {
+                break;
+            }
+        }
+        outcome
+    }
+
+    fn files(&self) -> u32 {
+        self.manifest().files().count() as u32
     }
 
     /// Whether only the living have logs, and the snapshot is the live rows as bare values.

@@ -40,6 +40,8 @@ async fn a_write_whose_client_has_hung_up_is_never_stamped() {
     eventually("a write is saved", async || client.write(&[set("waited", 1)]).await.status == 200)
         .await;
     assert_eq!(client.keys().await, ["waited"]);
+    // Otherwise the writes never got as far as the check, and this has tested nothing.
+    assert!(client.metric("tidemark_abandoned_writes_total").await > Some(0.0));
 }
 
 #[tokio::test]
