@@ -2,7 +2,7 @@
 
 ## The problem
 
-Each replica saves its writes as segments in its own log, up to ten a second. Every other replica
+Each replica saves its writes as segments in its own log, about ten a second. Every other replica
 has to learn of them, and the bucket cannot tell anyone that an object has arrived. The obvious
 design is for each replica to read every log. With 300 replicas that is 300 × 299 × 10, or 900,000
 GETs a second. The alternative puts one process and two more trips to the bucket in the path of
@@ -13,8 +13,8 @@ every change, so both were built and measured.
 **Direct pull.** A replica finds the other logs by listing, and follows each of them itself. Nothing
 stands between a writer and its readers, and there is nothing to take over.
 
-**Gathering.** One process follows every log, and twenty times a second stores all that is new as one
-sorted object, a tide. A replica follows only the tides. The code is in `crates/compactor/src/gather`,
+**Gathering.** One process follows every log, and up to twenty times a second stores all that is new as
+one sorted object, a tide. A replica follows only the tides. The code is in `crates/compactor/src/gather`,
 and most of it is there to make that one process easy to lose:
 
 - *It has no state beyond one header.* Each tide says how far every log has been read, who has been
@@ -32,8 +32,8 @@ and most of it is there to make that one process easy to lose:
 ## How they were compared
 
 Direct pull is the crate `crates/direct` in commit `7380c88`, and was removed afterwards. It has real
-processes, real segments (about 410 bytes, ten writes of the standard workload's shape), the same
-100 ms push gap, and the same `tidemark store` at standard latency. It was given the product's own
+processes, real segments (about 410 bytes, ten writes of the standard workload's shape), the
+100 ms push gap that Tidemark then had, and the same `tidemark store` at standard latency. It was given the product's own
 means: hedged requests, and a timed `Tail` for each log. It lists only to discover logs, every 3 s,
 since a LIST costs twelve GETs and a second round trip.
 

@@ -45,6 +45,9 @@ So just before a write goes to the replica, the server asks the kernel with one 
 `POLLRDHUP`. A peek at the socket would be portable, and is the fallback, but it cannot see past
 unread bytes. The price is that a client may not half-close and then wait for its answer.
 
+A write may still wait after that check, for its session or for the rows of `if_exists`. A close
+during that wait is left to `hyper`, which misses it if another request is pipelined behind.
+
 ## Two kinds of silence
 
 `hyper`'s timeout for reading a head also runs while a connection is idle. At five seconds it would
@@ -69,8 +72,13 @@ large writes each got part of the budget and none got enough, and a few slow rea
 everyone. With the second, a client can hold the budget for 30 s by announcing a body that it never
 sends, but it keeps out only other large bodies.
 
-Not covered: an answer is built before it is counted, so one read of 1,000 very large rows takes
-their size in memory for a moment, and watches are bounded only by the number of connections.
+An answer is built before it is counted. That first looked harmless, since it lasts only a moment.
+But a batch may name one row a thousand times, so a request of 30 KB for a row of 4 MB asked for
+4 GB, and as much again as JSON. A batch now fetches each row once and is `too_large` beyond
+128 MiB, which is twice what 1,000 of the longest values take. A page ends early there.
+
+Not covered: a cold batch of many different large rows fetches them all before it is turned down,
+and watches are bounded only by the number of connections.
 
 ## The ports of `tidemark dev`
 

@@ -50,9 +50,9 @@ Times are in milliseconds, and each p99 is given for all three runs. The rest ar
 
 In those runs **Tidemark refused 861, 1,035 and 1,134 writes** of about a million as `overloaded`, and
 16, 23 and 35 got no answer. SlateDB failed none. Ten thousand writes a second that each wait 0.4 s in
-Sydney come right up to a replica's default limit of 4,096 requests at once. Three later runs with
+Sydney come right up to a replica's limit of 4,096 requests at once, then the default. Three later runs with
 `--replica-args "--max-requests 8192"` (seeds 104 to 106) had no failures, and a visible p99 of 475,
-487 and 479 ms.
+487 and 479 ms. That is now the default.
 
 **3,000 writes a second, 30 readers or replicas**
 

@@ -7,7 +7,7 @@ virtual time, from the inside. It cannot see a real socket that holds a request 
 real SIGKILL between a write and its `fsync`, or an HTTP layer that reports the wrong outcome. So a
 second instrument runs real processes and believes only what their clients hear.
 
-It was written from the design and the interface alone, without reading the product's code, and it
+It was written from the promises and the API alone, without reading the product's code, and it
 shares no type with the product.
 
 ```
@@ -122,7 +122,7 @@ The `failover` story found two faults in one go, both since fixed:
 - **One lost GET cost five seconds.** A replica whose GETs vanished for 0.8 s applied no tide for
   4.4 s after they worked again. That was long enough for it to be retired while healthy.
 - **A write behind a true seal was called unknown.** The same replica then took a write into its
-  retired log, and answered `unknown` where the design says `refused`.
+  retired log, and answered `unknown` where it could have known `refused`.
 
 The story passed its second run before either was fixed, so one pass of it proves little.
 
@@ -133,6 +133,7 @@ events was sent the same rows for 40 s and never got ahead.
 Three tests were wrong. That client was one, since nothing promises an id for each event. Another
 damaged a join that was already admitted, which could be gone before `verify` looked. And the
 `failover` story once sent a write down an idle connection to the process that it had just killed.
+A second reader has [checked each change](changed-tests.md).
 
 ## The ten-minute pause
 

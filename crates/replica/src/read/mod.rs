@@ -82,6 +82,7 @@ fn one_answer(
 ) -> Result<Vec<Option<RowValue>>, Error> {
     let (mut answer, mut size) = (Vec::<Option<RowValue>>::new(), 0);
     for row in rows {
+        // The row before, so that a read of one row is neither weighed nor turned down.
         size += answer.last().and_then(Option::as_ref).map_or(0, RowValue::size);
         if size > limits::ANSWER {
             return Err(Error::TooLarge);
