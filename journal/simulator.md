@@ -96,6 +96,9 @@ terms, 203,000 epochs, 215,000 retired logs and 2.3 million objects that landed 
 - **Seeds 6892 and 40657.** A freeze that lay in wait for a request went off in the very instant of
   healing, and nothing thawed it. Healing now calls it off.
 
+A second reader found the first two more generous than they needed to be, and
+[tightened them](changed-tests.md#the-simulator).
+
 ## What it does not cover
 
 Threads: a step runs from one `await` to the next, so a race inside one is out of reach. The HTTP

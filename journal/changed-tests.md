@@ -1,0 +1,66 @@
+# Fault tests that were changed
+
+When a fault test fails, the system is presumed wrong. Where the test was wrong instead, its
+replacement has to be as strict, and a second reader, who wrote neither, has to agree. Each change
+below was held against [the promises](../docs/promises.md) and [the API](../docs/api.md).
+
+| Test | Was the test wrong? | As strict as it should be? |
+|---|---|---|
+| The watcher's hang-ups, `a2405c3` and `86df613` | Yes | Yes |
+| The damaged join, `36227ad` | Yes | Yes |
+| The failover client, `802d838` | Yes | Yes |
+| A write whose client has hung up | Yes | Yes, and it now also shows that it reached the check |
+| The simulator's digest | Yes | **No.** It has been tightened. |
+| The simulator's time for tidying | Yes | **No.** It has been tightened. |
+| The simulator's thaw | Yes | Yes |
+
+## Stories on real processes
+
+**The watcher** hung up after at most 100 events, and so demanded that a resume get ahead within any
+100. The promise is that a resume misses nothing. It now counts only from the first event with a new
+id. An id also changes with the session inside it, so the watcher still hangs up in mid-batch, which
+is where a change could be lost. Its copy must still equal the table within 10 s, with no reset in
+calm weather. The failure did show a real weakness: a client that never takes a whole batch never
+gets ahead. That breaks no promise, and the API's page now says it.
+
+The second commit has it hang up after at most 20 events, because the story's demand for more than
+three resumes was not met. That changes the workload, but towards more faults, and the demand stayed.
+
+**The damaged join** belonged to a replica that was already admitted. Its owner deletes such a join,
+so `verify` was rightly silent about an object that was gone. The story now freezes joiner and
+gatherer before the admission. `verify` must still name all three objects, and the bad join is now
+one that a gatherer has to read, which is harder.
+
+**The failover client** sent a write down an idle connection to the process that it had just killed.
+No server was there to answer, and a broken connection is *unknown* by definition. It now connects
+afresh, as soon as before and with the same deadlines, and an unknown outcome still fails it. Every
+other session still reuses its connections.
+
+**A write whose client has hung up.** The test waits until the abandoned connections are gone, by
+waiting for the count that it saw at the start, since the harness keeps a connection of its own. That
+wait is not the assertion. Connections are accepted in order and each look at the count is a new one,
+so no look can overtake the abandoned writes. A later write is then saved in the same log, and a
+strong scan must show that one alone. The first version was never committed, so the test was judged
+as it stands. It could have passed without a single write reaching the check, and now demands that
+`tidemark_abandoned_writes_total` has risen.
+
+## The simulator
+
+**The digest** had 5 s, which nothing promises: it reads every file in turn, and 200-byte files make
+dozens. Convergence is judged as strictly as before, by a read of every row at the same instant and
+within the same 5 s. But the digest then got two minutes even for a single file, which would have
+hidden one that hung for a minute. It now has the original 5 s, and a second for each file.
+
+**Tidying** had a flat minute. Nothing promises a time, and with a block per round trip a merge's
+time does follow the number of files. But the 2 s for each file were granted outright, so a compactor
+that stood still for that long would have passed. They were also granted to the sweeping afterwards,
+which deletes in bulk. Now sweeping has its original limit. Merging goes beyond that limit only while
+the manifest's files change at least every 15 s, and for no longer than before.
+
+**The thaw.** A freeze that lay in wait went off after everything was supposed to be healed, and
+nothing ever ended it. Convergence is promised once faults stop, so this was a fault outside the
+storm. Only a freeze that has not begun is called off. In a storm the same freezes happen as before,
+since each has gone off or been given up before its own thaw.
+
+With the tighter limits, seeds 0 to 6,999 all passed at their first run, so no weakness was found
+behind the looser ones.
