@@ -10,7 +10,7 @@ every log to its end *after* the read began, and say so in a tide.
 
 The reader finds a tide `n` that is not there yet, confirms the 404 against the manifest, and waits
 for a tide that says "every log was drained after `n`". Two things spoke against it once probes were
-[timed](../crates/bucket/src/log/schedule.rs):
+[timed](probing.md):
 
 - A reader in Sydney is six tides behind by the speed of light, so the next tide always exists. It
   would have to guess ahead, and then prove that the term it guessed in was still the live one.
