@@ -13,6 +13,8 @@ const LINGER: Duration = Duration::from_secs(2);
 /// The spread is judged from this many tides, and ignores the very slowest few.
 const SAMPLES: usize = 400;
 const OUTLIERS: usize = 2;
+/// A term's first tides wait for new connections, which says nothing about the later ones.
+const SETTLES_IN: Duration = Duration::from_millis(1500);
 /// Beyond this, waiting for every tide costs readers more than missing the slow ones.
 const WIDEST_SPREAD: Duration = Duration::from_millis(120);
 
@@ -82,6 +84,9 @@ impl Rhythm {
 
     /// Notes that the tide of `beat` has just been acknowledged.
     pub fn stored(&mut self, beat: Instant) {
+        if beat - self.origin < SETTLES_IN {
+            return;
+        }
         if self.store_times.len() == SAMPLES {
             self.store_times.pop_front();
         }
