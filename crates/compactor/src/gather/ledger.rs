@@ -7,9 +7,14 @@ use tidemark_bucket::Nonce;
 use tidemark_bucket::format::{Gatherer, Header, Join, Owner, Segment};
 use tidemark_crdt::{LogId, TideNo};
 
+use super::rhythm::SHORTEST_GAP;
+
 /// A listing of joins can be older than a retirement, so a retired nonce is not admitted again for
 /// this long. After that it must be: its replica may have slept through its whole log.
 const RETIRED_REMEMBERED: Duration = Duration::from_secs(2);
+
+/// A new gatherer gives every log this long, in which to read what it has pushed meanwhile.
+const FRESH_START: Duration = Duration::from_secs(5);
 
 pub(super) struct Ledger {
     /// Numbered as the tide being made.
@@ -29,10 +34,17 @@ struct Drain {
 
 impl Ledger {
     /// Goes on from `last`, in a new term.
-    pub fn new(last: &Header, term: Nonce, gatherer: Gatherer) -> Self {
+    ///
+    /// A floor's distance from `last` shows how long it has stood still at the least. Without that,
+    /// no log would be retired while gatherers change more often than `retire_after`.
+    pub fn new(last: &Header, term: Nonce, gatherer: Gatherer, retire_after: Duration) -> Self {
+        let still_for = |owner: &Owner| {
+            let tides = u32::try_from(last.tide.saturating_sub(owner.floor)).unwrap_or(u32::MAX);
+            (SHORTEST_GAP * tides).min(retire_after.saturating_sub(FRESH_START))
+        };
         Self {
             next: Header { term, gatherer, tide: last.tide + 1, ..last.clone() },
-            still_for: last.owners.keys().map(|&log| (log, Duration::ZERO)).collect(),
+            still_for: last.owners.iter().map(|(&log, owner)| (log, still_for(owner))).collect(),
             retired: BTreeMap::new(),
             drain: None,
         }
@@ -123,5 +135,32 @@ impl Ledger {
         let header = self.next.clone();
         self.next.tide += 1;
         header
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_bucket::format::Role;
+
+    use super::*;
+
+    #[test]
+    fn a_silent_log_is_retired_although_no_gatherer_lasts_for_retire_after() {
+        let retire_after = Duration::from_secs(60);
+        let take_over = |last: &Header| {
+            let gatherer = Gatherer { role: Role::Compactor, name: "c".into() };
+            Ledger::new(last, Nonce(last.tide), gatherer, retire_after)
+        };
+        let mut ledger = take_over(&Header::first(Nonce(0)));
+        let log = ledger.admit(Nonce(7), Join::default()).unwrap();
+        let overdue_at = (1..2000).find(|tide| {
+            let header = ledger.cut();
+            if tide % 200 == 0 {
+                ledger = take_over(&header);
+            }
+            ledger.age(SHORTEST_GAP);
+            ledger.is_overdue(log, retire_after)
+        });
+        assert!(overdue_at.is_some_and(|tide| (1200..1400).contains(&tide)), "{overdue_at:?}");
     }
 }

@@ -63,7 +63,12 @@ impl<'a> Reign<'a> {
             term,
             first_tide: after.header.tide + 1,
             began: Instant::now(),
-            ledger: Ledger::new(&after.header, term, config.gatherer.clone()),
+            ledger: Ledger::new(
+                &after.header,
+                term,
+                config.gatherer.clone(),
+                config.settings.retire_after,
+            ),
             rhythm: Rhythm::new(config.tide_gap),
             readers: logs
                 .map(|(&log, &seq)| (log, Reader::start(bucket, log, seq, &turns)))

@@ -8,6 +8,8 @@ use tokio::time::Instant;
 
 /// With nothing to gather, an empty tide this often shows that the gatherer is alive.
 pub(super) const HEARTBEAT: Duration = Duration::from_secs(1);
+pub(super) const SHORTEST_GAP: Duration = Duration::from_millis(50);
+const LONGEST_GAP: Duration = Duration::from_millis(150);
 /// Tides keep coming at every beat for this long after the last write.
 const LINGER: Duration = Duration::from_secs(2);
 /// The spread is judged from this many tides, and ignores the very slowest few.
@@ -20,7 +22,7 @@ const WIDEST_SPREAD: Duration = Duration::from_millis(120);
 
 /// Every replica fetches every tide, so a larger fleet gets fewer: about 4,000 GETs a second in all.
 fn gap_for(live_logs: usize) -> Duration {
-    Duration::from_millis(10 * live_logs.div_ceil(40).clamp(5, 15) as u64)
+    Duration::from_millis(10 * live_logs.div_ceil(40) as u64).clamp(SHORTEST_GAP, LONGEST_GAP)
 }
 
 /// Tides go out only on a regular beat, so that readers can time their probes.

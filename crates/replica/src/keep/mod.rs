@@ -74,9 +74,19 @@ impl Keeper {
                     SHORTEST_POLL
                 }
             };
-            self.shared.lock().layers.shed(self.shared.budget.tides);
+            self.shed();
             sleep(SHORTEST_POLL / 4).await;
             timeout(pause, self.shared.upkeep_wanted.notified()).await.ok();
+        }
+    }
+
+    /// With no compactor, tides pile up under one snapshot, and their aids must be rationed too.
+    fn shed(&mut self) {
+        let layers = &mut self.shared.lock().layers;
+        layers.shed(self.shared.budget.tides);
+        if layers.has_released_tides() {
+            let balance = aids::balance(self.shared.clone(), layers.snapshot().clone());
+            self.warming = Some(self.shared.bucket.env().spawn(balance));
         }
     }
 

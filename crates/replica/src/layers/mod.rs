@@ -65,6 +65,11 @@ impl Layers {
         self.known_after
     }
 
+    /// Whether tides that are still needed have outgrown their memory.
+    pub fn has_released_tides(&self) -> bool {
+        self.released > 0
+    }
+
     /// Adds the next tide that has rows. Returns the memory that tides now take.
     pub fn push(&mut self, number: TideNo, handle: Arc<Handle>) -> usize {
         self.memory += handle.resident_size();
