@@ -14,7 +14,7 @@ mod weather;
 
 pub(crate) use adapter::Adapter;
 pub(crate) use disk::Disk;
-pub(crate) use network::{Line, Link, Network};
+pub(crate) use network::{Lag, Line, Link, Network};
 pub(crate) use objects::Objects;
 pub use objects::{Damage, Request};
 pub use weather::{Cut, Weather};

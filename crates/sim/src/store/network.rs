@@ -182,16 +182,28 @@ struct Tripwire {
     tripped: oneshot::Sender<()>,
 }
 
+/// Holds back the answers to the requests that it matches.
+pub(crate) struct Lag {
+    pub matches: Box<dyn Fn(&Request) -> bool + Send>,
+    pub by: Duration,
+}
+
 /// A node's line to the bucket.
 pub(crate) struct Line {
     round_trip: Duration,
     pub cut: Mutex<Option<Cut>>,
+    pub lag: Mutex<Option<Lag>>,
     tripwire: Mutex<Option<Tripwire>>,
 }
 
 impl Line {
     pub fn new(round_trip: Duration) -> Self {
-        Self { round_trip, cut: Mutex::default(), tripwire: Mutex::default() }
+        Self {
+            round_trip,
+            cut: Mutex::default(),
+            lag: Mutex::default(),
+            tripwire: Mutex::default(),
+        }
     }
 
     /// Dropping the receiver takes the tripwire away.
@@ -239,9 +251,13 @@ impl Backend for Link {
             sleep(if cut.silent { Duration::MAX } else { Duration::from_millis(2) }).await;
             return RESET;
         }
+        let lag = line.lag.lock().as_ref().filter(|lag| (lag.matches)(&request)).map(|lag| lag.by);
         let (reply, answer) = oneshot::channel();
         let carry = network.clone().carry(process.clone(), request, line.round_trip, reply);
         network.carrier.spawn(carry.boxed());
+        if let Some(lag) = lag {
+            sleep(lag).await;
+        }
         match answer.await {
             Ok(response) => response,
             Err(_) => std::future::pending().await,

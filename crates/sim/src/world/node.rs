@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use super::Stage;
 use crate::machine::{Process, WallClock};
-use crate::store::{Adapter, Disk, Line, Link, Objects};
+use crate::store::{Adapter, Disk, Lag, Line, Link, Objects};
 use crate::{Cut, Region, ReplicaPlan, Request};
 
 /// A program that refuses to start is started again after this long.
@@ -140,8 +140,20 @@ impl Node {
         *self.0.line.cut.lock() = Some(cut);
     }
 
+    /// Until [`Self::reconnect`], each request that `matches` lands on time, but is answered only
+    /// `after` it was sent.
+    pub fn delay_answers(
+        &self,
+        after: Duration,
+        matches: impl Fn(&Request) -> bool + Send + 'static,
+    ) {
+        tracing::info!("FAULT: some answers to {} take {after:?}", self.name());
+        *self.0.line.lag.lock() = Some(Lag { matches: Box::new(matches), by: after });
+    }
+
     /// Mends its line to the bucket.
     pub fn reconnect(&self) {
+        self.0.line.lag.lock().take();
         if self.0.line.cut.lock().take().is_some() {
             tracing::info!("{} is reconnected", self.name());
         }

@@ -1,15 +1,12 @@
 //! The gatherer is the one process in the path of every change.
 
+use tidemark_bucket::Key;
 use tidemark_bucket::format::Role;
-use tidemark_replica::Hold;
-use tidemark_sim::{Node, Plan, Region, ReplicaPlan, Workload, World};
+use tidemark_replica::{Hold, Pull};
+use tidemark_sim::{Node, Plan, Region, ReplicaPlan, Request, Workload, World};
 use tokio::time::sleep;
 
-use crate::{all_ready, expect, secs, tell};
-
-fn gatherer(world: &World) -> &Node {
-    world.nodes().find(|node| node.name() == world.newest_tide().gatherer.name).unwrap()
-}
+use crate::{all_ready, expect, gatherer, key, regions, secs, set, tell};
 
 /// The tides of an idle database come only once a second, so their silence takes longer to notice.
 fn changes_flow_within_three_seconds_of(fault: fn(&Node)) {
@@ -69,5 +66,50 @@ fn with_every_compactor_dead_sydney_alone_converges_and_later_hands_the_job_back
         assert!(world.replicas.iter().all(|it| !it.replica_status().unwrap().gathering));
         drop(clients);
         world.converge().await
+    });
+}
+
+#[test]
+fn a_strong_read_waits_for_a_log_of_which_the_gatherer_has_only_old_news() {
+    tell(Plan::default(), async |world| {
+        let [us_east, london, _] = regions(world);
+        all_ready(world).await?;
+        let slow = london.replica_status().unwrap().log.unwrap();
+        gatherer(world).delay_answers(secs(1), move |request| {
+            matches!(request, Request::Get { key: Key::Segment(at), .. } if at.log == slow)
+        });
+
+        // Each drain begins while a 404 from before the write is still on its way.
+        for round in 0..8 {
+            sleep(world.dice().millis(2_000..=3_000)).await;
+            let name = format!("S{round}");
+            world.client().write(london, set(&name, "booked")).await.unwrap();
+            let answer = world.client().read(us_east, vec![key(&name)], Pull::Strong).await;
+            assert!(answer.unwrap().value[0].is_some());
+        }
+        world.settle().await
+    });
+}
+
+#[test]
+fn a_write_beats_one_from_a_clock_a_year_ahead_although_the_gatherer_has_changed() {
+    tell(Plan::default(), async |world| {
+        let [us_east, london, _] = regions(world);
+        all_ready(world).await?;
+        london.skew_clock(365 * 86_400_000);
+        let mut client = world.client();
+        client.write(london, set("S1", "booked")).await.unwrap();
+        sleep(secs(1)).await;
+
+        // A new life of US-East knows of that timestamp only what the new gatherer passes on.
+        gatherer(world).kill();
+        us_east.kill();
+        us_east.start();
+        all_ready(world).await?;
+        client.write(us_east, set("S1", "delivered")).await.unwrap();
+        let answer = client.read(london, vec![key("S1")], Pull::Recent).await.unwrap();
+        let status = &answer.value[0].as_ref().unwrap().registers["status"];
+        assert_eq!(status.as_str(), r#""delivered""#);
+        world.settle().await
     });
 }

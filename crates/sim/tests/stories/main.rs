@@ -8,6 +8,7 @@ mod gathering;
 mod outages;
 mod paused_replica;
 mod sessions;
+mod sleepers;
 mod storms;
 
 use std::num::NonZero;
@@ -99,4 +100,9 @@ async fn all_ready(world: &World) -> Result<(), Broken> {
 /// The replicas of the default plan: US-East, London and Sydney.
 fn regions(world: &World) -> &[Node; 3] {
     world.replicas.first_chunk().unwrap()
+}
+
+/// The node that wrote the newest tide.
+fn gatherer(world: &World) -> &Node {
+    world.nodes().find(|node| node.name() == world.newest_tide().gatherer.name).unwrap()
 }

@@ -1,0 +1,129 @@
+//! Processes that fall asleep with a request in hand, and wake after its slot has been swept.
+//!
+//! The clients here wait for minutes. One that gives up sooner is told "unknown" whatever the
+//! replica concludes on waking, and that answer is never wrong.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tidemark_bucket::Key;
+use tidemark_bucket::format::Settings;
+use tidemark_replica::Outcome;
+use tidemark_sim::{Broken, Node, Plan, Request, Weather, World};
+use tokio::time::sleep;
+
+use crate::{all_ready, brisk, expect, gatherer, millis, regions, secs, set, tell};
+
+/// Long enough for a silent log of the [`brisk`] cluster to be retired and swept.
+const ASLEEP_FOR: Duration = Duration::from_secs(15);
+
+fn is_segment(request: &Request) -> bool {
+    matches!(request, Request::Put { key: Key::Segment(_), .. })
+}
+
+/// Writes the row `name` after `delay`. Returns the outcome if the write is not reported saved.
+async fn write_patiently(world: &World, to: &Node, delay: Duration, name: &str) -> Option<Outcome> {
+    let mut client = world.client();
+    client.timeout = secs(300);
+    sleep(delay).await;
+    client.write(to, set(name, "booked")).await.err().map(|failure| failure.outcome)
+}
+
+/// Returns Sydney, with some history in its log and no heartbeat about to leave. From now on,
+/// each slot that is swept gets a false seal with the chance `false_seal`.
+async fn busy_sydney(world: &World, false_seal: f64) -> Result<&Node, Broken> {
+    let [_, _, sydney] = regions(world);
+    all_ready(world).await?;
+    world.set_weather(Weather { false_seal, ..Weather::default() });
+    world.client().write(sydney, set("earlier", "booked")).await.unwrap();
+    Ok(sydney)
+}
+
+#[test]
+fn an_owner_who_wakes_with_a_segment_in_hand_is_stopped_by_the_true_seal() {
+    for false_seal in [0.0, 1.0] {
+        tell(brisk(), async |world| {
+            let sydney = busy_sydney(world, false_seal).await?;
+            let log = sydney.replica_status().unwrap().log.unwrap();
+            let nap = async {
+                sydney.freeze_at(false, is_segment).await;
+                sleep(ASLEEP_FOR).await;
+                assert!(world.manifest().header.vector.is_retired(log));
+                sydney.thaw();
+            };
+            let ((), outcome) = futures::join!(nap, write_patiently(world, sydney, secs(0), "S1"));
+            assert_eq!(outcome, Some(Outcome::Refused));
+            world.settle().await
+        });
+    }
+}
+
+/// Two segments are stored, but their owner sleeps through the answers. When it tries them again,
+/// both slots have been absorbed, swept and falsely sealed.
+async fn false_seals_over_stored_segments(world: &World) -> Result<(), Broken> {
+    let sydney = busy_sydney(world, 1.0).await?;
+    sydney.delay_answers(secs(600), is_segment);
+    let mut segments = 0;
+    let is_second_segment = move |request: &Request| {
+        segments += u32::from(is_segment(request));
+        segments == 2
+    };
+    let nap = async {
+        sydney.freeze_at(true, is_second_segment).await;
+        sydney.reconnect();
+        sleep(ASLEEP_FOR).await;
+        sydney.thaw();
+    };
+    let writes = [(0, "S1"), (50, "S2")]
+        .map(|(delay, name)| write_patiently(world, sydney, millis(delay), name));
+    let ((), outcomes) = futures::join!(nap, join_all(writes));
+    assert!(!outcomes.contains(&Some(Outcome::Refused)), "{outcomes:?}");
+    world.settle().await
+}
+
+#[test]
+fn a_false_seal_in_a_live_log_refuses_no_write() {
+    let settings = Settings { retire_after: 4 * ASLEEP_FOR, ..brisk().settings };
+    tell(Plan { settings, ..brisk() }, false_seals_over_stored_segments);
+}
+
+#[test]
+fn a_false_seal_in_a_retired_log_refuses_no_write() {
+    tell(brisk(), false_seals_over_stored_segments);
+}
+
+#[test]
+fn a_standby_who_wakes_and_seals_a_swept_slot_does_not_gather() {
+    tell(brisk(), async |world| {
+        all_ready(world).await?;
+        let incumbent = gatherer(world);
+        let standby = world.compactors.iter().find(|it| it.name() != incumbent.name()).unwrap();
+
+        // The gatherer is silent just long enough for the standby to reach for its seal.
+        incumbent.freeze();
+        standby.freeze_at(false, Request::is_seal).await;
+        let last = world.newest_tide();
+        let slot = Key::Tide(last.term, last.tide + 1);
+        incumbent.thaw();
+        let is_swept =
+            || world.manifest().header.tide > last.tide && !world.objects().contains(&slot);
+        expect(world, secs(30), "the slot is filled and swept", is_swept).await?;
+
+        standby.thaw();
+        world.flows_within(secs(3)).await?;
+        assert!(world.objects().contains(&slot), "the false seal was never stored");
+        world.settle().await
+    });
+}
+
+#[test]
+fn a_joiner_who_sleeps_through_the_whole_life_of_its_log_asks_again() {
+    tell(brisk(), async |world| {
+        let [_, _, sydney] = regions(world);
+        let is_join = |request: &Request| matches!(request, Request::Put { key: Key::Join(_), .. });
+        sydney.freeze_at(true, is_join).await;
+        sleep(ASLEEP_FOR).await;
+        assert_eq!(world.tally().retired_logs, 1);
+        world.settle().await
+    });
+}
