@@ -3,7 +3,7 @@
 use tidemark_bucket::Key;
 use tidemark_bucket::format::Role;
 use tidemark_replica::{Hold, Pull};
-use tidemark_sim::{Node, Plan, Region, ReplicaPlan, Request, Workload, World};
+use tidemark_sim::{Node, Plan, Region, ReplicaPlan, Request, Workload};
 use tokio::time::sleep;
 
 use crate::{all_ready, expect, gatherer, key, regions, secs, set, tell};
