@@ -6,7 +6,8 @@ starts real processes, records all that clients send and get back while they fai
 record. To repeat it: `python3 -m audit --binary target/release/tidemark`.
 
 **Result: no saved write was lost and no answer was wrong.** The commit audited is `ce3dc33`, as a
-release build. No check failed at any point, so none has been changed after a failure.
+release build, and the default run was [repeated on `c0229b1`](#repeated-after-the-last-fixes). No
+check failed at any point, so none has been changed after a failure.
 
 ## The load and the faults
 
@@ -88,14 +89,27 @@ write from another site's page, and `repair` of a sound database. All did what i
 
 ## What it found
 
-Two things that the documents overstated. Both cost only time, and the documents now say so.
+Two things that the documents overstated. Both cost only time. The documents now say the first, and
+the second has been addressed.
 
 1. **Fresh is measured against the tides.** When two gatherers and a standby failed, the tides all but
    stood still for 9 s. A replica that started meanwhile answered `stale: false` without a write that
    had been saved 7 s before.
-2. **Killed replicas are not retired while gatherers keep changing.** With `--retire-after 60s` and 36
+2. **Killed replicas were not retired while gatherers keep changing.** With `--retire-after 60s` and 36
    gatherers in 200 s, the tidemark was still 70 at tide 1,949, and seven replicas had 43 live logs.
-   With 4 s it kept up. The wait seems to start anew with each gatherer.
+   With 4 s it kept up. The wait started anew with each gatherer. Since `c0229b1`, a new gatherer counts
+   the distance of a log's floor, at 50 ms a tide, as time already waited, and gives each log 5 s more.
+   So dead logs are retired unless every term is shorter than 5 s. That has a unit test. The 180 s run
+   that found the fault was not repeated for it.
+
+## Repeated after the last fixes
+
+The default command ran once on a release build of `c0229b1`, beside four torture runs. Every check
+held, the 240 single claims too, and all 51 doctored records were noticed. Seeds 1 to 3 saved 4,411
+writes, refused 6,076 and left 447 unknown, of which 211 appeared. There were 17,326 reads.
+
+This run does not show the fix above. Seed 3, with the default `--retire-after 60s`, ended with the
+tidemark at 75 and the tide at 881. At 50 ms a tide, that distance counts as only 40 s.
 
 ## Not covered
 

@@ -135,6 +135,22 @@ damaged a join that was already admitted, which could be gone before `verify` lo
 `failover` story once sent a write down an idle connection to the process that it had just killed.
 A second reader has [checked each change](changed-tests.md).
 
+## Repeated after the last fixes
+
+Four new seeds ran once each for 100 s, side by side, on a release build of c0229b1. None broke a
+promise. The slowest recovery from a storm took 3.7 s, and the slowest convergence 1.9 s.
+
+| Seed | Replicas | Latency | Saved | Refused | Unknown | Reads checked |
+|---|---|---|---|---|---|---|
+| 101 | 6 | standard | 6,851 | 8,637 | 415 | 15,048 |
+| 102 | 3 | tail | 8,325 | 5,168 | 295 | 19,905 |
+| 103 | 9 | standard | 9,360 | 1,163 | 123 | 19,282 |
+| 104 | 4 | none | 13,473 | 13,242 | 281 | 32,772 |
+
+Commit 56b6844, which [tightened three tests](changed-tests.md), was read by someone who did not write
+it. It only makes them stricter: no limit is longer than before, one assertion is new, and no workload
+or seed has changed.
+
 ## The ten-minute pause
 
 At default settings, on commit 77866fe, the Sydney replica was frozen with 31 writes unanswered, and
