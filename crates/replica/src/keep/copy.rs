@@ -15,7 +15,7 @@ use tidemark_bucket::{Bucket, Error, Folder, Key, Result};
 use tidemark_compactor::tree::Tree;
 use tokio::time::{Instant, sleep};
 
-use super::aids;
+use super::aids::Warming;
 use crate::Hold;
 use crate::layers::{Handle, Snapshot};
 use crate::state::Shared;
@@ -177,11 +177,12 @@ impl LocalCopy {
         let snapshot = Arc::new(snapshot);
         drop(previous);
         self.files.extend(snapshot.files().map(|file| (file.table().key, Arc::downgrade(file))));
-        aids::balance(shared.clone(), snapshot.clone()).await;
+        Warming::start(&shared, &snapshot).indexed().await;
         let installed = {
             let state = &mut *shared.lock();
             let installed = state.layers.install(snapshot, state.header.tide);
             state.layers.shed(shared.budget.tides);
+            shared.caches.keep_blocks_of(&state.layers.objects());
             installed
         };
         shared.announce();

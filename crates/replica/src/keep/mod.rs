@@ -16,11 +16,12 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::TryStreamExt;
+use tidemark_bucket::Result;
 use tidemark_bucket::format::Manifest;
 use tidemark_bucket::log::tides_after;
-use tidemark_bucket::{Result, Task};
 use tokio::time::{Instant, sleep, timeout};
 
+use self::aids::Warming;
 use self::copy::LocalCopy;
 use crate::Hold;
 use crate::layers::{Handle, Snapshot};
@@ -39,7 +40,7 @@ pub(crate) struct Keeper {
     held: Option<Arc<Manifest>>,
     /// The generation of the manifest that reads go to, if it is known.
     generation: Option<u64>,
-    warming: Option<Task<()>>,
+    warming: Option<Warming>,
     disk_rest: Duration,
     disk_rests_until: Instant,
 }
@@ -82,11 +83,14 @@ impl Keeper {
 
     /// With no compactor, tides pile up under one snapshot, and their aids must be rationed too.
     fn shed(&mut self) {
-        let layers = &mut self.shared.lock().layers;
-        layers.shed(self.shared.budget.tides);
-        if layers.has_released_tides() {
-            let balance = aids::balance(self.shared.clone(), layers.snapshot().clone());
-            self.warming = Some(self.shared.bucket.env().spawn(balance));
+        let (snapshot, piling_up) = {
+            let layers = &mut self.shared.lock().layers;
+            layers.shed(self.shared.budget.tides);
+            self.shared.caches.keep_blocks_of(&layers.objects());
+            (layers.snapshot().clone(), layers.has_released_tides())
+        };
+        if piling_up {
+            self.warming = Some(Warming::start(&self.shared, &snapshot));
         }
     }
 
@@ -129,14 +133,10 @@ impl Keeper {
         let shared = &self.shared;
         let previous = shared.lock().layers.snapshot().clone();
         let snapshot = Arc::new(Snapshot::in_bucket(manifest, &shared.caches, Some(&previous)));
-        let mut warming =
-            shared.bucket.env().spawn(aids::balance(shared.clone(), snapshot.clone()));
-        self.warming = None;
+        let warming = self.warming.insert(Warming::start(shared, &snapshot));
         // The first snapshot is in use already, and one that replaces a failed copy is urgent.
-        let eager = self.generation.is_none();
-        if eager || timeout(WARM_UP_FOR.min(shared.settings.keep / 4), &mut warming).await.is_err()
-        {
-            self.warming = Some(warming);
+        if self.generation.is_some() {
+            timeout(WARM_UP_FOR.min(shared.settings.keep / 4), warming.indexed()).await.ok();
         }
         let reached =
             |state: &mut crate::state::State| (state.header.tide >= snapshot.tide).then_some(());

@@ -5,6 +5,7 @@
 //! time that it is asked for.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::Arc;
@@ -95,6 +96,17 @@ impl Caches {
         if let Some(stored) = stored {
             self.disk_cache.insert(id, stored);
         }
+    }
+
+    /// Frees the blocks of all but `objects`. Most cached blocks are of tides and young runs, which
+    /// live for seconds, and would otherwise lie there until the cache was full of them.
+    pub fn keep_blocks_of(&self, objects: &BTreeSet<Key>) {
+        let MemoryCache { blocks, size, .. } = &mut *self.memory.lock();
+        blocks.retain(|(object, _), block| {
+            let keep = objects.contains(object);
+            *size -= if keep { 0 } else { block.memory() };
+            keep
+        });
     }
 
     /// Fetches part of `table` from the copy on disk or from the bucket.

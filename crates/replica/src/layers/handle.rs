@@ -75,12 +75,15 @@ impl Handle {
         self.held.lock().index.as_ref().map_or(guess, |index| index.memory())
     }
 
-    /// Drops the aids that are not `wanted`, and says whether any that are must still be loaded.
-    pub fn keep_only(&self, wanted: Parts) -> bool {
+    /// Drops the aids that are not `wanted`, and says which that are must still be loaded.
+    pub fn keep_only(&self, wanted: Parts) -> Parts {
         let mut held = self.held.lock();
         held.index.take_if(|_| !wanted.index);
         held.filter.take_if(|_| !wanted.filter);
-        wanted.index && held.index.is_none() || wanted.filter && held.filter.is_none()
+        Parts {
+            index: wanted.index && held.index.is_none(),
+            filter: wanted.filter && held.filter.is_none(),
+        }
     }
 
     /// Fetches the index, and with it the filter if that is wanted too.
@@ -103,6 +106,15 @@ impl Handle {
         held.index = Some(index.clone());
         held.filter = filter.or(held.filter.take());
         Ok(index)
+    }
+
+    /// Fetches the filter alone.
+    pub async fn load_filter(&self) -> Result<()> {
+        let (range, decode) =
+            (self.table.filter_range(), |bytes: Bytes| self.table.decode_filter(&bytes));
+        let filter = self.caches.fetch(&self.table, self.on_disk, range, decode).await?;
+        self.held.lock().filter = Some(filter);
+        Ok(())
     }
 
     /// False only if the table does not have `key`.

@@ -17,11 +17,12 @@ mod row_cache;
 mod snapshot;
 mod turnstile;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_bucket::table::KeyHash;
+use tidemark_bucket::Key;
+use tidemark_bucket::table::{KeyHash, Source};
 use tidemark_crdt::{Row, RowKey, TideNo};
 use tokio::time::Instant;
 
@@ -123,6 +124,12 @@ impl Layers {
         let first = self.tides.partition_point(|tide| tide.number <= after);
         let tides = self.tides.range(first..).map(|tide| (tide.number, &tide.handle));
         (after >= self.known_after).then_some(tides)
+    }
+
+    /// The objects that a read may need.
+    pub fn objects(&self) -> BTreeSet<Key> {
+        let View { snapshot, tides } = self.view();
+        snapshot.files().chain(&tides).map(|table| table.table().key).collect()
     }
 
     /// The layers as they are now, to read at leisure.
