@@ -139,6 +139,13 @@ impl Row {
         postcard::from_bytes(bytes).map_err(|_| Undecodable)
     }
 
+    /// Decodes the first of some rows that lie end to end, and moves `bytes` on past it.
+    pub fn decode_next(bytes: &mut &[u8]) -> Result<Self, Undecodable> {
+        let row;
+        (row, *bytes) = postcard::take_from_bytes(bytes).map_err(|_| Undecodable)?;
+        Ok(row)
+    }
+
     /// The tombstone of an encoded row, at a fraction of the cost of decoding it all.
     pub fn decode_tombstone(bytes: &[u8]) -> Result<Option<Tombstone>, Undecodable> {
         postcard::from_bytes(bytes).map_err(|_| Undecodable)

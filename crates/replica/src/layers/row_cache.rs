@@ -2,32 +2,43 @@
 //!
 //! A row is cached with its metadata, which the next tide may need, and also when it does not
 //! exist. It does not depend on any file, so it stays valid across compactions.
+//!
+//! The rows that everyone writes change in every tide, far more often than any one replica reads
+//! them. So a delta is only set aside when it comes, and the row is joined with a batch of them
+//! when it is next read.
 
 use std::sync::Arc;
 
 use hashlink::LinkedHashMap;
-use tidemark_crdt::{Row, RowKey, TideNo};
+use tidemark_crdt::{Row, RowKey, TideNo, Undecodable};
 
 /// The map's own memory for each row.
-const ENTRY_OVERHEAD: usize = 128;
+const ENTRY_OVERHEAD: usize = 152;
+/// The most bytes of deltas that a read may find waiting, which is some tens of microseconds' work.
+const MOST_WAITING: usize = 2048;
 
 pub(crate) struct RowCache {
     /// Least recently read first.
     rows: LinkedHashMap<RowKey, Entry>,
     size: usize,
     budget: usize,
+    /// That of some tide up to the last one applied.
+    tidemark: TideNo,
 }
 
 struct Entry {
     row: Arc<Row>,
-    size: usize,
-    /// The most that it can have grown since it was last weighed.
+    /// Encoded deltas still to be joined, end to end and oldest first.
+    waiting: Vec<u8>,
+    /// The row's memory when it was last weighed.
+    weight: usize,
+    /// The most that it can have grown since.
     growth: usize,
 }
 
 impl RowCache {
     pub fn new(budget: usize) -> Self {
-        Self { rows: LinkedHashMap::new(), size: 0, budget }
+        Self { rows: LinkedHashMap::new(), size: 0, budget, tidemark: 0 }
     }
 
     pub fn len(&self) -> usize {
@@ -39,48 +50,80 @@ impl RowCache {
     }
 
     pub fn get(&mut self, key: &RowKey) -> Option<Arc<Row>> {
-        self.rows.to_back(key).map(|entry| entry.row.clone())
+        let entry = self.rows.to_back(key)?;
+        if entry.waiting.is_empty() {
+            return Some(entry.row.clone());
+        }
+        self.settle(key.as_bytes())
     }
 
     /// `row` must be the state at the end of the last tide applied.
     pub fn insert(&mut self, key: RowKey, row: Arc<Row>) {
-        let size = weigh(key.as_bytes(), &row);
-        if size > self.budget {
+        let weight = weigh(key.as_bytes(), &row);
+        if weight > self.budget {
             return;
         }
-        self.size += size;
-        self.size -=
-            self.rows.insert(key, Entry { row, size, growth: 0 }).map_or(0, |old| old.size);
+        let entry = Entry { row, waiting: Vec::new(), weight, growth: 0 };
+        self.size += entry.size();
+        self.size -= self.rows.insert(key, entry).map_or(0, |old| old.size());
         self.evict();
     }
 
-    /// Joins a tide's encoded `delta` onto the row `key`, if that is cached. `tidemark` may be that
-    /// of any tide up to this one.
+    /// Puts a tide's encoded `delta` on top of the row `key`, if that is cached. `tidemark` may be
+    /// that of any tide up to this one.
     pub fn update(&mut self, key: &[u8], delta: &[u8], tidemark: TideNo) {
+        self.tidemark = tidemark;
         let Some(entry) = self.rows.get_mut(key) else { return };
-        let Ok(decoded) = Row::decode(delta) else {
-            self.size -= self.rows.remove(key).map_or(0, |entry| entry.size);
-            return;
-        };
-        let row = Arc::make_mut(&mut entry.row);
-        row.join(decoded, 0);
-        // Trimming and weighing visit the whole row, so a huge one gets them only now and then.
-        entry.growth += 8 * delta.len();
-        if entry.growth > entry.size / 2 {
-            row.trim(tidemark, true);
-            let size = weigh(key, row);
-            self.size = self.size + size - std::mem::replace(&mut entry.size, size);
-            entry.growth = 0;
-            self.evict();
+        self.size -= entry.size();
+        entry.waiting.extend_from_slice(delta);
+        self.size += entry.size();
+        if entry.waiting.len() > MOST_WAITING {
+            self.settle(key);
         }
+        self.evict();
+    }
+
+    /// Joins the row `key` with its waiting deltas, or forgets it if they cannot be decoded.
+    fn settle(&mut self, key: &[u8]) -> Option<Arc<Row>> {
+        let entry = self.rows.get_mut(key)?;
+        self.size -= entry.size();
+        if entry.settle(key, self.tidemark).is_err() {
+            self.rows.remove(key);
+            return None;
+        }
+        self.size += entry.size();
+        let row = entry.row.clone();
+        self.evict();
+        Some(row)
     }
 
     fn evict(&mut self) {
         while self.size > self.budget
             && let Some((_, coldest)) = self.rows.pop_front()
         {
-            self.size -= coldest.size;
+            self.size -= coldest.size();
         }
+    }
+}
+
+impl Entry {
+    fn size(&self) -> usize {
+        self.weight + self.waiting.capacity()
+    }
+
+    fn settle(&mut self, key: &[u8], tidemark: TideNo) -> Result<(), Undecodable> {
+        let (row, waiting) = (Arc::make_mut(&mut self.row), std::mem::take(&mut self.waiting));
+        let mut rest = &waiting[..];
+        while !rest.is_empty() {
+            row.join(Row::decode_next(&mut rest)?, 0);
+        }
+        // Trimming and weighing visit the whole row, so a huge one gets them only now and then.
+        self.growth += 8 * waiting.len();
+        if self.growth > self.weight / 2 {
+            row.trim(tidemark, true);
+            (self.weight, self.growth) = (weigh(key, row), 0);
+        }
+        Ok(())
     }
 }
 
