@@ -27,11 +27,7 @@ pub(crate) fn follower(shared: &Shared) -> Follower {
 
 pub(crate) async fn pull_for_ever(shared: Arc<Shared>, mut follower: Follower) {
     let progress = follower.progress();
-    let place = (shared.bucket.env().random() % 1000) as f64 / 1000.0;
     loop {
-        let (near, far) = (70.0, 0.0);
-        let room = if shared.bucket.distance() < Duration::from_millis(220) { near } else { far };
-        follower.stagger(Duration::from_secs_f64(place * room / 1000.0));
         match follower.next().await {
             Step::Tide(tide) => apply(&shared, tide),
             Step::Leap(manifest) => leap(&shared, &manifest),

@@ -113,11 +113,6 @@ impl Follower {
         self.progress.subscribe()
     }
 
-    /// Fetches the tides of a steady log `by` later than it might, until the term ends.
-    pub fn stagger(&mut self, by: Duration) {
-        self.tail.stagger(by);
-    }
-
     /// Waits for the next step. Safe to cancel.
     pub async fn next(&mut self) -> Step {
         loop {

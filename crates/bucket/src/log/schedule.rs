@@ -91,8 +91,6 @@ pub(super) struct Schedule {
     /// The slots found since a probe or a scout last found nothing.
     unmissed: u64,
     lookout_wanted: bool,
-    /// How much later than it might each probe goes.
-    pub stagger: Ms,
     offset: Offset,
     slots: BTreeMap<u64, Asked>,
     window: u64,
@@ -114,7 +112,6 @@ impl Schedule {
             last_found: Ms::NEG_INFINITY,
             unmissed: 0,
             lookout_wanted: false,
-            stagger: 0.0,
             offset: Offset::new(match probing {
                 Probing::Creeping => Steps::RARELY_MISS,
                 Probing::Scouted => Steps::MEDIAN,
@@ -194,9 +191,7 @@ impl Schedule {
 
     fn margin(&self) -> Ms {
         match (self.probing, self.pulse) {
-            (Probing::Scouted, Some(pulse)) => {
-                Ms::from(pulse.spread_ms) + SCOUTED_MARGIN + self.stagger
-            }
+            (Probing::Scouted, Some(pulse)) => Ms::from(pulse.spread_ms) + SCOUTED_MARGIN,
             _ => 0.0,
         }
     }

@@ -92,11 +92,6 @@ impl<T: Entry> Tail<T> {
         Self { turns: Some(turns), ..self }
     }
 
-    /// Has each timed probe go `by` later than it might.
-    pub fn stagger(&mut self, by: Duration) {
-        self.schedule.stagger = by.as_secs_f64() * 1000.0;
-    }
-
     /// The first slot not yet returned.
     pub fn head(&self) -> u64 {
         self.schedule.head()
