@@ -48,7 +48,7 @@ pub(crate) async fn pull_for_ever(shared: Arc<Shared>, mut follower: Follower) {
 
 fn apply(shared: &Shared, tide: Tide) {
     let blocks = tide.rows.as_ref().map_or(Ok(Vec::new()), |rows| rows.decode_all());
-    let handle = tide.rows.map(|rows| Handle::of_tide(rows, &shared.caches));
+    let handle = tide.rows.clone().map(|rows| Handle::of_tide(rows, &shared.caches));
 
     let mut state = shared.lock();
     if let Some(handle) = handle
@@ -57,7 +57,7 @@ fn apply(shared: &Shared, tide: Tide) {
         state.layers.shed(shared.budget.tides);
     }
     if let Some(own) = &mut state.own {
-        own.note_landed(&tide.header);
+        own.hear(&tide);
     }
     match blocks {
         Ok(blocks) => blocks.iter().for_each(|block| apply_block(&mut state, block)),

@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use tidemark_bucket::format::{Header, Pulse, Segment, Slot, Tide};
+use tidemark_bucket::format::{Header, Pulse, Segment, Slot, Tide, Timing};
 use tidemark_bucket::log::read_slot;
 use tidemark_bucket::{Bucket, Error as BucketError, Key};
 use tidemark_crdt::{LogId, Position, Row, RowKey, TideNo, Write, gather};
@@ -31,9 +31,9 @@ pub(super) async fn rebuild(
     damaged: &[u8],
 ) -> Result<OrWhyNot<Bytes>> {
     let key = walk.end();
-    if let Ok((header, pulse)) = Tide::decode_header(key, damaged) {
+    if let Ok((header, timing)) = Tide::decode_header(key, damaged) {
         let logs = read_between(bucket, &walk.head, &header).await?;
-        return Ok(logs.and_then(|logs| from_header(&header, pulse, damaged, &logs)));
+        return Ok(logs.and_then(|logs| from_header(&header, &timing, damaged, &logs)));
     }
     let Some(next) = next_tide(bucket, walk).await? else {
         return Ok(Err("its header is lost, and no readable tide after it shows what it held"));
@@ -94,8 +94,13 @@ fn orders<'a>(
 }
 
 /// Gathers `logs` again, in the order that comes closest to the `damaged` bytes.
-fn from_header(header: &Header, pulse: Pulse, damaged: &[u8], logs: &[Stretch]) -> OrWhyNot<Bytes> {
-    let encode = |writes| Tide::encode(header, pulse, gather(header.tide, writes));
+fn from_header(
+    header: &Header,
+    timing: &Timing,
+    damaged: &[u8],
+    logs: &[Stretch],
+) -> OrWhyNot<Bytes> {
+    let encode = |writes| Tide::encode(header, timing.clone(), gather(header.tide, writes));
     let likeness = |bytes: &Bytes| bytes.iter().zip(damaged).filter(|(a, b)| a == b).count();
     let whole = logs.iter().map(|stretch| (stretch.log, &stretch.segments[..]));
     let closest = orders(whole).map(encode).max_by_key(likeness);

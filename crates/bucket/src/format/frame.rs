@@ -70,21 +70,37 @@ pub(crate) fn unwrap(key: Key, kind: Kind, bytes: &[u8]) -> Result<&[u8]> {
 
 /// An envelope around `value`, compressed.
 pub(crate) fn pack(key: Key, kind: Kind, value: &impl Serialize) -> Bytes {
+    pack_with_hints(key, kind, value, &[])
+}
+
+/// As [`pack`], with bytes after the value that a reader is free to ignore.
+pub(crate) fn pack_with_hints(key: Key, kind: Kind, value: &impl Serialize, hints: &[u8]) -> Bytes {
+    let mut plain = postcard::to_stdvec(value).expect("a vector takes any bytes");
+    plain.extend_from_slice(hints);
     let mut payload = Vec::new();
-    compress(&postcard::to_stdvec(value).expect("a vector takes any bytes"), 1, &mut payload);
+    compress(&plain, 1, &mut payload);
     wrap(key, kind, &payload).into()
 }
 
-/// The value at the start of `bytes`, and the length of its envelope.
+/// What was packed into an envelope.
+pub(crate) struct Unpacked<T> {
+    pub value: T,
+    pub hints: Vec<u8>,
+    /// The length of the envelope.
+    pub length: usize,
+}
+
+/// Opens the envelope at the start of `bytes`.
 pub(crate) fn unpack<T: DeserializeOwned>(
     key: Key,
     kind: Kind,
     bytes: &[u8],
-) -> Result<(T, usize)> {
+) -> Result<Unpacked<T>> {
     let payload = unwrap(key, kind, bytes)?;
     let plain = inflate(payload).map_err(|why| Error::corrupt(key, why))?;
-    let value = postcard::from_bytes(&plain).map_err(|why| Error::corrupt(key, why))?;
-    Ok((value, payload.len() + OVERHEAD))
+    let (value, hints) =
+        postcard::take_from_bytes(&plain).map_err(|why| Error::corrupt(key, why))?;
+    Ok(Unpacked { value, hints: hints.into(), length: payload.len() + OVERHEAD })
 }
 
 pub(crate) fn checksum(bytes: &[u8], salt: u32) -> u32 {

@@ -114,7 +114,7 @@ impl Manifest {
 
     /// Checks and decodes the object.
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        Ok(frame::unpack(Key::Manifest, Kind::Manifest, bytes)?.0)
+        Ok(frame::unpack(Key::Manifest, Kind::Manifest, bytes)?.value)
     }
 }
 

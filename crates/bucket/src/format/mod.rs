@@ -15,4 +15,4 @@ pub use header::{Gatherer, Header, Owner, Role};
 pub use manifest::{File, Manifest, Run, Settings};
 pub use segment::{Join, Segment};
 pub use slot::{Entry, Pulse, Seal, Slot};
-pub use tide::Tide;
+pub use tide::{Tide, Timing};

@@ -33,7 +33,7 @@ impl Segment {
 
 impl Entry for Segment {
     fn decode(key: Key, bytes: Bytes) -> Result<Self> {
-        let (segment, _): (Self, _) = frame::unpack(key, Kind::Segment, &bytes)?;
+        let segment: Self = frame::unpack(key, Kind::Segment, &bytes)?.value;
         // No table can hold such a key, so it would bring down one gatherer after another.
         let fits = |op: &Op| (1..=LONGEST_KEY).contains(&op.row.as_bytes().len());
         if !segment.writes.iter().flat_map(|write| &write.ops).all(fits) {
@@ -64,6 +64,6 @@ impl Join {
 
     /// Checks and decodes the object stored under `nonce`.
     pub fn decode(nonce: Nonce, bytes: &[u8]) -> Result<Self> {
-        Ok(frame::unpack(Key::Join(nonce), Kind::Join, bytes)?.0)
+        Ok(frame::unpack(Key::Join(nonce), Kind::Join, bytes)?.value)
     }
 }

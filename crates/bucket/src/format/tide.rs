@@ -1,11 +1,12 @@
 //! Tides: a header in an envelope, and then a table of rows.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_crdt::{Row, RowKey};
+use tidemark_crdt::{LogId, Row, RowKey};
 
-use super::frame::{self, Kind};
+use super::frame::{self, Kind, Unpacked};
 use super::{Entry, Header, Pulse};
 use crate::table::{Resident, Table, TableMeta, TableOptions, TableWriter};
 use crate::{Error, Key, Result};
@@ -19,43 +20,77 @@ pub struct Tide {
     /// Where the database stands after it.
     pub header: Arc<Header>,
     /// When it was sent.
-    pub pulse: Pulse,
+    pub timing: Timing,
     /// Its rows, unless it is empty.
     pub rows: Option<Arc<Resident>>,
+}
+
+/// The part of a tide that only ever affects when others send their requests.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Timing {
+    /// When it was sent.
+    pub pulse: Pulse,
+    /// For each live log in order, the milliseconds of [`Tide::wait_of`] plus one, or else 0.
+    waits: Vec<u8>,
+}
+
+impl Timing {
+    /// For the tide with `header`. See [`Tide::wait_of`].
+    pub fn new(pulse: Pulse, header: &Header, wait_of: impl Fn(LogId) -> Option<Duration>) -> Self {
+        let byte = |wait: Duration| u8::try_from(wait.as_millis() + 1).ok();
+        let logs = header.vector.logs.keys();
+        Self { pulse, waits: logs.map(|&log| wait_of(log).and_then(byte).unwrap_or(0)).collect() }
+    }
+}
+
+impl From<Pulse> for Timing {
+    fn from(pulse: Pulse) -> Self {
+        Self { pulse, waits: Vec::new() }
+    }
 }
 
 impl Tide {
     /// The object to store in `header`'s slot. `rows` must come in key order.
     pub fn encode<'a>(
         header: &Header,
-        pulse: Pulse,
+        timing: impl Into<Timing>,
         rows: impl Iterator<Item = (&'a RowKey, Row)>,
     ) -> Bytes {
+        let Timing { pulse, waits } = timing.into();
         let key = Key::Tide(header.term, header.tide);
         let mut writer = TableWriter::new(key, TableOptions::TIDE);
         rows.for_each(|(key, row)| writer.push(key.as_bytes(), &row));
         let (meta, body) = writer.finish().unzip();
         let body = body.unwrap_or_default();
         let front: Front<_> = (header, pulse, meta.map(|meta| (meta, frame::checksum(&body, 0))));
-        [&frame::pack(key, Kind::Tide, &front)[..], &body].concat().into()
+        [&frame::pack_with_hints(key, Kind::Tide, &front, &waits)[..], &body].concat().into()
     }
 
     /// The header alone, which has its own checksum and can outlive damage to the rows.
-    pub fn decode_header(key: Key, bytes: &[u8]) -> Result<(Header, Pulse)> {
-        let ((header, pulse, _), _) = frame::unpack::<Front<_>>(key, Kind::Tide, bytes)?;
-        Ok((header, pulse))
+    pub fn decode_header(key: Key, bytes: &[u8]) -> Result<(Header, Timing)> {
+        let Unpacked { value: (header, pulse, _), hints: waits, .. } =
+            frame::unpack::<Front<_>>(key, Kind::Tide, bytes)?;
+        Ok((header, Timing { pulse, waits }))
     }
 
     /// The description of the rows, if there are any. It lies beside the header.
     pub fn decode_meta(key: Key, bytes: &[u8]) -> Result<Option<TableMeta>> {
-        let ((.., table), _) = frame::unpack::<Front<Header>>(key, Kind::Tide, bytes)?;
+        let (.., table) = frame::unpack::<Front<Header>>(key, Kind::Tide, bytes)?.value;
         Ok(table.map(|(meta, _)| meta))
+    }
+
+    /// How long the last segment of `log` lay with the gatherer before this tide's beat. It is told
+    /// only of a segment that is new in this tide, from a steady log.
+    pub fn wait_of(&self, log: LogId) -> Option<Duration> {
+        let mut waits = self.header.vector.logs.keys().zip(&self.timing.waits);
+        let (_, byte) = waits.find(|&(&other, _)| other == log)?;
+        Some(Duration::from_millis(byte.checked_sub(1)?.into()))
     }
 }
 
 impl Entry for Tide {
     fn decode(key: Key, bytes: Bytes) -> Result<Self> {
-        let ((header, pulse, table), offset) =
+        let Unpacked { value: (header, pulse, table), hints: waits, length: offset } =
             frame::unpack::<Front<Header>>(key, Kind::Tide, &bytes)?;
         if key != Key::Tide(header.term, header.tide) {
             return Err(Error::corrupt(key, "its header names another tide"));
@@ -67,10 +102,14 @@ impl Entry for Tide {
             Some((meta, _)) => Some(Resident::new(Table::new(key, offset as u64, meta), bytes)?),
             None => None,
         };
-        Ok(Self { header: Arc::new(header), pulse, rows: rows.map(Arc::new) })
+        Ok(Self {
+            header: Arc::new(header),
+            timing: Timing { pulse, waits },
+            rows: rows.map(Arc::new),
+        })
     }
 
     fn pulse(&self) -> Pulse {
-        self.pulse
+        self.timing.pulse
     }
 }

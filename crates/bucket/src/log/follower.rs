@@ -142,7 +142,7 @@ impl Follower {
                 if self.vouched_at.is_none() && self.check.is_none() {
                     self.tail.hurry();
                 }
-                self.move_to(tide.header.clone(), tide.pulse.steady, newest_until);
+                self.move_to(tide.header.clone(), tide.timing.pulse.steady, newest_until);
                 if newest_until.is_some_and(|until| until.elapsed() > self.catch_up.longest_replay)
                 {
                     let worthwhile = tide.header.tide + 4 * self.catch_up.window;

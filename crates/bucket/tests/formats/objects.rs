@@ -3,7 +3,7 @@
 use std::fmt::Write;
 
 use bytes::Bytes;
-use tidemark_bucket::format::{File, Join, Manifest, Segment, Slot, Tide};
+use tidemark_bucket::format::{File, Join, Manifest, Segment, Slot, Tide, Timing};
 use tidemark_bucket::table::{KeyHash, Resident, Source};
 use tidemark_bucket::{Error, Key, Result};
 use tidemark_crdt::{Row, RowKey, gather};
@@ -46,7 +46,7 @@ pub fn read_with(manifest: &[u8], key: Key, bytes: &[u8]) -> Result<String> {
         }
         Key::Tide(..) => match Slot::<Tide>::decode(key, bytes)? {
             Slot::Sealed(seal) => format!("{seal:?}"),
-            Slot::Filled(Tide { header, pulse, rows }) => {
+            Slot::Filled(Tide { header, timing: Timing { pulse, .. }, rows }) => {
                 format!("{header:?} {pulse:?} {:?}", rows.as_deref().map(read_table).transpose()?)
             }
         },

@@ -17,7 +17,8 @@ const SEAL_EVERY: Duration = Duration::from_millis(500);
 
 /// What a reader has found, in the order in which it did.
 pub(super) enum Report {
-    Segment(Segment),
+    /// A segment, and when it came.
+    Segment(Segment, Instant),
     /// All that the log held when this tide was cut has been reported.
     ReadToEnd(TideNo),
     Sealed,
@@ -84,7 +85,9 @@ async fn read(
             found = tail.next() => found,
         };
         match found {
-            Found::Entry(segment, _) => reports.send(Report::Segment(segment)).await.ok()?,
+            Found::Entry(segment, _) => {
+                reports.send(Report::Segment(segment, Instant::now())).await.ok()?
+            }
             // If this seal is false, a later gatherer has passed us, and no tide of ours counts.
             Found::Seal(_) => return reports.send(Report::Sealed).await.ok(),
             Found::Nothing(asked) => {

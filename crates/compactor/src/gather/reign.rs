@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
-use tidemark_bucket::format::{Role, Tide};
+use tidemark_bucket::format::{Role, Tide, Timing};
 use tidemark_bucket::log::{Holder, Progress, fill};
 use tidemark_bucket::{Key, Nonce, Task};
 use tidemark_crdt::{LogId, Op, TideNo, Write, gather};
@@ -50,6 +50,15 @@ pub(super) struct Reign<'a> {
     last_stored: Instant,
     copies: VecDeque<(Key, Bytes)>,
     mending: Option<(Instant, Task<()>)>,
+}
+
+/// What the readers have found since the last beat.
+#[derive(Default)]
+struct Haul {
+    writes: Vec<(LogId, Arc<Write>)>,
+    /// When the last segment of each steady log came.
+    arrivals: BTreeMap<LogId, Instant>,
+    any_log_ended: bool,
 }
 
 impl<'a> Reign<'a> {
@@ -133,10 +142,11 @@ impl<'a> Reign<'a> {
             return;
         }
         let admitted = self.admit();
-        let (writes, retired) = self.collect();
-        let news = admitted || retired || !writes.is_empty() || self.ledger.is_awaited();
+        let haul = self.collect();
+        let news =
+            admitted || haul.any_log_ended || !haul.writes.is_empty() || self.ledger.is_awaited();
         if news || self.rhythm.owes_tide(beat) {
-            self.cut(beat, &writes);
+            self.cut(beat, &haul);
         }
         if let Some(after) = self.ledger.begin_drain() {
             self.readers.values().for_each(|reader| reader.drain(after));
@@ -158,9 +168,9 @@ impl<'a> Reign<'a> {
         self.readers.len() > before
     }
 
-    /// Takes what the readers have found. Returns the writes, and whether any log ended.
-    fn collect(&mut self) -> (Vec<(LogId, Arc<Write>)>, bool) {
-        let (mut writes, mut size, mut retired) = (Vec::new(), 0, false);
+    /// Takes what the readers have found.
+    fn collect(&mut self) -> Haul {
+        let (mut haul, mut size) = (Haul::default(), 0);
         let mut logs: Vec<_> = self.readers.keys().copied().collect();
         let turn = logs.partition_point(|&log| log < self.first_served);
         logs.rotate_left(turn);
@@ -170,18 +180,22 @@ impl<'a> Reign<'a> {
             {
                 self.first_served = log + 1;
                 match report {
-                    Report::Segment(segment) => {
+                    Report::Segment(segment, arrived) => {
                         self.ledger.include(log, &segment);
+                        match segment.pulse.steady {
+                            true => haul.arrivals.insert(log, arrived),
+                            false => haul.arrivals.remove(&log),
+                        };
                         size +=
                             segment.writes.iter().flat_map(|w| &w.ops).map(Op::size).sum::<usize>();
-                        writes.extend(segment.writes.into_iter().map(|write| (log, write)));
+                        haul.writes.extend(segment.writes.into_iter().map(|write| (log, write)));
                     }
                     Report::ReadToEnd(after) => self.ledger.read_to_end(log, after),
                     Report::Sealed => {
                         tracing::info!(log, "retiring a log");
                         self.ledger.retire(log);
                         self.readers.remove(&log);
-                        retired = true;
+                        haul.any_log_ended = true;
                     }
                 }
             }
@@ -190,14 +204,15 @@ impl<'a> Reign<'a> {
                 reader.set_sealing(self.ledger.is_overdue(log, retire_after));
             }
         }
-        (writes, retired)
+        haul
     }
 
-    fn cut(&mut self, beat: Instant, writes: &[(LogId, Arc<Write>)]) {
+    fn cut(&mut self, beat: Instant, Haul { writes, arrivals, .. }: &Haul) {
         let header = self.ledger.cut();
         let pulse = self.rhythm.pulse(beat, !writes.is_empty());
+        let timing = Timing::new(pulse, &header, |log| Some(beat - *arrivals.get(&log)?));
         let rows = gather(header.tide, writes.iter().map(|(log, write)| (*log, &**write)));
-        let (key, bytes) = (Key::Tide(self.term, header.tide), Tide::encode(&header, pulse, rows));
+        let (key, bytes) = (Key::Tide(self.term, header.tide), Tide::encode(&header, timing, rows));
         metrics::counter!("tidemark_tides_total").increment(1);
         metrics::counter!("tidemark_gathered_writes_total").increment(writes.len() as u64);
         metrics::gauge!("tidemark_tide_spread_seconds").set(f64::from(pulse.spread_ms) / 1000.0);

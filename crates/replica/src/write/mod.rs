@@ -9,6 +9,7 @@
 //! and one whose log ends is failed rather than moved to the next log: with a fresh stamp it would
 //! have "seen" deletes made since its client sent it, and would bring their rows back.
 
+mod cadence;
 mod overlay;
 mod own_log;
 mod push;

@@ -7,14 +7,16 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_bucket::format::{Header, Pulse, Segment};
+use tidemark_bucket::format::{Header, Pulse, Segment, Tide};
 use tidemark_bucket::table::KeyRange;
 use tidemark_crdt::{Batch, Change, LogId, Op, Position, RowKey, Seq, TideNo, Tombstone, Write};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use super::cadence::Echo;
 use super::overlay::{Overlay, OwnOp};
 use crate::health::CAUGHT_UP;
 
@@ -70,6 +72,7 @@ pub(crate) struct OwnLog {
     covered_memory: usize,
     /// The remembered writes that were already reported as overruled.
     overruled: Vec<(Seq, Arc<Write>)>,
+    echo: Option<Echo>,
 }
 
 impl OwnLog {
@@ -87,6 +90,7 @@ impl OwnLog {
             uncovered_memory: 0,
             covered_memory: 0,
             overruled: Vec::new(),
+            echo: None,
         }
     }
 
@@ -174,8 +178,22 @@ impl OwnLog {
         self.has_saved(position).then_some((position, sent, bytes))
     }
 
+    /// Notes what `tide` says of this log. Its rows must not have been looked at yet.
+    pub fn hear(&mut self, tide: &Tide) {
+        self.note_landed(&tide.header);
+        if let Some(waited) = tide.wait_of(self.id) {
+            let tide_gap = Duration::from_millis(tide.timing.pulse.gap_ms.into());
+            self.echo = Some(Echo { seq: self.covered, waited, tide_gap });
+        }
+    }
+
+    /// What the tides have last said of how its segments are timed, if that is news.
+    pub(super) fn take_echo(&mut self) -> Option<Echo> {
+        self.echo.take()
+    }
+
     /// Notes which segments are in the tide with `header`, or before it.
-    pub fn note_landed(&mut self, header: &Header) {
+    fn note_landed(&mut self, header: &Header) {
         let Some(&covered) = header.vector.logs.get(&self.id) else { return };
         // A tide can overtake the answer to a PUT, and is just as good a proof.
         self.acknowledge(covered);
@@ -191,6 +209,7 @@ impl OwnLog {
 
     /// Stops showing what `header` covers, and forgets what no delete can still be concurrent with.
     pub fn on_tide(&mut self, header: &Header) {
+        // After a leap, there was no tide to hear it from.
         self.note_landed(header);
         while let Some(segment) = self.segments.pop_front_if(|segment| {
             segment

@@ -6,25 +6,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::{FuturesOrdered, FuturesUnordered};
 use futures::{FutureExt, Stream, StreamExt, stream};
-use tidemark_bucket::format::{Join, Pulse, Seal};
+use tidemark_bucket::format::{Join, Seal};
 use tidemark_bucket::log::{Holder, fill};
 use tidemark_bucket::{Bucket, Folder, Key, Nonce, Result};
 use tidemark_crdt::{LogId, Position, TideNo};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::OwnLog;
+use super::cadence::Cadence;
 use crate::health::CAUGHT_UP;
 use crate::state::Shared;
 
-/// PUTs are most of the bill. They are best spent far from the bucket, since the writes from there
-/// are the last to be seen, while a near replica has time in hand.
-const NEAR_PUSH_GAP: Duration = Duration::from_millis(110);
-const FAR_PUSH_GAP: Duration = Duration::from_millis(70);
-const FAR: Duration = Duration::from_millis(220);
 /// Segments being stored at once.
 const PIPELINE: usize = 32;
-/// After this many segments with no pause between them, the log calls itself steady.
-const STEADY_AFTER: u32 = 5;
 const REPEAT_JOIN_EVERY: Duration = Duration::from_secs(2);
 /// A saved segment that no tide has covered after this long is checked for damage.
 const SUSPECT_AFTER: Duration = Duration::from_secs(2);
@@ -90,10 +84,7 @@ async fn join(shared: &Shared) -> Option<(LogId, Nonce)> {
 /// Pushes the segments of one log.
 struct Pusher<'a> {
     shared: &'a Shared,
-    gap: Duration,
-    origin: Instant,
-    last_push: Option<Instant>,
-    back_to_back: u32,
+    cadence: Cadence,
     /// When an idle log next pushes an empty segment, to raise its floor from `floor`.
     heartbeat: Instant,
     floor: TideNo,
@@ -101,14 +92,8 @@ struct Pusher<'a> {
 
 impl<'a> Pusher<'a> {
     fn new(shared: &'a Shared) -> Self {
-        let (gap, origin) = (Self::gap(shared), Instant::now());
-        let heartbeat = origin + Self::heartbeat_every(shared);
-        Self { shared, gap, origin, last_push: None, back_to_back: 0, heartbeat, floor: 0 }
-    }
-
-    fn gap(shared: &Shared) -> Duration {
-        let usual = if shared.bucket.distance() < FAR { NEAR_PUSH_GAP } else { FAR_PUSH_GAP };
-        shared.config.push_gap.unwrap_or(usual)
+        let heartbeat = Instant::now() + Self::heartbeat_every(shared);
+        Self { shared, cadence: Cadence::new(shared.config.push_gap), heartbeat, floor: 0 }
     }
 
     fn heartbeat_every(shared: &Shared) -> Duration {
@@ -129,7 +114,7 @@ impl<'a> Pusher<'a> {
             if closing && !unsent && storing.is_empty() {
                 return seal_own_log(shared).await;
             }
-            let earliest = self.last_push.map_or(self.origin, |last| last + self.gap);
+            let earliest = self.cadence.earliest();
             let due = if unsent { earliest } else { earliest.max(self.heartbeat) };
             let may_push = storing.len() < PIPELINE;
             tokio::select! {
@@ -142,7 +127,7 @@ impl<'a> Pusher<'a> {
                 }
                 // A timer would round a push that is already due up to the next millisecond.
                 () = async { if due > Instant::now() { sleep_until(due).await } }, if may_push => {
-                    if let Some((position, bytes)) = self.cut(due) {
+                    if let Some((position, bytes)) = self.cut() {
                         let store = fill(bucket, Key::Segment(position), bytes);
                         storing.push_back(store.map(move |holder| (position, holder)));
                     }
@@ -153,7 +138,7 @@ impl<'a> Pusher<'a> {
         }
     }
 
-    fn cut(&mut self, due: Instant) -> Option<(Position, Bytes)> {
+    fn cut(&mut self) -> Option<(Position, Bytes)> {
         let now = Instant::now();
         let mut state = self.shared.lock();
         let floor = state.header.tide;
@@ -162,18 +147,12 @@ impl<'a> Pusher<'a> {
         if !own.has_unsent() && floor == self.floor {
             return None;
         }
-        // Pushes that follow one another keep to an exact beat, for the gatherer to time its probes by.
-        let on_the_beat = own.has_unsent() && self.last_push.is_some() && now - due < self.gap / 10;
-        let at = if on_the_beat { due } else { now };
-        self.back_to_back = if on_the_beat { self.back_to_back + 1 } else { self.back_to_back / 2 };
-        self.back_to_back = self.back_to_back.min(2 * STEADY_AFTER);
-        (self.last_push, self.floor, self.gap) = (Some(at), floor, Self::gap(self.shared));
-        let pulse = Pulse {
-            at_ms: (at - self.origin).as_millis() as u64,
-            gap_ms: self.gap.as_millis().try_into().unwrap_or(u16::MAX),
-            steady: self.back_to_back >= STEADY_AFTER,
-            spread_ms: 0,
-        };
+        self.floor = floor;
+        if let Some(echo) = own.take_echo() {
+            self.cadence.hear(echo);
+        }
+        let (seq, distance) = (own.next_position().seq, self.shared.bucket.distance());
+        let pulse = self.cadence.push(seq, now, own.has_unsent(), distance);
         Some(own.cut(floor, pulse))
     }
 }
