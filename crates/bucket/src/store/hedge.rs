@@ -1,7 +1,7 @@
 //! Retries, hedges and timeouts.
 //!
 //! A write is visible only when the slowest of hundreds of requests has returned, so a request that
-//! takes a third longer than usual gets a twin, and the first answer wins. Twins come out of a
+//! is slower than its kind usually are gets a twin, and the first answer wins. Twins come out of a
 //! budget, because a store that is slow for everyone is not helped by twice the load, and because
 //! the loser of each race takes its connection with it.
 
@@ -22,6 +22,10 @@ const PATIENCE: Duration = Duration::from_secs(4);
 /// Requests that were sent into a black hole stay lost after it has closed, so a twin that is
 /// silent for this long gives way to a fresh one.
 const REPLACE_TWIN_EVERY: Duration = Duration::from_millis(700);
+/// A request is slow once it is later than the median by so many times the scatter, and 10 ms.
+const SCATTERS_UNTIL_SLOW: f64 = 3.0;
+const WIDEST_SCATTER: f64 = 0.1;
+const SCATTER_STEP: f64 = 0.001;
 const LARGEST_HEDGED: usize = 4 << 20;
 /// Each request earns this share of a twin. So many can be saved up, or what a second has earned.
 const TWINS_EARNED: f64 = 0.04;
@@ -42,6 +46,8 @@ pub(super) struct Lane {
 #[derive(Default)]
 struct State {
     median: Option<Duration>,
+    /// Nine answers in ten take no more than this share longer than the median.
+    scatter: f64,
     quickest: Option<Duration>,
     twins_left: f64,
     last_twin: Option<Instant>,
@@ -60,7 +66,11 @@ impl Lane {
             twins: metrics::counter!("tidemark_store_hedges_total", "kind" => kind),
             failures: metrics::counter!("tidemark_store_failures_total", "kind" => kind),
             hedged: true,
-            state: Mutex::new(State { twins_left: TWINS_SAVED, ..State::default() }),
+            state: Mutex::new(State {
+                twins_left: TWINS_SAVED,
+                scatter: WIDEST_SCATTER,
+                ..State::default()
+            }),
         }
     }
 
@@ -122,8 +132,7 @@ impl Lane {
             self.count_requests(1);
             within(size, attempt()).await?.inspect(|_| self.answered(sent))
         };
-        let slow =
-            self.usual_time().mul_f64(1.3) + Duration::from_millis(10 + size as u64 / 50_000);
+        let slow = self.slow_after(size);
         let began = Instant::now();
         let (mut original, mut twin) = (pin!(timed().fuse()), pin!(Fuse::terminated()));
         let (mut failures, mut next) = (0, began + slow);
@@ -156,12 +165,22 @@ impl Lane {
         }
     }
 
+    /// When a request that carries `size` bytes should get a twin.
+    fn slow_after(&self, size: usize) -> Duration {
+        let scatter = self.state.lock().scatter;
+        self.usual_time().mul_f64(1.0 + SCATTERS_UNTIL_SLOW * scatter)
+            + Duration::from_millis(10 + size as u64 / 50_000)
+    }
+
     fn answered(&self, sent: Instant) {
         let now = Instant::now();
         let mut state = self.state.lock();
         // Small steps toward each sample settle on the median, and outliers cannot drag them.
         let took = now - sent;
         let step = |median: Duration| took.clamp(median * 15 / 16, median * 33 / 32 + took / 64);
+        let beyond = state.median.is_some_and(|median| took > median.mul_f64(1.0 + state.scatter));
+        let steps = if beyond { 9.0 } else { -1.0 };
+        state.scatter = (state.scatter + steps * SCATTER_STEP).clamp(0.0, WIDEST_SCATTER);
         state.median = Some(state.median.map_or(took, step));
         // It creeps up, so that a path which has become longer for good is accepted in the end.
         state.quickest = Some(state.quickest.map_or(took, |least| took.min(least.mul_f64(1.0002))));
