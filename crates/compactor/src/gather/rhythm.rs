@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 /// With nothing to gather, an empty tide this often shows that the gatherer is alive.
 pub(super) const HEARTBEAT: Duration = Duration::from_secs(1);
-pub(super) const SHORTEST_GAP: Duration = Duration::from_millis(60);
+pub(super) const SHORTEST_GAP: Duration = Duration::from_millis(70);
 const LONGEST_GAP: Duration = Duration::from_millis(150);
 /// Tides keep coming at every beat for this long after the last write.
 const LINGER: Duration = Duration::from_secs(2);
