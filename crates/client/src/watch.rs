@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use reqwest::{Method, Response};
 use serde::{Deserialize, Serialize};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::client::table_path;
@@ -44,13 +45,22 @@ pub struct Change {
 /// A stream of changes that moves to another replica when its own fails, and misses nothing.
 #[derive(Debug)]
 pub struct Watch {
+    subject: Arc<Subject>,
+    bookmark: Option<String>,
+    connection: Option<Connection>,
+    /// The search for a replica, if one is under way. It is a task of its own, or a caller who
+    /// keeps cancelling `next` would start it over each time, and never get past a frozen replica.
+    connecting: JoinSet<Result<Connection, Error>>,
+    next_connect: Instant,
+}
+
+/// What is watched, and where.
+#[derive(Debug)]
+struct Subject {
     fleet: Arc<Fleet>,
     session: Option<String>,
     path: String,
     prefix: String,
-    bookmark: Option<String>,
-    connection: Option<Connection>,
-    next_connect: Instant,
 }
 
 #[derive(Debug)]
@@ -70,10 +80,14 @@ impl Watch {
         prefix: &str,
         bookmark: Option<String>,
     ) -> Result<Self, Error> {
-        let (path, prefix) = (table_path(table, "watch")?, prefix.into());
-        let next_connect = Instant::now();
-        let mut watch =
-            Self { fleet, session, path, prefix, bookmark, connection: None, next_connect };
+        let path = table_path(table, "watch")?;
+        let mut watch = Self {
+            subject: Arc::new(Subject { fleet, session, path, prefix: prefix.into() }),
+            bookmark,
+            connection: None,
+            connecting: JoinSet::new(),
+            next_connect: Instant::now(),
+        };
         watch.connect().await?;
         Ok(watch)
     }
@@ -98,7 +112,7 @@ impl Watch {
                 continue;
             };
             let Some(message) = connection.next_message().await else {
-                self.fleet.move_on_from(connection.replica);
+                self.subject.fleet.move_on_from(connection.replica);
                 self.connection = None;
                 continue;
             };
@@ -121,21 +135,36 @@ impl Watch {
     }
 
     async fn connect(&mut self) -> Result<(), Error> {
-        sleep_until(self.next_connect).await;
-        self.next_connect = Instant::now() + RECONNECT_GAP;
+        if self.connecting.is_empty() {
+            let start = self.next_connect.max(Instant::now());
+            self.next_connect = start + RECONNECT_GAP;
+            let (subject, bookmark) = (self.subject.clone(), self.bookmark.clone());
+            self.connecting.spawn(async move {
+                sleep_until(start).await;
+                subject.connect(bookmark.as_deref()).await
+            });
+        }
+        let ended = self.connecting.join_next().await.expect("a search is under way");
+        let stopped = |why| Error::Usage(format!("the search for a replica was stopped: {why}"));
+        self.connection = Some(ended.map_err(stopped)??);
+        Ok(())
+    }
+}
+
+impl Subject {
+    /// Finds a replica that takes the watch, from `bookmark` or else from now.
+    async fn connect(&self, bookmark: Option<&str>) -> Result<Connection, Error> {
         let attempt = |attempt| {
             let request =
                 Attempt::request(attempt, Method::GET, &self.path, self.session.as_deref());
             let mut request = request.query(&[("prefix", &self.prefix)]);
-            if let Some(bookmark) = &self.bookmark {
+            if let Some(bookmark) = bookmark {
                 request = request.header("Last-Event-ID", bookmark);
             }
             async move { Ok((attempt.replica, attempt.send(request).await?)) }
         };
         let (replica, response) = self.fleet.persist(Kind::Read, attempt).await?;
-        let decoder = Decoder::default();
-        self.connection = Some(Connection { replica, response, decoder, silent_at: None });
-        Ok(())
+        Ok(Connection { replica, response, decoder: Decoder::default(), silent_at: None })
     }
 }
 

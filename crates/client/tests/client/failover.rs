@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tidemark_client::{Client, Error, Pull, WriteError};
-use tidemark_lab::cluster::{Cluster, Node, Port};
+use tidemark_lab::cluster::{Cluster, Port};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::sleep;
 
-use crate::{FIRST, SECOND, client, impatient, scans, shipment, start};
+use crate::{FIRST, SECOND, THIRD, client, impatient, scans, shipment, start};
 
 #[tokio::test]
 async fn a_session_outlives_its_replica() -> Result<()> {
@@ -105,7 +105,7 @@ async fn under_load_and_crashes_nothing_counts_twice() -> Result<()> {
     for writer in writers {
         writer.await??;
     }
-    cluster.wait_ready(Node::Replica(2)).await
+    cluster.wait_ready(THIRD).await
 }
 
 /// Gives each write a counter of its own, which must come to 1 if it was saved and never to more.

@@ -16,6 +16,7 @@ use tidemark_lab::cluster::{Cluster, ClusterConfig, Node};
 
 const FIRST: Node = Node::Replica(0);
 const SECOND: Node = Node::Replica(1);
+const THIRD: Node = Node::Replica(2);
 
 async fn start(replicas: usize) -> Result<Cluster> {
     Cluster::start(ClusterConfig { replicas, compactors: 1, ..ClusterConfig::default() }).await

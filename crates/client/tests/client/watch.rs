@@ -7,7 +7,7 @@ use anyhow::{Result, bail};
 use tidemark_client::{Change, Client, Event, Watch};
 use tokio::time::timeout;
 
-use crate::{FIRST, SECOND, client, shipment, start};
+use crate::{FIRST, SECOND, THIRD, client, shipment, start};
 
 async fn next_change(watch: &mut Watch) -> Result<Change> {
     match timeout(Duration::from_secs(60), watch.next()).await?? {
@@ -60,4 +60,25 @@ async fn a_watch_leaves_a_frozen_replica() -> Result<()> {
     cluster.pause(FIRST)?;
     writer.write([shipment("S2").set("status", "booked")]).await?;
     expect_keys(&mut watch, &["S2"]).await
+}
+
+#[tokio::test]
+async fn a_watch_gets_past_a_frozen_replica_however_often_its_waits_are_cancelled() -> Result<()> {
+    let cluster = start(3).await?;
+    let mut writer = Client::new([cluster.url(THIRD)])?;
+    let mut watch = client(&cluster)?.watch("shipments", "S").await?;
+    writer.write([shipment("S1").set("status", "booked")]).await?;
+    expect_keys(&mut watch, &["S1"]).await?;
+
+    cluster.pause(SECOND)?;
+    cluster.kill(FIRST).await?;
+    writer.write([shipment("S2").set("status", "booked")]).await?;
+    for _ in 0..600 {
+        if let Ok(event) = timeout(Duration::from_millis(100), watch.next()).await
+            && matches!(event?, Event::Change(change) if change.key == "S2")
+        {
+            return Ok(());
+        }
+    }
+    bail!("the watch never reached the third replica")
 }
