@@ -11,6 +11,8 @@ from pathlib import Path
 
 import httpx
 
+from tidemark import RowId
+
 ROOT = Path(__file__).parents[3]
 PROGRAM = os.environ.get("TIDEMARK_BINARY", str(ROOT / "target/debug/tidemark"))
 REGIONS = ["us-east", "london", "sydney"]
@@ -55,6 +57,14 @@ class Cluster:
             self.urls.append(f"{scheme}://{address}")
         wait_until(lambda: all(answers(f"{url}/readyz") for url in self.urls))
         return self.urls
+
+    def set_raw(self, row: RowId, field: str, value: str) -> None:
+        """Sets a register to JSON text, as a client in another language might."""
+        names = f'"table":"{row.table}","key":"{row.key}","field":"{field}"'
+        body = f'{{"ops":[{{"op":"set",{names},"value":{value}}}]}}'
+        headers = {"Content-Type": "application/json"}
+        url = f"{self.urls[0]}/v1/write"
+        httpx.post(url, content=body, headers=headers, trust_env=False).raise_for_status()
 
     def kill(self, replica: int) -> None:
         self._replicas[replica].kill()

@@ -43,6 +43,13 @@ def test_every_operation_reads_back(cluster: Cluster, connect: type[Client]) -> 
     assert db.get(S1).value is None
 
 
+def test_an_integer_of_any_length_can_be_read(cluster: Cluster, connect: type[Client]) -> None:
+    db = connect(cluster.start(1), retry_for=0)
+    cluster.set_raw(S1, "serial", "-1" + "0" * 5000)
+    [row] = db.scan("shipments")
+    assert row.registers["serial"] == -(10**5000)
+
+
 def test_a_scan_walks_over_pages_and_awkward_keys(cluster: Cluster, connect: type[Client]) -> None:
     db = connect(cluster.start(1))
     keys = [" ", "%2F", ".", "..", "a b&c=d", "a+b", "a/../b", "a?#", "é\n☃"]

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from cluster import Cluster
 
-from tidemark import AsyncClient, Change, Client, ReadFailed, RowId, Watch
+from tidemark import AsyncClient, Change, Client, ReadFailed, Reset, RowId, Watch
 
 
 def book(db: Client, *keys: str) -> None:
@@ -55,6 +55,13 @@ def test_a_watch_leaves_a_frozen_replica(cluster: Cluster, connect: type[Client]
         cluster.freeze(0)
         book(writer, "S2")
         expect(watch, "S2")
+
+
+def test_a_change_that_cannot_be_read_is_a_reset(cluster: Cluster, connect: type[Client]) -> None:
+    db = connect(cluster.start(1))
+    with db.watch("shipments") as watch:
+        cluster.set_raw(RowId("shipments", "deep"), "route", "[" * 30_000 + "]" * 30_000)
+        assert next(watch) == Reset()
 
 
 def test_a_cancelled_wait_loses_no_event(cluster: Cluster) -> None:

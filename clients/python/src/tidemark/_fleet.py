@@ -14,7 +14,7 @@ from typing import Any, TypeAlias, TypeVar
 
 import httpx
 
-from ._calls import Call
+from ._calls import MALFORMED, Call
 from ._errors import NoSuchRow, ReadFailed, TidemarkError, WriteRefused, WriteUnknown
 
 T = TypeVar("T")
@@ -35,7 +35,6 @@ LONGEST_PAUSE = 1.0
 
 NEVER_SENT = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
 WRONG_EVERYWHERE = {"invalid", "too_large", "unauthenticated", "forbidden", "no_such_row"}
-MALFORMED = (ValueError, LookupError, TypeError, AttributeError)
 
 
 @dataclass

@@ -65,7 +65,11 @@ class Follower:
         fields, self._fields = self._fields, {}
         event: Event | None = None
         if fields.get(b"event") == b"change":
-            event = _calls.change(fields[b"data"])
+            try:
+                event = _calls.change(fields[b"data"])
+            except (*_calls.MALFORMED, RecursionError):
+                # A change that cannot be read is a change missed.
+                event = Reset()
         elif fields.get(b"event") == b"reset":
             event = Reset()
         if b"id" in fields:
