@@ -3,6 +3,7 @@
 use http::{Method, Request, Response, StatusCode, header};
 use http_body_util::{BodyExt, Limited};
 use hyper::body::Incoming;
+use percent_encoding::percent_decode_str;
 use s3s::Body;
 
 use crate::disk::Disk;
@@ -56,7 +57,7 @@ async fn set_faults(network: &Network, target: &str, body: Incoming) -> Result<(
 
 fn parse_target(target: &str) -> Result<Target, String> {
     // Some HTTP clients escape the colon of `region:sydney`.
-    target.replace("%3A", ":").parse().map_err(|error| format!("{error}"))
+    percent_decode_str(target).decode_utf8_lossy().parse().map_err(|error| format!("{error}"))
 }
 
 fn text(status: StatusCode, line: &str) -> Response<Body> {

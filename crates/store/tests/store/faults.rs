@@ -168,6 +168,16 @@ async fn a_target_is_a_name_a_region_or_everyone() {
 }
 
 #[tokio::test]
+async fn a_target_may_be_percent_encoded() {
+    let store = TestStore::start(Latency::None);
+    for target in ["region%3Asydney", "region%3asydney", "dock%2B7"] {
+        store.set(target, json!({"unavailable": 1})).await;
+        assert_eq!(store.put("sydney.dock+7").await, Got::Status(503), "{target}");
+        store.clear(&format!("faults/{target}")).await;
+    }
+}
+
+#[tokio::test]
 async fn a_mistaken_fault_is_refused_rather_than_ignored() {
     let store = TestStore::start(Latency::None);
     for (path, body) in [
