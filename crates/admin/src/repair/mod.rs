@@ -75,14 +75,15 @@ async fn treat_all(
             key if !problem.needed => tidy(bucket, key, act).await?,
             key if blocked && key == history.walk.end() => mend_tide(bucket, history, act).await?,
             _ if blocked => (Remedy::Later, false),
-            Key::Segment(slot) if retired.insert(slot.log) => {
-                retire::retire(bucket, &history.walk, slot, act).await?
-            }
-            // The finding for the log's first bad slot accounts for all later ones.
-            Key::Segment(_) => continue,
+            // The finding that retires a log accounts for all its later slots.
+            Key::Segment(slot) if retired.contains(&slot.log) => continue,
+            Key::Segment(slot) => retire::retire(bucket, &history.walk, slot, act).await?,
             Key::Tide(_, tide) if tide > history.walk.head.tide => (Remedy::Unneeded, false),
             _ => (Remedy::None("it was written that way"), false),
         };
+        if let Remedy::Retire(lost) = &remedy {
+            retired.insert(lost.log);
+        }
         findings.push(Finding { problem: problem.clone(), remedy, applied });
     }
     Ok(findings)

@@ -1,6 +1,7 @@
 //! `repair` says what is lost, acts only when told to, and never guesses.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidemark_admin::repair::{Finding, Remedy, repair};
 use tidemark_bucket::Key;
@@ -41,6 +42,27 @@ async fn a_log_is_retired_at_a_bad_segment_and_its_frozen_owner_can_save_no_more
     // A frozen gatherer may have read the segment while it was whole, and is fenced off too.
     let tide = Key::Tide(stage.header.term, stage.header.tide + 1);
     assert!(matches!(fill(&stage.bucket, tide, "a tide".into()).await, Holder::Seal(_)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_that_is_mended_meanwhile_does_not_hide_a_later_bad_one() {
+    let mut stage = Stage::in_use().await;
+    let mended = stage.push(2, vec![incr("kept", 1)]).await;
+    let bad = stage.push(2, vec![incr("unknown", 1)]).await;
+    let whole = stage.bytes(mended).await;
+    for key in [mended, bad] {
+        stage.flip(key, |size| size / 2).await;
+    }
+
+    let put_back = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        stage.bucket.put(mended, whole).await.unwrap();
+    };
+    let (findings, ()) = tokio::join!(repair(&stage.bucket, true, Arc::new(())), put_back);
+    let findings = findings.unwrap();
+    let outcomes: Vec<_> = findings.iter().map(|it| (it.problem.key, it.applied)).collect();
+    assert_eq!(outcomes, [(mended, false), (bad, true)]);
+    assert_eq!(stage.problems().await, []);
 }
 
 #[tokio::test]
