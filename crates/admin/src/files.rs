@@ -6,13 +6,10 @@
 //! shorter than the last, until one is over before anything is swept.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use tidemark_bucket::format::{File, Manifest};
-use tidemark_bucket::table::{Block, KeyRange};
 use tidemark_bucket::{Bucket, Error as BucketError, FileName};
 
 use crate::{Error, Progress, Result};
@@ -24,14 +21,16 @@ pub(crate) struct Chase<T> {
     pub done: BTreeMap<FileName, T>,
     /// Not found. If a later manifest still names one of these, it is really missing.
     gone: BTreeSet<FileName>,
+    /// What to call each round when telling of its progress.
+    stage: &'static str,
     at_once: usize,
     rounds: usize,
 }
 
 impl<T: Send + 'static> Chase<T> {
     /// Will work on `at_once` files at a time.
-    pub fn new(at_once: usize) -> Self {
-        Self { done: BTreeMap::new(), gone: BTreeSet::new(), at_once, rounds: 0 }
+    pub fn new(stage: &'static str, at_once: usize) -> Self {
+        Self { done: BTreeMap::new(), gone: BTreeSet::new(), stage, at_once, rounds: 0 }
     }
 
     /// Does `work` on the new files of `manifest`, which was read after the last round ended, and
@@ -42,7 +41,7 @@ impl<T: Send + 'static> Chase<T> {
         &mut self,
         bucket: &Bucket,
         manifest: &Manifest,
-        (progress, stage): (&dyn Progress, &'static str),
+        progress: &dyn Progress,
         work: impl Fn(File, bool) -> F,
     ) -> Result<bool> {
         self.rounds += 1;
@@ -57,7 +56,7 @@ impl<T: Send + 'static> Chase<T> {
         let newest_first = manifest.runs.iter().rev().flat_map(|run| &run.files);
         let new: Vec<_> =
             newest_first.filter(|file| !self.done.contains_key(&file.name)).cloned().collect();
-        progress.begin(stage, Some(new.iter().map(File::size).sum()));
+        progress.begin(self.stage, Some(new.iter().map(File::size).sum()));
 
         let missing = std::mem::take(&mut self.gone);
         let start = |file: File| {
@@ -100,52 +99,4 @@ pub(crate) async fn download(bucket: &Bucket, file: &File, missing: bool) -> Res
         Ok(Download { checked: Err(_), .. }) => attempt().await,
         result => result,
     }
-}
-
-/// Keys whose rows cannot be known, because a part of their history is damaged.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct LostRange(pub KeyRange);
-
-impl fmt::Display for LostRange {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let show =
-            |key: &[u8]| format!("{:?}", String::from_utf8_lossy(key).replacen('\0', "/", 1));
-        write!(f, "from {}", show(&self.0.from))?;
-        match self.0.until.as_deref() {
-            None => Ok(()),
-            Some([last @ .., 0]) if last.contains(&0) => write!(f, " through {}", show(last)),
-            Some(until) => write!(f, " to just before {}", show(until)),
-        }
-    }
-}
-
-/// Passes the good blocks in the damaged `bytes` of `file` to `keep`. Returns the other keys.
-pub(crate) fn salvage(file: &File, bytes: &[u8], mut keep: impl FnMut(&Block)) -> Vec<KeyRange> {
-    let table = file.table();
-    let part = |at: std::ops::Range<u64>| bytes.get(at.start as usize..at.end as usize);
-    let end = [&file.meta.last[..], &[0]].concat();
-    let Some(Ok(index)) = part(table.index_range()).map(|part| table.decode_index(part)) else {
-        return vec![KeyRange { from: file.meta.first.clone(), until: Some(end) }];
-    };
-    let mut lost: Vec<KeyRange> = Vec::new();
-    for block in 0..index.blocks() {
-        let (from, next) = (index.divider(block), block + 1);
-        let stored = part(table.blocks_range(&index, block..next)).unwrap_or_default();
-        if let Ok(good) = table.decode_blocks(&index, block..next, stored) {
-            good.iter().map(Arc::as_ref).for_each(&mut keep);
-            continue;
-        }
-        let until = Some(if next < index.blocks() { index.divider(next) } else { end.clone() });
-        match lost.last_mut() {
-            Some(last) if last.until.as_ref() == Some(&from) => last.until = until,
-            _ => lost.push(KeyRange { from, until }),
-        }
-    }
-    lost
-}
-
-/// The parts of `lost` that lie in `keys`, the range for which their run counts.
-pub(crate) fn lost_within(lost: &[KeyRange], keys: &KeyRange) -> Vec<LostRange> {
-    let within = lost.iter().map(|range| range.intersect(keys));
-    within.filter(|range| range.contains(&range.from)).map(LostRange).collect()
 }

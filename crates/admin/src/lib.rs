@@ -4,7 +4,7 @@
 //! - [`verify`] looks for damage, and [`repair`] gets a database moving again past it.
 //! - [`status`] says who is doing what.
 //!
-//! All but the first must work while the database is busy, and a reader pins nothing: any object
+//! All but `import` must work while the database is busy, and a reader pins nothing: any object
 //! may be swept between learning its name and asking for it. So they share one habit. A 404 means
 //! nothing until a manifest read *after* it has said whether the object should still be there.
 //! `walk` applies that to the tides, and `files` to the snapshot.
@@ -15,14 +15,15 @@ mod files;
 pub mod import;
 mod progress;
 pub mod repair;
+mod salvage;
 mod scratch;
 pub mod status;
 pub mod verify;
 mod walk;
 
 pub use error::{Error, Result};
-pub use files::LostRange;
 pub use progress::Progress;
+pub use salvage::LostRange;
 
 /// Runs `work`, which blocks or computes for long, on a thread of its own.
 async fn compute<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {

@@ -5,11 +5,25 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use tidemark_bucket::format::File;
-use tidemark_bucket::table::{Block, Index, Source, Stored, Table};
-use tidemark_bucket::{Bucket, Error as BucketError};
+use tidemark_bucket::table::{Block, Index, KeyRange, Layer, Source, Stored, Table, TableWriter};
+use tidemark_bucket::{Bucket, Error as BucketError, FileName};
 
 use crate::Result;
 use crate::scratch::Scratch;
+
+/// A run, or some tides.
+pub(super) struct HeldLayer {
+    pub tables: Vec<Arc<Held>>,
+    pub keys: KeyRange,
+}
+
+impl HeldLayer {
+    /// The same layer, for a merge to read.
+    pub fn readable(&self) -> Layer {
+        let sources = self.tables.iter().map(|table| table.clone() as Arc<dyn Source>).collect();
+        Layer { sources, keys: self.keys.clone() }
+    }
+}
 
 /// A table whose index is in memory.
 pub(super) struct Held {
@@ -31,6 +45,16 @@ impl Held {
         let index = Arc::new(table.decode_index(&bytes[start as usize..end as usize])?);
         let at = scratch.append(bytes)?;
         Ok(Self { table, index, place: Place::Copy(scratch, at) })
+    }
+
+    /// Keeps what `writer` has been given on the local disk, unless that is nothing.
+    pub fn finish(
+        name: FileName,
+        writer: TableWriter,
+        scratch: Arc<Scratch>,
+    ) -> Result<Option<Arc<Self>>> {
+        let Some((file, bytes)) = File::encode(name, writer) else { return Ok(None) };
+        Ok(Some(Arc::new(Self::copy(&file, &bytes, scratch)?)))
     }
 
     /// Leaves the rows of `file` in the bucket.

@@ -4,10 +4,12 @@
 //! printing it takes minutes and whoever reads the output may be slower still. An export therefore
 //! has two stages, and prints nothing in the first:
 //!
-//! - `capture` copies a whole version, still compressed, to the local disk. `held` is such a copy.
+//! - `capture` copies a whole version, still compressed, to the local disk. `held` is such a copy,
+//!   and `fold` makes a few of them out of many tides.
 //! - `print` merges the copies by key range on every core, and writes the ranges out in order.
 
 mod capture;
+mod fold;
 mod held;
 mod print;
 

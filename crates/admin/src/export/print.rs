@@ -1,7 +1,6 @@
 //! From a captured version to lines of JSON.
 
 use std::io::{self, Write};
-use std::sync::Arc;
 
 use futures::StreamExt;
 use tidemark_bucket::Env;
@@ -9,8 +8,10 @@ use tidemark_bucket::table::{KeyRange, Layer, Merge, Readahead, Source};
 use tokio::sync::mpsc;
 
 use super::Options;
-use super::capture::{HeldLayer, Version};
-use crate::{Error, LostRange, Progress, Result};
+use super::capture::Version;
+use super::held::HeldLayer;
+use crate::salvage::overlap;
+use crate::{Error, Progress, Result};
 
 /// The key space is cut into pieces of about this many blocks. A piece waits in memory for its
 /// turn, as some 3 MB of text.
@@ -31,13 +32,9 @@ pub(super) async fn print(
 ) -> Result<u64> {
     let pieces = divide(&version.layers);
     progress.begin("writing", Some(pieces.iter().map(|(_, size)| size).sum()));
-    let layers: Vec<_> = version.layers.iter().map(readable).collect();
+    let layers: Vec<_> = version.layers.iter().map(HeldLayer::readable).collect();
     let start = |(keys, size): (KeyRange, u64)| {
-        let overlaps = |lost: &&LostRange| {
-            let both = lost.0.intersect(&keys);
-            both.contains(&both.from)
-        };
-        let lost = version.lost.iter().filter(overlaps).cloned().collect();
+        let lost = version.lost.iter().filter_map(|lost| overlap(&lost.0, &keys)).collect();
         let text = render(env.clone(), layers.clone(), keys, lost);
         env.spawn(async move { (text.await, size) })
     };
@@ -67,11 +64,6 @@ fn write_all(mut texts: mpsc::Receiver<Vec<u8>>, mut out: impl Write) -> io::Res
     out.flush()
 }
 
-fn readable(layer: &HeldLayer) -> Layer {
-    let sources = layer.tables.iter().map(|table| table.clone() as Arc<dyn Source>).collect();
-    Layer { sources, keys: layer.keys.clone() }
-}
-
 /// Cuts the key space into pieces, and says roughly how many stored bytes each has.
 fn divide(layers: &[HeldLayer]) -> Vec<(KeyRange, u64)> {
     let mut cuts = Vec::new();
@@ -83,26 +75,28 @@ fn divide(layers: &[HeldLayer]) -> Vec<(KeyRange, u64)> {
         }
     }
     cuts.sort_unstable();
-    let groups: Vec<_> = cuts.chunks(PIECE / STRIDE).collect();
-    let piece = |(at, group): (usize, &&[(Vec<u8>, u64)])| {
-        let until = groups.get(at + 1).map(|next| next[0].0.clone());
-        (KeyRange { from: group[0].0.clone(), until }, group.iter().map(|cut| cut.1).sum())
-    };
-    groups.iter().enumerate().map(piece).collect()
+    let mut groups = cuts.chunks(PIECE / STRIDE).peekable();
+    let mut pieces = Vec::new();
+    while let Some(group) = groups.next() {
+        let from = group[0].0.clone();
+        let until = groups.peek().map(|next| next[0].0.clone());
+        pieces.push((KeyRange { from, until }, group.iter().map(|(_, size)| size).sum()));
+    }
+    pieces
 }
 
-/// The lines of the rows within `keys`, and how many they are.
+/// The lines of the rows within `keys` that are not `lost`, and how many they are.
 async fn render(
     env: Env,
     layers: Vec<Layer>,
     keys: KeyRange,
-    lost: Vec<LostRange>,
+    lost: Vec<KeyRange>,
 ) -> Result<(Vec<u8>, u64)> {
     let mut merge = Merge::open(&env, layers, &keys, WHOLE_PIECE).await?;
     let (mut text, mut rows) = (Vec::new(), 0);
     while let Some(versions) = merge.next().await? {
         // What the other layers hold of such a row may be outdated, or even deleted.
-        if lost.iter().any(|lost| lost.0.contains(versions.key())) {
+        if lost.iter().any(|lost| lost.contains(versions.key())) {
             continue;
         }
         if let Some(row) = versions.join(0)?.value(&versions.row_key()?) {

@@ -5,7 +5,7 @@
 //! merge has passed it. Before compression a block is three columns:
 //!
 //! ```text
-//! for each row: (bytes shared with the key before, bytes that follow, bytes of row, step in line)
+//! the `Lengths` of each row
 //! the rest of each key
 //! each row
 //! ```
@@ -13,6 +13,7 @@
 use std::io;
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
 use tidemark_bucket::table::KeyRange;
 use zstd::bulk::{Compressor, Decompressor};
 
@@ -24,7 +25,17 @@ pub(super) const BLOCK: usize = 32 << 10;
 const EXTENT: usize = 512 << 10;
 const LEVEL: i32 = 1;
 
-type Lengths = Vec<(u16, u16, u32, i64)>;
+/// One row's part of a block's first column.
+#[derive(Serialize, Deserialize)]
+struct Lengths {
+    /// The bytes that its key shares with the one before.
+    shared: u16,
+    /// The bytes of its key after those.
+    rest: u16,
+    row: u32,
+    /// From the line before to its own.
+    step: i64,
+}
 
 /// A row, and the line that it came from.
 #[derive(Clone, Copy)]
@@ -61,7 +72,7 @@ pub(super) struct SpillWriter<'a> {
     extent: Vec<u8>,
     unplaced: Vec<Block>,
     /// The columns of the open block.
-    lengths: Lengths,
+    lengths: Vec<Lengths>,
     keys: Vec<u8>,
     rows: Vec<u8>,
     last_key: Vec<u8>,
@@ -94,8 +105,12 @@ impl<'a> SpillWriter<'a> {
             self.last_line = 0;
         }
         let shared = self.last_key.iter().zip(key).take_while(|(a, b)| a == b).count();
-        let step = line.wrapping_sub(self.last_line) as i64;
-        self.lengths.push((shared as u16, (key.len() - shared) as u16, row.len() as u32, step));
+        self.lengths.push(Lengths {
+            shared: shared as u16,
+            rest: (key.len() - shared) as u16,
+            row: row.len() as u32,
+            step: line.wrapping_sub(self.last_line) as i64,
+        });
         self.keys.extend_from_slice(&key[shared..]);
         self.rows.extend_from_slice(row);
         key.clone_into(&mut self.last_key);
@@ -117,8 +132,8 @@ impl<'a> SpillWriter<'a> {
     }
 
     fn finish_block(&mut self) {
-        let Some(&(_, first_length, ..)) = self.lengths.first() else { return };
-        let first_key = self.keys[..first_length.into()].into();
+        let Some(first) = self.lengths.first() else { return };
+        let first_key = self.keys[..first.rest.into()].into();
         let mut plain = postcard::to_stdvec(&self.lengths).expect("a vector takes any bytes");
         plain.append(&mut self.keys);
         plain.append(&mut self.rows);
@@ -146,7 +161,7 @@ impl<'a> SpillWriter<'a> {
     }
 }
 
-/// What the readers on one thread share.
+/// Reads blocks back from the disk. The readers on one thread share it.
 pub(super) struct Disk<'a> {
     scratch: &'a Scratch,
     zstd: Decompressor<'static>,
@@ -169,7 +184,7 @@ pub(super) struct SpillReader<'a> {
     keys: &'a KeyRange,
     blocks: std::slice::Iter<'a, Block>,
     plain: Vec<u8>,
-    lengths: std::vec::IntoIter<(u16, u16, u32, i64)>,
+    lengths: std::vec::IntoIter<Lengths>,
     /// Where in `plain` the rest of the next key lies.
     next_key: usize,
     key: Vec<u8>,
@@ -215,10 +230,10 @@ impl<'a> SpillReader<'a> {
     /// Moves to the next row, and says whether there is one within the range.
     pub fn advance(&mut self, disk: &mut Disk) -> Result<bool> {
         loop {
-            if let Some((shared, own, row, step)) = self.lengths.next() {
+            if let Some(Lengths { shared, rest, row, step }) = self.lengths.next() {
                 self.key.truncate(shared.into());
-                self.key.extend_from_slice(&self.plain[self.next_key..][..own.into()]);
-                self.next_key += usize::from(own);
+                self.key.extend_from_slice(&self.plain[self.next_key..][..rest.into()]);
+                self.next_key += usize::from(rest);
                 self.line = self.line.wrapping_add_signed(step);
                 self.row = self.row.end..self.row.end + row as usize;
                 return Ok(!self.keys.ends_before(&self.key));
@@ -234,11 +249,14 @@ impl<'a> SpillReader<'a> {
 
     fn load(&mut self, block: &Block, disk: &mut Disk) -> Result<()> {
         self.plain = disk.read(block)?;
-        let (lengths, rest) = postcard::take_from_bytes::<Lengths>(&self.plain)
+        let (lengths, columns) = postcard::take_from_bytes::<Vec<Lengths>>(&self.plain)
             .map_err(|why| disk.scratch.failure(io::Error::other(why)))?;
-        self.next_key = self.plain.len() - rest.len();
-        let rows = self.next_key + lengths.iter().map(|entry| usize::from(entry.1)).sum::<usize>();
-        (self.lengths, self.line, self.row) = (lengths.into_iter(), 0, rows..rows);
+        let key_bytes: usize = lengths.iter().map(|row| usize::from(row.rest)).sum();
+        self.next_key = self.plain.len() - columns.len();
+        let first_row = self.next_key + key_bytes;
+        self.row = first_row..first_row;
+        self.line = 0;
+        self.lengths = lengths.into_iter();
         Ok(())
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
+use tidemark_bucket::Key;
 use tidemark_bucket::format::Join;
 use tidemark_crdt::{LogId, RowKey, Seq};
 
@@ -36,7 +37,7 @@ pub enum Remedy {
     /// Move what is left to a new database, and lose the rows with these keys.
     Salvage(Vec<LostRange>),
     /// Nothing can safely be done, for this reason.
-    None(&'static str),
+    Incurable(&'static str),
 }
 
 /// What retiring a log early costs.
@@ -96,12 +97,12 @@ impl fmt::Display for Finding {
                      bucket keeps one. Otherwise restore from an export, or {MOVE}."
                 )
             }
-            Remedy::None(why) if self.problem.key == tidemark_bucket::Key::Manifest => write!(
+            Remedy::Incurable(why) if self.problem.key == Key::Manifest => write!(
                 f,
                 "  It cannot be mended: {why}. Put the same version back, if the bucket keeps a \
                  copy. Otherwise restore from an export."
             ),
-            Remedy::None(why) => write!(
+            Remedy::Incurable(why) => write!(
                 f,
                 "  It cannot be mended: {why}. Put a good copy back, if the bucket keeps one. \
                  Otherwise {MOVE}; it will lack this tide and all after it."

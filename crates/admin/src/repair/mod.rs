@@ -24,8 +24,7 @@ use tidemark_bucket::format::Seal;
 use tidemark_bucket::{Bucket, Key, Nonce, Versioned};
 
 pub use self::finding::{Finding, LostWrites, Remedy};
-use crate::verify::history::History;
-use crate::verify::{Problem, Snapshot};
+use crate::verify::{History, Problem, Snapshot};
 use crate::{Progress, Result};
 
 /// Finds all damage and plans a remedy for each. Applies them only if `accept_loss`.
@@ -35,7 +34,7 @@ pub async fn repair(
     progress: Arc<dyn Progress>,
 ) -> Result<Vec<Finding>> {
     if let Err(error) = bucket.manifest().await {
-        let remedy = Remedy::None("nothing else says which files make up the snapshot");
+        let remedy = Remedy::Incurable("nothing else says which files make up the snapshot");
         return Ok(vec![Finding { problem: Problem::of(error)?, remedy, applied: false }]);
     }
     // The history comes first: it holds up the whole database, and the files take long to read.
@@ -54,13 +53,14 @@ pub async fn repair(
     for (problem, lost) in Snapshot::check(bucket, &*progress).await?.damage {
         let remedy = match problem.key {
             Key::File(_) => Remedy::Salvage(lost),
-            _ => Remedy::None("it was written that way"),
+            _ => Remedy::Incurable("it was written that way"),
         };
         findings.push(Finding { problem, remedy, applied: false });
     }
     Ok(findings)
 }
 
+/// Plans a remedy for each problem that no `earlier` finding has. Applies it if told to `act`.
 async fn treat_all(
     bucket: &Bucket,
     history: &History,
@@ -69,17 +69,17 @@ async fn treat_all(
 ) -> Result<Vec<Finding>> {
     let (mut findings, mut retired) = (Vec::new(), BTreeSet::new());
     let is_new = |problem: &&Problem| earlier.iter().all(|done| done.problem.key != problem.key);
+    let blocked = history.walk.damage.is_some();
     for problem in history.problems.iter().filter(is_new) {
-        let blocked = history.walk.damage.is_some();
         let (remedy, applied) = match problem.key {
-            key if !problem.needed => tidy(bucket, key, act).await?,
+            key if !problem.needed => mend_fence(bucket, key, act).await?,
             key if blocked && key == history.walk.end() => mend_tide(bucket, history, act).await?,
             _ if blocked => (Remedy::Later, false),
             // The finding that retires a log accounts for all its later slots.
             Key::Segment(slot) if retired.contains(&slot.log) => continue,
             Key::Segment(slot) => retire::retire(bucket, &history.walk, slot, act).await?,
             Key::Tide(_, tide) if tide > history.walk.head.tide => (Remedy::Unneeded, false),
-            _ => (Remedy::None("it was written that way"), false),
+            _ => (Remedy::Incurable("it was written that way"), false),
         };
         if let Remedy::Retire(lost) = &remedy {
             retired.insert(lost.log);
@@ -98,7 +98,7 @@ async fn mend_tide(bucket: &Bucket, history: &History, act: bool) -> Result<(Rem
         Some(successor) => (Remedy::Reseal, Seal { successor }.encode(key)),
         None => match rebuild::rebuild(bucket, &history.walk, damaged).await? {
             Ok(bytes) => (Remedy::Rebuild, bytes),
-            Err(why) => return Ok((Remedy::None(why), false)),
+            Err(why) => return Ok((Remedy::Incurable(why), false)),
         },
     };
     Ok((remedy, act && replace(bucket, key, old, bytes).await?))
@@ -108,7 +108,7 @@ async fn mend_tide(bucket: &Bucket, history: &History, act: bool) -> Result<(Rem
 ///
 /// The sweeper takes it in its own time, unless it may be a seal. A seal must stay, and be readable
 /// to the frozen owner that it fences off.
-async fn tidy(bucket: &Bucket, key: Key, act: bool) -> Result<(Remedy, bool)> {
+async fn mend_fence(bucket: &Bucket, key: Key, act: bool) -> Result<(Remedy, bool)> {
     let old = bucket.get_versioned(key).await?;
     let header = bucket.manifest().await?.value.header.clone();
     let seal = match key {

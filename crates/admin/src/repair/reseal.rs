@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use tidemark_bucket::format::Seal;
 use tidemark_bucket::{Key, Nonce};
 
-use crate::verify::history::{Held, History};
+use crate::verify::{Content, History};
 
 /// Where in a seal the successor lies.
 const PAYLOAD: usize = 10;
@@ -42,13 +42,13 @@ fn from_terms(history: &History) -> Option<Nonce> {
     let slot = history.walk.head.tide + 1;
     let mut accounted: BTreeSet<_> = history.walk.terms.iter().copied().collect();
     let mut terms = Vec::new();
-    for (key, held) in &history.tides {
+    for (key, content) in &history.tides {
         match *key {
             Key::Tide(term, tide) if tide < slot => drop(accounted.insert(term)),
             Key::Tide(term, tide) if tide == slot => terms.push(term),
             _ => {}
         }
-        if let Held::Seal { successor } = held {
+        if let Content::Seal { successor } = content {
             accounted.insert(*successor);
         }
     }

@@ -1,21 +1,16 @@
 //! Who is doing what, as far as the bucket shows it.
 //!
-//! A [`Status`] serialises as JSON for programs, and `table` lays it out for people.
+//! A [`Status`] serialises as JSON for programs, and `table` lays it out for people. `look` makes
+//! one from what is in the bucket.
 
+mod look;
 mod table;
 
-use std::time::Duration;
-
 use serde::Serialize;
-use tidemark_bucket::format::{Manifest, Role, Seal, Settings};
-use tidemark_bucket::{Bucket, Folder, Key, Listed};
+use tidemark_bucket::format::Role;
 use tidemark_crdt::{LogId, Seq, TideNo};
 
-use crate::Result;
-use crate::walk::Walk;
-
-/// An idle gatherer writes a tide every second.
-const HEARTBEAT_WITHIN: Duration = Duration::from_secs(2);
+pub use self::look::status;
 
 /// A database at a glance.
 #[derive(Clone, Debug, Serialize)]
@@ -123,105 +118,11 @@ pub struct Size {
     pub bytes: u64,
 }
 
-/// The database's [`Settings`].
+/// The database's [`Settings`](tidemark_bucket::format::Settings).
 #[derive(Clone, Debug, Serialize)]
 #[allow(missing_docs, reason = "each is the setting of the same name")]
 pub struct SettingsStatus {
     pub retire_after_ms: u64,
     pub snapshot_every_ms: u64,
     pub keep_ms: u64,
-}
-
-/// Looks at the database. It takes a few seconds if nobody is gathering.
-pub async fn status(bucket: &Bucket) -> Result<Status> {
-    bucket.manifest().await?;
-    // Listed before the tides are read, or segments that came meanwhile would count as lag.
-    let list = |folder| bucket.list(folder, usize::MAX);
-    let (snapshots, tides, logs, joins) = futures::try_join!(
-        list(Folder::Snapshots),
-        list(Folder::Tides),
-        list(Folder::Logs),
-        list(Folder::Joins)
-    )?;
-    let walk = Walk::to_end(bucket, &mut ()).await?;
-    let (manifest, head) = (&walk.manifest, &walk.head);
-    let gatherer = match head.tide {
-        1 => None,
-        _ => Some(GathererStatus {
-            name: head.gatherer.name.to_string(),
-            role: head.gatherer.role,
-            term: head.term.to_string(),
-            alive: walk.damage.is_none() && fills_soon(bucket, walk.end()).await?,
-        }),
-    };
-    let compactor = (!manifest.is_vacant()).then(|| CompactorStatus {
-        name: manifest.compactor.clone(),
-        epoch: manifest.epoch,
-        backlog_tides: head.tide - manifest.header.tide,
-    });
-    let size =
-        |all: &[Listed]| Size { objects: all.len(), bytes: all.iter().map(|o| o.size).sum() };
-    let Settings { retire_after, snapshot_every, keep } = manifest.settings;
-    let [retire_after_ms, snapshot_every_ms, keep_ms] =
-        [retire_after, snapshot_every, keep].map(|time| time.as_millis() as u64);
-    Ok(Status {
-        database: manifest.database.to_string(),
-        tide: head.tide,
-        tidemark: head.tidemark,
-        corrupt: walk.damage.as_ref().map(|_| walk.end().to_string()),
-        gatherer,
-        compactor,
-        logs: live_logs(&walk, &logs),
-        snapshot: snapshot(manifest),
-        sizes: Sizes {
-            snapshots: size(&snapshots),
-            tides: size(&tides),
-            logs: size(&logs),
-            joins: size(&joins),
-        },
-        settings: SettingsStatus { retire_after_ms, snapshot_every_ms, keep_ms },
-    })
-}
-
-async fn fills_soon(bucket: &Bucket, slot: Key) -> Result<bool> {
-    let deadline = tokio::time::Instant::now() + HEARTBEAT_WITHIN;
-    while tokio::time::Instant::now() < deadline {
-        if bucket.head(slot).await?.is_some() {
-            return Ok(true);
-        }
-        tokio::time::sleep(Duration::from_millis(100)).await;
-    }
-    Ok(false)
-}
-
-fn live_logs(walk: &Walk, listed: &[Listed]) -> Vec<LogStatus> {
-    let head = &walk.head;
-    let waiting: Vec<_> = (listed.iter().filter(|object| object.size > Seal::SIZE))
-        .filter_map(|object| match object.key {
-            Key::Segment(slot) if !head.vector.includes(slot) => Some(slot.log),
-            _ => None,
-        })
-        .collect();
-    let logs = head.owners.iter().map(|(&log, owner)| LogStatus {
-        log,
-        name: owner.join.name.to_string(),
-        region: owner.join.region.to_string(),
-        seq: head.vector.logs.get(&log).copied().unwrap_or(0),
-        floor: owner.floor,
-        lag_tides: head.tide.saturating_sub(owner.floor),
-        lag_segments: waiting.iter().filter(|&&of| of == log).count() as u64,
-    });
-    logs.collect()
-}
-
-fn snapshot(manifest: &Manifest) -> SnapshotStatus {
-    SnapshotStatus {
-        generation: manifest.generation,
-        tide: manifest.header.tide,
-        runs: manifest.runs.len(),
-        files: manifest.files().count(),
-        bytes: manifest.files().map(|file| file.size()).sum(),
-        rows: manifest.files().map(|file| u64::from(file.meta.rows)).sum(),
-        tombstones: manifest.files().map(|file| u64::from(file.meta.tombstones)).sum(),
-    }
 }

@@ -6,12 +6,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::StreamExt;
-use tidemark_bucket::format::{Header, Join, Seal, Segment, Slot, Tide};
-use tidemark_bucket::log::read_slot;
-use tidemark_bucket::{Bucket, Error as BucketError, Folder, Key, Listed, Nonce};
-use tidemark_crdt::{LogId, Position, Seq, TideNo};
+use tidemark_bucket::format::{Header, Seal, Tide};
+use tidemark_bucket::{Bucket, Folder, Key, Listed};
+use tidemark_crdt::{LogId, Position, Seq};
 
+use super::contents::{Content, read_all};
 use super::{Problem, rules};
 use crate::walk::{Visitor, Walk};
 use crate::{Progress, Result};
@@ -20,24 +19,12 @@ const SEGMENTS_AT_ONCE: usize = 256;
 const TIDES_AT_ONCE: usize = 32;
 const MISSING: &str = "it is missing";
 
-/// What a slot was found to hold.
-#[derive(Clone, Debug)]
-pub(crate) enum Held {
-    /// An entry. Its author had applied this tide, if that can be told.
-    Entry {
-        seen: TideNo,
-    },
-    Seal {
-        successor: Nonce,
-    },
-    Damaged(String),
-}
-
+/// The logs and the tides, checked.
 pub(crate) struct History {
     /// Its `damage` also tells of a slot that is free though it was once filled.
     pub walk: Walk,
-    pub tides: BTreeMap<Key, Held>,
-    pub segments: BTreeMap<Key, Held>,
+    pub tides: BTreeMap<Key, Content>,
+    pub segments: BTreeMap<Key, Content>,
     /// Tides first, and each log's slots in order.
     pub problems: Vec<Problem>,
 }
@@ -68,13 +55,14 @@ impl History {
     /// Whether the slot at which the tides end is known to have been filled before it was read.
     async fn end_was_filled(&self, bucket: &Bucket) -> Result<bool> {
         let next = self.walk.head.tide + 1;
-        let has_seen = |held: &Held| matches!(held, Held::Entry { seen } if *seen >= next);
+        let has_seen =
+            |content: &Content| matches!(content, Content::Entry { seen } if *seen >= next);
         // A later tide of the same term proves nothing, since several are stored at once.
         let (mut sealed_later, mut other_terms) = (false, BTreeSet::new());
-        for (&key, held) in &self.tides {
+        for (&key, content) in &self.tides {
             match key {
                 Key::Tide(term, tide) if tide >= next && term == self.walk.term() => {
-                    sealed_later |= matches!(held, Held::Seal { .. });
+                    sealed_later |= matches!(content, Content::Seal { .. });
                 }
                 Key::Tide(term, tide) if tide >= next && !self.walk.terms.contains(&term) => {
                     other_terms.insert(term);
@@ -102,11 +90,12 @@ impl History {
         if self.walk.damage.is_none() && self.end_was_filled(bucket).await? {
             self.walk.damage = Some(MISSING.into());
         }
-        match self.walk.damage.clone() {
-            Some(why) => drop(self.tides.insert(self.walk.end(), Held::Damaged(why))),
+        let end = self.walk.end();
+        match &self.walk.damage {
+            Some(why) => self.tides.insert(end, Content::Damaged(why.clone())),
             // Whatever was read there earlier has been mended, or it would have ended the walk.
-            None => drop(self.tides.remove(&self.walk.end())),
-        }
+            None => self.tides.remove(&end),
+        };
         Ok(())
     }
 
@@ -117,11 +106,12 @@ impl History {
         bucket: &Bucket,
         mut included: BTreeMap<LogId, Seq>,
     ) -> Result<()> {
+        // A sealer has read every slot before its seal.
         for (&log, &seq) in &self.walk.head.vector.logs {
             let slot = |seq| Key::Segment(Position { log, seq });
             let mut later = self.segments.range(slot(seq + 1)..slot(Seq::MAX));
             if let Some((Key::Segment(seal), _)) =
-                later.find(|it| matches!(it.1, Held::Seal { .. }))
+                later.find(|it| matches!(it.1, Content::Seal { .. }))
             {
                 included.insert(log, seal.seq - 1);
             }
@@ -138,15 +128,16 @@ impl History {
 
         let manifest = bucket.manifest().await?.value;
         for slot in unread.into_iter().filter(|&slot| !manifest.header.vector.includes(slot)) {
-            self.segments.entry(Key::Segment(slot)).or_insert(Held::Damaged(MISSING.into()));
+            self.segments.entry(Key::Segment(slot)).or_insert(Content::Damaged(MISSING.into()));
         }
         Ok(())
     }
 
-    fn report(&mut self, joins: &BTreeMap<Key, Held>) {
+    /// Adds a problem for each damaged object that has none yet.
+    fn report(&mut self, joins: &BTreeMap<Key, Content>) {
         let mut problems = Vec::new();
-        for (&key, held) in self.tides.iter().chain(&self.segments).chain(joins) {
-            if let Held::Damaged(why) = held {
+        for (&key, content) in self.tides.iter().chain(&self.segments).chain(joins) {
+            if let Content::Damaged(why) = content {
                 problems.push(Problem { key, why: why.clone(), needed: self.is_needed(key) });
             }
         }
@@ -178,13 +169,13 @@ impl History {
             }
             _ => return false,
         };
-        before.any(|(_, held)| matches!(held, Held::Seal { .. }))
+        before.any(|(_, content)| matches!(content, Content::Seal { .. }))
     }
 }
 
 /// Checks each tide against the one before.
 struct Chain<'a> {
-    checked: &'a BTreeMap<Key, Held>,
+    checked: &'a BTreeMap<Key, Content>,
     included: BTreeMap<LogId, Seq>,
     problems: Vec<Problem>,
 }
@@ -199,60 +190,11 @@ impl Visitor for Chain<'_> {
         self.included.extend(&tide.header.vector.logs);
         if let Err(why) = rules::succession(before, &tide.header) {
             self.problems.push(Problem::new(key, why));
-        } else if !matches!(self.checked.get(&key), Some(Held::Entry { .. }))
+        } else if !matches!(self.checked.get(&key), Some(Content::Entry { .. }))
             && let Some(Err(error)) = tide.rows.as_deref().map(rules::table)
         {
             self.problems.push(Problem::of(error)?);
         }
         Ok(())
     }
-}
-
-/// What each of `objects` holds, unless it is gone.
-async fn read_all(
-    bucket: &Bucket,
-    objects: Vec<Listed>,
-    at_once: usize,
-    progress: &dyn Progress,
-) -> Result<BTreeMap<Key, Held>> {
-    let start = |object: Listed| {
-        let read = read(bucket.clone(), object.key);
-        bucket.env().spawn(async move { (object, read.await) })
-    };
-    let mut results = futures::stream::iter(objects).map(start).buffer_unordered(at_once);
-    let mut found = BTreeMap::new();
-    while let Some((Listed { key, size }, result)) = results.next().await {
-        progress.advance(size);
-        let held = match result {
-            Err(BucketError::Corrupt { why, .. }) => Some(Held::Damaged(why)),
-            other => other?,
-        };
-        found.extend(held.map(|held| (key, held)));
-    }
-    Ok(found)
-}
-
-async fn read(bucket: Bucket, key: Key) -> Result<Option<Held>, BucketError> {
-    Ok(match key {
-        Key::Segment(_) => read_slot::<Segment>(&bucket, key).await?.map(|slot| match slot {
-            Slot::Sealed(seal) => Held::Seal { successor: seal.successor },
-            Slot::Filled(segment) => {
-                let seen = segment.writes.iter().map(|write| write.seen);
-                Held::Entry { seen: seen.fold(segment.floor, u64::max) }
-            }
-        }),
-        Key::Tide(..) => match read_slot::<Tide>(&bucket, key).await? {
-            Some(Slot::Sealed(seal)) => Some(Held::Seal { successor: seal.successor }),
-            Some(Slot::Filled(tide)) => {
-                tide.rows.as_deref().map(rules::table).transpose()?;
-                Some(Held::Entry { seen: 0 })
-            }
-            None => None,
-        },
-        Key::Join(nonce) => {
-            bucket.get(key).await?.map(|bytes| Join::decode(nonce, &bytes)).transpose()?;
-            None
-        }
-        _ => None,
-    })
 }

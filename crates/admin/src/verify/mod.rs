@@ -1,23 +1,25 @@
 //! Looking for damage, in a database that may be in full use.
 //!
 //! - `rules` says what must hold of a manifest, of one header after another, and of a table.
-//! - `history` reads the logs and the tides, and checks that they join up with the snapshot.
-//! - This module reads the snapshot's files, until it has seen all that one manifest names.
+//! - `contents` reads each object of the logs and the tides, and `history` checks that they join
+//!   up with the snapshot.
+//! - `snapshot` reads the snapshot's files, until it has seen all that one manifest names.
 
-pub(crate) mod history;
+mod contents;
+mod history;
 mod rules;
+mod snapshot;
 
 use std::fmt;
 use std::sync::Arc;
 
-use tidemark_bucket::format::File;
-use tidemark_bucket::table::{KeyRange, Resident};
 use tidemark_bucket::{Bucket, Error as BucketError, Key};
 use tidemark_crdt::TideNo;
 
-use self::history::History;
-use crate::files::{Chase, Download, download, lost_within, salvage};
-use crate::{Error, LostRange, Progress, Result};
+pub(crate) use self::contents::Content;
+pub(crate) use self::history::History;
+pub(crate) use self::snapshot::Snapshot;
+use crate::{Error, Progress, Result};
 
 /// A bad object.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -81,59 +83,4 @@ pub async fn verify(bucket: &Bucket, progress: Arc<dyn Progress>) -> Result<Repo
     problems.extend(damage.into_iter().map(|(problem, _)| problem));
     let (tides, segments) = (tides.len(), segments.len());
     Ok(Report { tide: walk.head.tide, files, rows, bytes, tides, segments, problems })
-}
-
-/// The files of one manifest, checked.
-#[derive(Default)]
-pub(crate) struct Snapshot {
-    files: usize,
-    rows: u64,
-    bytes: u64,
-    /// Each problem, and the keys that it costs.
-    pub damage: Vec<(Problem, Vec<LostRange>)>,
-}
-
-impl Snapshot {
-    pub async fn check(bucket: &Bucket, progress: &dyn Progress) -> Result<Self> {
-        let mut chase = Chase::new(crate::cores().clamp(4, 32));
-        let check = |file, missing| check_file(bucket.clone(), file, missing);
-        let manifest = loop {
-            let manifest = bucket.manifest().await?.value;
-            if chase.round(bucket, &manifest, (progress, "snapshot"), check).await? {
-                break manifest;
-            }
-        };
-        let mut snapshot = Self::default();
-        if let Err(why) = rules::manifest(&manifest) {
-            snapshot.damage.push((Problem::new(Key::Manifest, why), Vec::new()));
-        }
-        for run in &manifest.runs {
-            for file in &run.files {
-                snapshot.files += 1;
-                snapshot.rows += u64::from(file.meta.rows);
-                snapshot.bytes += file.size();
-                if let Some((problem, lost)) = &chase.done[&file.name] {
-                    snapshot.damage.push((problem.clone(), lost_within(lost, &run.keys)));
-                }
-            }
-        }
-        Ok(snapshot)
-    }
-}
-
-/// What is wrong with `file`, if anything, and the keys of its bad blocks.
-async fn check_file(
-    bucket: Bucket,
-    file: File,
-    missing: bool,
-) -> Result<Option<(Problem, Vec<KeyRange>)>> {
-    let Download { bytes, checked } = download(&bucket, &file, missing).await?;
-    crate::compute(move || {
-        let table = checked.and_then(|()| Resident::new(file.table(), bytes.clone()));
-        match table.and_then(|table| rules::table(&table)) {
-            Ok(()) => Ok(None),
-            Err(error) => Ok(Some((Problem::of(error)?, salvage(&file, &bytes, |_| {})))),
-        }
-    })
-    .await
 }

@@ -118,7 +118,7 @@ async fn the_last_tide_is_not_guessed_at_if_its_header_is_lost() {
     let tide = stage.tide().await;
     stage.flip(tide, |_| 12).await;
     let done = mend(&stage, tide).await;
-    assert!(matches!(done.remedy, Remedy::None(_)) && done.is_open());
+    assert!(matches!(done.remedy, Remedy::Incurable(_)) && done.is_open());
 }
 
 #[tokio::test]

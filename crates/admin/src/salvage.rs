@@ -1,0 +1,64 @@
+//! What is left of a damaged snapshot file.
+//!
+//! Each block has a checksum of its own, so while the index can be read, damage costs only the keys
+//! of the blocks that it hit.
+
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+
+use tidemark_bucket::format::File;
+use tidemark_bucket::table::{Block, KeyRange};
+
+/// Keys whose rows cannot be known, because a part of their history is damaged.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LostRange(pub KeyRange);
+
+impl fmt::Display for LostRange {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let show =
+            |key: &[u8]| format!("{:?}", String::from_utf8_lossy(key).replacen('\0', "/", 1));
+        write!(f, "from {}", show(&self.0.from))?;
+        match self.0.until.as_deref() {
+            None => Ok(()),
+            // The lowest key after `last`, if that is a whole key: a table, a 0 and a row's key.
+            Some([last @ .., 0]) if last.contains(&0) => write!(f, " through {}", show(last)),
+            Some(until) => write!(f, " to just before {}", show(until)),
+        }
+    }
+}
+
+/// Passes the good blocks in the damaged `bytes` of `file` to `keep`. Returns the other keys.
+pub(crate) fn salvage(file: &File, bytes: &[u8], mut keep: impl FnMut(&Block)) -> Vec<KeyRange> {
+    let table = file.table();
+    let part = |at: Range<u64>| bytes.get(at.start as usize..at.end as usize);
+    let end = [&file.meta.last[..], &[0]].concat();
+    let Some(Ok(index)) = part(table.index_range()).map(|part| table.decode_index(part)) else {
+        return vec![KeyRange { from: file.meta.first.clone(), until: Some(end) }];
+    };
+    let mut lost: Vec<KeyRange> = Vec::new();
+    for block in 0..index.blocks() {
+        let (from, next) = (index.divider(block), block + 1);
+        let stored = part(table.blocks_range(&index, block..next)).unwrap_or_default();
+        if let Ok(good) = table.decode_blocks(&index, block..next, stored) {
+            good.iter().map(Arc::as_ref).for_each(&mut keep);
+            continue;
+        }
+        let until = Some(if next < index.blocks() { index.divider(next) } else { end.clone() });
+        match lost.last_mut() {
+            Some(last) if last.until.as_ref() == Some(&from) => last.until = until,
+            _ => lost.push(KeyRange { from, until }),
+        }
+    }
+    lost
+}
+
+/// The parts of `lost` that lie in `keys`, the range for which their run counts.
+pub(crate) fn lost_within(lost: &[KeyRange], keys: &KeyRange) -> Vec<LostRange> {
+    lost.iter().filter_map(|range| overlap(range, keys)).map(LostRange).collect()
+}
+
+/// The keys in both ranges, if there are any.
+pub(crate) fn overlap(one: &KeyRange, other: &KeyRange) -> Option<KeyRange> {
+    Some(one.intersect(other)).filter(|both| both.contains(&both.from))
+}

@@ -1,0 +1,122 @@
+//! Finding out the status.
+
+use std::time::Duration;
+
+use tidemark_bucket::format::{Manifest, Seal, Settings};
+use tidemark_bucket::{Bucket, Folder, Key, Listed};
+
+use super::{
+    CompactorStatus, GathererStatus, LogStatus, SettingsStatus, Size, Sizes, SnapshotStatus, Status,
+};
+use crate::Result;
+use crate::walk::Walk;
+
+/// An idle gatherer writes a tide every second.
+const HEARTBEAT_WITHIN: Duration = Duration::from_secs(2);
+
+/// Looks at the database. It takes a few seconds if nobody is gathering.
+pub async fn status(bucket: &Bucket) -> Result<Status> {
+    // Where there is no database, say so before listing anything.
+    bucket.manifest().await?;
+    // Listed before the tides are read, or segments that came meanwhile would count as lag.
+    let list = |folder| bucket.list(folder, usize::MAX);
+    let (snapshots, tides, logs, joins) = futures::try_join!(
+        list(Folder::Snapshots),
+        list(Folder::Tides),
+        list(Folder::Logs),
+        list(Folder::Joins)
+    )?;
+    let walk = Walk::to_end(bucket, &mut ()).await?;
+    let (manifest, head) = (&walk.manifest, &walk.head);
+    let compactor = (!manifest.is_vacant()).then(|| CompactorStatus {
+        name: manifest.compactor.clone(),
+        epoch: manifest.epoch,
+        backlog_tides: head.tide - manifest.header.tide,
+    });
+    Ok(Status {
+        database: manifest.database.to_string(),
+        tide: head.tide,
+        tidemark: head.tidemark,
+        corrupt: walk.damage.as_ref().map(|_| walk.end().to_string()),
+        gatherer: gatherer(bucket, &walk).await?,
+        compactor,
+        logs: live_logs(&walk, &logs),
+        snapshot: snapshot(manifest),
+        sizes: Sizes {
+            snapshots: size(&snapshots),
+            tides: size(&tides),
+            logs: size(&logs),
+            joins: size(&joins),
+        },
+        settings: settings(manifest.settings),
+    })
+}
+
+async fn gatherer(bucket: &Bucket, walk: &Walk) -> Result<Option<GathererStatus>> {
+    let head = &walk.head;
+    // A new database begins at tide 1, which nobody gathered.
+    if head.tide == 1 {
+        return Ok(None);
+    }
+    Ok(Some(GathererStatus {
+        name: head.gatherer.name.to_string(),
+        role: head.gatherer.role,
+        term: head.term.to_string(),
+        alive: walk.damage.is_none() && fills_soon(bucket, walk.end()).await?,
+    }))
+}
+
+async fn fills_soon(bucket: &Bucket, slot: Key) -> Result<bool> {
+    let deadline = tokio::time::Instant::now() + HEARTBEAT_WITHIN;
+    while tokio::time::Instant::now() < deadline {
+        if bucket.head(slot).await?.is_some() {
+            return Ok(true);
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    Ok(false)
+}
+
+fn live_logs(walk: &Walk, listed: &[Listed]) -> Vec<LogStatus> {
+    let head = &walk.head;
+    let waiting: Vec<_> = (listed.iter().filter(|object| object.size > Seal::SIZE))
+        .filter_map(|object| match object.key {
+            Key::Segment(slot) if !head.vector.includes(slot) => Some(slot.log),
+            _ => None,
+        })
+        .collect();
+    let logs = head.owners.iter().map(|(&log, owner)| LogStatus {
+        log,
+        name: owner.join.name.to_string(),
+        region: owner.join.region.to_string(),
+        seq: head.vector.logs.get(&log).copied().unwrap_or(0),
+        floor: owner.floor,
+        lag_tides: head.tide.saturating_sub(owner.floor),
+        lag_segments: waiting.iter().filter(|&&of| of == log).count() as u64,
+    });
+    logs.collect()
+}
+
+fn snapshot(manifest: &Manifest) -> SnapshotStatus {
+    SnapshotStatus {
+        generation: manifest.generation,
+        tide: manifest.header.tide,
+        runs: manifest.runs.len(),
+        files: manifest.files().count(),
+        bytes: manifest.files().map(|file| file.size()).sum(),
+        rows: manifest.files().map(|file| u64::from(file.meta.rows)).sum(),
+        tombstones: manifest.files().map(|file| u64::from(file.meta.tombstones)).sum(),
+    }
+}
+
+fn size(folder: &[Listed]) -> Size {
+    Size { objects: folder.len(), bytes: folder.iter().map(|object| object.size).sum() }
+}
+
+fn settings(settings: Settings) -> SettingsStatus {
+    SettingsStatus {
+        retire_after_ms: settings.retire_after.as_millis() as u64,
+        snapshot_every_ms: settings.snapshot_every.as_millis() as u64,
+        keep_ms: settings.keep.as_millis() as u64,
+    }
+}
