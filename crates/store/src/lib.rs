@@ -7,7 +7,7 @@
 //!
 //! A request passes through these modules in order:
 //!
-//! - `server` accepts connections and spreads them over a few threads.
+//! - `server` keeps a few threads, and `connection` deals the clients out to them.
 //! - `network` finds out who is asking, counts the request, and delays or loses it.
 //! - `s3` gives the request its meaning. The `s3s` crate speaks the protocol.
 //! - `disk` keeps the objects.
@@ -32,7 +32,9 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod background;
 mod config;
+mod connection;
 mod control;
 mod crowd;
 mod disk;

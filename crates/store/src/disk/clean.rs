@@ -16,11 +16,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::RwLock;
 
-use super::Background;
 use super::commit::{Change, Content, Queue, Rescued, WriteError};
 use super::format::{self, Record, Span};
 use super::index::Index;
 use super::log::{LogFile, LogFiles};
+use crate::background::Background;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 

@@ -13,11 +13,11 @@ use foldhash::HashMap;
 use parking_lot::RwLock;
 use tokio::sync::oneshot;
 
-use super::Background;
 use super::blob::Blob;
 use super::format::{Frame, Meta, Record, Span};
 use super::index::{Index, Object};
 use super::log::{Log, LogFile};
+use crate::background::Background;
 
 /// A sync costs far more processor time than a small write, so batches begin this far apart.
 const BATCH_GAP: Duration = Duration::from_millis(1);

@@ -32,7 +32,6 @@ use std::io;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
-use std::thread::{self, JoinHandle};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
@@ -46,6 +45,7 @@ pub use self::format::Meta;
 use self::fresh::Fresh;
 use self::index::Index;
 pub use self::index::{Entry, Listing, Object, Usage};
+use crate::background::Background;
 
 /// The most that is read or written in one go. An object no larger than this is kept in the log.
 pub const PIECE: u64 = 1 << 20;
@@ -153,29 +153,4 @@ impl Disk {
 
 fn pieces(size: u64) -> impl Iterator<Item = Range<u64>> {
     (0..size).step_by(PIECE as usize).map(move |start| start..size.min(start + PIECE))
-}
-
-/// A thread that is told to stop, and waited for, when this is dropped.
-struct Background(Option<(Stop, JoinHandle<()>)>);
-
-type Stop = Box<dyn FnOnce() + Send + Sync>;
-
-impl Background {
-    fn spawn(
-        name: &str,
-        run: impl FnOnce() + Send + 'static,
-        stop: impl FnOnce() + Send + Sync + 'static,
-    ) -> io::Result<Self> {
-        let thread = thread::Builder::new().name(name.to_owned()).spawn(run)?;
-        Ok(Self(Some((Box::new(stop), thread))))
-    }
-}
-
-impl Drop for Background {
-    fn drop(&mut self) {
-        if let Some((stop, thread)) = self.0.take() {
-            stop();
-            let _ = thread.join();
-        }
-    }
 }

@@ -48,11 +48,6 @@ impl Default for Faults {
 }
 
 impl Faults {
-    /// A cut and nothing else.
-    pub fn cut(cut: Cut) -> Self {
-        Self { cut: Some(cut), ..Self::default() }
-    }
-
     pub(crate) fn check(&self) -> Result<(), String> {
         let shares = [self.lose_answer, self.land_late, self.unavailable, self.conflict];
         match shares.iter().find(|share| !(0.0..=1.0).contains(*share)) {

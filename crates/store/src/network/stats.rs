@@ -4,7 +4,7 @@
 //! request. Bytes are those of the bodies, without headers.
 
 use std::collections::BTreeMap;
-use std::ops::{AddAssign, Sub};
+use std::ops::AddAssign;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -79,20 +79,6 @@ impl AddAssign for Requests {
         self.get += more.get;
         self.list += more.list;
         self.delete += more.delete;
-    }
-}
-
-/// The requests between two readings. Totals start again when the store does, so this saturates.
-impl Sub for Requests {
-    type Output = Self;
-
-    fn sub(self, earlier: Self) -> Self {
-        Self {
-            put: self.put.saturating_sub(earlier.put),
-            get: self.get.saturating_sub(earlier.get),
-            list: self.list.saturating_sub(earlier.list),
-            delete: self.delete.saturating_sub(earlier.delete),
-        }
     }
 }
 

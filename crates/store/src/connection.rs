@@ -1,0 +1,74 @@
+//! Accepts connections, and hands each request to the control API or to the network.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::TokioIo;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+
+use crate::control;
+use crate::crowd::{Crowd, Member};
+use crate::disk::Disk;
+use crate::network::Network;
+
+/// Deals connections out to `runtimes` in turn, for ever.
+pub async fn accept(
+    listener: TcpListener,
+    runtimes: Vec<Handle>,
+    network: Arc<Network>,
+    disk: Arc<Disk>,
+) {
+    let mut crowd = Crowd::new();
+    for runtime in runtimes.iter().cycle() {
+        crowd.thin_out();
+        match listener.accept().await.and_then(|(stream, _)| stream.into_std()) {
+            Ok(stream) => {
+                runtime.spawn(converse(stream, crowd.member(), network.clone(), disk.clone()));
+            }
+            Err(error) => {
+                // Clients see no error when descriptors run out, only silence, so say it here.
+                tracing::error!(%error, "cannot accept a connection; is `ulimit -n` high enough?");
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+/// Serves one connection until either side closes it.
+async fn converse(
+    stream: std::net::TcpStream,
+    member: Member,
+    network: Arc<Network>,
+    disk: Arc<Disk>,
+) {
+    let Ok(stream) = stream.set_nodelay(true).and_then(|()| TcpStream::from_std(stream)) else {
+        return;
+    };
+    let (network, disk) = (&network, &disk);
+    let member = &member;
+    let service = service_fn(|request| async move {
+        member.touch();
+        if control::is_addressed(&request) {
+            Ok(control::answer(request, network, disk).await)
+        } else {
+            network.carry(request).await
+        }
+    });
+    let mut connection =
+        pin!(http1::Builder::new().serve_connection(TokioIo::new(stream), service));
+    let ending = tokio::select! {
+        biased;
+        ending = &mut connection => ending,
+        () = member.dismissed() => {
+            connection.as_mut().graceful_shutdown();
+            connection.await
+        }
+    };
+    if let Err(error) = ending {
+        tracing::trace!(%error, "a connection ended abruptly");
+    }
+}
