@@ -41,12 +41,13 @@ test freezes a replica for a moment, sends writes and closes their connections. 
 out, writes on fresh connections and pipelined writes were saved; only those on pooled connections
 were dropped.
 
-So just before a write goes to the replica, the server asks the kernel with one `poll` for
+So just before a write is stamped, the server asks the kernel with one `poll` for
 `POLLRDHUP`. A peek at the socket would be portable, and is the fallback, but it cannot see past
 unread bytes. The price is that a client may not half-close and then wait for its answer.
 
-A write may still wait after that check, for its session or for the rows of `if_exists`. A close
-during that wait is left to `hyper`, which misses it if another request is pipelined behind.
+At first the check came before the write's wait for its session, or for the rows of `if_exists`, and
+a close during that wait was left to `hyper`, which misses it if another request is pipelined
+behind. The replica now makes the check itself, under the same hold of the lock as the stamp.
 
 ## Two kinds of silence
 

@@ -42,11 +42,26 @@ impl Replica {
         if_exists: bool,
         call: &Call,
     ) -> Result<Saved, WriteError> {
+        self.write_unless(batch, if_exists, call, || false).await
+    }
+
+    /// As [`Self::write`], for a server whose client may hang up while the write waits.
+    ///
+    /// A client that has given up may have gone on to delete this very row. Stamped now, the write
+    /// would count as newer than that delete, and bring the row back. So `abandoned` is asked at the
+    /// last moment, and if it says yes the write is refused with [`Error::Timeout`].
+    pub async fn write_unless(
+        &self,
+        batch: Batch,
+        if_exists: bool,
+        call: &Call,
+        abandoned: impl Fn() -> bool,
+    ) -> Result<Saved, WriteError> {
         let shared = &*self.shared;
         let deadline = call.deadline();
         let failed = |outcome, error| WriteError { outcome, error };
         let Receipt { position, seen, fate } =
-            (shared.admit(batch, if_exists, call, deadline).await)
+            (shared.admit(batch, if_exists, call, deadline, abandoned).await)
                 .map_err(|error| failed(Outcome::Refused, error))?;
         match timeout_at(deadline, fate).await {
             Ok(Ok(Fate::Saved)) => {
@@ -69,6 +84,7 @@ impl Shared {
         if_exists: bool,
         call: &Call,
         deadline: Instant,
+        abandoned: impl Fn() -> bool,
     ) -> Result<Receipt, Error> {
         let arrived = Instant::now();
         self.check_session(call)?;
@@ -100,6 +116,10 @@ impl Shared {
             }
             if !own.has_room_for(&batch, self.budget.own_writes) {
                 return Err(Error::Overloaded);
+            }
+            if abandoned() {
+                metrics::counter!("tidemark_abandoned_writes_total").increment(1);
+                return Err(Error::Timeout);
             }
             if !own.has_unsent() {
                 self.push_wanted.notify_one();

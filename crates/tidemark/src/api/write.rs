@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidemark_crdt::{Batch, JsonOp, Op, Position, limits};
-use tidemark_replica::{Replica, Session, WriteError};
+use tidemark_replica::{Error, Replica, Session, WriteError};
 use utoipa::ToSchema;
 
 use super::input::{Input, Object};
@@ -54,14 +54,18 @@ pub async fn write(replica: &Replica, input: &mut Input<'_>) -> Result<Response,
     let batch = batch(request.ops)?;
     let call = input.call(&params)?;
 
-    // A client that has given up may have gone on to delete this very row. Stamped now, the write
-    // would count as newer than that delete, and bring the row back.
-    if input.peer.has_hung_up() {
-        metrics::counter!("tidemark_abandoned_writes_total").increment(1);
-        let detail = "the client closed the connection; keep it open until the answer comes";
-        return Err(Problem::new(Code::Timeout, detail));
-    }
-    let saved = replica.write(batch, request.if_exists, &call).await?;
+    let hung_up = || input.peer.has_hung_up();
+    let saved = match replica.write_unless(batch, request.if_exists, &call, hung_up).await {
+        Ok(saved) => saved,
+        // A client that has closed only its own half is still listening.
+        Err(WriteError { outcome: tidemark_replica::Outcome::Refused, error: Error::Timeout })
+            if hung_up() =>
+        {
+            let detail = "the client closed the connection; keep it open until the answer comes";
+            return Err(Problem::new(Code::Timeout, detail));
+        }
+        Err(failure) => return Err(failure.into()),
+    };
     Ok(json(&WriteAnswer { saved: saved.position, session: saved.session }))
 }
 

@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use crate::client::Client;
-use crate::{FIRST, eventually, set, start};
+use crate::{FIRST, SECOND, eventually, set, start};
 
 /// A whole write, as it goes on the wire.
 fn write(client: &Client, key: &str, query: &str) -> Vec<u8> {
@@ -42,6 +42,27 @@ async fn a_write_whose_client_has_hung_up_is_never_stamped() {
     assert_eq!(client.keys().await, ["waited"]);
     // Otherwise the writes never got as far as the check, and this has tested nothing.
     assert!(client.metric("tidemark_abandoned_writes_total").await > Some(0.0));
+}
+
+#[tokio::test]
+async fn nor_is_one_whose_client_hangs_up_while_it_waits_for_its_session() {
+    let (cluster, first) = start(2, &[]).await;
+    let second = Client::of(&cluster, SECOND);
+    let connections = async || second.metric("tidemark_http_connections").await.unwrap();
+    let others = connections().await;
+
+    cluster.cut(SECOND).await.unwrap();
+    let following = second.after(&first.write(&[set("first", 1)]).await.ok());
+    let mut connection = following.connect().await;
+    connection.send(write(&following, "pipelined", "").repeat(2)).await;
+    tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    drop(connection);
+    cluster.heal(SECOND).await.unwrap();
+
+    eventually("the connection is gone", async || connections().await <= others).await;
+    let saved = async || following.write(&[set("waited", 1)]).await.status == 200;
+    eventually("a write is saved", saved).await;
+    assert_eq!(second.keys().await, ["first", "waited"]);
 }
 
 #[tokio::test]
