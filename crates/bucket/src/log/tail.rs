@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::offset::Ms;
 use super::schedule::{Ask, Probing, Schedule};
+use crate::error::twice_if_corrupt;
 use crate::format::{Entry, Seal, Slot};
 use crate::{Bucket, Error, Key, Nonce, Result};
 
@@ -221,8 +222,5 @@ impl<T: Entry> Tail<T> {
 pub async fn read_slot<T: Entry>(bucket: &Bucket, key: Key) -> Result<Option<Slot<T>>> {
     let attempt =
         || async { bucket.get(key).await?.map(|bytes| Slot::decode(key, bytes)).transpose() };
-    match attempt().await {
-        Err(Error::Corrupt { .. }) => attempt().await,
-        result => result,
-    }
+    twice_if_corrupt(attempt).await
 }

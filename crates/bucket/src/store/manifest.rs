@@ -6,6 +6,7 @@ use std::time::Duration;
 use object_store::GetOptions;
 
 use super::Fetched;
+use crate::error::twice_if_corrupt;
 use crate::format::Manifest;
 use crate::{Bucket, Error, Key, Result, Versioned};
 
@@ -14,12 +15,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(500);
 impl Bucket {
     /// The manifest, as it was at some moment after this call began.
     pub async fn manifest(&self) -> Result<Versioned<Arc<Manifest>>> {
-        match self.fetch_manifest().await {
-            Err(Error::Corrupt { .. }) => {
-                self.fetch_manifest().await.inspect_err(Error::raise_alarm)
-            }
-            result => result,
-        }
+        twice_if_corrupt(|| self.fetch_manifest()).await.inspect_err(Error::raise_alarm)
     }
 
     async fn fetch_manifest(&self) -> Result<Versioned<Arc<Manifest>>> {

@@ -33,6 +33,7 @@ pub use self::index::Index;
 pub use self::merge::{Merge, Versions};
 pub use self::source::{Resident, Source, Stored};
 pub use self::writer::{TableOptions, TableWriter};
+use crate::error::twice_if_corrupt;
 use crate::format::{Seal, frame};
 use crate::{Bucket, Error, Key, Result};
 
@@ -164,8 +165,7 @@ impl Table {
         blocks.map(decode).collect()
     }
 
-    /// Fetches `range` and decodes it. Bytes that fail are fetched once more before they raise
-    /// the alarm, since the damage may have happened on the way.
+    /// Fetches `range` and decodes it. Bytes that fail twice raise the alarm.
     pub async fn fetch<T>(
         &self,
         bucket: &Bucket,
@@ -173,12 +173,11 @@ impl Table {
         decode: impl Fn(Bytes) -> Result<T>,
     ) -> Result<T> {
         let attempt = || async { decode(bucket.get_range(self.key, range.clone()).await?) };
-        match attempt().await {
+        match twice_if_corrupt(attempt).await {
             Err(Error::Corrupt { .. }) if self.gave_way_to_seal(bucket).await? => {
                 Err(Error::Gone(self.key))
             }
-            Err(Error::Corrupt { .. }) => attempt().await.inspect_err(Error::raise_alarm),
-            result => result,
+            result => result.inspect_err(Error::raise_alarm),
         }
     }
 
