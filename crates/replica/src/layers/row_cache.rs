@@ -130,3 +130,41 @@ impl Entry {
 fn weigh(key: &[u8], row: &Row) -> usize {
     ENTRY_OVERHEAD + key.len() + row.memory()
 }
+
+#[cfg(test)]
+mod tests {
+    use tidemark_crdt::{Change, Op, Write, gather};
+
+    use super::*;
+
+    /// What `tide` has for the row `key`: it adds one to a counter.
+    fn increment(key: &RowKey, tide: TideNo) -> Vec<u8> {
+        let op = Op { row: key.clone(), change: Change::Incr { field: "n".into(), by: 1 } };
+        let write = Write { seen: tide - 1, timestamp: tide, ops: vec![op] };
+        let mut encoded = Vec::new();
+        gather(tide, [(1, &write)]).for_each(|(_, row)| row.encode(&mut encoded));
+        encoded
+    }
+
+    #[test]
+    fn a_read_sees_every_delta_however_many_were_waiting() {
+        let (key, mut cache) = (RowKey::new("t", "k").unwrap(), RowCache::new(1 << 20));
+        cache.insert(key.clone(), Arc::default());
+        for tide in 2..2000 {
+            cache.update(key.as_bytes(), &increment(&key, tide), tide - 1);
+            assert!(cache.size < 4 * MOST_WAITING);
+            if tide.is_power_of_two() {
+                let row = cache.get(&key).unwrap().value(&key).unwrap();
+                assert_eq!(row.counters["n"], i128::from(tide) - 1);
+            }
+        }
+    }
+
+    #[test]
+    fn a_row_with_a_delta_that_cannot_be_decoded_is_forgotten() {
+        let (key, mut cache) = (RowKey::new("t", "k").unwrap(), RowCache::new(1 << 20));
+        cache.insert(key.clone(), Arc::default());
+        cache.update(key.as_bytes(), &[0xff], 1);
+        assert_eq!((cache.get(&key), cache.size), (None, 0));
+    }
+}

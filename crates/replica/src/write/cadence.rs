@@ -25,10 +25,10 @@ use tokio::time::Instant;
 
 /// A near replica has time in hand, and spends fewer PUTs.
 const NEAR_GAP: Duration = Duration::from_millis(100);
+const FAR_GAP: Duration = Duration::from_millis(70);
 const FAR: Duration = Duration::from_millis(220);
 /// A far replica keeps in step with tides that are so far apart, and otherwise has its own gap.
-const GAPS_IN_STEP: RangeInclusive<Duration> = Duration::from_millis(60)..=NEAR_GAP;
-const FAR_GAP: Duration = Duration::from_millis(70);
+const GAPS_IN_STEP: RangeInclusive<Duration> = FAR_GAP..=NEAR_GAP;
 /// After this many segments with no pause between them, the log calls itself steady.
 const STEADY_AFTER: u32 = 5;
 
@@ -197,7 +197,7 @@ mod tests {
 
     #[test]
     fn it_follows_a_path_that_grows_longer() {
-        let (waits, _) = waits(60, SYDNEY, |seq| 200 + seq / 10);
+        let (waits, _) = waits(70, SYDNEY, |seq| 200 + seq / 10);
         assert!(waits.iter().all(|&wait| wait <= 15), "{waits:?}");
     }
 
