@@ -10,7 +10,7 @@ second, and any cache of blocks is thrown away by compaction.
 
 | | Share of `--memory` | Why |
 |---|---|---|
-| Joined rows, with their metadata | 10% | The only thing that stays valid across both tides and compactions. Each tide is joined into the rows that are here, and into no others. |
+| Joined rows, with their metadata | 10% | The only thing that stays valid across both tides and compactions. Each tide is [joined](stalls.md#warm-reads) into the rows that are here, and into no others. |
 | Tides since the snapshot, compressed | 22% | A cold read needs them all. They were downloaded anyway. |
 | Indexes, then filters, newest run first | 30% | An index saves a round trip. A filter saves only a request that would have run beside the others. |
 | Decompressed blocks | 16% | For scans, which open every tide and run. |

@@ -9,8 +9,9 @@ The store's p99 becomes the fleet's median.
 
 ## The design
 
-`crates/bucket/src/store/hedge.rs` gives a request a twin once it has taken 1.3 times the median of
-its kind and 10 ms more. The first answer wins.
+`crates/bucket/src/store/hedge.rs` gives a request a twin once it is clearly slower than its kind
+usually are. The first answer wins. At first that meant 1.3 times the median and 10 ms more, and
+[now](#hedging-sooner) it follows how much the times scatter.
 
 - *It is safe*, because a slot is only ever tried with the same bytes. A twin that collides with its
   original reads the slot and finds its own bytes there.
@@ -48,9 +49,26 @@ wrong answer, a lost write or a failed request.
 
 Hedging takes 475 ms off the p99 for half a cent, and decides whether the 1,500 ms target is met.
 
+## Hedging sooner
+
+A third of a round trip is 90 ms in Sydney, where the round trip itself varies by two or three. Each
+kind of request now tracks the excess that nine answers in ten stay under, and waits three times
+that and 10 ms, up to the old limit. With 60 replicas and a tide gap of 60 ms, three pairs of runs in
+turn, each pair on an 8-core machine of its own:
+
+| | At 1.3 times the median | **By the scatter** |
+|---|---|---|
+| `--latency tail`: visible p50 | 782, 750, 746 | 664, 639, 696 |
+| visible p99 | 1,172, 1,147, 1,163 | 1,020, 1,012, 1,057 |
+| saved p99, Sydney | 713, 717, 705 | 631, 631, 639 |
+| $ per million writes | 1.02 | 1.02 |
+| No tail: visible p99 | 492, 528, 573 | 494, 494, 672 |
+
+The last pair ran on a machine that was slowing down: its warm reads went from a p99 of 7 to 24 ms.
+
 ## Its limit
 
-A hedged request takes 2.3 round trips. In us-east that saves 400 of the 500 ms, and in Sydney only
-100. The wait could be shorter, since the round trip itself hardly varies, but the second trip cannot
-be avoided except by sending the twin before anything is known to be wrong. Blind probing does that
-by accident, and reached a p99 of 770 to 848 ms for 44% more money ([probing](probing.md)).
+A hedged request still takes two round trips. In us-east that saves 400 of the 500 ms, and in Sydney
+under 200. The second trip cannot be avoided except by sending the twin before anything is known to
+be wrong. Blind probing does that by accident, and reached a p99 of 770 to 848 ms for 44% more money
+([probing](probing.md)).
