@@ -108,7 +108,10 @@ async fn a_scan_finds_a_row_that_is_written_among_many_deleted_ones() {
 async fn save_large_row(replica: &Replica, key: &str) {
     let value = "v".repeat(65_000);
     let set = |n| json!({"op": "set", "table": "t", "key": key, "field": format!("f{n}"), "value": value});
-    save(replica, (0..60).map(set).collect(), &Call::default()).await;
+    let saved = save(replica, (0..60).map(set).collect(), &Call::default()).await;
+    // A replica turns writes away once eight of this size are waiting for a tide.
+    let strong = Call { pull: Pull::Strong, ..saved };
+    replica.read(&[], &strong).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

@@ -153,14 +153,16 @@ mod tests {
         };
         let mut ledger = take_over(&Header::first(Nonce(0)));
         let log = ledger.admit(Nonce(7), Join::default()).unwrap();
-        let overdue_at = (1..2000).find(|tide| {
+        let tides_in = |seconds| Duration::from_secs(seconds).div_duration_f64(SHORTEST_GAP) as u32;
+        let overdue_at = (1..tides_in(100)).find(|tide| {
             let header = ledger.cut();
-            if tide % 200 == 0 {
+            if tide % tides_in(10) == 0 {
                 ledger = take_over(&header);
             }
             ledger.age(SHORTEST_GAP);
             ledger.is_overdue(log, retire_after)
         });
-        assert!(overdue_at.is_some_and(|tide| (1200..1400).contains(&tide)), "{overdue_at:?}");
+        let in_time = tides_in(60)..tides_in(70);
+        assert!(overdue_at.is_some_and(|tide| in_time.contains(&tide)), "{overdue_at:?}");
     }
 }

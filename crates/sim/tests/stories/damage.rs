@@ -36,7 +36,8 @@ fn a_damaged_segment_stops_only_its_own_log_until_its_owner_mends_it() {
 fn a_damaged_tide_is_written_again_or_else_passed_by_way_of_the_snapshot() {
     // The gatherer mends a tide only if it reads the damage itself.
     for (damage, gatherer_notices) in DAMAGES.into_iter().zip([true, false]) {
-        tell(Plan { compactors: 1, ..brisk() }, async |world| {
+        // At this gap, the tide three before the newest is younger than any that Sydney has read.
+        tell(Plan { compactors: 1, tide_gap: Some(millis(50)), ..brisk() }, async |world| {
             let (compactor, [.., sydney]) = (&world.compactors[0], regions(world));
             let clients = Workload::default().start(world);
             sleep(secs(5)).await;
