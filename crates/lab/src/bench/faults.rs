@@ -175,7 +175,10 @@ async fn inject(load: &Load, cluster: Option<&Cluster>, fault: Fault) -> Result<
         Some(cluster) => {
             match try_join_all(nodes.iter().map(|&node| harm(load, cluster, fault, node))).await {
                 Ok(times) => injected.ready_after = times.into_iter().max(),
-                Err(error) => injected.trouble = Some(format!("{error:#}")),
+                Err(error) => {
+                    eprintln!("the fault on {} did not go as planned: {error:#}", fault.target);
+                    injected.trouble = Some(format!("{error:#}"));
+                }
             }
         }
     }

@@ -94,7 +94,7 @@ async fn run_on(options: &Options, trace: Option<&Trace>, cluster: Option<&Clust
     let mut run = drive::drive(options, trace, Arc::new(fleet), cluster).await?;
 
     let mut checked = check(&mut run, preload, options).await?;
-    for (node, status) in cluster.map(Cluster::crashed).unwrap_or_default() {
+    for (node, status) in cluster.map(Cluster::crashes_so_far).unwrap_or_default() {
         checked.failures.push(format!("{node} crashed with {status}"));
     }
     let report = Report::new(options, startup, run, checked);

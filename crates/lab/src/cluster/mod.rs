@@ -28,7 +28,7 @@ mod store;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::process::{Child, ExitStatus};
+use std::process::ExitStatus;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -41,7 +41,7 @@ use tempfile::TempDir;
 pub use config::{ClusterConfig, ExternalBucket, Extras, Node, Region, find_binary};
 pub use ports::Port;
 pub use process::Usage;
-use process::Warden;
+use process::{Life, Warden};
 pub use store::{ClientStats, Requests, StoreControl, StoreStats};
 
 const LOCAL_BUCKET: &str = "s3://lab/db";
@@ -65,31 +65,6 @@ struct Slot {
     port: Port,
     extras: Mutex<Extras>,
     life: Mutex<Life>,
-}
-
-/// A node's latest process.
-#[derive(Debug, Default)]
-struct Life {
-    child: Option<Child>,
-    /// Whether the harness asked it to end, so that its exit is no crash.
-    ending: bool,
-    cpu_seconds: f64,
-    earlier_cpu_seconds: f64,
-}
-
-impl Life {
-    fn begin(&mut self, child: Child) {
-        let earlier_cpu_seconds = self.earlier_cpu_seconds + self.cpu_seconds;
-        *self = Life { child: Some(child), earlier_cpu_seconds, ..Life::default() };
-    }
-
-    fn exit_status(&mut self) -> Option<ExitStatus> {
-        self.child.as_mut()?.try_wait().ok()?
-    }
-
-    fn running(&mut self) -> Option<u32> {
-        if self.exit_status().is_some() { None } else { self.child.as_ref().map(Child::id) }
-    }
 }
 
 impl Cluster {
@@ -195,19 +170,22 @@ impl Cluster {
 
     /// The nodes that are down although nobody ended them.
     pub fn crashed(&self) -> Vec<(Node, ExitStatus)> {
-        let crash = |(&node, slot): (&Node, &Slot)| {
-            let mut life = slot.life.lock();
-            life.exit_status().filter(|_| !life.ending).map(|status| (node, status))
-        };
+        let crash = |(&node, slot): (&Node, &Slot)| Some((node, slot.life.lock().crash()?));
         self.slots.iter().filter_map(crash).collect()
+    }
+
+    /// Every time that a node has ended by itself, even if it has been started again since.
+    pub fn crashes_so_far(&self) -> Vec<(Node, ExitStatus)> {
+        let mut crashes = Vec::new();
+        for (&node, slot) in &self.slots {
+            crashes.extend(slot.life.lock().crashes().into_iter().map(|status| (node, status)));
+        }
+        crashes
     }
 
     /// The node's CPU time over all of its lives, and its resident memory now.
     pub fn usage(&self, node: Node) -> Usage {
-        let mut life = self.slot(node).life.lock();
-        let now = life.running().and_then(Usage::of).unwrap_or_default();
-        life.cpu_seconds = life.cpu_seconds.max(now.cpu_seconds);
-        Usage { cpu_seconds: life.earlier_cpu_seconds + life.cpu_seconds, ..now }
+        self.slot(node).life.lock().usage()
     }
 
     /// Whether a replica takes writes, or another node serves, right now.
@@ -258,5 +236,21 @@ impl Drop for Cluster {
 pub fn raise_open_file_limit() {
     if let Ok((_, hard)) = getrlimit(Resource::RLIMIT_NOFILE) {
         let _ = setrlimit(Resource::RLIMIT_NOFILE, hard, hard);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_restart_does_not_hide_a_crash() {
+        let config = ClusterConfig { binary: Some("false".into()), ..ClusterConfig::default() };
+        let (cluster, node) = (Cluster::new(config).unwrap(), Node::Replica(0));
+        for _ in 0..2 {
+            cluster.restart(node).await.unwrap();
+            cluster.wait_ready(node).await.unwrap_err();
+        }
+        assert_eq!((cluster.crashed().len(), cluster.crashes_so_far().len()), (1, 2));
     }
 }

@@ -1,7 +1,7 @@
-//! Child processes: keeping them from outliving the harness, and reading what they use.
+//! Child processes: keeping them from outliving the harness, how they end, and what they use.
 
 use std::os::unix::process::CommandExt;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, ExitStatus, Stdio};
 
 use anyhow::{Context, Result};
 use nix::sys::signal::{Signal, killpg};
@@ -42,6 +42,55 @@ impl Drop for Warden {
     fn drop(&mut self) {
         self.kill_all();
         let _ = self.0.wait();
+    }
+}
+
+/// A node's latest process, and what is remembered of those before it.
+#[derive(Debug, Default)]
+pub(super) struct Life {
+    pub child: Option<Child>,
+    /// Whether the harness asked it to end, so that its exit is no crash.
+    pub ending: bool,
+    cpu_seconds: f64,
+    earlier_cpu_seconds: f64,
+    earlier_crashes: Vec<ExitStatus>,
+}
+
+impl Life {
+    pub fn begin(&mut self, child: Child) {
+        *self = Life {
+            child: Some(child),
+            earlier_cpu_seconds: self.earlier_cpu_seconds + self.cpu_seconds,
+            earlier_crashes: self.crashes(),
+            ..Life::default()
+        };
+    }
+
+    pub fn exit_status(&mut self) -> Option<ExitStatus> {
+        self.child.as_mut()?.try_wait().ok()?
+    }
+
+    /// Its process id, until it ends.
+    pub fn running(&mut self) -> Option<u32> {
+        if self.exit_status().is_some() { None } else { self.child.as_ref().map(Child::id) }
+    }
+
+    /// How it ended, if it did so unasked.
+    pub fn crash(&mut self) -> Option<ExitStatus> {
+        self.exit_status().filter(|_| !self.ending)
+    }
+
+    /// The crashes of this process and of those before it.
+    pub fn crashes(&mut self) -> Vec<ExitStatus> {
+        let latest = self.crash();
+        self.earlier_crashes.iter().copied().chain(latest).collect()
+    }
+
+    /// Its memory now, and the CPU time of all its lives.
+    pub fn usage(&mut self) -> Usage {
+        let now = self.running().and_then(Usage::of).unwrap_or_default();
+        self.cpu_seconds = self.cpu_seconds.max(now.cpu_seconds);
+        Usage { cpu_seconds: self.earlier_cpu_seconds + self.cpu_seconds, ..now }
     }
 }
 
