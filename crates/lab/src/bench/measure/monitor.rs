@@ -53,6 +53,8 @@ struct CompactorStatus {
 /// The store's totals, and the bucket's size.
 #[derive(Clone, Debug, Default)]
 pub struct Bucket {
+    /// When they were read. A store that is slow to answer leaves them older than their sample.
+    pub at: Micros,
     pub put: Odometer,
     pub get: Odometer,
     pub list: Odometer,
@@ -64,7 +66,8 @@ pub struct Bucket {
 }
 
 impl Bucket {
-    fn read(&mut self, stats: &StoreStats, replicas: usize) {
+    pub fn read(&mut self, at: Micros, stats: &StoreStats, replicas: usize) {
+        self.at = at;
         self.put.read(stats.requests.put);
         self.get.read(stats.requests.get);
         self.list.read(stats.requests.list);
@@ -151,7 +154,7 @@ async fn sample(load: &Load, cluster: Option<&Cluster>, previous: Sample) -> Sam
     };
     let (stats, statuses) = tokio::join!(stats, join_all(fleet.compactor_urls.iter().map(status)));
     if let Some(stats) = stats {
-        sample.bucket.read(&stats, fleet.replicas.len());
+        sample.bucket.read(sample.at, &stats, fleet.replicas.len());
     }
     sample.compaction.resize(statuses.len(), Compaction::default());
     for (totals, status) in sample.compaction.iter_mut().zip(statuses) {

@@ -66,16 +66,24 @@ pub struct Machine {
 }
 
 /// The time between two samples.
-pub struct Interval<'a>(pub &'a Sample, pub &'a Sample);
+pub struct Interval<'a> {
+    pub from: &'a Sample,
+    pub to: &'a Sample,
+}
 
 impl Interval<'_> {
     pub fn per_second(&self, total: impl Fn(&Sample) -> f64) -> f64 {
-        let seconds = (self.1.at - self.0.at).max(1) as f64 / SECOND as f64;
-        rounded((total(self.1) - total(self.0)) / seconds)
+        rate(total(self.to) - total(self.from), self.to.at - self.from.at)
+    }
+
+    /// The store's totals go by their own times, or a missed reading would make the bill smaller.
+    fn store_per_second(&self, total: impl Fn(&Bucket) -> f64) -> f64 {
+        let (from, to) = (&self.from.bucket, &self.to.bucket);
+        rate(total(to) - total(from), to.at - from.at)
     }
 
     pub fn requests(&self) -> RequestRates {
-        let rate = |of: fn(&Bucket) -> Odometer| self.per_second(|it| of(&it.bucket).total as f64);
+        let rate = |of: fn(&Bucket) -> Odometer| self.store_per_second(|it| of(it).total as f64);
         RequestRates {
             put: rate(|bucket| bucket.put),
             get: rate(|bucket| bucket.get),
@@ -96,6 +104,10 @@ impl Interval<'_> {
     }
 }
 
+fn rate(amount: f64, during: Micros) -> f64 {
+    rounded(amount / (during.max(1) as f64 / SECOND as f64))
+}
+
 pub fn mib(usage: &Usage) -> f64 {
     rounded(usage.rss_bytes as f64 / f64::from(1 << 20))
 }
@@ -106,29 +118,29 @@ pub fn highest(values: impl Iterator<Item = f64>) -> f64 {
 
 impl Resources {
     pub fn new(samples: &[Sample], measured: &Range<Micros>, writes_per_s: f64) -> Resources {
-        let nearest = |moment: Micros| {
+        let last_by = |moment: Micros| {
             samples.iter().rfind(|it| it.at <= moment + SAMPLING_SLACK).unwrap_or(&samples[0])
         };
-        let (first, last) = (nearest(measured.start), nearest(measured.end));
-        let interval = Interval(first, last);
+        let last = last_by(measured.end);
+        let interval = Interval { from: last_by(measured.start), to: last };
         let peak = |level: &dyn Fn(&Sample) -> f64| highest(samples.iter().map(level));
         let compacted = |of: fn(&Compaction) -> Odometer| {
             let total = |it: &Sample| it.compaction.iter().map(|it| of(it).total).sum::<u64>();
             total(last) - total(&samples[0])
         };
         let (folded, written) = (compacted(|it| it.bytes_folded), compacted(|it| it.bytes_written));
-        let dollars_per_s = interval.per_second(|sample| sample.bucket.dollars());
+        let dollars_per_s = interval.store_per_second(Bucket::dollars);
 
         let replicas = || 0..last.replicas.len();
         let replica_cores = |index: usize| interval.per_second(|it| it.replicas[index].cpu_seconds);
         let replica_peak = |index: usize| peak(&|sample| mib(&sample.replicas[index]));
         let downloads = |index: usize| {
-            interval.per_second(|it| it.bucket.downloads.get(index).map_or(0, |it| it.total) as f64)
+            interval.store_per_second(|it| it.downloads.get(index).map_or(0, |it| it.total) as f64)
         };
         Resources {
             store_requests_per_s: interval.requests(),
             cross_region_bytes_per_s: interval
-                .per_second(|sample| sample.bucket.cross_region_bytes.total as f64),
+                .store_per_second(|bucket| bucket.cross_region_bytes.total as f64),
             dollars_per_million_writes: (writes_per_s > 0.0)
                 .then(|| rounded(dollars_per_s / writes_per_s * 1e6)),
             dollars_per_day: rounded(dollars_per_s * 86_400.0),
@@ -151,5 +163,27 @@ impl Resources {
                 load_average_max: peak(&|sample| sample.load_average),
             },
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::cluster::{Requests, StoreStats};
+
+    #[test]
+    fn a_missed_reading_of_the_store_does_not_lower_the_bill() {
+        let mut samples = vec![Sample::default()];
+        for second in 1..=4 {
+            let mut sample = Sample { at: second * SECOND, ..samples[samples.len() - 1].clone() };
+            if second <= 2 {
+                let requests = Requests { put: 1_000 * second, ..Requests::default() };
+                sample.bucket.read(sample.at, &StoreStats { requests, ..StoreStats::default() }, 0);
+            }
+            samples.push(sample);
+        }
+        let resources = Resources::new(&samples, &(0..4 * SECOND), 1_000.0);
+        assert_eq!(resources.store_requests_per_s.put, 1_000.0);
+        assert_eq!(resources.dollars_per_million_writes, Some(5.0));
     }
 }

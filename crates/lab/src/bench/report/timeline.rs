@@ -54,7 +54,7 @@ pub struct FaultReport {
 
 pub fn seconds_of(run: &Run) -> Vec<Second> {
     let second = |[before, after]: &[Sample; 2]| {
-        let (interval, at_s) = (Interval(before, after), before.at / SECOND);
+        let (interval, at_s) = (Interval { from: before, to: after }, before.at / SECOND);
         let latency = |measure| {
             Some(run.tally.latencies.during(measure, at_s..at_s + 1)).filter(|it| it.count > 0)
         };
