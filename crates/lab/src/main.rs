@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use anyhow::bail;
 use clap::{Parser, Subcommand};
 use tidemark_lab::bench;
-use tidemark_lab::cluster::{Cluster, ClusterConfig, Node};
+use tidemark_lab::cluster::{Cluster, ClusterConfig};
 use tokio::signal::unix::{SignalKind, signal};
 
 #[global_allocator]
@@ -64,7 +64,7 @@ fn print_rows(rows: &bench::Shipments) -> anyhow::Result<()> {
 
 async fn hold_cluster(replicas: usize) -> anyhow::Result<()> {
     let cluster = Cluster::start(ClusterConfig { replicas, ..ClusterConfig::default() }).await?;
-    for node in [Node::Store].into_iter().chain(cluster.compactors()).chain(cluster.replicas()) {
+    for node in cluster.nodes() {
         println!("{node}\t{}\t{}", node.region(), cluster.url(node));
     }
     Ok(tokio::signal::ctrl_c().await?)

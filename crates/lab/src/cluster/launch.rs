@@ -11,17 +11,23 @@ use futures::future::try_join_all;
 use super::{Cluster, ClusterConfig, Node};
 
 impl Cluster {
-    /// Starts the store, creates and preloads the database, and waits until every node is ready.
+    /// A new cluster, with every node ready.
     pub async fn start(config: ClusterConfig) -> Result<Cluster> {
         let cluster = Cluster::new(config)?;
-        cluster.start_store().await?;
-        cluster.init().await?;
-        if let Some(rows) = &cluster.config.import {
-            cluster.import(rows).await?;
-        }
-        cluster.start_all(cluster.compactors()).await?;
-        cluster.start_all(cluster.replicas()).await?;
+        cluster.bring_up().await?;
         Ok(cluster)
+    }
+
+    /// Starts the store, creates and preloads the database, and waits until every node is ready.
+    pub async fn bring_up(&self) -> Result<()> {
+        self.start_store().await?;
+        self.init().await?;
+        if let Some(rows) = &self.config.import {
+            self.import(rows).await?;
+        }
+        self.start_all(self.compactors()).await?;
+        self.start_all(self.replicas()).await?;
+        Ok(())
     }
 
     /// Starts the local store and waits for it. With an external bucket there is nothing to do.
@@ -36,8 +42,7 @@ impl Cluster {
         succeed(command).await.map(drop)
     }
 
-    /// Imports a file of rows.
-    pub async fn import(&self, rows: &Path) -> Result<()> {
+    async fn import(&self, rows: &Path) -> Result<()> {
         let mut command = self.tool("import");
         command.arg(rows);
         succeed(command).await.map(drop)

@@ -68,8 +68,8 @@ struct Slot {
 }
 
 impl Cluster {
-    /// Reserves the ports and the directory, and starts nothing. [`Cluster::start`] shows the steps
-    /// that follow, for a caller that wants to do something between them.
+    /// Reserves the ports and the directory, and starts nothing. [`Cluster::bring_up`] shows the
+    /// steps that follow, for a caller that wants to do something between them.
     pub fn new(config: ClusterConfig) -> Result<Cluster> {
         raise_open_file_limit();
         let binary = config.binary.clone().map_or_else(find_binary, Ok)?;
@@ -99,6 +99,11 @@ impl Cluster {
     /// Every compactor, running or not.
     pub fn compactors(&self) -> impl Iterator<Item = Node> + use<> {
         (0..self.config.compactors).map(Node::Compactor)
+    }
+
+    /// The store, the compactors and the replicas.
+    pub fn nodes(&self) -> impl Iterator<Item = Node> + use<> {
+        [Node::Store].into_iter().chain(self.compactors()).chain(self.replicas())
     }
 
     /// Where the node listens.
@@ -136,10 +141,15 @@ impl Cluster {
         self.dir().join(format!("{node}.log"))
     }
 
+    /// All that the node has printed.
+    pub fn log(&self, node: Node) -> String {
+        let log = std::fs::read(self.log_path(node)).unwrap_or_default();
+        String::from_utf8_lossy(&log).into_owned()
+    }
+
     /// The last lines that the node printed.
     pub fn log_tail(&self, node: Node) -> String {
-        let log = std::fs::read(self.log_path(node)).unwrap_or_default();
-        let log = String::from_utf8_lossy(&log);
+        let log = self.log(node);
         let lines: Vec<&str> = log.lines().collect();
         lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n")
     }
@@ -147,7 +157,7 @@ impl Cluster {
     /// Copies every node's log to a directory that outlasts the cluster.
     pub fn save_logs(&self, dir: &Path) -> Result<()> {
         std::fs::create_dir_all(dir)?;
-        for &node in self.slots.keys().filter(|&&node| self.log_path(node).exists()) {
+        for node in self.nodes().filter(|&node| self.log_path(node).exists()) {
             std::fs::copy(self.log_path(node), dir.join(format!("{node}.log")))?;
         }
         Ok(())
@@ -220,7 +230,7 @@ impl Cluster {
 impl Drop for Cluster {
     fn drop(&mut self) {
         if std::thread::panicking() {
-            for &node in self.slots.keys() {
+            for node in self.nodes() {
                 eprintln!("--- the end of {node}'s log ---\n{}", self.log_tail(node));
             }
         }

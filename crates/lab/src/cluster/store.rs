@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 /// Requests by kind.
-#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
 #[serde(default)]
 pub struct Requests {
     /// PUT requests.
@@ -24,10 +24,6 @@ pub struct Requests {
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(default)]
 pub struct ClientStats {
-    /// What it asked for.
-    pub requests: Requests,
-    /// What it sent to the store.
-    pub bytes_up: u64,
     /// What the store sent to it.
     pub bytes_down: u64,
 }

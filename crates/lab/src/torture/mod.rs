@@ -162,9 +162,6 @@ pub async fn start_mixed(config: ClusterConfig) -> Result<Cluster> {
         let hold = ["auto", "hot", "all"][(index + 2 * (index / 3)) % 3];
         cluster.set_extras(node, Extras::args(["--hold", hold, "--disk", "256MiB"]));
     }
-    cluster.start_store().await?;
-    cluster.init().await?;
-    cluster.start_all(cluster.compactors()).await?;
-    cluster.start_all(cluster.replicas()).await?;
+    cluster.bring_up().await?;
     Ok(cluster)
 }

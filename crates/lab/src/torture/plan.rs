@@ -58,6 +58,8 @@ pub struct Severance {
 impl Severance {
     /// Every request vanishes.
     pub const TOTAL: Self = Self { vanish: true, reads: true, writes: true };
+    /// Its reads vanish, and its writes get through.
+    pub const DEAF: Self = Self { writes: false, ..Self::TOTAL };
 }
 
 /// The disk that a killed node comes back with.

@@ -138,7 +138,7 @@ impl<'a> Trial<'a> {
     /// A story that stops early may leave calls under way, and they belong in the history.
     async fn wait_for_sessions(&self) {
         if Arc::strong_count(&self.recorder) > 1 {
-            for node in self.nodes() {
+            for node in self.cluster.nodes() {
                 // Most nodes are not frozen, and some are not running.
                 drop(self.cluster.resume(node));
             }
@@ -152,23 +152,12 @@ impl<'a> Trial<'a> {
         for (node, status) in self.cluster.crashed() {
             self.broken(Promise::Interface, format!("{node} ended by itself with {status}"));
         }
-        for node in self.nodes() {
-            let log = self.log(node);
+        for node in self.cluster.nodes() {
+            let log = self.cluster.log(node);
             if let Some(line) = log.lines().find(|line| line.contains("panicked at")) {
                 self.broken(Promise::Interface, format!("{node} logged: {line}"));
             }
         }
-    }
-
-    /// All that a node has printed.
-    pub fn log(&self, node: Node) -> String {
-        let log = std::fs::read(self.cluster.log_path(node)).unwrap_or_default();
-        String::from_utf8_lossy(&log).into_owned()
-    }
-
-    /// The store, the compactors and the replicas.
-    pub fn nodes(&self) -> impl Iterator<Item = Node> + use<> {
-        [Node::Store].into_iter().chain(self.cluster.compactors()).chain(self.cluster.replicas())
     }
 
     /// Each node's status and the bucket's objects, for the evidence.

@@ -15,7 +15,6 @@ use crate::damage::{Damage, alarms, verify_names};
 use crate::play;
 
 const TEN_SECONDS: Duration = Duration::from_secs(10);
-const DEAF: Severance = Severance { writes: false, ..Severance::TOTAL };
 
 #[tokio::test]
 async fn a_bad_snapshot_file_is_never_answered_from() -> Result<()> {
@@ -133,7 +132,7 @@ async fn a_bad_segment_is_written_again_by_its_owner() -> Result<()> {
             Damage::FlippedBit.to_object(trial, &segment).await
         };
         // While the owner cannot read the bucket, nobody can gather its segment.
-        trial.cut_during(Node::Replica(0), DEAF, spoil).await??;
+        trial.cut_during(Node::Replica(0), Severance::DEAF, spoil).await??;
 
         trial.restart(Node::Replica(1)).await?;
         all_is_well_again(trial).await
@@ -157,7 +156,7 @@ async fn repair_gets_past_a_bad_segment_whose_owner_is_gone() -> Result<()> {
             off_the_record.write(0, [lost.set("status", "booked")]).await.saved()?;
             trial.cluster.wipe(owner).await.map(|()| segment)
         };
-        let segment = trial.cut_during(owner, DEAF, last_words).await??;
+        let segment = trial.cut_during(owner, Severance::DEAF, last_words).await??;
         Damage::Truncation.to_object(trial, &segment).await?;
 
         trial.note("the other logs go on");

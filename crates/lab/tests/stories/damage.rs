@@ -76,6 +76,7 @@ pub async fn verify_names(trial: &Trial<'_>, names: &[String]) -> Result<()> {
 
 /// How many lines the nodes have logged about corruption.
 pub fn alarms(trial: &Trial<'_>) -> usize {
-    let logs: String = trial.nodes().map(|node| trial.log(node).to_lowercase()).collect();
+    let cluster = trial.cluster;
+    let logs: String = cluster.nodes().map(|node| cluster.log(node).to_lowercase()).collect();
     logs.lines().filter(|line| line.contains("corrupt") || line.contains("checksum")).count()
 }

@@ -73,8 +73,9 @@ impl<'a> Traveller<'a> {
     async fn write_and_cause(&mut self, trouble: Trouble, from: usize, to: usize) -> Result<()> {
         let (trial, cluster, target) = (self.trial, self.trial.cluster, Node::Replica(to));
         if let Trouble::Behind = trouble {
-            let deaf = Severance { writes: false, ..Severance::TOTAL };
-            return trial.cut_during(target, deaf, self.is_turned_away(from, to)).await?;
+            return trial
+                .cut_during(target, Severance::DEAF, self.is_turned_away(from, to))
+                .await?;
         }
         self.write(from).await?;
         let node =
