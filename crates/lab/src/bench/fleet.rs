@@ -2,13 +2,13 @@
 
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::ops::Range;
-use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 
 use super::clock::{Micros, SECOND};
+use super::options::ClusterOptions;
 use crate::cluster::{Cluster, Region, StoreControl};
 
 /// A replica counts as healthy again this long after its fault ends.
@@ -35,8 +35,9 @@ impl Fleet {
         })
     }
 
-    /// Reads a file whose lines are `URL REGION` for a replica, or `URL compactor`.
-    pub fn remote(file: &Path, store_url: Option<&str>) -> Result<Fleet> {
+    /// Reads the file of `--fleet`, whose lines are `URL REGION` for a replica, or `URL compactor`.
+    pub fn remote(options: &ClusterOptions) -> Result<Fleet> {
+        let file = options.fleet.as_ref().context("no --fleet was given")?;
         let text = std::fs::read_to_string(file);
         let text = text.with_context(|| format!("cannot read {}", file.display()))?;
         let (mut replicas, mut compactor_urls) = (Vec::new(), Vec::new());
@@ -54,7 +55,7 @@ impl Fleet {
             replicas.push(Replica::new(address.with_context(expected)?, role.trim().parse()?));
         }
         ensure!(!replicas.is_empty(), "{} names no replica", file.display());
-        let store = store_url.map(StoreControl::new).transpose()?;
+        let store = options.store_url.as_deref().map(StoreControl::new).transpose()?;
         Ok(Fleet { replicas, compactor_urls, store, http: http_client()? })
     }
 

@@ -21,21 +21,26 @@ struct Digest {
     digest: String,
 }
 
+/// How many replicas were compared, and whether their digests were the same.
+pub struct Comparison {
+    pub replicas: usize,
+    pub agree: bool,
+}
+
 /// Takes the digests of as many of these replicas as the size allows, if that is at least two.
-/// Returns how many were compared, and whether they agree.
-pub async fn compare(fleet: &Fleet, replicas: &[usize], rows: u64) -> Result<(usize, bool)> {
+pub async fn compare(fleet: &Fleet, replicas: &[usize], rows: u64) -> Result<Comparison> {
     let replicas = &replicas[..replicas.len().min((AFFORDABLE_ROWS / rows.max(1)) as usize)];
     if replicas.len() < 2 {
-        return Ok((0, true));
+        return Ok(Comparison { replicas: 0, agree: true });
     }
     for _ in 0..ATTEMPTS {
         let digests = stream::iter(replicas).map(|&replica| digest(fleet, replica));
         if digests.buffer_unordered(AT_ONCE).try_collect::<BTreeSet<_>>().await?.len() == 1 {
-            return Ok((replicas.len(), true));
+            return Ok(Comparison { replicas: replicas.len(), agree: true });
         }
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
-    Ok((replicas.len(), false))
+    Ok(Comparison { replicas: replicas.len(), agree: false })
 }
 
 async fn digest(fleet: &Fleet, replica: usize) -> Result<String> {

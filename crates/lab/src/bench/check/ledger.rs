@@ -211,11 +211,15 @@ impl<'a> Ledger<'a> {
     }
 
     fn check_shape(&self, row: &Row) -> Result<(), String> {
-        if let Some(field) = row.registers.keys().find(|it| !self.registers.contains_key(&***it)) {
-            return Err(format!("register {field} was never written"));
+        for field in row.registers.keys() {
+            if !self.registers.contains_key(field.as_str()) {
+                return Err(format!("register {field} was never written"));
+            }
         }
-        if let Some(field) = row.counters.keys().find(|it| !self.counters.contains_key(&***it)) {
-            return Err(format!("counter {field} was never incremented"));
+        for field in row.counters.keys() {
+            if !self.counters.contains_key(field.as_str()) {
+                return Err(format!("counter {field} was never incremented"));
+            }
         }
         for (field, members) in &row.sets {
             if members.is_empty() || !members.is_sorted_by(|a, b| a < b) {

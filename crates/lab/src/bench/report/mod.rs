@@ -18,6 +18,7 @@ use serde::Serialize;
 use self::resources::Resources;
 use self::timeline::{FaultReport, Second};
 use self::visible::Visible;
+use super::check::Checked;
 use super::clock::{micros, seconds};
 use super::drive::Run;
 use super::load::Failures;
@@ -26,7 +27,7 @@ use super::measure::rounded;
 use super::measure::visibility::Visibility;
 use super::preload::Preloaded;
 use super::workload::Kind;
-use super::{Checked, Options, Startup};
+use super::{Options, Startup};
 use crate::cluster::Region;
 
 /// The load has fallen behind if it started one request in a hundred later than this.
