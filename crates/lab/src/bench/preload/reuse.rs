@@ -1,0 +1,55 @@
+//! Keeping a freshly imported store, and starting later runs from a copy of it.
+
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use anyhow::{Context, Result};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Preload;
+use crate::bench::options::ClusterOptions;
+use crate::bench::workload::shipments::Shipments;
+use crate::cluster::{Cluster, Node};
+
+/// Where the copy is kept, if one is wanted. It is named by all that shapes the imported store,
+/// except the version of the program.
+pub fn pristine_dir(preload: &Preload, options: &ClusterOptions) -> Option<PathBuf> {
+    let Preload::Generated(Shipments { rows, seed, big_set, .. }) = preload else { return None };
+    let settings = format!("{big_set} {:?} {:?}", options.init_args(), options.import_args);
+    let settings = xxh3_64(settings.as_bytes()) as u32;
+    Some(options.reuse.as_ref()?.join(format!("rows-{rows}-seed-{seed}-{settings:08x}")))
+}
+
+/// Starts the cluster's store with what was kept.
+pub async fn start_from(cluster: &Cluster, pristine: &Path) -> Result<()> {
+    copy_store(pristine, &cluster.data_dir(Node::Store))?;
+    cluster.start_store().await
+}
+
+/// Stops the cluster's store, copies it, and starts it again.
+pub async fn keep(cluster: &Cluster, pristine: &Path) -> Result<()> {
+    let parent = pristine.parent().context("--reuse needs a directory")?;
+    fs::create_dir_all(parent)?;
+    cluster.terminate(Node::Store).await?;
+    // The copy gets its name only when it is whole.
+    let partial = tempfile::Builder::new().prefix("partial-").tempdir_in(parent)?;
+    copy_store(&cluster.data_dir(Node::Store), &partial.path().join("store"))?;
+    fs::rename(partial.path().join("store"), pristine)?;
+    cluster.start_store().await
+}
+
+/// Copies a stopped store's directory. Its blobs, which are nearly all of it, are never changed
+/// once written, so they can be linked. Its log is appended to, and must be copied.
+fn copy_store(from: &Path, to: &Path) -> io::Result<()> {
+    fs::create_dir_all(to)?;
+    for entry in fs::read_dir(from)? {
+        let entry = entry?;
+        let (source, copy) = (entry.path(), to.join(entry.file_name()));
+        if entry.file_type()?.is_dir() {
+            copy_store(&source, &copy)?;
+        } else if !from.ends_with("blobs") || fs::hard_link(&source, &copy).is_err() {
+            fs::copy(&source, &copy)?;
+        }
+    }
+    Ok(())
+}
