@@ -7,7 +7,7 @@ use clap::{Arg, Args};
 
 use super::faults::Fault;
 use super::workload::shipments::Shipments;
-use super::workload::standard::Traffic;
+use super::workload::traffic::Traffic;
 use crate::cluster::{ClusterConfig, Extras};
 
 /// What to run, and for how long.

@@ -1,6 +1,7 @@
 //! One request's life: send it, time it, and write down what came back.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -8,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use tokio::time::timeout_at;
 
 use super::http::{Pool, Response, Silence};
+use super::session::Session;
 use super::watch::SpotCheck;
 use super::wire::{self, Problem, ReadAnswer, WriteAnswer};
 use super::{Failures, Load, SEND_WITHIN, Tally};
@@ -22,22 +24,13 @@ use crate::bench::workload::{Action, Request};
 
 const SPOT_CHECK_EVERY: Micros = 200 * MILLISECOND;
 
-/// What a client session carries from one request to the next.
-#[derive(Debug, Default)]
-pub struct Session {
-    token: String,
-    /// The replica that gave it the token.
-    home: Option<usize>,
-    /// All that it has read and written, which any later answer must include.
-    frontier: Version,
-}
-
 /// One thread's means of sending requests.
 pub struct Client {
     pub load: Arc<Load>,
     pub pool: Pool,
     pub tally: RefCell<Tally>,
-    saved: Cell<u64>,
+    /// How many of its saved writes were due in the measured time.
+    timed_writes: Cell<u64>,
     next_spot_check: Cell<Micros>,
 }
 
@@ -56,8 +49,8 @@ struct Call<'a> {
 impl Client {
     pub fn new(load: Arc<Load>) -> Client {
         let pool = Pool::new(load.fleet.addresses(), load.connections / load.threads);
-        let (saved, next_spot_check) = (Cell::new(0), Cell::new(load.measured.start));
-        Client { load, pool, tally: RefCell::default(), saved, next_spot_check }
+        let (timed_writes, next_spot_check) = (Cell::new(0), Cell::new(load.measured.start));
+        Client { load, pool, tally: RefCell::default(), timed_writes, next_spot_check }
     }
 
     /// Sends a request now, and times it from `start`. Returns when it was answered.
@@ -71,7 +64,7 @@ impl Client {
 
         let tally = &mut *self.tally.borrow_mut();
         tally.last_due = tally.last_due.max(request.due);
-        tally.failovers += u64::from(session.home.is_some_and(|home| home != request.replica));
+        tally.failovers += u64::from(session.fails_over_to(request.replica));
         let recorded = match (&request.action, result) {
             (Action::Write(ops), result) => self.wrote(tally, session, &call, ops, result),
             (_, Ok(response)) if response.status == 200 => {
@@ -115,44 +108,26 @@ impl Client {
     ) -> Result<()> {
         tally.last_write_sent = tally.last_write_sent.max(call.sent);
         let rows = Change::parse_all(ops);
-        let answer: Option<WriteAnswer> = match &result {
-            Ok(response) if response.status == 200 => Some(serde_json::from_slice(&response.body)?),
-            _ => None,
-        };
-        if answer.is_none() {
-            let problem = problem_of(&result);
-            let refused = problem.outcome == "refused";
-            let failure =
-                Failures { refused: refused.into(), unknown: (!refused).into(), failed_reads: 0 };
-            let is_invalid = problem.code == "invalid" || rows.is_err();
-            self.failed(tally, call, failure, problem);
-            // The rows of an invalid write may have names that cannot be read back.
-            if is_invalid {
-                return Ok(());
-            } else if refused {
-                rows?.keys().for_each(|id| tally.journal.push(id, &Entry::Refused));
-                return Ok(());
-            }
+        if let Ok(Response { status: 200, body, .. }) = &result {
+            let answer: WriteAnswer = serde_json::from_slice(body)?;
+            let rows = rows.context("a malformed write was saved")?;
+            let first_row = journal_write(tally, session, call, rows, Some(answer.saved))?;
+            self.saved(tally, call, answer.saved, first_row);
+            session.wrote(call.request.replica, answer);
+            return Ok(());
         }
 
-        let rows = rows.context("a malformed write was saved")?;
-        let first_row = rows.keys().next().context("an empty write was not refused")?.clone();
-        let tide = session.frontier.tide.max(call.replica_tide);
-        for (id, changes) in rows {
-            let attempt = Attempt {
-                replica: call.request.replica,
-                after: Version { tide, plus: session.frontier.plus.clone() },
-                saved: answer.as_ref().map(|answer| answer.saved),
-                answered_at: call.answered,
-                first_row: id == first_row,
-            };
-            tally.journal.push(&id, &Entry::Wrote(attempt, changes));
-        }
-        if let Some(WriteAnswer { saved, session: token }) = answer {
-            self.saved(tally, call, saved, first_row);
-            session.frontier.plus.retain(|&dot| !saved.covers(dot));
-            session.frontier.plus.push(saved);
-            (session.token, session.home) = (token, Some(call.request.replica));
+        let problem = problem_of(&result);
+        let (refused, is_invalid) = (problem.outcome == "refused", problem.code == "invalid");
+        let failure =
+            Failures { refused: refused.into(), unknown: (!refused).into(), failed_reads: 0 };
+        self.failed(tally, call, failure, problem);
+        // The rows of an invalid write may have names that cannot be read back.
+        let Some(rows) = rows.ok().filter(|_| !is_invalid) else { return Ok(()) };
+        if refused {
+            rows.keys().for_each(|id| tally.journal.push(id, &Entry::Refused));
+        } else {
+            journal_write(tally, session, call, rows, None)?;
         }
         Ok(())
     }
@@ -165,7 +140,7 @@ impl Client {
         if !self.time(tally, call, Measure::Saved) {
             return;
         }
-        let count = self.saved.replace(self.saved.get() + 1);
+        let count = self.timed_writes.replace(self.timed_writes.get() + 1);
         if !count.is_multiple_of(self.load.sampling.visible_one_in) {
             return;
         }
@@ -188,7 +163,7 @@ impl Client {
         self.load.counters.read.fetch_add(1, Relaxed);
         self.time(tally, call, if response.cold { Measure::ColdRead } else { Measure::WarmRead });
         // A token from elsewhere may have made the replica wait for a tide that it did not have.
-        if session.home.is_none_or(|home| home == replica) {
+        if !session.fails_over_to(replica) {
             self.load.fleet.replicas[replica].heard(answer.version.tide, call.sent, call.answered);
         }
 
@@ -204,9 +179,7 @@ impl Client {
             _ => {}
         }
 
-        let before = std::mem::replace(&mut session.frontier, answer.version);
-        (session.token, session.home) = (answer.session, Some(replica));
-        check_session(tally, &before, &session.frontier)
+        session.read(replica, answer.session, answer.version, tally)
     }
 
     /// Records the call's latency if it was due in the measured time, and says whether it was.
@@ -245,17 +218,27 @@ fn problem_of(result: &Result<Response, Silence>) -> Problem {
     }
 }
 
-/// A session never goes backward. Whether a tide has a given segment is only known later.
-fn check_session(tally: &mut Tally, before: &Version, now: &Version) -> Result<()> {
-    let backward = || format!("a session went back from {before:?} to {now:?}");
-    ensure!(now.tide >= before.tide, backward());
-    for &dot in &before.plus {
-        match now.plus.iter().find(|own| own.log == dot.log) {
-            Some(own) => ensure!(own.covers(dot), backward()),
-            None => tally.note_must_include(dot, now.tide),
-        }
+/// Journals a write that was saved, or may have been, under each of its rows. Returns the first.
+fn journal_write(
+    tally: &mut Tally,
+    session: &Session,
+    call: &Call,
+    rows: BTreeMap<RowId, Vec<Change>>,
+    saved: Option<Dot>,
+) -> Result<RowId> {
+    let first_row = rows.keys().next().context("an empty write was not refused")?.clone();
+    let tide = session.frontier.tide.max(call.replica_tide);
+    for (id, changes) in rows {
+        let attempt = Attempt {
+            replica: call.request.replica,
+            after: Version { tide, plus: session.frontier.plus.clone() },
+            saved,
+            answered_at: call.answered,
+            first_row: id == first_row,
+        };
+        tally.journal.push(&id, &Entry::Wrote(attempt, changes));
     }
-    Ok(())
+    Ok(first_row)
 }
 
 fn journal_scan(
@@ -278,24 +261,4 @@ fn journal_scan(
     ensure!(scan.is_well_formed(limit), "a scan is too long, out of order or out of its range");
     tally.scans.push(scan);
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_session_may_not_go_backward() {
-        let version = |tide, seq: Option<u64>| Version {
-            tide,
-            plus: seq.map(|seq| Dot { log: 1, seq }).into_iter().collect(),
-        };
-        let (tally, before) = (&mut Tally::default(), version(5, Some(3)));
-        assert!(check_session(tally, &before, &version(4, Some(3))).is_err());
-        assert!(check_session(tally, &before, &version(6, Some(2))).is_err());
-        assert!(check_session(tally, &before, &version(5, Some(4))).is_ok());
-        assert!(tally.must_include.is_empty());
-        assert!(check_session(tally, &before, &version(7, None)).is_ok());
-        assert_eq!(tally.must_include[&before.plus[0]], 7);
-    }
 }

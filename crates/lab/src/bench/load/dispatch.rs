@@ -9,7 +9,8 @@ use std::time::Duration;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task::spawn_local;
 
-use super::client::{Client, Session};
+use super::client::Client;
+use super::session::Session;
 use super::{Load, Tally};
 use crate::bench::clock::{MILLISECOND, Micros};
 use crate::bench::workload::Request;
@@ -24,7 +25,7 @@ const STARTS_PER_TURN: u32 = 12;
 /// Offers generated traffic. Each request takes the session that has rested longest at its
 /// replica, or a new one, so a slow answer never holds a later request back.
 pub async fn generated(load: Arc<Load>, generator: Generator) -> Tally {
-    let mut resting: Vec<VecDeque<Session>> = load.gates.iter().map(|_| VecDeque::new()).collect();
+    let mut resting: Vec<_> = load.fleet.replicas.iter().map(|_| VecDeque::new()).collect();
     for (replica, sessions) in generator.sessions() {
         resting[replica].resize_with(sessions, Session::default);
     }

@@ -57,15 +57,15 @@ struct Lane {
     /// The most recently used comes last.
     idle: RefCell<VecDeque<Connection>>,
     returned: Notify,
-    waiting: Queue,
-    open: Queue,
+    waiting: Headcount,
+    open: Headcount,
 }
 
 /// Counts waiting requests or open connections. Each holds a place for just as long as it lasts.
 #[derive(Default)]
-struct Queue(Rc<()>);
+struct Headcount(Rc<()>);
 
-impl Queue {
+impl Headcount {
     fn join(&self) -> Rc<()> {
         self.0.clone()
     }
@@ -79,7 +79,7 @@ impl Queue {
 pub struct Pool {
     lanes: Vec<Lane>,
     slots: Arc<Semaphore>,
-    waiting: Queue,
+    waiting: Headcount,
     /// How many requests have had to wait, because every connection was in use.
     pub waits: Cell<u64>,
 }
@@ -90,13 +90,13 @@ impl Pool {
             address,
             idle: RefCell::default(),
             returned: Notify::new(),
-            waiting: Queue::default(),
-            open: Queue::default(),
+            waiting: Headcount::default(),
+            open: Headcount::default(),
         };
         Pool {
             lanes: addresses.map(lane).collect(),
             slots: Semaphore::new(budget).into(),
-            waiting: Queue::default(),
+            waiting: Headcount::default(),
             waits: Cell::new(0),
         }
     }
@@ -131,8 +131,8 @@ impl Pool {
             if let Some(connection) = std::iter::from_fn(take_idle).find(Connection::is_open) {
                 return Ok(connection);
             }
-            if places.is_none() && self.slots.available_permits() == 0 && !self.close_one_idle(lane)
-            {
+            let is_first_try = places.is_none();
+            if is_first_try && self.slots.available_permits() == 0 && !self.close_one_idle(lane) {
                 self.waits.set(self.waits.get() + 1);
             }
             places.get_or_insert_with(|| (self.waiting.join(), lane.waiting.join()));

@@ -3,12 +3,14 @@
 //! The load shares a machine with what it measures, so it has to be cheap. Each thread has its own
 //! runtime, its own keep-alive connections ([`http`]) and its own [`Tally`], and parses no more of
 //! an answer than it needs ([`wire`]). A request leaves when it is due, whether or not earlier ones
-//! have been answered ([`dispatch`]). A [`client`] sends it, times it and writes down what came
-//! back. One more thread, the [`watch`], keeps an eye on the tides that each replica shows.
+//! have been answered ([`dispatch`]). A [`client`] sends it on a [`session`], times it and writes
+//! down what came back. One more thread, the [`watch`], keeps an eye on the tides that each replica
+//! shows.
 
 pub mod client;
 pub mod dispatch;
 pub mod http;
+pub mod session;
 pub mod watch;
 pub mod wire;
 

@@ -81,11 +81,11 @@ impl<'a> Visibility<'a> {
     /// There is none if no replica was healthy.
     pub fn spread(&self, write: SavedWrite) -> Option<Spread> {
         let shown = self.shown(&write);
-        let last_in = |region: Option<Region>| {
-            let all = self.records.iter().zip(&shown).zip(&self.regions);
-            let wanted = all.filter(|(_, its)| region.is_none_or(|region| region == **its));
-            let replicas: Vec<_> =
-                wanted.map(|((it, at), _)| (it, at.unwrap_or(self.end))).collect();
+        let last_in = |wanted: Option<Region>| {
+            let replicas: Vec<_> = (0..self.records.len())
+                .filter(|&replica| wanted.is_none_or(|region| region == self.regions[replica]))
+                .map(|replica| (&self.records[replica], shown[replica].unwrap_or(self.end)))
+                .collect();
             last_healthy(write.start, &replicas)
         };
         let everywhere = last_in(None)?;
@@ -104,23 +104,25 @@ impl<'a> Visibility<'a> {
 
     /// How long after `moment` the replica was current again.
     pub fn current_after(&self, replica: usize, moment: Micros) -> Option<Micros> {
-        let shown = self.records[replica].shown.iter().filter(|it| it.last_asked >= moment);
-        shown.map(|it| (it.tide, it.first_answered.max(moment))).find_map(|(tide, at)| {
-            let newer = self.records.iter().filter_map(|it| it.first_showed(tide + 1)).min();
-            newer.is_none_or(|newer| at <= newer + CURRENT_WITHIN).then_some(at - moment)
+        let mut since = self.records[replica].shown.iter().filter(|it| it.last_asked >= moment);
+        since.find_map(|shown| {
+            let at = shown.first_answered.max(moment);
+            let outdated =
+                self.records.iter().filter_map(|it| it.first_showed(shown.tide + 1)).min();
+            outdated.is_none_or(|outdated| at <= outdated + CURRENT_WITHIN).then_some(at - moment)
         })
     }
 
     pub fn spot_checks(&self, spotted: &[Spotted]) -> SpotChecks {
-        let both = |it: &Spotted| {
-            let inferred = self.shown(&it.write)[it.replica].unwrap_or(self.end);
-            [it.at, inferred].map(|at| at.saturating_sub(it.write.start))
+        let read = |it: &Spotted| it.at.saturating_sub(it.write.start);
+        let inferred = |it: &Spotted| {
+            self.shown(&it.write)[it.replica].unwrap_or(self.end).saturating_sub(it.write.start)
         };
-        let times: Vec<[Micros; 2]> = spotted.iter().map(both).collect();
+        let read_later_by = |it: &Spotted| read(it).saturating_sub(inferred(it));
         SpotChecks {
-            read_ms: Percentiles::of(times.iter().map(|it| it[0])),
-            inferred_ms: Percentiles::of(times.iter().map(|it| it[1])),
-            read_later_by_ms: Percentiles::of(times.iter().map(|it| it[0].saturating_sub(it[1]))),
+            read_ms: Percentiles::of(spotted.iter().map(read)),
+            inferred_ms: Percentiles::of(spotted.iter().map(inferred)),
+            read_later_by_ms: Percentiles::of(spotted.iter().map(read_later_by)),
         }
     }
 

@@ -2,11 +2,13 @@
 //!
 //! [`shipments`] is the data: each preloaded row is a pure function of the seed and its index, so
 //! 400 million of them need no file and the checker can compute any one again. [`standard`] is the
-//! traffic on top of it. [`trace`] streams somebody else's traffic from a file instead.
+//! load on top of it, in the shape that [`traffic`] gives. [`trace`] streams somebody else's load
+//! from a file instead.
 
 pub mod shipments;
 pub mod standard;
 pub mod trace;
+pub mod traffic;
 
 use serde::Serialize;
 

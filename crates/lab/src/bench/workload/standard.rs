@@ -1,7 +1,6 @@
 //! The standard workload, and the ways in which real traffic departs from it.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
@@ -9,6 +8,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 use super::shipments::{Ops, Shipments};
+use super::traffic::{Site, Traffic};
 use super::{Action, Kind, Request};
 use crate::bench::check::row::RowId;
 use crate::bench::clock::{Micros, SECOND, micros};
@@ -21,68 +21,6 @@ const BIG_SET_SHARE: f64 = 0.01;
 
 /// How long a shipment stays in a working set.
 const TURNOVER: Micros = 600 * SECOND;
-
-/// The share of a busy replica's traffic that a mostly idle one gets.
-const IDLE_WEIGHT: f64 = 0.0002;
-
-/// How much traffic there is, and of what shape.
-#[derive(Clone, Debug, clap::Args)]
-#[command(next_help_heading = "Traffic")]
-pub struct Traffic {
-    /// Writes a second, in all. With `--rate 0 --reads 0`, the report prices an idle fleet.
-    #[arg(long, default_value_t = 300)]
-    pub rate: u64,
-    /// Reads a second, in all [default: twice the writes].
-    #[arg(long)]
-    pub reads: Option<u64>,
-    /// Client sessions, in all [default: two for each request a second].
-    #[arg(long)]
-    pub sessions: Option<u64>,
-    /// Send 90% of the load to this region.
-    #[arg(long, value_name = "REGION")]
-    pub focus: Option<Region>,
-    /// Spread all writes evenly over the rows.
-    #[arg(long)]
-    pub even_writes: bool,
-    /// Leave this share of the replicas mostly idle.
-    #[arg(long, default_value_t = 0.0, value_name = "SHARE", value_parser = share)]
-    pub idle_replicas: f64,
-    /// Give this share of the writes 1,000 operations.
-    #[arg(long, default_value_t = 0.0, value_name = "SHARE", value_parser = share)]
-    pub big_writes: f64,
-    /// Send this share of the writes and reads to one counter.
-    #[arg(long, default_value_t = 0.0, value_name = "SHARE", value_parser = share)]
-    pub hot_counter: f64,
-    /// Multiply the rates by this during the last second of every `--burst-every`.
-    #[arg(long, default_value_t = 1, value_name = "FACTOR", value_parser = clap::value_parser!(u64).range(1..))]
-    pub burst: u64,
-    /// How often a burst comes.
-    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
-    pub burst_every: Duration,
-}
-
-fn share(text: &str) -> Result<f64, &'static str> {
-    text.parse().ok().filter(|it| (0.0..=1.0).contains(it)).ok_or("a share lies between 0 and 1")
-}
-
-impl Traffic {
-    pub fn reads(&self) -> u64 {
-        self.reads.unwrap_or(2 * self.rate)
-    }
-
-    fn requests(&self) -> u64 {
-        self.rate + self.reads()
-    }
-}
-
-/// A replica as one generator sees it.
-#[derive(Debug)]
-struct Site {
-    replica: usize,
-    /// The n-th replicas of each region form a team, which shares a working set.
-    team: usize,
-    weight: f64,
-}
 
 /// One thread's part of the traffic: Poisson arrivals, in the order in which they are due.
 pub struct Generator {
@@ -111,7 +49,7 @@ impl Generator {
         (thread, threads): (usize, usize),
         measured: Range<Micros>,
     ) -> Generator {
-        let mut sites = sites(traffic, regions);
+        let mut sites = traffic.sites(regions);
         let weight_of = |sites: &[Site]| sites.iter().map(|site| site.weight).sum::<f64>();
         let mut share = 1.0 / threads as f64;
         if sites.iter().any(|site| site.team >= 4 * threads) {
@@ -276,23 +214,6 @@ impl Iterator for Generator {
         let previous = fails_over.then(|| self.teammate(site)).flatten();
         Some((Request { due, replica, action, kind }, previous.unwrap_or(replica)))
     }
-}
-
-fn sites(traffic: &Traffic, regions: &[Region]) -> Vec<Site> {
-    let size_of = |region| regions.iter().filter(|&&other| other == region).count();
-    let site = |(replica, &region): (usize, &Region)| {
-        let team = regions[..replica].iter().filter(|&&other| other == region).count();
-        let mut weight = match traffic.focus {
-            None => 1.0,
-            Some(focus) if focus == region => 0.9 / size_of(focus) as f64,
-            Some(focus) => 0.1 / (regions.len() - size_of(focus)) as f64,
-        };
-        if replica as f64 >= (1.0 - traffic.idle_replicas) * regions.len() as f64 {
-            weight *= IDLE_WEIGHT;
-        }
-        Site { replica, team, weight }
-    };
-    regions.iter().enumerate().map(site).collect()
 }
 
 fn weighted(weights: impl Iterator<Item = f64>) -> WeightedIndex<f64> {
