@@ -25,8 +25,8 @@ use tidemark_crdt::{LogId, RowKey};
 use tokio::sync::Notify;
 
 use self::bucket::{Log, TideSlot, TrueTide};
-pub(crate) use self::promise::ensure;
 pub use self::promise::{Broken, Promise};
+pub(crate) use self::promise::{bail, ensure};
 pub(crate) use self::reads::{Asked, expect_digest};
 use self::rows::Event;
 use self::writes::Sent;

@@ -52,15 +52,23 @@ impl fmt::Display for Broken {
     }
 }
 
-/// Returns a [`Broken`] promise from the enclosing function, unless a condition holds.
+/// Returns a [`Broken`] promise from the enclosing function.
+macro_rules! bail {
+    ($promise:ident, $($detail:tt)+) => {
+        return Err($crate::Broken {
+            promise: $crate::Promise::$promise,
+            detail: format!($($detail)+),
+        })
+    };
+}
+
+/// The same, unless a condition holds.
 macro_rules! ensure {
-    ($holds:expr, $promise:ident, $($detail:tt)+) => {
+    ($holds:expr, $($broken:tt)+) => {
         if !$holds {
-            return Err($crate::Broken {
-                promise: $crate::Promise::$promise,
-                detail: format!($($detail)+),
-            });
+            $crate::oracle::bail!($($broken)+);
         }
     };
 }
-pub(crate) use ensure;
+
+pub(crate) use {bail, ensure};

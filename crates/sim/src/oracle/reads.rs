@@ -2,12 +2,12 @@
 
 use std::fmt::Debug;
 
-use tidemark_crdt::{RowKey, RowValue};
+use tidemark_crdt::{RowKey, RowValue, TideNo, VersionVector};
 use tidemark_replica::{Answer, Call, Digest, Error, Page, Pull, Scan, Version};
 use tokio::time::Instant;
 use xxhash_rust::xxh3::Xxh3;
 
-use super::{Broken, Oracle, Promise, WriteSet, ensure};
+use super::{Broken, Oracle, WriteSet, bail, ensure};
 
 /// What was so when a client sent a call.
 #[derive(Clone)]
@@ -23,13 +23,16 @@ pub(crate) struct Asked {
 impl Oracle {
     /// The writes that `version` includes, if the database has ever been in such a state.
     pub fn writes_at(&self, version: &Version) -> Result<WriteSet, Broken> {
-        let (number, vector) = (version.tide(), version.vector());
+        self.writes_in(version.tide(), &version.vector())
+    }
+
+    fn writes_in(&self, number: TideNo, vector: &VersionVector) -> Result<WriteSet, Broken> {
         let Some(tide) = self.tide(number).map(|tide| &tide.header.vector) else {
-            let detail = format!("a read reports tide {number}, which does not exist");
-            return Err(Broken { promise: Promise::Tides, detail });
+            bail!(Tides, "a read reports tide {number}, which does not exist");
         };
         let same_logs = vector.next_log == tide.next_log && vector.logs.keys().eq(tide.logs.keys());
-        let own: Vec<_> = vector.logs.iter().filter(|(log, seq)| tide.logs[log] != **seq).collect();
+        let own: Vec<_> =
+            vector.logs.iter().filter(|&(log, seq)| tide.logs.get(log) != Some(seq)).collect();
         let is_true = same_logs && own.len() <= 1 && vector.descends_from(tide);
         ensure!(is_true, Tides, "a read reports {vector:?}, but tide {number} has {tide:?}");
         for (log, &seq) in own {
@@ -49,7 +52,7 @@ impl Oracle {
     ) -> Result<WriteSet, Broken> {
         let (shown, tide) = (self.writes_at(&answer.version)?, answer.version.tide());
         if let Some(id) = asked.known.missing_from(&shown) {
-            ensure!(false, Session, "a read at tide {tide} lacks write {id}");
+            bail!(Session, "a read at tide {tide} lacks write {id}");
         }
         if asked.call.pull == Pull::Strong {
             let missed = asked.saved.missing_from(&shown);
@@ -91,4 +94,26 @@ pub(crate) fn expect_digest(oracle: &Oracle, writes: &WriteSet) -> Digest {
         rows += 1;
     }
     Digest { digest: format!("{:032x}", hasher.digest128()), rows }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_bucket::Nonce;
+    use tidemark_bucket::format::{Manifest, Settings};
+
+    use super::*;
+    use crate::Promise;
+    use crate::oracle::TrueTide;
+
+    #[test]
+    fn a_version_may_not_name_a_log_that_its_tide_lacks() {
+        let header = Manifest::new(Nonce(1), Nonce(2), Settings::default()).header;
+        let mut vector = header.vector.clone();
+        let tides = vec![TrueTide { header, stored: Instant::now() }];
+        let oracle = Oracle { tides, ..Oracle::default() };
+        assert!(oracle.writes_in(1, &vector).is_ok());
+
+        vector.logs.insert(7, 1);
+        assert_eq!(oracle.writes_in(1, &vector).unwrap_err().promise, Promise::Tides);
+    }
 }

@@ -9,24 +9,15 @@ use super::{Oracle, WriteId, WriteSet};
 
 /// One operation, with every write that it has seen.
 pub(super) struct Event {
-    id: WriteId,
-    index: usize,
-    log: LogId,
-    write: Arc<Write>,
-    past: Arc<WriteSet>,
+    pub id: WriteId,
+    /// Its place among the write's operations.
+    pub index: usize,
+    pub log: LogId,
+    pub write: Arc<Write>,
+    pub past: Arc<WriteSet>,
 }
 
 impl Event {
-    pub fn new(
-        id: WriteId,
-        index: usize,
-        log: LogId,
-        write: Arc<Write>,
-        past: Arc<WriteSet>,
-    ) -> Self {
-        Self { id, index, log, write, past }
-    }
-
     fn change(&self) -> &Change {
         &self.write.ops[self.index].change
     }

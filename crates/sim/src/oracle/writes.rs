@@ -9,7 +9,7 @@ use tidemark_replica::{Error, Outcome, Saved, WriteError};
 use tokio::time::Instant;
 
 use super::rows::Event;
-use super::{Asked, Broken, Oracle, Promise, ensure};
+use super::{Asked, Broken, Oracle, bail, ensure};
 
 /// A replica cannot tell a shorter freeze from being busy, so a write may wait this long unnoticed.
 const UNNOTICED_FREEZE: Duration = Duration::from_secs(2);
@@ -111,14 +111,15 @@ impl Oracle {
 
         let past = Arc::new(self.check_stamp(id, position, &write)?);
         if let Some(unseen) = sent.asked.known.missing_from(&past) {
-            ensure!(false, Session, "write {id} has not seen {unseen}, which its session has");
+            bail!(Session, "write {id} has not seen {unseen}, which its session has");
         }
         for Op { row, .. } in write.ops.iter().filter(|_| sent.if_exists) {
             ensure!(self.row(row, &past).is_some(), IfExists, "write {id} did not see {row:?}");
         }
 
         for (index, op) in write.ops.iter().enumerate() {
-            let event = Event::new(id, index, position.log, write.clone(), past.clone());
+            let event =
+                Event { id, index, log: position.log, write: write.clone(), past: past.clone() };
             self.events.entry(op.row.clone()).or_default().push(event);
         }
         let segments = &mut self.logs.entry(position.log).or_default().segments;
@@ -134,10 +135,8 @@ impl Oracle {
             _ => None,
         };
         let was_sent = |&id: &WriteId| self.sent.get(id).is_some_and(|sent| sent.ops == write.ops);
-        id.filter(was_sent).ok_or_else(|| Broken {
-            promise: Promise::Saved,
-            detail: format!("nobody sent {write:?}"),
-        })
+        let Some(id) = id.filter(was_sent) else { bail!(Saved, "nobody sent {write:?}") };
+        Ok(id)
     }
 
     /// Returns the write's causal past.
@@ -148,8 +147,7 @@ impl Oracle {
         let wait = if may_wait { asked.call.timeout } else { Duration::ZERO };
         let latest = arrived.map(|arrived| arrived.min(asked.at + UNNOTICED_FREEZE) + wait);
         let Some(tide) = self.tide(seen).filter(|tide| Some(tide.stored) <= latest) else {
-            let detail = format!("write {id} has seen tide {seen}, from after it arrived");
-            return Err(Broken { promise: Promise::Stamp, detail });
+            bail!(Stamp, "write {id} has seen tide {seen}, from after it arrived");
         };
 
         let in_tides = |other: &Counted| tide.header.vector.includes(other.position);
@@ -159,7 +157,7 @@ impl Oracle {
             (false, seen) => seen && other.write.timestamp >= write.timestamp,
         });
         if let Some(other) = outranks.ids().next() {
-            ensure!(false, Stamp, "write {id} has seen {other}, and is not stamped above it");
+            bail!(Stamp, "write {id} has seen {other}, and is not stamped above it");
         }
         Ok(self.writes_where(|other| in_tides(other) || in_log(other)))
     }
