@@ -4,26 +4,24 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use parking_lot::Mutex;
 use tidemark_bucket::format::Seal;
-use tidemark_bucket::{Host, Key, Nonce};
+use tidemark_bucket::{Key, Nonce};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
 
-use super::adapter::Backend;
 use super::objects::{Object, Response};
 use super::weather::Mishap;
-use super::{Cut, Damage, Objects, Request, Weather};
+use super::{Damage, Objects, Request, Weather};
 use crate::Dice;
 use crate::machine::Process;
 use crate::oracle::Referee;
 
-const RESET: Response = Response::Failed("connection reset");
+pub(super) const RESET: Response = Response::Failed("connection reset");
 
 pub(crate) struct Network {
     /// Carries the requests, so that they go on when their senders do not.
-    carrier: Arc<Process>,
+    pub(super) carrier: Arc<Process>,
     referee: Arc<Referee>,
     dice: Dice,
     pub objects: Mutex<Objects>,
@@ -129,7 +127,7 @@ impl Network {
     }
 
     /// Takes `request` to the bucket, and its answer back. Dropping `reply` is a silent loss.
-    async fn carry(
+    pub(super) async fn carry(
         self: Arc<Self>,
         sender: Arc<Process>,
         request: Request,
@@ -171,96 +169,5 @@ impl Network {
         }
         travel().await;
         reply.send(response).ok();
-    }
-}
-
-/// Freezes a process at the first request that it matches.
-struct Tripwire {
-    matches: Box<dyn FnMut(&Request) -> bool + Send>,
-    /// Whether that request has left by then.
-    sent: bool,
-    tripped: oneshot::Sender<()>,
-}
-
-/// Holds back the answers to the requests that it matches.
-pub(crate) struct Lag {
-    pub matches: Box<dyn Fn(&Request) -> bool + Send>,
-    pub by: Duration,
-}
-
-/// A node's line to the bucket.
-pub(crate) struct Line {
-    round_trip: Duration,
-    pub cut: Mutex<Option<Cut>>,
-    pub lag: Mutex<Option<Lag>>,
-    tripwire: Mutex<Option<Tripwire>>,
-}
-
-impl Line {
-    pub fn new(round_trip: Duration) -> Self {
-        Self {
-            round_trip,
-            cut: Mutex::default(),
-            lag: Mutex::default(),
-            tripwire: Mutex::default(),
-        }
-    }
-
-    /// Dropping the receiver takes the tripwire away.
-    pub fn set_tripwire(
-        &self,
-        sent: bool,
-        matches: impl FnMut(&Request) -> bool + Send + 'static,
-    ) -> oneshot::Receiver<()> {
-        let (tripped, receiver) = oneshot::channel();
-        *self.tripwire.lock() = Some(Tripwire { matches: Box::new(matches), sent, tripped });
-        receiver
-    }
-
-    pub fn clear_tripwire(&self) {
-        self.tripwire.lock().take();
-    }
-
-    /// If `request` trips the wire, says whether it is to leave all the same.
-    fn trip(&self, request: &Request) -> Option<bool> {
-        let wire = self.tripwire.lock().take_if(|wire| (wire.matches)(request))?;
-        wire.tripped.send(()).ok().map(|()| wire.sent)
-    }
-}
-
-/// One process's connections to the bucket.
-pub(crate) struct Link {
-    pub network: Arc<Network>,
-    pub line: Arc<Line>,
-    pub process: Arc<Process>,
-}
-
-impl Backend for Link {
-    async fn send(&self, request: Request) -> Response {
-        let Self { network, line, process } = self;
-        process.checkpoint().await;
-        if let Some(sent) = line.trip(&request) {
-            tracing::info!("FAULT: frozen just {} {request}", ["before", "after"][sent as usize]);
-            process.freeze_after(0);
-            if !sent {
-                process.checkpoint().await;
-            }
-        }
-        let cut = line.cut.lock().filter(|cut| cut.stops(&request));
-        if let Some(cut) = cut {
-            sleep(if cut.silent { Duration::MAX } else { Duration::from_millis(2) }).await;
-            return RESET;
-        }
-        let lag = line.lag.lock().as_ref().filter(|lag| (lag.matches)(&request)).map(|lag| lag.by);
-        let (reply, answer) = oneshot::channel();
-        let carry = network.clone().carry(process.clone(), request, line.round_trip, reply);
-        network.carrier.spawn(carry.boxed());
-        if let Some(lag) = lag {
-            sleep(lag).await;
-        }
-        match answer.await {
-            Ok(response) => response,
-            Err(_) => std::future::pending().await,
-        }
     }
 }

@@ -1,0 +1,107 @@
+//! A node's own way to the bucket, where it can be cut off, slowed down or frozen.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use tidemark_bucket::Host;
+use tokio::sync::oneshot;
+use tokio::time::sleep;
+
+use super::adapter::Backend;
+use super::network::RESET;
+use super::objects::Response;
+use super::{Cut, Network, Request};
+use crate::machine::Process;
+
+/// Freezes a process at the first request that it matches.
+struct Tripwire {
+    matches: Box<dyn FnMut(&Request) -> bool + Send>,
+    /// Whether that request has left by then.
+    sent: bool,
+    tripped: oneshot::Sender<()>,
+}
+
+/// Holds back the answers to the requests that it matches.
+pub(crate) struct Lag {
+    pub matches: Box<dyn Fn(&Request) -> bool + Send>,
+    pub by: Duration,
+}
+
+/// A node's line to the bucket.
+pub(crate) struct Line {
+    round_trip: Duration,
+    pub cut: Mutex<Option<Cut>>,
+    pub lag: Mutex<Option<Lag>>,
+    tripwire: Mutex<Option<Tripwire>>,
+}
+
+impl Line {
+    pub fn new(round_trip: Duration) -> Self {
+        Self {
+            round_trip,
+            cut: Mutex::default(),
+            lag: Mutex::default(),
+            tripwire: Mutex::default(),
+        }
+    }
+
+    /// Dropping the receiver takes the tripwire away.
+    pub fn set_tripwire(
+        &self,
+        sent: bool,
+        matches: impl FnMut(&Request) -> bool + Send + 'static,
+    ) -> oneshot::Receiver<()> {
+        let (tripped, receiver) = oneshot::channel();
+        *self.tripwire.lock() = Some(Tripwire { matches: Box::new(matches), sent, tripped });
+        receiver
+    }
+
+    pub fn clear_tripwire(&self) {
+        self.tripwire.lock().take();
+    }
+
+    /// If `request` trips the wire, says whether it is to leave all the same.
+    fn trip(&self, request: &Request) -> Option<bool> {
+        let wire = self.tripwire.lock().take_if(|wire| (wire.matches)(request))?;
+        wire.tripped.send(()).ok().map(|()| wire.sent)
+    }
+}
+
+/// One process's connections to the bucket.
+pub(crate) struct Link {
+    pub network: Arc<Network>,
+    pub line: Arc<Line>,
+    pub process: Arc<Process>,
+}
+
+impl Backend for Link {
+    async fn send(&self, request: Request) -> Response {
+        let Self { network, line, process } = self;
+        process.checkpoint().await;
+        if let Some(sent) = line.trip(&request) {
+            tracing::info!("FAULT: frozen just {} {request}", ["before", "after"][sent as usize]);
+            process.freeze_after(0);
+            if !sent {
+                process.checkpoint().await;
+            }
+        }
+        let cut = line.cut.lock().filter(|cut| cut.stops(&request));
+        if let Some(cut) = cut {
+            sleep(if cut.silent { Duration::MAX } else { Duration::from_millis(2) }).await;
+            return RESET;
+        }
+        let lag = line.lag.lock().as_ref().filter(|lag| (lag.matches)(&request)).map(|lag| lag.by);
+        let (reply, answer) = oneshot::channel();
+        let carry = network.clone().carry(process.clone(), request, line.round_trip, reply);
+        network.carrier.spawn(carry.boxed());
+        if let Some(lag) = lag {
+            sleep(lag).await;
+        }
+        match answer.await {
+            Ok(response) => response,
+            Err(_) => std::future::pending().await,
+        }
+    }
+}
