@@ -6,7 +6,7 @@
 //! - `tests/operations` does what the documents tell people to do: use the shell, back up and
 //!   restore, embed a replica, and alert on metrics.
 //!
-//! They run what `cargo build --all-targets` built. This library only starts the stores.
+//! They run what `cargo build --all-targets` built. This library starts stores and runs commands.
 
 mod store;
 

@@ -18,7 +18,6 @@ use crate::repository;
 
 /// The account that `scripts/run-store` sets up.
 const ACCOUNT: &str = "test";
-const SECRET: &str = "testtest";
 const SECRET_IN_BASE64: &str = "dGVzdHRlc3Q=";
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -49,6 +48,9 @@ pub struct Store {
 impl Store {
     /// The name of its bucket.
     pub const BUCKET: &str = "freight";
+
+    /// The secret of every access key.
+    pub const SECRET: &str = "testtest";
 
     /// Starts one, and waits until it can store an object.
     pub async fn start(kind: Kind) -> Result<Self> {
@@ -97,7 +99,7 @@ impl Store {
                 vec![
                     ("AWS_ENDPOINT_URL", endpoint.as_str()),
                     ("AWS_ACCESS_KEY_ID", account),
-                    ("AWS_SECRET_ACCESS_KEY", SECRET),
+                    ("AWS_SECRET_ACCESS_KEY", Self::SECRET),
                     ("AWS_REGION", "us-east-1"),
                     ("AWS_ALLOW_HTTP", "true"),
                 ],
@@ -147,8 +149,11 @@ impl Store {
             let key = AzureCredential::AccessKey(AzureAccessKey::try_new(SECRET_IN_BASE64)?);
             AzureAuthorizer::new(&key, ACCOUNT).try_authorize(&mut request)?;
         } else {
-            let key =
-                AwsCredential { key_id: ACCOUNT.into(), secret_key: SECRET.into(), token: None };
+            let key = AwsCredential {
+                key_id: ACCOUNT.into(),
+                secret_key: Self::SECRET.into(),
+                token: None,
+            };
             AwsAuthorizer::new(&key, "s3", "us-east-1").try_authorize(&mut request, None)?;
         }
         let http = reqwest::Client::builder().no_proxy().timeout(PATIENCE).build()?;

@@ -20,7 +20,7 @@ async fn guarded_store() -> Result<Store> {
         let policy = std::fs::read_to_string(repository(&format!("deploy/policies/{role}.json")))?;
         let policy = policy.replace("BUCKET", Store::BUCKET).replace("PREFIX", PREFIX);
         policies.push(json!({"name": role, "content": policy}));
-        let credentials = json!([{"accessKey": role, "secretKey": "testtest"}]);
+        let credentials = json!([{"accessKey": role, "secretKey": Store::SECRET}]);
         identities.push(json!({"name": role, "credentials": credentials, "policyNames": [role]}));
     }
     let config = tempfile::NamedTempFile::new()?;

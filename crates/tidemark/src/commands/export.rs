@@ -41,9 +41,9 @@ impl Args {
         let out = io::stdout().as_fd().try_clone_to_owned().context("cannot write to stdout")?;
         process::run(options.threads, async {
             let (bucket, out) = (bucket.connect(Env::system(1))?, File::from(out));
-            let done = match bar::showing(async |bar| export(&bucket, out, &options, bar).await)
-                .await
-            {
+            let exported =
+                bar::showing(async |bar| export(&bucket, out, &options, bar).await).await;
+            let done = match exported {
                 Err(Error::Output(why)) if why.kind() == ErrorKind::BrokenPipe => {
                     bail!("the output was closed before the export was complete")
                 }

@@ -75,7 +75,6 @@ impl Command {
             Self::Verify(args) => args.run(),
             Self::Repair(args) => args.run(),
             Self::Status(args) => args.run(),
-
             Self::Store(args) => args.run(),
             Self::Completions(args) => args.run(),
         }
