@@ -23,7 +23,7 @@ pub(super) struct Claim<'a> {
 impl<'a> Claim<'a> {
     /// Takes a new epoch, if the database is still untouched.
     pub async fn make(bucket: &'a Bucket) -> Result<Self> {
-        loop {
+        for _ in 0..ATTEMPTS {
             let old = bucket.manifest().await?;
             if old.value.opened {
                 return Err(Error::NotEmpty(OPENED));
@@ -41,7 +41,10 @@ impl<'a> Claim<'a> {
                 claim.delete_files(|of| of < epoch).await?;
                 return Ok(claim);
             }
+            tokio::time::sleep(PAUSE).await;
         }
+        let why = "the bucket turned down every change to the manifest";
+        Err(tidemark_bucket::Error::Unreachable(why.into()).into())
     }
 
     pub fn epoch(&self) -> u64 {

@@ -69,8 +69,9 @@ async fn gatherer(bucket: &Bucket, walk: &Walk) -> Result<Option<GathererStatus>
 async fn fills_soon(bucket: &Bucket, slot: Key) -> Result<bool> {
     let deadline = tokio::time::Instant::now() + HEARTBEAT_WITHIN;
     while tokio::time::Instant::now() < deadline {
-        if bucket.head(slot).await?.is_some() {
-            return Ok(true);
+        if let Some(size) = bucket.head(slot).await? {
+            // A seal is the work of a standby that has given this gatherer up.
+            return Ok(size > Seal::SIZE);
         }
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
