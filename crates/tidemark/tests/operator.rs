@@ -130,3 +130,17 @@ async fn a_damaged_file_is_named_and_the_rest_can_be_saved() {
     let rest = site.succeeds("export --bucket s3://b/db --skip-corrupt", "");
     assert!(!rest.is_empty() && rest.len() < rows().len() && rows().ends_with(&rest));
 }
+
+#[test]
+fn a_store_without_tls_is_refused_with_the_name_of_the_setting_that_allows_it() {
+    for (bucket, endpoint, setting) in [
+        ("s3://b/db", "AWS_ENDPOINT_URL", "AWS_ALLOW_HTTP=true"),
+        ("az://b/db", "AZURE_STORAGE_ENDPOINT", "AZURE_ALLOW_HTTP=true"),
+    ] {
+        let mut init = Command::new(PROGRAM);
+        init.args(["init", "--bucket", bucket]).env_clear().env(endpoint, "http://127.0.0.1:1");
+        let output = init.output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && said.contains(setting), "{said}");
+    }
+}

@@ -20,6 +20,7 @@ impl Bucket {
     /// The database at `url`, with the credentials in its cloud's usual environment variables.
     /// Sends nothing yet.
     pub fn connect(url: &str, env: Env) -> Result<Self> {
+        check_plain_http(url)?;
         let pool = || {
             open(url).map_err(|why| {
                 Error::Misconfigured(format!(
@@ -30,6 +31,33 @@ impl Bucket {
         };
         let pools = Pools { tides: pool()?, segments: pool()?, rest: pool()? };
         Ok(Self::with_lanes(pools, env, Lane::remote))
+    }
+}
+
+/// Without leave to use plain HTTP, every request would fail with no more said than "builder error".
+fn check_plain_http(url: &str) -> Result<()> {
+    let allow_http = ClientConfigKey::AllowHttp;
+    let (endpoint, allowed, variable) = if url.starts_with("s3://") {
+        let s3 = AmazonS3Builder::from_env();
+        let get = |key| s3.get_config_value(&key);
+        let endpoint = get(AmazonS3ConfigKey::S3Endpoint).or(get(AmazonS3ConfigKey::Endpoint));
+        (endpoint, get(AmazonS3ConfigKey::Client(allow_http)), "AWS_ALLOW_HTTP")
+    } else if url.starts_with("az://") {
+        let azure = MicrosoftAzureBuilder::from_env();
+        let get = |key| azure.get_config_value(&key);
+        (get(AzureConfigKey::Endpoint), get(AzureConfigKey::Client(allow_http)), "AZURE_ALLOW_HTTP")
+    } else {
+        return Ok(());
+    };
+    match endpoint {
+        Some(endpoint)
+            if endpoint.starts_with("http://") && allowed.as_deref() == Some("false") =>
+        {
+            Err(Error::Misconfigured(format!(
+                "the store at {endpoint} has no TLS; use https, or set {variable}=true"
+            )))
+        }
+        _ => Ok(()),
     }
 }
 
