@@ -13,7 +13,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Load, faults and checking for whole Tidemark clusters.
 #[derive(Parser)]
-#[command(name = "tidemark-lab", version)]
+// Of a flag that is given twice the later counts, so a run can be varied by adding to its command.
+#[command(name = "tidemark-lab", version, args_override_self = true)]
 struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -68,4 +69,21 @@ async fn hold_cluster(replicas: usize) -> anyhow::Result<()> {
         println!("{node}\t{}\t{}", node.region(), cluster.url(node));
     }
     Ok(tokio::signal::ctrl_c().await?)
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    use super::*;
+
+    #[test]
+    fn a_later_flag_overrides_an_earlier_one_but_faults_add_up() {
+        let line = "tidemark-lab bench --rate 30000 --fault kill:replica:1@1s+1s \
+            --rate 60000 --fault kill:replica:2@1s+1s";
+        let parsed = Cli::command().try_get_matches_from(line.split_whitespace()).unwrap();
+        let flags = parsed.subcommand_matches("bench").unwrap();
+        assert_eq!(flags.get_one::<u64>("rate"), Some(&60_000));
+        assert_eq!(flags.get_raw("fault").unwrap().count(), 2);
+    }
 }
