@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_bucket::Nonce;
-use tidemark_bucket::format::{Gatherer, Header, Join, Owner, Segment};
+use tidemark_bucket::format::{Header, Join, Owner, Segment};
 use tidemark_crdt::{LogId, TideNo};
 
+use super::Config;
 use super::rhythm::SHORTEST_GAP;
 
 /// A listing of joins can be older than a retirement, so a retired nonce is not admitted again for
@@ -37,10 +38,12 @@ impl Ledger {
     ///
     /// A floor's distance from `last` shows how long it has stood still at the least. Without that,
     /// no log would be retired while gatherers change more often than `retire_after`.
-    pub fn new(last: &Header, term: Nonce, gatherer: Gatherer, retire_after: Duration) -> Self {
+    pub fn new(last: &Header, term: Nonce, config: &Config) -> Self {
+        let (gatherer, retire_after) = (config.gatherer.clone(), config.settings.retire_after);
+        let shortest_gap = config.tide_gap.map_or(SHORTEST_GAP, |gap| gap.min(SHORTEST_GAP));
         let still_for = |owner: &Owner| {
             let tides = u32::try_from(last.tide.saturating_sub(owner.floor)).unwrap_or(u32::MAX);
-            (SHORTEST_GAP * tides).min(retire_after.saturating_sub(FRESH_START))
+            (shortest_gap * tides).min(retire_after.saturating_sub(FRESH_START))
         };
         Self {
             next: Header { term, gatherer, tide: last.tide + 1, ..last.clone() },
@@ -140,29 +143,33 @@ impl Ledger {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_bucket::format::Role;
+    use tidemark_bucket::format::{Gatherer, Role, Settings};
 
     use super::*;
 
     #[test]
     fn a_silent_log_is_retired_although_no_gatherer_lasts_for_retire_after() {
-        let retire_after = Duration::from_secs(60);
-        let take_over = |last: &Header| {
-            let gatherer = Gatherer { role: Role::Compactor, name: "c".into() };
-            Ledger::new(last, Nonce(last.tide), gatherer, retire_after)
-        };
-        let mut ledger = take_over(&Header::first(Nonce(0)));
-        let log = ledger.admit(Nonce(7), Join::default()).unwrap();
-        let tides_in = |seconds| Duration::from_secs(seconds).div_duration_f64(SHORTEST_GAP) as u32;
-        let overdue_at = (1..tides_in(100)).find(|tide| {
-            let header = ledger.cut();
-            if tide % tides_in(10) == 0 {
-                ledger = take_over(&header);
-            }
-            ledger.age(SHORTEST_GAP);
-            ledger.is_overdue(log, retire_after)
-        });
-        let in_time = tides_in(60)..tides_in(70);
-        assert!(overdue_at.is_some_and(|tide| in_time.contains(&tide)), "{overdue_at:?}");
+        for tide_gap in [None, Some(Duration::from_millis(50)), Some(Duration::from_millis(20))] {
+            let (gap, retire_after) = (tide_gap.unwrap_or(SHORTEST_GAP), Duration::from_secs(60));
+            let config = Config {
+                gatherer: Gatherer { role: Role::Compactor, name: "c".into() },
+                settings: Settings { retire_after, ..Settings::default() },
+                tide_gap,
+            };
+            let take_over = |last: &Header| Ledger::new(last, Nonce(last.tide), &config);
+            let mut ledger = take_over(&Header::first(Nonce(0)));
+            let log = ledger.admit(Nonce(7), Join::default()).unwrap();
+            let tides_in = |seconds| Duration::from_secs(seconds).div_duration_f64(gap) as u32;
+            let overdue_at = (1..tides_in(100)).find(|tide| {
+                let header = ledger.cut();
+                if tide % tides_in(10) == 0 {
+                    ledger = take_over(&header);
+                }
+                ledger.age(gap);
+                ledger.is_overdue(log, retire_after)
+            });
+            let in_time = tides_in(60)..tides_in(70);
+            assert!(overdue_at.is_some_and(|at| in_time.contains(&at)), "{gap:?}: {overdue_at:?}");
+        }
     }
 }

@@ -72,12 +72,7 @@ impl<'a> Reign<'a> {
             term,
             first_tide: after.header.tide + 1,
             began: Instant::now(),
-            ledger: Ledger::new(
-                &after.header,
-                term,
-                config.gatherer.clone(),
-                config.settings.retire_after,
-            ),
+            ledger: Ledger::new(&after.header, term, config),
             rhythm: Rhythm::new(config.tide_gap),
             readers: logs
                 .map(|(&log, &seq)| (log, Reader::start(bucket, log, seq, &turns)))
