@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::{self, Cursor};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use object_store::ObjectStore;
@@ -11,7 +12,7 @@ use parking_lot::Mutex;
 use tidemark_admin::verify::Problem;
 use tidemark_admin::{Progress, Result, export, import, verify};
 use tidemark_bucket::format::{
-    File, Header, Join, Manifest, Owner, Pulse, Run, Seal, Segment, Settings, Tide,
+    File, Header, Join, Manifest, Owner, Pulse, Run, Seal, Segment, Settings, Tide, Timing,
 };
 use tidemark_bucket::table::{KeyRange, TableOptions, TableWriter};
 use tidemark_bucket::{Bucket, Env, FileName, Folder, Key, Nonce};
@@ -100,7 +101,9 @@ impl Stage {
             self.rows.entry(key.clone()).or_default().join(row, 0);
         }
         let key = Key::Tide(self.header.term, self.header.tide);
-        let bytes = Tide::encode(&self.header, Pulse::default(), rows.into_iter());
+        let wait_of = |log: LogId| Some(Duration::from_millis(7 * u64::from(log)));
+        let timing = Timing::new(Pulse::default(), &self.header, wait_of);
+        let bytes = Tide::encode(&self.header, timing, rows.into_iter());
         self.bucket.put(key, bytes).await.unwrap();
         self.waiting.clear();
         key

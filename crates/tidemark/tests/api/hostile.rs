@@ -63,6 +63,7 @@ async fn nor_is_one_whose_client_hangs_up_while_it_waits_for_its_session() {
     let saved = async || following.write(&[set("waited", 1)]).await.status == 200;
     eventually("a write is saved", saved).await;
     assert_eq!(second.keys().await, ["first", "waited"]);
+    assert!(second.metric("tidemark_abandoned_writes_total").await > Some(0.0));
 }
 
 #[tokio::test]
