@@ -13,6 +13,9 @@ below was held against [the promises](../docs/promises.md) and [the API](../docs
 | The simulator's digest | Yes | **No.** It has been tightened. |
 | The simulator's time for tidying | Yes | **No.** It has been tightened. |
 | The simulator's thaw | Yes | Yes |
+| The silent log, `b2c6c32` | Yes, but it also showed a fault in the system | **No.** It has been tightened. |
+| The page of large rows, `b2c6c32` | Yes | **No.** It has been tightened. |
+| The damaged tide, `b2c6c32` | Yes | Yes, and it now runs at the default gap again too |
 
 ## Stories on real processes
 
@@ -64,3 +67,30 @@ since each has gone off or been given up before its own thaw.
 
 With the tighter limits, seeds 0 to 6,999 all passed at their first run, so no weakness was found
 behind the looser ones.
+
+## When the tide gap went from 50 to 70 ms
+
+The near push gap went from 110 to 100 ms at the same time, and three tests failed.
+
+**The silent log** had its 60 to 70 s written as 1,200 to 1,400 tides. It failed at tide 871, which
+is 61 s, so the test was wrong. But its replacement no longer tried a gap of 50 ms, and there the
+system had become wrong. A new gatherer judges how long a floor has stood still by counting tides,
+and took each for the default gap even when `--tide-gap` was shorter. At 50 ms it sealed a silent log
+after 45 s instead of 60. That loses no write, but the replica has to join again too soon. The
+gatherer now counts with its own gap if that is shorter, and the test demands 60 to 70 s at 70, 50
+and 20 ms. A gatherer still cannot know that the one before it had a shorter gap than its own.
+
+**The page of large rows** saved 37 rows of 4 MB back to back, and one was refused as overloaded.
+That happens when the far replica wins the race to gather, as it did in 1 run of 40. A write then
+takes over 800 ms to come back in a tide, and a ninth is sent before the first has. The refusal is
+documented, so the test was wrong. But the replacement waited for a tide after every row, while the
+original's page ended among writes that no tide covered yet. It passed with a scan that left out the
+replica's own writes altogether. It now waits only before each eight rows, and fails with that scan.
+The test of a request for gigabytes, which had got the same wait by sharing a function, is as it was.
+
+**The damaged tide** raised no alarm in one run of twelve, because nobody read the damaged bytes.
+In the trace of seed 1, Sydney is cut off at 5.000 s and tide 55 is stored at 5.124 s. A request that
+Sydney had already sent reads it whole at 5.137 s, and the last read by anyone is at 5.148 s. It is
+damaged at 5.400 s, and the next request to name it is the sweep's DELETE. Fixing the gap at 50 ms
+kept the story exactly as it was, but left the default untried. It now runs at both gaps, with the
+same seeds and limits, and damages the first tide that is stored after such requests have landed.

@@ -108,10 +108,7 @@ async fn a_scan_finds_a_row_that_is_written_among_many_deleted_ones() {
 async fn save_large_row(replica: &Replica, key: &str) {
     let value = "v".repeat(65_000);
     let set = |n| json!({"op": "set", "table": "t", "key": key, "field": format!("f{n}"), "value": value});
-    let saved = save(replica, (0..60).map(set).collect(), &Call::default()).await;
-    // A replica turns writes away once eight of this size are waiting for a tide.
-    let strong = Call { pull: Pull::Strong, ..saved };
-    replica.read(&[], &strong).await.unwrap();
+    save(replica, (0..60).map(set).collect(), &Call::default()).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -133,8 +130,13 @@ async fn a_small_request_cannot_ask_for_gigabytes() {
 async fn a_page_of_large_rows_ends_early_and_the_next_goes_on() {
     let (_, [near, _far]) = two_replicas().await;
     let keys: Vec<_> = (0..37).map(|n| format!("k{n:02}")).collect();
-    for key in &keys {
-        save_large_row(&near, key).await;
+    // A replica turns writes away once eight of this size are waiting for a tide. The last eight
+    // wait for none, so that the page ends among writes that are shown on top of the tides.
+    for eight in keys.rchunks(8).rev() {
+        near.read(&[], &Call { pull: Pull::Strong, ..Call::default() }).await.unwrap();
+        for key in eight {
+            save_large_row(&near, key).await;
+        }
     }
     let mut scan = Scan { prefix: RowKey::prefix("t", "").unwrap(), after: None, limit: 100 };
     let first = near.scan(&scan, &Call::default()).await.unwrap().value;

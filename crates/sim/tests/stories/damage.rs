@@ -1,5 +1,7 @@
 //! Flipped bits and lost endings: an alarm or a silent refetch, and never a wrong answer.
 
+use std::time::Duration;
+
 use tidemark_bucket::Key;
 use tidemark_replica::{Error, Hold, Pull};
 use tidemark_sim::{Broken, Damage, Node, Plan, Weather, Workload, World};
@@ -34,22 +36,26 @@ fn a_damaged_segment_stops_only_its_own_log_until_its_owner_mends_it() {
 
 #[test]
 fn a_damaged_tide_is_written_again_or_else_passed_by_way_of_the_snapshot() {
+    [None, Some(millis(50))].into_iter().for_each(a_tide_is_damaged);
+}
+
+fn a_tide_is_damaged(tide_gap: Option<Duration>) {
     // The gatherer mends a tide only if it reads the damage itself.
     for (damage, gatherer_notices) in DAMAGES.into_iter().zip([true, false]) {
-        // At this gap, the tide three before the newest is younger than any that Sydney has read.
-        tell(Plan { compactors: 1, tide_gap: Some(millis(50)), ..brisk() }, async |world| {
+        tell(Plan { compactors: 1, tide_gap, ..brisk() }, async |world| {
             let (compactor, [.., sydney]) = (&world.compactors[0], regions(world));
             let clients = Workload::default().start(world);
             sleep(secs(5)).await;
 
             let blindfolded = if gatherer_notices { compactor } else { sydney };
             blindfolded.cut_off(tidemark_sim::Cut { reads: true, writes: false, silent: false });
-            sleep(millis(400)).await;
+            // Requests that were already on their way still read whatever is there when they land.
+            sleep(millis(200)).await;
+            let first_unread = world.newest_tide().tide + 1;
+            sleep(millis(200)).await;
             let newest = world.newest_tide();
-            world.damage(
-                Key::Tide(newest.term, newest.tide - u64::from(!gatherer_notices) * 3),
-                damage,
-            );
+            let tide = if gatherer_notices { newest.tide } else { first_unread };
+            world.damage(Key::Tide(newest.term, tide), damage);
             blindfolded.reconnect();
 
             world.flows_within(secs(5)).await?;
