@@ -60,8 +60,20 @@ pub struct CatchUp {
 enum Verdict {
     /// The slot was really free at this time.
     NotYet(Instant),
+    /// The slot has been filled, but the snapshot has so many tides from it on that nobody can say
+    /// when.
+    Overtaken(u64),
+    Horizon(Horizon),
     Leap(Arc<Manifest>),
     Nothing,
+}
+
+/// A slot some way ahead that was really free. Whoever has the tide before it is up to date as of then.
+#[derive(Clone, Copy)]
+struct Horizon {
+    term: Nonce,
+    slot: TideNo,
+    free_at: Instant,
 }
 
 /// Reads every tide after a given one, for ever.
@@ -71,6 +83,7 @@ pub struct Follower {
     progress: watch::Sender<Progress>,
     /// The latest time at which the tides are known not to have been swept from under us.
     vouched_at: Option<Instant>,
+    horizon: Option<Horizon>,
     /// A look at the manifest, under way.
     check: Option<BoxFuture<'static, Verdict>>,
     next_check: Instant,
@@ -98,6 +111,7 @@ impl Follower {
                 corrupt: None,
             }),
             vouched_at: None,
+            horizon: None,
             check: None,
             next_check: Instant::now(),
             catch_up,
@@ -137,6 +151,7 @@ impl Follower {
             Found::Entry(tide, newest_until) => {
                 // The tail's sense of time rests on a 404, which needs to have been checked.
                 let newest_until = newest_until.filter(|_| self.vouched_at.is_some());
+                let newest_until = newest_until.max(self.reach_horizon(&tide.header));
                 self.vouched_at = self.vouched_at.max(newest_until);
                 // Probes that keep in step with a steady log would never bring that 404.
                 if self.vouched_at.is_none() && self.check.is_none() {
@@ -185,6 +200,13 @@ impl Follower {
         }
     }
 
+    /// When `header` was the newest or yet to come, if it is at the horizon.
+    fn reach_horizon(&mut self, header: &Header) -> Option<Instant> {
+        self.horizon.take_if(|horizon| horizon.free_at.elapsed() > TRUST_FOR);
+        let reached = |at: &mut Horizon| at.term == header.term && at.slot <= header.tide + 1;
+        self.horizon.take_if(reached).map(|horizon| horizon.free_at)
+    }
+
     fn start_check(&mut self, check: impl Future<Output = Result<Verdict>> + Send + 'static) {
         if self.check.is_none() && Instant::now() >= self.next_check {
             self.next_check = Instant::now() + Duration::from_millis(250);
@@ -201,6 +223,17 @@ impl Follower {
                 self.progress.send_modify(|at| at.current_at = at.current_at.max(Some(asked)));
                 Some(Step::Current)
             }
+            // Where snapshots come about as often as a round trip, that can happen every time. So
+            // look at a slot that the snapshot will not have reached.
+            Verdict::Overtaken(by) if self.vouched_at.is_none() && self.horizon.is_none() => {
+                let (term, slot) = (self.progress.borrow().term, self.tail.head() + 2 * by + 2);
+                self.start_check(look_ahead(self.bucket.clone(), term, slot));
+                None
+            }
+            Verdict::Horizon(horizon) => {
+                self.horizon = Some(horizon);
+                None
+            }
             Verdict::Leap(manifest) if manifest.header.tide >= self.tail.head() => {
                 let header = manifest.header.clone();
                 if header.term == self.progress.borrow().term && self.vouched_at.is_some() {
@@ -212,7 +245,7 @@ impl Follower {
                 self.move_to(header, false, None);
                 Some(Step::Leap(manifest))
             }
-            Verdict::Leap(_) | Verdict::Nothing => None,
+            Verdict::Overtaken(_) | Verdict::Leap(_) | Verdict::Nothing => None,
         }
     }
 
@@ -232,10 +265,20 @@ async fn explain(bucket: Bucket, slot: Key, free_at: Option<Instant>) -> Result<
     }
     // It may have been written and absorbed since we asked, and a leap throws the caches away.
     match read_slot::<Tide>(&bucket, slot).await {
-        Ok(Some(_)) => Ok(Verdict::Nothing),
+        Ok(Some(_)) => Ok(match slot {
+            Key::Tide(_, tide) => Verdict::Overtaken(manifest.header.tide + 1 - tide),
+            _ => Verdict::Nothing,
+        }),
         Ok(None) | Err(Error::Corrupt { .. }) => Ok(Verdict::Leap(manifest)),
         Err(error) => Err(error),
     }
+}
+
+async fn look_ahead(bucket: Bucket, term: Nonce, slot: TideNo) -> Result<Verdict> {
+    let free_at = Instant::now();
+    let is_free = bucket.head(Key::Tide(term, slot)).await?.is_none()
+        && bucket.manifest().await?.value.header.tide < slot;
+    Ok(if is_free { Verdict::Horizon(Horizon { term, slot, free_at }) } else { Verdict::Nothing })
 }
 
 async fn look_for_shortcut(bucket: Bucket, beyond: TideNo) -> Result<Verdict> {
@@ -268,3 +311,6 @@ pub fn tides_after(bucket: &Bucket, header: &Header) -> impl Stream<Item = Resul
         }
     })
 }
+
+#[cfg(test)]
+mod tests;
