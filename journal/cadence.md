@@ -56,7 +56,7 @@ middle row has most of the gain and just meets that target. Its 623 was not expl
 ## What was chosen
 
 This was the first choice. Far replicas have since been put [in step with the tides](in-step.md),
-which moved the near gap to 100 ms and the shortest tide gap to 70.
+which moved the near gap to 105 ms and the shortest tide gap to 70.
 
 - A replica pushes every 70 ms if its quickest round trip is 220 ms or more, and otherwise every
   110 ms. That is the middle row, with more room under the target for saving.

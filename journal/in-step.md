@@ -53,7 +53,9 @@ Each run had an 8-core virtual machine to itself. The near push gap was 110 ms. 
 | **In step** | 66, 66 | 442 / 518, 440 / 516 | 0.86, 0.85 |
 
 The median hardly moves, since two writes in three start elsewhere. Sydney's own p99 is now level
-with London's, so the money saved went into a near gap of 100 ms.
+with London's, so the money saved went into a shorter near gap. At 100 ms, the first minute
+of the full peak cost exactly the $1.00 allowed. At 110 ms, near saves had been at the edge of their
+own target. It is 105.
 
 **On a busy machine the p99 gained nothing.** Three pairs of 40 s runs with 75 replicas, in turn, fell
 when those machines were slower and three quarters full:
@@ -70,7 +72,7 @@ third of the fleet pushing at one moment makes that more likely was not settled.
 
 A tide now costs each far replica a PUT. With 60 replicas, a gap of 60 ms gave a p99 of 492 and
 494 ms for $1.01, which is over the budget, so the shortest gap went from 50 to 70 ms. A fleet with no
-far replica pays for that with 20 ms at the p99, gets 10 back from the near gap, and can set
+far replica pays for that with 20 ms at the p99, gets 5 back from the near gap, and can set
 `--tide-gap`.
 
 Near replicas are not in step. One push for each tide would cost 6 cents more for each million

@@ -24,7 +24,7 @@ use tidemark_crdt::Seq;
 use tokio::time::Instant;
 
 /// A near replica has time in hand, and spends fewer PUTs.
-const NEAR_GAP: Duration = Duration::from_millis(100);
+const NEAR_GAP: Duration = Duration::from_millis(105);
 const FAR_GAP: Duration = Duration::from_millis(70);
 const FAR: Duration = Duration::from_millis(220);
 /// A far replica keeps in step with tides that are so far apart, and otherwise has its own gap.
@@ -203,7 +203,7 @@ mod tests {
 
     #[test]
     fn other_replicas_keep_their_own_gaps() {
-        assert_eq!(waits(80, Duration::from_millis(150), |_| 120).1, 100.0);
+        assert_eq!(waits(80, Duration::from_millis(150), |_| 120).1, 105.0);
         assert_eq!(waits(20, SYDNEY, |_| 200).1, 70.0);
         assert_eq!(waits(150, SYDNEY, |_| 200).1, 70.0);
     }
