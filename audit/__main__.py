@@ -13,18 +13,23 @@ from pathlib import Path
 from .checker import Verdict, check
 from .claims_api import check_api
 from .claims_commands import check_command_line
-from .claims_faults import check_single_faults
+from .claims_faults import check_retirement, check_single_faults
 from .cluster import Cluster
 from .forgeries import try_forgeries
 from .history import History
 from .storm import Storm
 
-CLAIMS = {"api": check_api, "commands": check_command_line, "faults": check_single_faults}
+CLAIMS = {
+    "api": check_api,
+    "commands": check_command_line,
+    "faults": check_single_faults,
+    "retirement": check_retirement,
+}
 
 
-def run_storm(binary, folder, seed, seconds):
+def run_storm(binary, folder, seed, options):
     with Cluster(binary, folder, "tail" if seed % 3 == 2 else "standard") as cluster:
-        record = Storm(cluster, seed, seconds).run()
+        record = Storm(cluster, seed, options.seconds, options.far_rate).run()
     with (folder / "record.jsonl").open("w") as file:
         file.writelines(json.dumps(entry) + "\n" for entry in record)
     return judge(record)
@@ -97,6 +102,7 @@ def parse_options():
     parser.add_argument("--seed", type=int, default=1, help="the first storm's seed")
     parser.add_argument("--storms", type=int, default=3, help="how many, at once")
     parser.add_argument("--seconds", type=int, default=60, help="of load and faults; 30 or more")
+    parser.add_argument("--far-rate", type=int, default=0, help="writes a second, per far replica")
     parser.add_argument("--no-claims", action="store_true", help="run only the storms")
     parser.add_argument("--keep", action="store_true", help="keep the records even if all is well")
     parser.add_argument("--recheck", type=Path, metavar="RECORD", help="judge a kept record again")
@@ -115,7 +121,7 @@ def main():
         jobs = {}
         for seed in range(options.seed, options.seed + options.storms):
             name = f"seed-{seed}"
-            jobs[name] = pool.submit(run_storm, binary, folder / name, seed, options.seconds)
+            jobs[name] = pool.submit(run_storm, binary, folder / name, seed, options)
         if not options.no_claims:
             for name, claims in CLAIMS.items():
                 jobs[name] = pool.submit(run_claims, claims, binary, folder / name)

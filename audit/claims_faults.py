@@ -107,3 +107,29 @@ def check_overload(cluster, verdict):
     verdict.expect("overload is a 429, and a refusal", answer.status == 429, answer)
     for connection in idle:
         connection.close()
+
+
+def check_retirement(cluster, verdict):
+    """A killed replica is retired although no gatherer lasts for half of `--retire-after`."""
+    cluster.run("init", "--bucket", BUCKET, "--retire-after", "20s", check=True)
+    compactors = [cluster.compactor(index) for index in range(2)]
+    survivor, victim = [cluster.replica(index).await_ready() for index in range(2)]
+    log = write(victim, op("incr", "last", by=1)).body["saved"]["log"]
+    victim.kill()
+    tide_at_death = get(survivor, "last", "pull=strong").body["version"]["tide"]
+
+    def is_retired():
+        write(survivor, op("incr", "ongoing", by=1))
+        tidemark = call(survivor.port, "GET", "/v1/status").body["tidemark"]
+        live_logs = get(survivor, "last").body["version"]["logs"]
+        return str(log) not in live_logs and tidemark > tide_at_death
+
+    # Six terms of 8 s leave room for the 20 s, for the handovers, and for the 5 s that each adds.
+    for _ in range(6):
+        if retired := eventually(is_retired, 8):
+            break
+        for compactor in list(filter(is_gathering, compactors)):
+            compactor.kill()
+            compactor.start()
+    verdict.expect("a killed replica is retired while gatherers change", retired)
+    verdict.expect("no saved write is lost", get(survivor, "last").body["row"] is not None)

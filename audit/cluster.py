@@ -29,7 +29,7 @@ class Node:
     """A process that can be started again and again, at one address and on one directory."""
 
     def __init__(self, cluster, name, region, arguments, hold=None):
-        self.name, self.hold, self.port = name, hold, free_ports()
+        self.name, self.region, self.hold, self.port = name, region, hold, free_ports()
         self.data = cluster.folder / name
         self.log = cluster.folder / f"{name}.log"
         self.environment = cluster.environment(f"{region}.{name}")

@@ -25,8 +25,9 @@ SESSIONS = 36
 class Storm:
     """Every third seed has the default settings, and odd seeds settle with no compactor alive."""
 
-    def __init__(self, cluster, seed, seconds):
+    def __init__(self, cluster, seed, seconds, far_rate):
         self.cluster, self.seed, self.seconds = cluster, seed, seconds
+        self.far_rate = far_rate
         self.record = []
         self.write_numbers = itertools.count(1)
         self.calm = threading.Event()  # Load and faults end.
@@ -34,7 +35,7 @@ class Storm:
 
     def run(self):
         self.build()
-        with ThreadPoolExecutor(200) as threads:
+        with ThreadPoolExecutor(200 + self.far_rate * len(REPLICAS)) as threads:
             try:
                 watches = [threads.submit(self.client().watch, t) for t in ("kept", "churn")]
                 work = [threads.submit(*job) for job in [*self.clients(), *self.tormentors()]]
@@ -72,6 +73,8 @@ class Storm:
             yield self.client(node.name, 1).keep_writing, node
             yield self.client(node.name, 2).keep_reading, node, ["none"], 0.08
             yield self.client(node.name, 3).keep_reading, node, ["recent", "strong"], 0.2
+            for index in range(self.far_rate if node.region == "sydney" else 0):
+                yield self.client(name=f"stream-{node.name}-{index}").stream, node
         yield (self.keep_exporting,)
 
     def tormentors(self):

@@ -19,6 +19,8 @@ KEYS = {
     "once": [f"o{n:03}" for n in range(150)],  # Changed only with if_exists, so deleted for good.
     "receipts": [f"r{n:03}" for n in range(200)],
 }
+TABLES = ["kept", "kept", "churn", "churn", "cold", "once"]
+MOSTLY_COLD = ["kept", "churn"] + ["cold"] * 18  # Judging a row takes longer with every mark.
 IMPORTED = {"registers": {"a": "imported"}, "counters": {"n": 7, "w0": 1}, "sets": {"s": ["x"]}}
 TIMEOUT_MS = 1500
 
@@ -52,7 +54,7 @@ class Session:
         self.storm.record.append(entry)
         return entry
 
-    def any_row(self, tables=("kept", "kept", "churn", "churn", "cold", "once")):
+    def any_row(self, tables=TABLES):
         table = self.random.choice(tables)
         return table, self.random.choice(KEYS[table])
 
@@ -68,10 +70,10 @@ class Session:
             {"op": "remove", "field": "s", "member": pick("xyz")},
         ])  # fmt: skip
 
-    def write(self, node):
+    def write(self, node, tables=TABLES):
         mark = f"w{next(self.storm.write_numbers)}"
         signature = {"op": "incr", "field": mark, "by": 1}
-        rows = sorted({self.any_row() for _ in range(self.random.randint(1, 3))})
+        rows = sorted({self.any_row(tables) for _ in range(self.random.randint(1, 3))})
         ops = []
         for table, key in rows:
             if table != "kept" and self.random.random() < 0.15:
@@ -83,9 +85,10 @@ class Session:
         ops.append({"table": "receipts", "key": self.any_row(["receipts"])[1], **signature})
         if_exists = any(table == "once" for table, _ in rows) or self.random.random() < 0.1
         self.ask(node, "write", "POST", "/v1/write", {"ops": ops, "if_exists": if_exists})
+        return rows
 
-    def get(self, node, pull):
-        table, key = self.any_row()
+    def get(self, node, pull, row=None):
+        table, key = row or self.any_row()
         self.ask(node, "get", "GET", f"/v1/tables/{table}/rows/{quote(key, safe='')}", pull=pull)
 
     def batch(self, node, pull):
@@ -114,6 +117,16 @@ class Session:
         while not self.storm.calm.wait(0.15):
             self.write(node)
             self.ask(node, "ready", "GET", "/readyz")
+
+    def stream(self, node):
+        """Writes once a second, and now and then reads the row back from any replica."""
+        due = time.monotonic() + self.random.random()
+        while not self.storm.calm.wait(max(0, due - time.monotonic())):
+            rows = self.write(node, MOSTLY_COLD)
+            if self.random.random() < 0.15:
+                self.get(self.random.choice(self.storm.replicas), "none", rows[0])
+            while due < time.monotonic():
+                due += 1
 
     def keep_reading(self, node, pulls, gap):
         while not self.storm.calm.wait(gap):
