@@ -1,6 +1,7 @@
 """Runs several storms and the single claims side by side, and gives one verdict."""
 
 import argparse
+import gc
 import json
 import shutil
 import sys
@@ -28,6 +29,8 @@ CLAIMS = {
 
 
 def run_storm(binary, folder, seed, options):
+    # A collection over a long record stops every client for over half a second, and they keep time.
+    gc.disable()
     with Cluster(binary, folder, "tail" if seed % 3 == 2 else "standard") as cluster:
         record = Storm(cluster, seed, options.seconds, options.far_rate).run()
     with (folder / "record.jsonl").open("w") as file:
