@@ -5,9 +5,10 @@ The simulator and the lab were written beside the product, and could share its m
 starts real processes, records all that clients send and get back while they fail, and judges the
 record. To repeat it: `python3 -m audit --binary target/release/tidemark`.
 
-**Result: no saved write was lost and no answer was wrong.** The commit audited is `4a72fcb`, as a
-release build. Eleven of twelve storms passed. In the heaviest load [one deadline was missed](#the-check-that-failed),
-while the recorder itself stood still. No check has been changed after a failure, and no run repeated.
+**Result: no saved write was lost and no answer was wrong.** The commit audited last is `cc1eb6c`, as
+a release build, and all of its six storms passed at their first run. Before it, `4a72fcb` passed
+eleven of twelve: in the heaviest load [one deadline was missed](#the-check-that-failed), while the
+recorder itself stood still. The recorder has been mended since, and no check or limit was changed.
 Earlier audits, of `ce3dc33` and `c0229b1`, passed in all of their fifteen storms.
 
 ## The load and the faults
@@ -30,50 +31,56 @@ That load is light, and a far replica pushes in step with the tides only when it
 `--far-rate` each of the two in Sydney gets that many more sessions, which write once a second, mostly
 to cold rows, and read some of it back from other replicas. At 70, each was sent 64 to 68 writes a
 second in all, and at 120, 100 to 110. Between faults, each saved 50 or more in 26 to 49 of a storm's seconds.
+Those rates were measured at `4a72fcb`.
 
-| Seeds | Seconds each | `--far-rate` | Saved | Refused | Unknown (appeared) | Reads | Faults | Verdict |
-|---|---|---|---|---|---|---|---|---|
-| 1-3 | 60 | | 4,492 | 5,951 | 446 (232) | 16,911 | 137 | pass |
-| 12-14 | 180 | | 11,490 | 18,662 | 1,396 (593) | 46,478 | 402 | pass |
-| 15-17 | 120 | 70 | 24,794 | 32,833 | 4,246 (2,318) | 31,859 | 266 | pass |
-| 18-20 | 90 | 120 | 25,511 | 36,412 | 5,802 (4,288) | 24,329 | 204 | **19 failed** |
+| Commit | Seeds | Seconds each | `--far-rate` | Saved | Refused | Unknown (appeared) | Reads | Faults | Verdict |
+|---|---|---|---|---|---|---|---|---|---|
+| `cc1eb6c` | 1-3 | 60 | | 4,619 | 5,778 | 420 (194) | 17,112 | 136 | pass |
+| `cc1eb6c` | 18-20 | 90 | 120 | 26,586 | 37,155 | 5,538 (3,831) | 25,134 | 205 | pass |
+| `4a72fcb` | 1-3 | 60 | | 4,492 | 5,951 | 446 (232) | 16,911 | 137 | pass |
+| `4a72fcb` | 12-14 | 180 | | 11,490 | 18,662 | 1,396 (593) | 46,478 | 402 | pass |
+| `4a72fcb` | 15-17 | 120 | 70 | 24,794 | 32,833 | 4,246 (2,318) | 31,859 | 266 | pass |
+| `4a72fcb` | 18-20 | 90 | 120 | 25,511 | 36,412 | 5,802 (4,288) | 24,329 | 204 | **19 failed** |
 
-The runs overlapped, and shared a 32-core machine with builds and tests, at a load average of up to
-about 22. The recorder stalled for at most 0.22 s in the first line, and 0.5 to 0.9 s in the others.
-Beside them, `tidemark-lab torture --seconds 100` found no broken promise with seeds 21 and 22, in
-18,673 saved writes and 37,197 reads.
+The runs of each commit overlapped, and shared a 32-core machine with builds or tests, at a load
+average of up to about 16 for `cc1eb6c` and 22 for `4a72fcb`. The recorder stalled for at most 0.03 s in
+the first line and 0.24 s in the second. Before it was mended, that was 0.22 s in the third and 0.5 to
+0.9 s in the others.
+
+Beside them ran `tidemark-lab torture --seconds 100`. It found no broken promise at `cc1eb6c` with seed
+23, in 10,317 saved writes and 21,486 reads, nor at `4a72fcb` with seeds 21 and 22, in 18,673 and 37,197.
 
 ## Promises checked in the storms
 
-All held in all twelve, but for that one deadline. The counts are those of the first line above,
+All held in all eighteen, but for that one deadline. The counts are those of the first line above,
 which is the default command.
 
 | Promise | Check | Times |
 |---|---|---|
-| A saved write survives any crash and compaction | Its receipt is in the last export. | 4,492 |
+| A saved write survives any crash and compaction | Its receipt is in the last export. | 4,619 |
 | Only the bucket has anything to lose | After everything is killed, an empty replica reads what that export had. | 3 |
-| A write counts once, and its operations show together | Each row shown has the mark of every write in its version that no delete overrules, each at 1, and no other. | 185,517 |
-| A refused write never appears | Its mark is in no answer and not in the last export. | 191,470 |
-| An unknown write appears at most once | It is in all rows of an answer or in none, and if it was ever seen it is there in the end. | 446 |
-| The version decides the answer; compaction changes nothing | The marks as above, and two answers at one version are equal. | 2,964 |
-| Counters are exact, beyond 64 bits too | The value is the sum over the row's marks. | 20,338 |
-| The later register write wins | No write in the row saw the winner, or was sent after its answer. | 40,676 |
-| A remove takes only the adds that it saw | Each member, against what each remove certainly saw and missed. | 61,014 |
-| A delete wins, and deleted rows stay deleted | No mark of a write that missed a delete in the version. | 16,020 |
-| `if_exists` never re-creates a row | Rows written only with it stay gone; each `no_such_row` has a delete behind it. | 2,982 |
-| A session reads its writes and never goes backward | Each version covers the session's writes and its last version. | 4,710 |
-| `strong` sees all that was saved | The version covers each write answered before the read was sent. | 638 |
-| `recent` is fresh or says `stale` | `age_ms` is within a second, plus the call's own time. | 2,610 |
-| A replica back on an old or empty disk catches up first | Each version covers all that had spread to another replica before the process started. | 16,911 |
-| Cut off, it refuses writes and fails `/readyz` within 5 s | Every such call from 5 s into a cut; a refusal must take under 1 s. | 1,315 |
-| Cut off, reads say `stale` and their true age, and `strong` fails | Every answer from 2 s into a cut. | 1,560 |
-| Cut off, it answers for the rows that it holds | Token-less reads of `--hold all` replicas. | 428 |
-| It saves again within 10 s | A save after each cut heals. | 18 |
+| A write counts once, and its operations show together | Each row shown has the mark of every write in its version that no delete overrules, each at 1, and no other. | 189,605 |
+| A refused write never appears | Its mark is in no answer and not in the last export. | 195,385 |
+| An unknown write appears at most once | It is in all rows of an answer or in none, and if it was ever seen it is there in the end. | 420 |
+| The version decides the answer; compaction changes nothing | The marks as above, and two answers at one version are equal. | 3,132 |
+| Counters are exact, beyond 64 bits too | The value is the sum over the row's marks. | 20,534 |
+| The later register write wins | No write in the row saw the winner, or was sent after its answer. | 41,068 |
+| A remove takes only the adds that it saw | Each member, against what each remove certainly saw and missed. | 61,602 |
+| A delete wins, and deleted rows stay deleted | No mark of a write that missed a delete in the version. | 16,373 |
+| `if_exists` never re-creates a row | Rows written only with it stay gone; each `no_such_row` has a delete behind it. | 3,067 |
+| A session reads its writes and never goes backward | Each version covers the session's writes and its last version. | 4,715 |
+| `strong` sees all that was saved | The version covers each write answered before the read was sent. | 665 |
+| `recent` is fresh or says `stale` | `age_ms` is within a second, plus the call's own time. | 2,576 |
+| A replica back on an old or empty disk catches up first | Each version covers all that had spread to another replica before the process started. | 17,112 |
+| Cut off, it refuses writes and fails `/readyz` within 5 s | Every such call from 5 s into a cut; a refusal must take under 1 s. | 1,336 |
+| Cut off, reads say `stale` and their true age, and `strong` fails | Every answer from 2 s into a cut. | 1,571 |
+| Cut off, it answers for the rows that it holds | Token-less reads of `--hold all` replicas. | 440 |
+| It saves again within 10 s | A save after each cut heals. | 19 |
 | Replicas converge within 10 s, also with no compactor | Equal digests that include every saved write, 10 s after the last write and fault. | 24 |
-| Scans keep order, prefix, `after` and limit | Each page; a key that it passes over counts as a claim that there is no row. | 1,242 |
+| Scans keep order, prefix, `after` and limit | Each page; a key that it passes over counts as a claim that there is no row. | 1,243 |
 | A watch misses no change, on any replica | Each event is judged as a read, and a board kept from events ends equal to the export. | 6 |
-| `export` is of one version, no older than the newest tide; it and `verify` work under load | Each export's rows are judged against its receipts. | 42 each |
-| Errors are as documented, with an outcome, and never a 500; reads say `hit` or `miss` | Every answer. | 25,448 |
+| `export` is of one version, no older than the newest tide; it and `verify` work under load | Each export's rows are judged against its receipts. | 43 each |
+| Errors are as documented, with an outcome, and never a 500; reads say `hit` or `miss` | Every answer. | 25,467 |
 | SIGTERM ends a process cleanly, and none dies by itself | Exit statuses. | 10 |
 
 The checker can fail: after each storm that passes, it is given 17 doctored copies of the record (a dropped,
@@ -103,20 +110,20 @@ write from another site's page, and `repair` of a sound database. All did what i
 
 ## The check that failed
 
-In seed 19, four of the 4,866 writes that seeds 18 to 20 sent to cut-off replicas failed "writes are
+At `4a72fcb`, in seed 19, four of the 4,866 writes that seeds 18 to 20 sent to cut-off replicas failed "writes are
 refused within 5 s". All four were refused, with `bucket_unreachable`, and never appeared. But the
 check also gives each refusal 1 s, and the recorder timed these at 1.00 to 1.06 s.
 
 The record puts the delay in the recorder. The four were sent within 80 ms of each other, 9 s into a
 cut. Just then no thread of the recorder began or ended a call, to any replica, for 0.65 s, and the
 backlog took about as long again to clear. Two reads of cached rows on other replicas, sent at the same
-moment, took 0.88 and 1.18 s. The median refusal in that cut took 15 ms. The likely cause is Python's
-garbage collector, since a full pass over a record of that size takes 0.60 s. A stall of the machine
-cannot be ruled out, and neither can the record show when the replica really answered.
+moment, took 0.88 and 1.18 s. The median refusal in that cut took 15 ms. The cause is Python's
+garbage collector: a full pass over a record of that size takes 0.60 s, and the storm has seven such
+pauses, which grow with the record. The record cannot show when the replica really answered.
 
-So this is no evidence of a broken promise, but the run stands as failed. The recorder is too slow for
-its own deadline at `--far-rate 120`, and has little room in any long storm. The remedy to try is to
-turn the collector off while recording, and leave the limit as it is.
+So this is no evidence of a broken promise, but the run stands as failed. The collector is now off
+during a storm, and the limit is as it was; [a second reader checked that change](changed-tests.md#the-audits-recorder).
+With it, at `cc1eb6c`, the slowest of the 5,024 such refusals in the same seeds took 0.27 s.
 
 ## What earlier audits found
 
@@ -129,8 +136,8 @@ the second is fixed.
 2. **Killed replicas were not retired while gatherers keep changing.** With `--retire-after 60s` and 36
    gatherers in 200 s, the tidemark was still 70 at tide 1,949, and seven replicas had 43 live logs.
    The wait started anew with each gatherer. Now a new gatherer counts the distance of a log's floor,
-   at 70 ms a tide, as time already waited, and gives each log 5 s more. Seed 12 is the same kind of
-   run, with 29 gatherers in 200 s. It ended with the tidemark at 1,089 and the tide at 1,827, and with
+   at 70 ms a tide, as time already waited, and gives each log 5 s more. Seed 12 at `4a72fcb` is the same
+   kind of run, with 29 gatherers in 200 s. It ended with the tidemark at 1,089 and the tide at 1,827, and with
    23 live logs of 53. Dead logs were retired 76 to 126 s after their last save: later than the 60 s,
    as the runbook says, since no tides are counted while nobody gathers.
 
@@ -138,7 +145,8 @@ the second is fixed.
 
 - Speed, cost and scale. A storm makes 200 to 400 calls a second, and its snapshot is a few small files.
   That a busy far replica is in step is not checked, only that its answers are right.
-- Changes after `4a72fcb`, such as the near push gap of 105 ms instead of 100.
+- Changes after `cc1eb6c`. Seeds 12 to 17, the longest storms, were not repeated after `4a72fcb`;
+  the near push gap has since gone from 100 to 105 ms.
 - Any store but the local one, so also `init`'s refusal of an unsafe one; and loss of power, since
   SIGKILL leaves unsynced writes in place.
 - Skewed clocks: all processes share one. Who wins between register writes that overlap in time is

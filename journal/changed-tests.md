@@ -16,6 +16,7 @@ below was held against [the promises](../docs/promises.md) and [the API](../docs
 | The silent log, `b2c6c32` | Yes, but it also showed a fault in the system | **No.** It has been tightened. |
 | The page of large rows, `b2c6c32` | Yes | **No.** It has been tightened. |
 | The damaged tide, `b2c6c32` | Yes | Yes, and it now runs at the default gap again too |
+| The audit's recorder, `8c952f8` | Yes | Yes |
 
 ## Stories on real processes
 
@@ -94,3 +95,33 @@ Sydney had already sent reads it whole at 5.137 s, and the last read by anyone i
 damaged at 5.400 s, and the next request to name it is the sweep's DELETE. Fixing the gap at 50 ms
 kept the story exactly as it was, but left the default untried. It now runs at both gaps, with the
 same seeds and limits, and damages the first tide that is stored after such requests have landed.
+
+## The audit's recorder
+
+In seed 19 of [the audit](audit.md#the-check-that-failed), four refusals by a cut-off replica were timed
+at 1.00 to 1.06 s, against a limit of 1 s. The change turns Python's garbage collector off in the
+process that runs a storm.
+
+**The test was wrong: it charged its own pause to the replica.** Seven times in that storm, no thread
+of the recorder began or ended a call, to any replica, for 0.1 s or more:
+
+| Seconds into the storm | 16 | 27 | 37 | 50 | 60 | 73 | 86 |
+|---|---|---|---|---|---|---|---|
+| Entries recorded by then | 6,701 | 11,939 | 15,570 | 21,225 | 25,007 | 30,048 | 35,730 |
+| Pause, in seconds | 0.10 | 0.19 | 0.25 | 0.33 | 0.42 | 0.42 | 0.65 |
+
+The pauses come about every 5,000 entries and last 14 to 18 µs for each entry so far. That is a
+collector walking the record. No replica can stop the calls to all the others, and the machine was
+running, since another replica wrote to its log in the middle of the last pause. All four calls span
+that pause, and took at most 0.42 s without it. So does a fifth, of 1.31 s, which was not judged
+because it ended after the cut. The record cannot show when the replica really answered.
+
+**It is as strict.** No limit, wait, workload or seed has changed, and no time is taken off a call. The
+old record, judged again by the changed audit, still fails four times. The line is in the right place,
+since each storm records in a process of its own. The load is no lighter: the same seeds made 69,279
+writes instead of 67,725. What is gone is the burst of calls after each pause, which nobody had designed.
+The price is memory, about 0.7 GB for such a storm, as the collector stays off while it is judged.
+
+The seeds were then run once, at `cc1eb6c`, and passed. The longest pause of this kind was 0.03 s, and
+the slowest refusal took 0.27 s. The machine was also less busy, so the verdict rests on the old record,
+and the new run only agrees with it.
