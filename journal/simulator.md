@@ -66,25 +66,29 @@ Nearly everything was in what had not been, the timing of probes, and needs a fa
 | 16692 | A digest never ended | The walk took longer than `keep`, and began again each time a merge replaced a file, although no row was changing. | If no row has changed, it goes on from its last key in the new snapshot. |
 | 94539 | Convergence | A replica that had just taken over lost the answer to one GET of a join. Its budget for twins was spent and a quiet process earns hardly any, so it waited out the 4 s, and then obeyed a dead compactor's request for a handover. | One twin every half second is free. |
 | 95043 | A strong read timed out | A cold batch of 200 blocks from Sydney took over a second, a merge swept one of its files about as often, and each time all its rows were thrown away. | Only the rows that needed that file are fetched again. |
+| 33026 | Never ready | A 404 counts only if a manifest read afterwards has not reached its slot. With a snapshot every 300 ms, nearly every manifest that Sydney read had. It followed every tide, and refused every write. | After one such try it checks a slot some way ahead, and is up to date when it gets there. |
 
 Seen and left: a dead compactor's request for a handover still unseats a replica once, which costs
 about 5 s of the 10. And while no compactor is alive nobody sweeps joins, so one whose owner failed to delete
 it is admitted again after each retirement. That leaves a seal for each `retire-after`, until a
-compactor returns.
+compactor returns. And after a cut of half a second has swallowed a wide window of probes, they compete
+for a few twins, so the one that matters can wait out its 4 s (also seed 33026).
 
 ## The long runs
 
-Seeds 0 to 99,999, each time in 10 to 12 minutes on 11 or 12 cores.
+Seeds 0 to 99,999 take about 12 minutes on 8 to 12 cores.
 
 | Commit | Failed | |
 |---|---|---|
 | `54c9850` | 2 | Both the simulator's own fault: see 6892 below. |
 | `04a4ed6` | 2 | 94539 and 95043 above. |
-| `a7eaabd` | **0** | |
+| `a7eaabd` | 0 | |
+| `890f9f1` | 1 | 33026 above, once the gaps had changed. |
+| `cc1eb6c` | **0** | Seeds 0 to 199,999. |
 
-The last had 6.8 million saved writes, 3.3 million refused, and 0.8 million that counted without
-their client hearing so. It checked 18.6 million answers, 1.2 million of them strong, across 271,000
-terms, 203,000 epochs, 215,000 retired logs and 2.3 million objects that landed in swept slots.
+The last had 13.5 million saved writes, 6.6 million refused, and 1.6 million that counted without
+their client hearing so. It checked 37 million answers, 2.3 million of them strong, across 542,000
+terms, 406,000 epochs, 427,000 retired logs and 4.5 million objects that landed in swept slots.
 
 ## Where the simulator itself was wrong
 
