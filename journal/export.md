@@ -30,6 +30,42 @@ on disk 256 at a time, so that hours of them after a dead compactor do not fill 
 
 `verify` uses the same chase, and so ends having checked every file of one manifest.
 
+## Writes that are saved but in no tide
+
+The first export stopped at the newest tide. A write is saved before it is gathered, so with the
+gatherer dead an export left saved writes out, and exited with 0.
+
+| Option | Verdict |
+|---|---|
+| Wait for a drain, as a strong read does | It needs a live gatherer and the right to write. A backup is most wanted when nothing runs. |
+| Become the gatherer | It needs the right to write, and disturbs a healthy database. |
+| After the tides, probe each log until a 404 | Under load, segments have seen tides later than the one in hand, and a 404 may be a swept slot. Each case needs a retry, which can lose the same race again. |
+| **List the logs first, then read the tides, the listed segments, and the tides again** | Chosen. The listing fixes the work, so it ends. The first pass over the tides has all that a listed segment has seen. The second includes every slot that was swept meanwhile. |
+
+The second pass must read the tides, and not only the manifest:
+
+1. The export lists a log that ends in a seal.
+2. A tide retires the log, and the owner deletes its seal. No manifest has that tide yet.
+3. The owner's delayed PUT, whose write was reported as refused, lands in the free slot.
+4. The export reads that slot, and would include a refused write.
+
+The segments that remain are gathered in memory as one more tide, which is never stored. The cost is
+one listing of `logs/`, a request for each 1,000 segments that are not yet swept.
+
+Three replicas in three regions took writes from 24 clients at the standard latency, with
+`--snapshot-every 1s --keep 0s`. Before the change, four of six exports under that load lacked 7 or 8
+writes that had been reported saved. With the compactor killed 2 s before the replicas, the export
+lacked 267 of 1,124. After the change, none of the seven exports lacked any, and none had half a write.
+
+## Knowing that a backup is whole
+
+JSON Lines that are cut at the end of a line are still JSON Lines, and such a backup restored as a
+sound database. A trailer alone does not help, since its absence looks like plain input. So
+`export --to` writes a header that promises a trailer. A cut inside the header leaves a prefix of
+its first bytes, which is refused too. A cut to zero bytes looks like the export of an empty
+database, so `import` now refuses empty input; importing nothing never did anything. A checksum in a
+second file was rejected, because the two get separated and a pipe carries only one.
+
 ## Measured
 
 40 million rows (1.64 GiB stored, 11.9 GB of JSON), release build, single runs on 32 cores shared

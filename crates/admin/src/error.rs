@@ -20,6 +20,12 @@ pub enum Error {
         /// What is wrong with it.
         why: String,
     },
+    /// The input of an import is a backup that is not whole.
+    #[error("the backup is not whole: {0}. Nothing was imported; use another copy of it")]
+    BadBackup(&'static str),
+    /// The input of an import has no bytes, which may be all that is left of a backup.
+    #[error("the input is empty; if it is a backup, it was cut short. Nothing was imported")]
+    EmptyInput,
     /// The database cannot take an import.
     #[error("{0}. Nothing was imported; create a new database with `tidemark init` and use that")]
     NotEmpty(&'static str),

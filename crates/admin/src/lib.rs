@@ -1,6 +1,7 @@
 //! The operator's commands. They work on the bucket directly, and need no process to be running.
 //!
 //! - [`import`] loads rows in bulk into a new database, and [`export`] writes them out again.
+//!   `backup` is the file format by which an import knows that it has all of an export.
 //! - [`verify`] looks for damage, and [`repair`] gets a database moving again past it.
 //! - [`status`] says who is doing what.
 //!
@@ -9,6 +10,7 @@
 //! nothing until a manifest read *after* it has said whether the object should still be there.
 //! `walk` applies that to the tides, and `files` to the snapshot.
 
+mod backup;
 mod error;
 pub mod export;
 mod files;

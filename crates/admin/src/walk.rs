@@ -45,15 +45,26 @@ pub(crate) struct Walk {
 impl Walk {
     /// Shows `visitor` every tide after a manifest.
     pub async fn to_end(bucket: &Bucket, visitor: &mut impl Visitor) -> Result<Self> {
-        let mut manifest = bucket.manifest().await?.value;
+        let mut walk = Self::at(bucket.manifest().await?.value);
+        walk.resume(bucket, visitor).await?;
+        Ok(walk)
+    }
+
+    fn at(manifest: Arc<Manifest>) -> Self {
+        let head = manifest.header.clone();
+        Self { manifest, terms: vec![head.term], head, damage: None }
+    }
+
+    /// Shows `visitor` the tides that have been stored since the walk ended.
+    pub async fn resume(&mut self, bucket: &Bucket, visitor: &mut impl Visitor) -> Result<()> {
+        self.damage = None;
         for _ in 0..ATTEMPTS {
-            let head = manifest.header.clone();
-            let mut walk = Self { manifest, terms: vec![head.term], head, damage: None };
-            walk.go_on(bucket, visitor).await?;
-            manifest = bucket.manifest().await?.value;
-            if manifest.header.tide <= walk.head.tide {
-                return Ok(walk);
+            self.go_on(bucket, visitor).await?;
+            let manifest = bucket.manifest().await?.value;
+            if manifest.header.tide <= self.head.tide {
+                return Ok(());
             }
+            *self = Self::at(manifest);
             visitor.restart();
         }
         Err(Error::Outrun("tides are absorbed faster than they can be read; run this nearer"))

@@ -111,6 +111,25 @@ fn an_export_restores_into_a_new_database() {
     assert_eq!(status["snapshot"]["rows"], 20_000);
 }
 
+#[test]
+fn a_backup_restores_only_if_it_is_whole() {
+    let site = Site::start();
+    site.succeeds("init --bucket s3://b/old", "");
+    site.succeeds("import --bucket s3://b/old -", &rows());
+    assert_eq!(site.succeeds("export --bucket s3://b/old --to backup", ""), "");
+    let backup = fs::read_to_string(site.folder.path().join("backup")).unwrap();
+
+    site.succeeds("init --bucket s3://b/new", "");
+    let first_lines: String = backup.split_inclusive('\n').take(100).collect();
+    for input in ["-", "input"] {
+        let import = format!("import --bucket s3://b/new {input}");
+        assert!(site.fails(&import, &first_lines).contains("cut short"));
+        assert!(site.fails(&import, "").contains("cut short"));
+    }
+    site.succeeds("import --bucket s3://b/new backup", "");
+    assert!(site.succeeds("export --bucket s3://b/new", "") == rows());
+}
+
 #[tokio::test]
 async fn a_damaged_file_is_named_and_the_rest_can_be_saved() {
     let site = Site::start();

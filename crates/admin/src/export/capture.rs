@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
-use tidemark_bucket::format::{File, Header, Manifest};
+use tidemark_bucket::format::{File, Manifest};
 use tidemark_bucket::table::{KeyRange, TableOptions, TableWriter};
-use tidemark_bucket::{Bucket, Error as BucketError, Key};
-use tidemark_crdt::Row;
+use tidemark_bucket::{Bucket, Error as BucketError, Key, Nonce};
+use tidemark_crdt::{Row, TideNo, VersionVector};
 
 use super::Options;
 use super::fold::Folding;
 use super::held::{Held, HeldLayer};
+use super::ungathered::{Listing, Ungathered};
 use crate::files::{Chase, Download, download};
 use crate::salvage::{lost_within, salvage};
 use crate::scratch::Scratch;
@@ -19,13 +20,17 @@ use crate::{LostRange, Progress, Result};
 /// Each holds a whole file in memory.
 const DOWNLOADS: usize = 12;
 
-/// Everything that makes up the database at one tide.
+/// Everything that makes up the database at one version.
 pub(super) struct Version {
-    pub header: Arc<Header>,
+    pub database: Nonce,
+    /// The last tide in it.
+    pub tide: TideNo,
+    /// The segments in it, some of which may be in no tide.
+    pub vector: VersionVector,
     /// Oldest first.
     pub layers: Vec<HeldLayer>,
     pub lost: Vec<LostRange>,
-    pub stopped_at: Option<Key>,
+    pub stopped_at: Vec<Key>,
 }
 
 /// What could be read of a file, and the keys that could not.
@@ -49,25 +54,32 @@ pub(super) async fn capture(
     let fetch =
         |file, missing| fetch(bucket.clone(), file, missing, scratch.clone(), options.clone());
     let mut chase = Chase::new("copying", DOWNLOADS);
-    let mut newest_at_start = None;
+    // Where there is no database, say so before listing anything.
+    let database = bucket.manifest().await?.value.database;
+    let listing = Listing::take(bucket).await?;
+    // A version that is known to hold every write that was saved before the export began.
+    let mut sufficient: Option<(TideNo, VersionVector)> = None;
     loop {
         let mut manifest = bucket.manifest().await?.value;
         let mut tides = Folding::new(bucket.env(), &scratch);
-        let (mut header, mut stopped_at) = (manifest.header.clone(), None);
-        // Once the snapshot has passed the tide that must be included, it is enough on its own.
-        if newest_at_start.is_none_or(|newest| header.tide < newest) {
-            let walk = Walk::to_end(bucket, &mut tides).await?;
-            match &walk.damage {
-                None => newest_at_start = newest_at_start.or(Some(walk.head.tide)),
-                Some(_) if options.skip_corrupt => stopped_at = Some(walk.end()),
-                Some(why) => return Err(BucketError::corrupt(walk.end(), why).into()),
+        let (mut tide, mut rest) = (manifest.header.tide, Ungathered::none(&manifest.header));
+        // Once the snapshot has passed that version, it is enough on its own.
+        if sufficient.as_ref().is_none_or(|it| tide < it.0 || !rest.vector.descends_from(&it.1)) {
+            let mut walk = Walk::to_end(bucket, &mut tides).await?;
+            rest = listing.read_ungathered(bucket, &mut walk, &mut tides).await?;
+            (manifest, tide) = (walk.manifest, walk.head.tide);
+            match rest.damage.first() {
+                None => sufficient = sufficient.or_else(|| Some((tide, rest.vector.clone()))),
+                Some(_) if options.skip_corrupt => {}
+                Some(problem) => return Err(BucketError::corrupt(problem.key, &problem.why).into()),
             }
-            (manifest, header) = (walk.manifest, walk.head);
         }
         if chase.round(bucket, &manifest, progress, fetch).await? {
+            let Ungathered { writes, vector, damage } = rest;
             let (mut layers, lost) = runs(&manifest, &chase);
-            layers.extend(tides.finish().await?);
-            return Ok(Version { header, layers, lost, stopped_at });
+            layers.extend(tides.finish(tide, writes).await?);
+            let stopped_at = damage.iter().map(|problem| problem.key).collect();
+            return Ok(Version { database, tide, vector, layers, lost, stopped_at });
         }
     }
 }

@@ -7,7 +7,7 @@ use tidemark_bucket::table::{
     KeyRange, Layer, Merge, Readahead, Resident, Source, TableOptions, TableWriter,
 };
 use tidemark_bucket::{Env, FileName, Key, Nonce};
-use tidemark_crdt::TideNo;
+use tidemark_crdt::{LogId, TideNo, Write, gather};
 
 use super::held::{Held, HeldLayer};
 use crate::Result;
@@ -34,23 +34,48 @@ impl Folding {
         Self { env, scratch, waiting: Vec::new(), after: 0, folded: Vec::new() }
     }
 
-    /// The layers that the tides have become, oldest first.
-    pub async fn finish(mut self) -> Result<Vec<HeldLayer>> {
+    /// The layers that the tides up to `last` have become, oldest first, and then one of the
+    /// `ungathered` writes, as the next tide would hold them.
+    pub async fn finish(
+        mut self,
+        last: TideNo,
+        ungathered: Vec<(LogId, Arc<Write>)>,
+    ) -> Result<Vec<HeldLayer>> {
         self.fold().await?;
-        Ok(self.folded)
+        self.after = last;
+        crate::compute(move || {
+            let mut writer = self.writer();
+            for (key, row) in gather(last + 1, ungathered.iter().map(|(log, it)| (*log, &**it))) {
+                writer.push(key.as_bytes(), &row);
+            }
+            self.keep(writer)?;
+            Ok(self.folded)
+        })
+        .await
     }
 
     async fn fold(&mut self) -> Result<()> {
         const ONE_BY_ONE: Readahead = Readahead { first: 1, most: 1, depth: 1 };
         let tides = self.waiting.drain(..).map(|rows| Layer::of_table(rows as Arc<dyn Source>));
         let mut merge = Merge::open(&self.env, tides, &KeyRange::ALL, ONE_BY_ONE).await?;
-        let name = FileName { epoch: 0, id: Nonce(self.after) };
-        let options = TableOptions { filter: false, ..TableOptions::TIDE };
-        let mut writer = TableWriter::new(Key::File(name), options);
+        let mut writer = self.writer();
         while let Some(versions) = merge.next().await? {
             writer.push(versions.key(), &versions.join(self.after)?);
         }
-        let table = Held::finish(name, writer, self.scratch.clone())?;
+        self.keep(writer)
+    }
+
+    fn name(&self) -> FileName {
+        FileName { epoch: 0, id: Nonce(self.after) }
+    }
+
+    fn writer(&self) -> TableWriter {
+        let options = TableOptions { filter: false, ..TableOptions::TIDE };
+        TableWriter::new(Key::File(self.name()), options)
+    }
+
+    fn keep(&mut self, writer: TableWriter) -> Result<()> {
+        let table = Held::finish(self.name(), writer, self.scratch.clone())?;
         self.folded.extend(table.map(|t| HeldLayer { tables: vec![t], keys: KeyRange::ALL }));
         Ok(())
     }

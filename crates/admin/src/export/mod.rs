@@ -5,21 +5,25 @@
 //! has two stages, and prints nothing in the first:
 //!
 //! - `capture` copies a whole version, still compressed, to the local disk. `held` is such a copy,
-//!   and `fold` makes a few of them out of many tides.
+//!   and `fold` makes a few of them out of many tides. `ungathered` adds the saved writes that
+//!   are in no tide yet.
 //! - `print` merges the copies by key range on every core, and writes the ranges out in order.
 
 mod capture;
 mod fold;
 mod held;
 mod print;
+mod ungathered;
 
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use tidemark_bucket::format::Header;
 use tidemark_bucket::{Bucket, Error as BucketError, Key};
+use tidemark_crdt::{TideNo, VersionVector};
 
+use self::capture::Version;
+use crate::backup::BackupWriter;
 use crate::{Error, LostRange, Progress, Result};
 
 /// How to export.
@@ -49,16 +53,18 @@ impl Default for Options {
 pub struct Exported {
     /// How many rows.
     pub rows: u64,
-    /// The tide whose state they are, and its version vector.
-    pub version: Arc<Header>,
+    /// The last tide that they include.
+    pub tide: TideNo,
+    /// The segments that they include: those of that tide, and those saved but not yet gathered.
+    pub vector: VersionVector,
     /// The keys that [`Options::skip_corrupt`] left out.
     pub skipped: Vec<LostRange>,
-    /// The damaged tide, if [`Options::skip_corrupt`] made it stop short of one.
-    pub stopped_at: Option<Key>,
+    /// The damaged tide or segments before which [`Options::skip_corrupt`] made it stop.
+    pub stopped_at: Vec<Key>,
 }
 
-/// Writes every row to `out` as JSON Lines, in key order, at one version that is no older than
-/// the newest tide at the time of the call.
+/// Writes every row to `out` as JSON Lines, in key order, at one version that includes every write
+/// that was saved before the call. It only reads from the bucket, and needs no running process.
 pub async fn export(
     bucket: &Bucket,
     out: impl Write + Send + 'static,
@@ -66,17 +72,39 @@ pub async fn export(
     progress: Arc<dyn Progress>,
 ) -> Result<Exported> {
     let version = capture::capture(bucket, options, &*progress).await?;
-    let rows = match print::print(bucket.env(), &version, out, options, &*progress).await {
+    write_rows(bucket, version, out, options, &*progress).await
+}
+
+/// As [`export`], but into a backup file that an import can check. The file appears at `path`,
+/// replacing any earlier one, only once it is whole and on the disk.
+pub async fn export_to_file(
+    bucket: &Bucket,
+    path: &Path,
+    options: &Options,
+    progress: Arc<dyn Progress>,
+) -> Result<Exported> {
+    let backup = BackupWriter::create(path).map_err(Error::Output)?;
+    let version = capture::capture(bucket, options, &*progress).await?;
+    let out = backup.begin(version.database, version.tide).map_err(Error::Output)?;
+    let exported = write_rows(bucket, version, out, options, &*progress).await?;
+    crate::compute(|| backup.finish()).await.map_err(Error::Output)?;
+    Ok(exported)
+}
+
+async fn write_rows(
+    bucket: &Bucket,
+    version: Version,
+    out: impl Write + Send + 'static,
+    options: &Options,
+    progress: &dyn Progress,
+) -> Result<Exported> {
+    let rows = match print::print(bucket.env(), &version, out, options, progress).await {
         Err(Error::Bucket(BucketError::Gone(_))) => Err(Error::Outrun(
             "a file was swept before it was read, so the output is incomplete; \
              export again without `--direct`",
         )),
         printed => printed,
     }?;
-    Ok(Exported {
-        rows,
-        version: version.header,
-        skipped: version.lost,
-        stopped_at: version.stopped_at,
-    })
+    let Version { tide, vector, lost: skipped, stopped_at, .. } = version;
+    Ok(Exported { rows, tide, vector, skipped, stopped_at })
 }

@@ -24,7 +24,7 @@ use tidemark_bucket::Bucket;
 
 use self::claim::Claim;
 use crate::scratch::Scratch;
-use crate::{Error, Progress, Result};
+use crate::{Error, Progress, Result, backup};
 
 /// How to import.
 #[derive(Clone, Debug)]
@@ -59,7 +59,7 @@ pub struct Imported {
 }
 
 /// Loads the rows in `input`, which has `size` bytes if that is known, into a database on which
-/// no replica or compactor has run.
+/// no replica or compactor has run. `input` is plain JSON Lines, or a backup, which must be whole.
 ///
 /// After any error but [`Error::Unknown`] the database has none of them.
 pub async fn import(
@@ -76,7 +76,8 @@ pub async fn import(
     let spills = {
         let (scratch, options, progress) = (scratch.clone(), options.clone(), progress.clone());
         crate::compute(move || {
-            let spills = parse::sort(input, &scratch, &options, &*progress)?;
+            let spills =
+                backup::read_rows(input, |rows| parse::sort(rows, &scratch, &options, &*progress))?;
             merge::thin_out(spills, &scratch, &options)
         })
         .await?

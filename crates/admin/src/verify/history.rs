@@ -11,13 +11,12 @@ use tidemark_bucket::{Bucket, Folder, Key, Listed};
 use tidemark_crdt::{LogId, Position, Seq};
 
 use super::contents::{Content, read_all};
-use super::{Problem, rules};
+use super::{MISSING, Problem, rules};
 use crate::walk::{Visitor, Walk};
 use crate::{Progress, Result};
 
 const SEGMENTS_AT_ONCE: usize = 256;
 const TIDES_AT_ONCE: usize = 32;
-const MISSING: &str = "it is missing";
 
 /// The logs and the tides, checked.
 pub(crate) struct History {

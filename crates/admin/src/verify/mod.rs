@@ -21,6 +21,9 @@ pub(crate) use self::history::History;
 pub(crate) use self::snapshot::Snapshot;
 use crate::{Error, Progress, Result};
 
+/// The [`Problem::why`] of an object that has been lost.
+pub(crate) const MISSING: &str = "it is missing";
+
 /// A bad object.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Problem {
@@ -33,7 +36,7 @@ pub struct Problem {
 }
 
 impl Problem {
-    fn new(key: Key, why: impl ToString) -> Self {
+    pub(crate) fn new(key: Key, why: impl ToString) -> Self {
         Self { key, why: why.to_string(), needed: true }
     }
 

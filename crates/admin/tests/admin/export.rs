@@ -26,7 +26,7 @@ async fn it_joins_the_snapshot_with_every_tide_across_terms() {
         let options = Options { direct, ..Options::default() };
         let (text, done) = export_with(&stage.bucket, &options, Arc::new(())).await.unwrap();
         assert!(text == stage.expected());
-        assert_eq!(*done.version, stage.header);
+        assert_eq!((done.tide, &done.vector), (stage.header.tide, &stage.header.vector));
     }
 }
 
@@ -96,7 +96,7 @@ async fn a_missing_file_or_a_bad_tide_is_never_passed_over_in_silence() {
     assert!(stage.export().await.unwrap_err().to_string().contains(&tide.to_string()));
     let options = Options { skip_corrupt: true, ..Options::default() };
     let (text, done) = export_with(&stage.bucket, &options, Arc::new(())).await.unwrap();
-    assert!(text == before && done.stopped_at == Some(tide));
+    assert!(text == before && done.stopped_at == [tide]);
 
     stage.compact().await;
     stage.bucket.delete(&[stage.files().await[0].key()]).await.unwrap();

@@ -1,26 +1,22 @@
 //! An import stores every row, or none.
 
-use std::fmt;
+use std::future::ready;
 use std::io::Cursor;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
 
-use async_trait::async_trait;
-use futures::stream::BoxStream;
-use object_store::memory::InMemory;
-use object_store::path::Path;
-use object_store::{
-    CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
-    PutMultipartOptions, PutOptions, PutPayload, PutResult,
-};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use tidemark_admin::Error;
 use tidemark_admin::import::{Options, import};
 use tidemark_bucket::format::Manifest;
-use tidemark_bucket::{FileName, Folder, Key, Nonce};
+use tidemark_bucket::{Error as BucketError, FileName, Folder, Key, Nonce};
+use tokio::time::timeout;
 
 use crate::stage::{Meddler, Stage};
+use crate::store::{Action, Intercepted, Request};
 
 /// Lines as an export prints them, in key order.
 fn lines(count: u64) -> Vec<String> {
@@ -155,63 +151,58 @@ async fn what_a_killed_import_left_is_deleted_by_the_next() {
     assert_eq!(stage.bucket.head(orphan).await.unwrap(), None);
 }
 
+fn has_files(body: &[u8]) -> bool {
+    Manifest::decode(body).is_ok_and(|manifest| manifest.files().next().is_some())
+}
+
 #[tokio::test]
 async fn a_swap_that_collides_with_itself_is_a_success() {
-    let stage = Stage::on(Arc::new(Stutter::default())).await;
+    let stage = Stage::on(Arc::new(Intercepted::new(|request| match request {
+        Request::Put(body) if has_files(&body) => ready(Action::Duplicate),
+        _ => ready(Action::Pass),
+    })))
+    .await;
     stage.import(&lines(10).concat(), &cramped()).await.unwrap();
     assert_eq!(stage.export().await.unwrap(), lines(10).concat());
 }
 
-/// A store that receives a manifest with files twice, and reports on the second time.
-#[derive(Debug, Default)]
-struct Stutter(InMemory);
-
-impl fmt::Display for Stutter {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(f)
-    }
+/// A database whose store rejects the first `count` swaps of the manifest that `chosen` picks.
+async fn rejecting(count: u32, chosen: fn(&Manifest) -> bool) -> Stage {
+    let rejected = AtomicU32::new(0);
+    let store = Intercepted::new(move |request| match request {
+        Request::Put(body)
+            if Manifest::decode(&body).is_ok_and(|manifest| chosen(&manifest))
+                && rejected.fetch_add(1, Ordering::Relaxed) < count =>
+        {
+            ready(Action::Reject)
+        }
+        _ => ready(Action::Pass),
+    });
+    Stage::on(Arc::new(store)).await
 }
 
-type Answer<T> = object_store::Result<T>;
+#[tokio::test(start_paused = true)]
+async fn a_rejected_claim_is_retried_but_not_for_ever() {
+    let is_claim = |manifest: &Manifest| manifest.epoch > 0;
+    rejecting(3, is_claim).await.import(&lines(10).concat(), &cramped()).await.unwrap();
 
-#[async_trait]
-impl ObjectStore for Stutter {
-    async fn put_opts(&self, at: &Path, body: PutPayload, how: PutOptions) -> Answer<PutResult> {
-        let bytes = bytes::Bytes::from(body.clone());
-        if Manifest::decode(&bytes).is_ok_and(|manifest| manifest.files().next().is_some()) {
-            self.0.put_opts(at, body.clone(), how.clone()).await?;
-        }
-        self.0.put_opts(at, body, how).await
-    }
+    let (stage, input) = (rejecting(u32::MAX, is_claim).await, lines(10).concat());
+    let result = timeout(Duration::from_secs(60), stage.import(&input, &cramped())).await;
+    let error = result.expect("it gives up").unwrap_err();
+    assert!(matches!(error, Error::Bucket(BucketError::Unreachable(_))), "{error}");
+    assert_empty(&stage).await;
+}
 
-    async fn put_multipart_opts(
-        &self,
-        at: &Path,
-        how: PutMultipartOptions,
-    ) -> Answer<Box<dyn MultipartUpload>> {
-        self.0.put_multipart_opts(at, how).await
-    }
+#[tokio::test(start_paused = true)]
+async fn a_rejected_publication_is_retried_and_then_reported_as_unknown() {
+    let is_publication = |manifest: &Manifest| manifest.files().next().is_some();
+    let (stage, input) = (rejecting(3, is_publication).await, lines(10).concat());
+    stage.import(&input, &cramped()).await.unwrap();
+    assert_eq!(stage.export().await.unwrap(), input);
 
-    async fn get_opts(&self, at: &Path, how: GetOptions) -> Answer<GetResult> {
-        self.0.get_opts(at, how).await
-    }
-
-    fn delete_stream(
-        &self,
-        all: BoxStream<'static, Answer<Path>>,
-    ) -> BoxStream<'static, Answer<Path>> {
-        self.0.delete_stream(all)
-    }
-
-    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Answer<ObjectMeta>> {
-        self.0.list(prefix)
-    }
-
-    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Answer<ListResult> {
-        self.0.list_with_delimiter(prefix).await
-    }
-
-    async fn copy_opts(&self, from: &Path, to: &Path, how: CopyOptions) -> Answer<()> {
-        self.0.copy_opts(from, to, how).await
-    }
+    let stage = rejecting(u32::MAX, is_publication).await;
+    let result = timeout(Duration::from_secs(60), stage.import(&input, &cramped())).await;
+    assert!(matches!(result.expect("it gives up"), Err(Error::Unknown(_))));
+    // An attempt may still land, and would name these files.
+    assert_ne!(stage.bucket.list(Folder::Snapshots, usize::MAX).await.unwrap(), []);
 }

@@ -81,15 +81,18 @@ async fn under_load_an_export_is_exactly_its_version_and_verify_finds_nothing() 
     let cluster = Cluster::new().await;
     let _compactor = cluster.compactor().await;
     let (bucket, stop) = (cluster.connect(40), Arc::new(Mutex::new(false)));
-    let mut writers = Vec::new();
+    let (mut writers, last_saved) = (Vec::new(), Arc::new(Mutex::new(BTreeMap::new())));
     for mut next in [0, 5] {
         let (replica, stop) = (cluster.replica().await, stop.clone());
+        let last_saved = last_saved.clone();
         writers.push(tokio::spawn(async move {
             let mut saved = Vec::new();
             while !*stop.lock() {
                 let keys: Vec<_> =
                     (next..next + 200).map(|n| format!("k{}", n * 7919 % ROWS)).collect();
-                saved.push((save(&replica, &keys).await.expect("the bucket is healthy"), keys));
+                let position = save(&replica, &keys).await.expect("the bucket is healthy");
+                last_saved.lock().insert(position.log, position);
+                saved.push((position, keys));
                 next += 200;
             }
             saved
@@ -99,18 +102,19 @@ async fn under_load_an_export_is_exactly_its_version_and_verify_finds_nothing() 
     let mut exports = Vec::new();
     for _ in 0..5 {
         let before = status(&bucket).await.unwrap();
-        let options = export::Options::default();
+        let (options, saved_before) = (export::Options::default(), last_saved.lock().clone());
         let (text, done) = export_with(&bucket, &options, Arc::new(())).await.unwrap();
-        assert!(done.version.tide >= before.tide && before.logs.len() == 2);
-        exports.push((text, done.version));
+        assert!(done.tide >= before.tide && before.logs.len() == 2);
+        assert!(saved_before.values().all(|&position| done.vector.includes(position)));
+        exports.push((text, done.vector));
         assert_eq!(verify(&bucket, Arc::new(())).await.unwrap().problems, []);
     }
     *stop.lock() = true;
     let saved: Vec<_> = futures::future::try_join_all(writers).await.unwrap().concat();
 
-    for (text, version) in exports {
+    for (text, vector) in exports {
         let mut expected: BTreeMap<_, i128> = (0..ROWS).map(|n| (format!("k{n}"), 0)).collect();
-        for (_, keys) in saved.iter().filter(|(position, _)| version.vector.includes(*position)) {
+        for (_, keys) in saved.iter().filter(|(position, _)| vector.includes(*position)) {
             keys.iter().for_each(|key| *expected.get_mut(key).unwrap() += 1);
         }
         let rows = text.lines().map(|line| serde_json::from_str::<RowValue>(line).unwrap());

@@ -3,10 +3,13 @@
 //! Most tests build their history by hand on a `stage`, so that they can damage one chosen object.
 //! Those in `live` run beside real replicas and a real compactor.
 
+mod backup;
 mod export;
 mod import;
 mod live;
 mod repair;
 mod stage;
 mod status;
+mod store;
+mod ungathered;
 mod verify;

@@ -74,19 +74,25 @@ impl Stage {
 
     /// Saves one write, which has not seen the last `behind` tides.
     pub async fn push_behind(&mut self, log: LogId, behind: u64, ops: Vec<Op>) -> Key {
-        let seen = self.header.tide - behind;
+        let seq = self.pushed.entry(log).and_modify(|seq| *seq += 1).or_default();
+        let key = Key::Segment(Position { log, seq: *seq });
+        let write = self.store_segment(key, self.header.tide - behind, ops).await;
+        self.waiting.push((log, write));
+        key
+    }
+
+    /// Stores a segment of one write, which the gatherer will not take.
+    pub async fn store_segment(&self, key: Key, seen: u64, ops: Vec<Op>) -> Arc<Write> {
+        let Key::Segment(position) = key else { panic!("{key} is not in a replica's log") };
         let write = Arc::new(Write { seen, timestamp: seen, ops });
-        self.waiting.push((log, write.clone()));
         let segment = Segment {
             pulse: Pulse::default(),
             floor: seen,
             wants_drain: false,
-            writes: vec![write],
+            writes: vec![write.clone()],
         };
-        let seq = self.pushed.entry(log).and_modify(|seq| *seq += 1).or_default();
-        let position = Position { log, seq: *seq };
-        self.bucket.put(Key::Segment(position), segment.encode(position)).await.unwrap();
-        Key::Segment(position)
+        self.bucket.put(key, segment.encode(position)).await.unwrap();
+        write
     }
 
     /// Gathers all that was pushed, in the order in which it was.
@@ -107,6 +113,19 @@ impl Stage {
         self.bucket.put(key, bytes).await.unwrap();
         self.waiting.clear();
         key
+    }
+
+    /// Seals `log` at its first free slot.
+    pub async fn seal(&self, log: LogId) -> Key {
+        let key = Key::Segment(Position { log, seq: self.pushed[&log] + 1 });
+        self.bucket.put(key, Seal::FINAL.encode(key)).await.unwrap();
+        key
+    }
+
+    /// Leaves `log` out of the next tide's vector.
+    pub fn retire(&mut self, log: LogId) {
+        self.pushed.remove(&log);
+        self.header.owners.remove(&log);
     }
 
     /// Seals the term, and begins another.

@@ -1,5 +1,7 @@
 //! `status` shows who is at work, and who is behind.
 
+use std::time::Duration;
+
 use serde_json::json;
 use tidemark_admin::status::status;
 
@@ -28,4 +30,18 @@ async fn a_silent_gatherer_and_what_waits_for_it_are_shown() {
                 london-1  london    1    1      2             2           0\n\
                 sydney-2  sydney    2    1      2             2           1\n";
     assert!(table.ends_with(logs), "{table}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_tide_shows_a_live_gatherer_and_a_seal_does_not() {
+    for sealed in [false, true] {
+        let mut stage = Stage::in_use().await;
+        let bucket = stage.bucket.clone();
+        let fill_next_slot = async {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            if sealed { stage.take_over().await } else { stage.tide().await }
+        };
+        let (status, _) = tokio::join!(status(&bucket), fill_next_slot);
+        assert_eq!(status.unwrap().gatherer.unwrap().alive, !sealed);
+    }
 }

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail};
 use indicatif::HumanCount;
 use tidemark_admin::Error;
-use tidemark_admin::export::{Options, export};
+use tidemark_admin::export::{Options, export, export_to_file};
 use tidemark_bucket::Env;
 
 use crate::flags::BucketFlag;
@@ -18,6 +18,13 @@ use crate::{bar, process};
 pub struct Args {
     #[command(flatten)]
     bucket: BucketFlag,
+
+    /// Write a backup file in place of rows on stdout
+    ///
+    /// The file appears only once it is complete and on the disk. It has a header and a checksum,
+    /// so `tidemark import` refuses a copy that was cut short or changed.
+    #[arg(long, env = "TIDEMARK_TO", value_name = "FILE")]
+    to: Option<PathBuf>,
 
     /// Where to keep a copy of the snapshot while it is written out [default: the system's]
     #[arg(long, env = "TIDEMARK_TEMP", value_name = "DIR")]
@@ -34,16 +41,18 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let Self { bucket, temp, direct, skip_corrupt } = self;
+        let Self { bucket, to, temp, direct, skip_corrupt } = self;
         let mut options = Options { direct, skip_corrupt, ..Options::default() };
         options.temp = temp.unwrap_or(options.temp);
         // The standard handle would search every megabyte for line breaks.
         let out = io::stdout().as_fd().try_clone_to_owned().context("cannot write to stdout")?;
         process::run(options.threads, async {
             let (bucket, out) = (bucket.connect(Env::system(1))?, File::from(out));
-            let exported =
-                bar::showing(async |bar| export(&bucket, out, &options, bar).await).await;
-            let done = match exported {
+            let exported = bar::showing(async |bar| match &to {
+                Some(path) => export_to_file(&bucket, path, &options, bar).await,
+                None => export(&bucket, out, &options, bar).await,
+            });
+            let done = match exported.await {
                 Err(Error::Output(why)) if why.kind() == ErrorKind::BrokenPipe => {
                     bail!("the output was closed before the export was complete")
                 }
@@ -55,10 +64,10 @@ impl Args {
             for range in &done.skipped {
                 eprintln!("Left out any rows {range}.");
             }
-            if let Some(tide) = done.stopped_at {
-                eprintln!("Left out every change from the corrupt {tide} on.");
+            for object in &done.stopped_at {
+                eprintln!("Left out every change from the damaged {object} on.");
             }
-            eprintln!("Exported {} rows as of tide {}.", HumanCount(done.rows), done.version.tide);
+            eprintln!("Exported {} rows as of tide {}.", HumanCount(done.rows), done.tide);
             Ok(())
         })
     }

@@ -18,7 +18,7 @@ pub struct Args {
     #[command(flatten)]
     bucket: BucketFlag,
 
-    /// Rows as JSON Lines, in any order, or - for stdin
+    /// A backup from `export --to`, or rows as JSON Lines in any order; - for stdin
     ///
     /// A line looks like {"table":"shipments","key":"S1","registers":{"status":"booked"},
     /// "counters":{"scans":3},"sets":{"tags":["fragile"]}}. Each key may come only once.

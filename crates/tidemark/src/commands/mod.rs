@@ -42,7 +42,7 @@ pub enum Command {
     /// Load rows in bulk into a database on which no replica or compactor has run yet
     Import(import::Args),
 
-    /// Write every row to stdout as JSON Lines, at one version, while the database is in use
+    /// Write every row to stdout or to a backup file, at one version, while the database is in use
     Export(export::Args),
 
     /// Check every object, and that the snapshot, the tides and the logs join up

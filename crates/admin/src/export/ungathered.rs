@@ -1,0 +1,158 @@
+//! Reading the saved writes that are in no tide yet.
+//!
+//! The order of the steps makes the result exact, although the export writes nothing and the
+//! database may be in full use:
+//!
+//! 1. List the logs. Every segment that was saved before the export began is in that listing,
+//!    unless it has been swept or lost.
+//! 2. Read the tides to their end. They now include every swept segment, and every tide that a
+//!    listed segment has seen.
+//! 3. Read the listed slots that the last tide does not include.
+//! 4. Read the tides to their end again, and ignore the slots that they include by then. Only such
+//!    a slot can have been swept, hold a false seal, or hold a refused write in place of a seal.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt};
+use tidemark_bucket::format::{Header, Segment, Slot};
+use tidemark_bucket::log::read_slot;
+use tidemark_bucket::{Bucket, Error as BucketError, Folder, Key};
+use tidemark_crdt::{LogId, Position, Seq, VersionVector, Write};
+
+use crate::Result;
+use crate::verify::{MISSING, Problem};
+use crate::walk::{Visitor, Walk};
+
+const MAX_CONCURRENT_READS: usize = 128;
+
+/// The slots of each log that were occupied when the export began.
+pub(super) struct Listing(BTreeMap<LogId, BTreeSet<Seq>>);
+
+/// What a gatherer would put in the tide after the last one.
+pub(super) struct Ungathered {
+    /// Each log's writes are in order.
+    pub writes: Vec<(LogId, Arc<Write>)>,
+    /// The vector of the last tide, extended by the segments of those writes.
+    pub vector: VersionVector,
+    /// The damaged or missing objects at which reading had to stop.
+    pub damage: Vec<Problem>,
+}
+
+enum Found {
+    Segment(Segment),
+    Seal,
+    Free,
+    Corrupt(String),
+}
+
+impl Ungathered {
+    /// Nothing beyond the tide with this `header`.
+    pub fn none(header: &Header) -> Self {
+        Self { writes: Vec::new(), vector: header.vector.clone(), damage: Vec::new() }
+    }
+}
+
+impl Listing {
+    pub async fn take(bucket: &Bucket) -> Result<Self> {
+        let mut logs: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
+        for object in bucket.list(Folder::Logs, usize::MAX).await? {
+            if let Key::Segment(Position { log, seq }) = object.key {
+                logs.entry(log).or_default().insert(seq);
+            }
+        }
+        Ok(Self(logs))
+    }
+
+    /// Reads the listed segments that no tide includes. `walk` must have begun after the listing.
+    /// It is continued to the new end of the tides, and the result follows on from there.
+    pub async fn read_ungathered(
+        &self,
+        bucket: &Bucket,
+        walk: &mut Walk,
+        visitor: &mut impl Visitor,
+    ) -> Result<Ungathered> {
+        let mut slots = BTreeMap::new();
+        loop {
+            let unread = self.wanted(&walk.head.vector).filter(|it| !slots.contains_key(it));
+            let unread: Vec<_> = unread.collect();
+            if unread.is_empty() {
+                break;
+            }
+            slots.extend(read_all(bucket, unread).await?);
+            walk.resume(bucket, visitor).await?;
+        }
+        slots.retain(|&position, _| !walk.head.vector.includes(position));
+
+        let mut ungathered = Ungathered::none(&walk.head);
+        let has_seen_more = |found: &Found| match found {
+            Found::Segment(segment) => segment.floor > walk.head.tide,
+            _ => false,
+        };
+        let has_later_log = self.0.range(walk.head.vector.next_log..).next().is_some();
+        if let Some(why) = &walk.damage {
+            ungathered.damage.push(Problem::new(walk.end(), why));
+        } else if has_later_log || slots.values().any(has_seen_more) {
+            ungathered.damage.push(Problem::new(walk.end(), MISSING));
+        } else {
+            for &log in walk.head.vector.logs.keys() {
+                self.take_log(log, &slots, &mut ungathered);
+            }
+        }
+        Ok(ungathered)
+    }
+
+    /// The listed slots of live logs that `vector` does not include, and the first gap in each log.
+    fn wanted(&self, vector: &VersionVector) -> impl Iterator<Item = Position> {
+        vector.logs.iter().flat_map(|(&log, &included)| {
+            let listed = self.0.get(&log).into_iter().flat_map(move |it| it.range(included + 1..));
+            let gap = (included + 1..).zip(listed.clone()).find(|&(seq, &listed)| seq != listed);
+            listed.copied().chain(gap.map(|(seq, _)| seq)).map(move |seq| Position { log, seq })
+        })
+    }
+
+    /// Adds the segments of `log` to `ungathered`, up to the first slot that holds none.
+    fn take_log(&self, log: LogId, slots: &BTreeMap<Position, Found>, ungathered: &mut Ungathered) {
+        for position in (ungathered.vector.logs[&log] + 1..).map(|seq| Position { log, seq }) {
+            let Some(found) = slots.get(&position) else { return };
+            let why = match found {
+                Found::Segment(segment) => {
+                    ungathered.writes.extend(segment.writes.iter().map(|it| (log, it.clone())));
+                    ungathered.vector.logs.insert(log, position.seq);
+                    continue;
+                }
+                Found::Seal => return,
+                Found::Free if !self.was_filled(position, slots) => return,
+                Found::Free => MISSING,
+                Found::Corrupt(why) => why,
+            };
+            return ungathered.damage.push(Problem::new(Key::Segment(position), why));
+        }
+    }
+
+    /// Whether the slot `free` was filled before it was read. A later segment alone does not show
+    /// that, because several are stored at once.
+    fn was_filled(&self, free: Position, slots: &BTreeMap<Position, Found>) -> bool {
+        let log = free.log;
+        self.0[&log]
+            .range(free.seq..)
+            .any(|&seq| seq == free.seq || matches!(slots[&Position { log, seq }], Found::Seal))
+    }
+}
+
+async fn read_all(bucket: &Bucket, slots: Vec<Position>) -> Result<Vec<(Position, Found)>> {
+    let start = |position| bucket.env().spawn(read(bucket.clone(), position));
+    let reads = futures::stream::iter(slots).map(start);
+    reads.buffer_unordered(MAX_CONCURRENT_READS).try_collect().await
+}
+
+async fn read(bucket: Bucket, position: Position) -> Result<(Position, Found)> {
+    let found = match read_slot(&bucket, Key::Segment(position)).await {
+        Ok(Some(Slot::Filled(segment))) => Found::Segment(segment),
+        Ok(Some(Slot::Sealed(_))) => Found::Seal,
+        Ok(None) => Found::Free,
+        Err(BucketError::Corrupt { why, .. }) => Found::Corrupt(why),
+        Err(error) => return Err(error.into()),
+    };
+    Ok((position, found))
+}
