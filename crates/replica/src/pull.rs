@@ -51,9 +51,7 @@ fn apply(shared: &Shared, tide: Tide) {
     let handle = tide.rows.clone().map(|rows| Handle::of_tide(rows, &shared.caches));
 
     let mut state = shared.lock();
-    if let Some(handle) = handle
-        && state.layers.push(tide.header.tide, handle) > shared.budget.tides
-    {
+    if state.layers.push(tide.header.tide, handle) > shared.budget.tides {
         state.layers.shed(shared.budget.tides);
     }
     if let Some(own) = &mut state.own {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use futures::future::BoxFuture;
 use object_store::memory::InMemory;
 use tidemark_bucket::format::{Entry, File, Header, Manifest, Pulse, Run, Settings, Tide};
-use tidemark_bucket::table::{Layer, TableOptions, TableWriter};
+use tidemark_bucket::table::{TableOptions, TableWriter, TideInterval};
 use tidemark_bucket::{Bucket, Env, FileName, Folder, Host, Key, Nonce, Result};
 use tidemark_compactor::tree::{Effort, Tree};
 use tidemark_crdt::{LogId, TideNo, Write, gather};
@@ -56,10 +56,11 @@ pub async fn measure(trial: &Trial) -> Result<()> {
         let tides = (first..first + TIDES_PER_FOLD).map(|number| tide(&mut shipments, number));
         let tides = tides.collect::<Result<Vec<_>>>()?;
         let header = tides[tides.len() - 1].header.clone();
-        let layers = tides.into_iter().flat_map(|tide| tide.rows).map(|it| Layer::of_table(it));
+        let mut interval = TideInterval::after(first - 1);
+        tides.iter().for_each(|tide| interval.push(tide));
 
         let began = Instant::now();
-        tree.fold(layers.collect(), header);
+        tree.fold(interval, header);
         while let Ok(change) = tokio::time::timeout(FOLD_EVERY, tree.changed()).await {
             change?;
             sweep(&bucket, &tree).await?;

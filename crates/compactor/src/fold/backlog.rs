@@ -11,7 +11,7 @@ use futures::StreamExt;
 use parking_lot::Mutex;
 use tidemark_bucket::format::{Header, Tide};
 use tidemark_bucket::log::tides_after;
-use tidemark_bucket::table::Layer;
+use tidemark_bucket::table::TideInterval;
 use tidemark_bucket::{Bucket, Result};
 use tidemark_crdt::TideNo;
 
@@ -32,8 +32,7 @@ struct Window {
 
 /// The input of one fold.
 pub(super) struct Batch {
-    /// The tides that have rows.
-    pub tides: Vec<Layer>,
+    pub tides: TideInterval,
     /// That of the last tide.
     pub header: Arc<Header>,
     memory: usize,
@@ -60,16 +59,13 @@ impl Recent {
     }
 
     pub fn forget_up_to(&self, tide: TideNo) {
-        let mut window = self.0.lock();
-        while window.tides.front().is_some_and(|oldest| oldest.header.tide <= tide) {
-            window.forget_oldest();
-        }
+        self.0.lock().forget_up_to(tide);
     }
 
     /// The next tides after `header`, as many as suit one fold. The caller must be the one who
     /// folds, for then they cannot have been swept.
     pub(super) async fn batch_after(self, bucket: Bucket, header: Arc<Header>) -> Result<Batch> {
-        let mut batch = Batch { tides: Vec::new(), header, memory: 0 };
+        let mut batch = Batch { tides: TideInterval::after(header.tide), header, memory: 0 };
         if !self.fill(&mut batch) {
             batch.read(&bucket).await?;
         }
@@ -78,8 +74,10 @@ impl Recent {
 
     /// Says whether the tides that `batch` needs were here.
     fn fill(&self, batch: &mut Batch) -> bool {
-        self.forget_up_to(batch.header.tide);
-        let window = self.0.lock();
+        // The follower may be behind the snapshot, and still be adding tides that are folded already.
+        // So the lock is held from removing those until the rest has been copied.
+        let mut window = self.0.lock();
+        window.forget_up_to(batch.header.tide);
         let oldest = window.tides.front().map_or(window.newest + 1, |tide| tide.header.tide);
         if oldest > batch.header.tide + 1 {
             return false;
@@ -88,13 +86,19 @@ impl Recent {
             if batch.is_full() {
                 break;
             }
-            batch.push(tide.clone());
+            batch.push(tide);
         }
         true
     }
 }
 
 impl Window {
+    fn forget_up_to(&mut self, tide: TideNo) {
+        while self.tides.front().is_some_and(|oldest| oldest.header.tide <= tide) {
+            self.forget_oldest();
+        }
+    }
+
     fn forget_oldest(&mut self) {
         self.memory -= self.tides.pop_front().as_ref().map_or(0, memory);
     }
@@ -103,20 +107,20 @@ impl Window {
 impl Batch {
     /// Whether there may be more tides than it could take.
     pub fn is_full(&self) -> bool {
-        self.memory >= BATCH_MEMORY || self.tides.len() >= BATCH_TIDES
+        self.memory >= BATCH_MEMORY || self.tides.layers().len() >= BATCH_TIDES
     }
 
-    fn push(&mut self, tide: Tide) {
-        self.memory += memory(&tide);
-        self.tides.extend(tide.rows.map(|rows| Layer::of_table(rows)));
-        self.header = tide.header;
+    fn push(&mut self, tide: &Tide) {
+        self.memory += memory(tide);
+        self.tides.push(tide);
+        self.header = tide.header.clone();
     }
 
     async fn read(&mut self, bucket: &Bucket) -> Result<()> {
         let mut tides = pin!(tides_after(bucket, &self.header));
         while !self.is_full() {
             match tides.next().await {
-                Some(Ok(tide)) => self.push(tide),
+                Some(Ok(tide)) => self.push(&tide),
                 Some(Err(error)) if self.memory == 0 => return Err(error),
                 // What lies before a bad tide can be folded. The next batch meets it again.
                 Some(Err(_)) | None => break,

@@ -35,7 +35,7 @@ use std::task::{Context, Poll};
 
 use futures::future::OptionFuture;
 use tidemark_bucket::format::{Header, Run};
-use tidemark_bucket::table::{KeyRange, Layer, Readahead};
+use tidemark_bucket::table::{KeyRange, Readahead, TideInterval};
 use tidemark_bucket::{Bucket, Result};
 use tidemark_crdt::Span;
 use tokio::time::{Instant, sleep_until};
@@ -77,7 +77,7 @@ pub struct Totals {
 }
 
 struct Fold {
-    tides: Vec<Layer>,
+    tides: TideInterval,
     header: Arc<Header>,
     /// What it will make, but for the files.
     run: Run,
@@ -138,13 +138,17 @@ impl Tree {
         self.fold.is_some()
     }
 
-    /// Starts folding the tides after [`Self::header`], up to `header`. `tides` are those that
-    /// have rows, oldest first.
+    /// Starts folding `tides`, the last of which has `header`.
     ///
-    /// Keep folding when there are none: that is how the tree learns that the tidemark has moved.
-    pub fn fold(&mut self, tides: Vec<Layer>, header: Arc<Header>) {
+    /// Keep folding when no tide has rows: that is how the tree learns that the tidemark has moved.
+    ///
+    /// # Panics
+    ///
+    /// Unless `tides` are exactly those after [`Self::header`], up to `header`.
+    pub fn fold(&mut self, tides: TideInterval, header: Arc<Header>) {
         assert!(!self.is_folding(), "one fold at a time");
-        assert!(header.tide >= self.header.tide, "a fold goes forward");
+        let expected = Span { after: self.header.tide, upto: header.tide };
+        assert_eq!(tides.span(), expected, "a tide would be folded twice, or skipped");
         if header.tide == self.header.tide {
             return;
         }
@@ -219,7 +223,7 @@ impl Tree {
         if fold.job.is_ready() {
             let (mut output, tides) = (Output::new(&self.shop, &fold.run), fold.tides.clone());
             fold.job.start(self.shop.bucket.env().spawn_bulk(async move {
-                let done = output.rewrite(&tides, &KeyRange::ALL, TIDE_READAHEAD).await;
+                let done = output.rewrite(tides.layers(), &KeyRange::ALL, TIDE_READAHEAD).await;
                 output.finish(done.map(|()| None)).await
             }));
         }
@@ -263,10 +267,9 @@ impl Tree {
         self.plan();
     }
 
-    fn count_fold(&mut self, tides: &[Layer]) {
-        let tables = tides.iter().flat_map(|tide| tide.sources.iter());
-        self.totals.bytes_folded += tables.map(|source| source.table().meta.size()).sum::<u64>();
-        if !tides.is_empty() {
+    fn count_fold(&mut self, tides: &TideInterval) {
+        self.totals.bytes_folded += tides.size();
+        if !tides.layers().is_empty() {
             self.totals.compactions += 1;
             self.last_rows_at = Instant::now();
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidemark_bucket::format::{Entry, File, Header, Manifest, Pulse, Run, Settings, Tide};
-use tidemark_bucket::table::Layer;
+use tidemark_bucket::table::TideInterval;
 use tidemark_bucket::{Bucket, FileName, Folder, Key, Nonce};
 use tidemark_compactor::Effort;
 use tidemark_compactor::tree::Tree;
@@ -71,11 +71,17 @@ impl History {
     }
 
     pub fn start_fold(&mut self) {
-        let tides = &self.tides[self.tree.header().tide as usize - 1..];
-        if let Some(last) = tides.last().filter(|_| !self.tree.is_folding()) {
-            let rows = tides.iter().flat_map(|tide| tide.rows.clone());
-            self.tree.fold(rows.map(|rows| Layer::of_table(rows)).collect(), last.header.clone());
+        let after = self.tree.header().tide;
+        if after < self.newest() && !self.tree.is_folding() {
+            self.start_fold_of(after, after + 1..=self.newest());
         }
+    }
+
+    /// Gives the tree `tides` as the tides after `after`, whether or not that is true.
+    pub fn start_fold_of(&mut self, after: TideNo, tides: impl IntoIterator<Item = TideNo>) {
+        let mut interval = TideInterval::after(after);
+        tides.into_iter().for_each(|tide| interval.push(&self.tides[tide as usize - 2]));
+        self.tree.fold(interval, self.tides.last().unwrap().header.clone());
     }
 
     /// Cuts a tide and folds it, without waiting for any merge.

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use tidemark_bucket::format::{File, Manifest};
-use tidemark_bucket::table::{Layer, Source};
+use tidemark_bucket::table::Source;
 use tidemark_bucket::{Bucket, Error, Folder, Key, Result};
 use tidemark_compactor::tree::Tree;
 use tokio::time::{Instant, sleep};
@@ -141,17 +141,14 @@ impl LocalCopy {
             let state = shared.lock();
             let tides = state
                 .layers
-                .tides_after(tree.header().tide)
+                .interval_after(tree.header().tide)
                 .filter(|_| state.layers.snapshot().on_disk);
             let Some(tides) = tides else { break };
-            let tides: Vec<_> = tides.map(|(_, tide)| tide.clone()).collect();
-            let size: u64 = tides.iter().map(|tide| tide.table().meta.size()).sum();
             let due = last_fold.elapsed() >= FOLD_EVERY.min(shared.settings.snapshot_every)
-                || size as usize > shared.budget.tides / 4;
+                || tides.size() as usize > shared.budget.tides / 4;
             if due && !tree.is_folding() && state.header.tide > tree.header().tide {
                 last_fold = Instant::now();
-                let layers = tides.into_iter().map(|tide| Layer::of_table(tide)).collect();
-                tree.fold(layers, state.header.clone());
+                tree.fold(tides, state.header.clone());
             }
         }
         drop(tree);

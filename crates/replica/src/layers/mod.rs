@@ -22,8 +22,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_bucket::Key;
-use tidemark_bucket::table::{KeyHash, Source};
-use tidemark_crdt::{Row, RowKey, TideNo};
+use tidemark_bucket::table::{KeyHash, Source, TideInterval};
+use tidemark_crdt::{Row, RowKey, Span, TideNo};
 use tokio::time::Instant;
 
 pub(crate) use self::barrens::Barrens;
@@ -39,6 +39,8 @@ const HISTORY_SHARE: usize = 2;
 
 struct HeldTide {
     number: TideNo,
+    /// The tides between this one and `number` have no rows.
+    empty_after: TideNo,
     handle: Arc<Handle>,
     arrived: Instant,
 }
@@ -48,6 +50,8 @@ pub(crate) struct Layers {
     /// Every tide after `known_after` that has rows. The oldest `released` are not in memory.
     tides: VecDeque<HeldTide>,
     known_after: TideNo,
+    /// The tides at the end that have no rows. Its `upto` is the last tide added.
+    empty: Span,
     released: usize,
     memory: usize,
 }
@@ -55,7 +59,8 @@ pub(crate) struct Layers {
 impl Layers {
     pub fn new(snapshot: Snapshot) -> Self {
         let (known_after, snapshot) = (snapshot.tide, Arc::new(snapshot));
-        Self { snapshot, tides: VecDeque::new(), known_after, released: 0, memory: 0 }
+        let empty = Span { after: known_after, upto: known_after };
+        Self { snapshot, tides: VecDeque::new(), known_after, empty, released: 0, memory: 0 }
     }
 
     pub fn snapshot(&self) -> &Arc<Snapshot> {
@@ -71,20 +76,32 @@ impl Layers {
         self.released > 0
     }
 
-    /// Adds the next tide that has rows. Returns the memory that tides now take.
-    pub fn push(&mut self, number: TideNo, handle: Arc<Handle>) -> usize {
-        self.memory += handle.resident_size();
-        self.tides.push_back(HeldTide { number, handle, arrived: Instant::now() });
+    /// Adds the next tide, with its rows if it has any. Returns the memory that tides now take.
+    pub fn push(&mut self, number: TideNo, rows: Option<Arc<Handle>>) -> usize {
+        assert_eq!(number, self.empty.upto + 1, "a tide would be applied twice, or skipped");
+        self.empty.upto = number;
+        if let Some(handle) = rows {
+            self.memory += handle.resident_size();
+            let empty_after = std::mem::replace(&mut self.empty.after, number);
+            self.tides.push_back(HeldTide { number, empty_after, handle, arrived: Instant::now() });
+        }
         self.memory
     }
 
     /// Reaches back to `after`, given the tides with rows from there to [`Self::known_after`].
     pub fn extend_back(&mut self, after: TideNo, tides: Vec<(TideNo, Arc<Handle>)>) {
         for (number, handle) in tides.into_iter().rev() {
-            self.tides.push_front(HeldTide { number, handle, arrived: Instant::now() });
+            *self.oldest_empty_after() = number;
+            let tide = HeldTide { number, empty_after: after, handle, arrived: Instant::now() };
+            self.tides.push_front(tide);
             self.released += 1;
         }
+        *self.oldest_empty_after() = after;
         self.known_after = after;
+    }
+
+    fn oldest_empty_after(&mut self) -> &mut TideNo {
+        self.tides.front_mut().map_or(&mut self.empty.after, |oldest| &mut oldest.empty_after)
     }
 
     /// Reads from `snapshot` from now on, if it ends among the tides up to `newest` that are known.
@@ -124,6 +141,21 @@ impl Layers {
         let first = self.tides.partition_point(|tide| tide.number <= after);
         let tides = self.tides.range(first..).map(|tide| (tide.number, &tide.handle));
         (after >= self.known_after).then_some(tides)
+    }
+
+    /// Every tide after `after`, in the form that a fold takes, if they are all known.
+    pub fn interval_after(&self, after: TideNo) -> Option<TideInterval> {
+        if after < self.known_after {
+            return None;
+        }
+        let empty = |since: TideNo, upto| Span { after: since.max(after), upto };
+        let mut interval = TideInterval::after(after);
+        for tide in self.tides.iter().skip_while(|tide| tide.number <= after) {
+            interval.push_empty(empty(tide.empty_after, tide.number - 1));
+            interval.push_rows(tide.handle.clone());
+        }
+        interval.push_empty(empty(self.empty.after, self.empty.upto));
+        Some(interval)
     }
 
     /// The objects that a read may need.
