@@ -47,6 +47,13 @@ impl Dice {
         Duration::from_millis(self.0.lock().random_range(range))
     }
 
+    /// A number whose logarithm is normally distributed, by the Box-Muller transform.
+    pub fn lognormal(&self, median: f64, sigma: f64) -> f64 {
+        let (radius, angle): (f64, f64) = self.0.lock().random();
+        let normal = (-2.0 * (1.0 - radius).ln()).sqrt() * (std::f64::consts::TAU * angle).cos();
+        median * (sigma * normal).exp()
+    }
+
     /// A time that is as likely to be a blink as to outlast every timeout.
     pub fn long_or_short(&self) -> Duration {
         self.millis(1..=self.pick(&[300, 2_000, 6_000, 15_000]))

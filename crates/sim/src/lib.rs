@@ -23,10 +23,11 @@ mod trace;
 mod world;
 
 pub use dice::Dice;
+pub use machine::CpuCost;
 pub use oracle::{Broken, Promise, Tally};
 pub use plan::{Plan, Region, ReplicaPlan};
 pub use run::{Report, for_each_in_parallel, simulate};
-pub use store::{Cut, Damage, Request, Weather};
-pub use storm::{Workload, storm};
+pub use store::{Cut, Damage, Latency, Partition, Request, Weather};
+pub use storm::{Kind, Workload, large_write, storm};
 pub use tracing::Level;
 pub use world::{Client, Node, Watcher, World};

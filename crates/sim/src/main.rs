@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use clap::Parser;
 use parking_lot::Mutex;
-use tidemark_sim::{Level, Report, Tally, for_each_in_parallel, storm};
+use tidemark_sim::{Kind, Level, Report, Tally, for_each_in_parallel};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -24,6 +24,9 @@ thread_local! {
 #[derive(Parser)]
 #[command(version)]
 struct Flags {
+    /// What the storms draw from.
+    #[arg(long, value_enum, default_value = "faults")]
+    kind: Kind,
     /// The seeds to run: one, or A..B for those from A up to but not including B.
     #[arg(long, default_value = "0..1000", value_parser = parse_seeds)]
     seeds: Range<u64>,
@@ -62,7 +65,8 @@ impl Totals {
         }
         if report.broken.is_some() {
             self.failures += 1;
-            println!("{report}\n  to replay it: tidemark-sim --seeds {} --trace", report.seed);
+            let (kind, seed) = (format!("{:?}", flags.kind).to_lowercase(), report.seed);
+            println!("{report}\n  to replay it: tidemark-sim --kind {kind} --seeds {seed} --trace");
         }
         if self.seeds.is_multiple_of(PROGRESS_EVERY) {
             eprintln!("{} seeds so far, {} failed", self.seeds, self.failures);
@@ -83,7 +87,7 @@ fn main() -> ExitCode {
     let (totals, began) = (Mutex::new(Totals::default()), Instant::now());
     for_each_in_parallel(flags.seeds.clone(), threads.map_or(1, NonZero::get), |seed| {
         SEED.set(seed);
-        let report = storm(seed, flags.trace.unwrap_or(Level::ERROR));
+        let report = flags.kind.run(seed, flags.trace.unwrap_or(Level::ERROR));
         totals.lock().add(&report, &flags)
     });
 

@@ -8,12 +8,12 @@ use tidemark_compactor::Effort;
 use tidemark_compactor::tree::Policy;
 use tidemark_replica::Hold;
 
-use crate::Dice;
+use crate::{Dice, Latency};
 
 /// Where a node is. The bucket and the compactors are in US-East.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Region {
-    /// 80 ms from the bucket and back.
+    /// 80 ms from the bucket and back, with [`Latency::Standard`].
     UsEast,
     /// 150 ms.
     London,
@@ -23,14 +23,6 @@ pub enum Region {
 
 impl Region {
     const ALL: [Self; 3] = [Self::UsEast, Self::London, Self::Sydney];
-
-    pub(crate) fn round_trip(self) -> Duration {
-        Duration::from_millis(match self {
-            Self::UsEast => 80,
-            Self::London => 150,
-            Self::Sydney => 300,
-        })
-    }
 }
 
 /// One replica.
@@ -77,6 +69,8 @@ pub struct Plan {
     pub tide_gap: Option<Duration>,
     /// The size of files, and the eagerness to merge them.
     pub effort: Effort,
+    /// How long the store takes over a request.
+    pub latency: Latency,
 }
 
 /// Default settings, two compactors and a replica in each region, of which London's holds only hot
@@ -91,6 +85,7 @@ impl Default for Plan {
             push_gap: None,
             tide_gap: None,
             effort: Effort { file_size: 400, ..Effort::COMPACTOR },
+            latency: Latency::Standard,
         }
     }
 }
@@ -122,6 +117,7 @@ impl Plan {
                     ..Policy::DEFAULT
                 },
             },
+            latency: Latency::Standard,
         }
     }
 }

@@ -3,14 +3,16 @@
 use std::future::poll_fn;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, Weak};
-use std::task::{Poll, Waker};
+use std::task::{Poll, Waker, ready};
 
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tidemark_bucket::{Env, Host};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
-use super::Scheduler;
+use super::cpu::{Cpu, Thread};
+use super::{CpuCost, Scheduler};
 use crate::Dice;
 
 /// What a correct clock shows when a simulation begins.
@@ -46,6 +48,7 @@ pub(crate) struct Process {
     this: Weak<Self>,
     scheduler: Arc<Scheduler>,
     clock: Arc<WallClock>,
+    cpu: Cpu,
     dice: Dice,
     state: Mutex<State>,
 }
@@ -58,7 +61,16 @@ impl Process {
         dice: Dice,
     ) -> Arc<Self> {
         let (name, state) = (name.into(), Mutex::new(State::Running));
-        Arc::new_cyclic(|this| Self { name, this: this.clone(), scheduler, clock, dice, state })
+        let cpu = Cpu::default();
+        Arc::new_cyclic(|this| Self {
+            name,
+            this: this.clone(),
+            scheduler,
+            clock,
+            cpu,
+            dice,
+            state,
+        })
     }
 
     /// The machine, as Tidemark's code sees it.
@@ -115,6 +127,31 @@ impl Process {
     pub async fn checkpoint(&self) {
         poll_fn(|cx| if self.may_step(cx.waker()) { Poll::Ready(()) } else { Poll::Pending }).await;
     }
+
+    pub fn set_cpu_cost(&self, cost: CpuCost) {
+        self.cpu.set_cost(cost);
+    }
+
+    /// Charges the running task's thread for encoding or decoding `size` bytes, and waits for it.
+    pub async fn compute(&self, size: usize) {
+        self.cpu.charge(|cost| cost.per_byte * size as u32);
+        if let Some(until) = self.cpu.busy_until(self.cpu.current_thread()) {
+            sleep_until(until).await;
+        }
+    }
+
+    /// Runs `task`, one step at a time, whenever `thread` is not busy.
+    fn spawn_on(&self, thread: Thread, mut task: BoxFuture<'static, ()>) {
+        let process = self.this.upgrade().expect("the caller holds it");
+        let (owner, mut waiting) = (process.clone(), None);
+        let steps = poll_fn(move |context| {
+            while let Some(until) = process.cpu.busy_until(thread) {
+                ready!(waiting.insert(Box::pin(sleep_until(until))).poll_unpin(context));
+            }
+            process.cpu.run(thread, || task.poll_unpin(context))
+        });
+        self.scheduler.spawn(owner, steps.boxed());
+    }
 }
 
 impl Host for Process {
@@ -129,10 +166,10 @@ impl Host for Process {
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        self.scheduler.spawn(self.this.upgrade().expect("the caller holds it"), task);
+        self.spawn_on(self.cpu.current_thread(), task);
     }
 
     fn spawn_bulk(&self, task: BoxFuture<'static, ()>) {
-        self.spawn(task);
+        self.spawn_on(Thread::Bulk, task);
     }
 }

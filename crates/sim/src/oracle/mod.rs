@@ -57,6 +57,8 @@ pub struct Tally {
     pub retired_logs: u64,
     /// Objects that landed in a slot that had been swept.
     pub ghosts: u64,
+    /// Requests that were over a partition's limit.
+    pub throttled: u64,
 }
 
 impl std::ops::AddAssign for Tally {
@@ -72,6 +74,7 @@ impl std::ops::AddAssign for Tally {
         self.partial_merges += other.partial_merges;
         self.retired_logs += other.retired_logs;
         self.ghosts += other.ghosts;
+        self.throttled += other.throttled;
     }
 }
 

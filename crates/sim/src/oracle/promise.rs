@@ -29,6 +29,8 @@ pub enum Promise {
     Watch,
     /// Once faults and writes stop, every replica is current and writable within 10 s.
     Convergence,
+    /// Slow work is finished by someone in the end.
+    Progress,
     /// The bucket's size follows the live data.
     Bounded,
     /// A call fails only for a good reason.

@@ -84,10 +84,12 @@ fn counters(events: &[&Event]) -> BTreeMap<Text, i128> {
 /// An add holds unless a remove has seen it.
 fn sets(events: &[&Event]) -> BTreeMap<Text, Vec<Text>> {
     let mut sets: BTreeMap<Text, BTreeSet<Text>> = BTreeMap::new();
+    let is_remove = |event: &&&Event| matches!(event.change(), Change::Remove { .. });
+    let removes: Vec<_> = events.iter().filter(is_remove).collect();
     for event in events {
         if let Change::Add { field, member } = event.change() {
             let remove = Change::Remove { field: field.clone(), member: member.clone() };
-            if !events.iter().any(|other| *other.change() == remove && other.saw(event)) {
+            if !removes.iter().any(|other| *other.change() == remove && other.saw(event)) {
                 sets.entry(field.clone()).or_default().insert(member.clone());
             }
         }

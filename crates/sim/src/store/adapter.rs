@@ -4,6 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use object_store::path::Path;
@@ -18,6 +19,11 @@ use super::objects::{Object, Request, Response};
 
 pub(crate) trait Backend: Send + Sync + 'static {
     fn send(&self, request: Request) -> impl Future<Output = Response> + Send;
+
+    /// Receives `body`, whose first byte has arrived.
+    fn download(self: Arc<Self>, body: Bytes) -> BoxStream<'static, Bytes> {
+        stream::iter([body]).boxed()
+    }
 }
 
 pub(crate) struct Adapter<B>(pub Arc<B>);
@@ -52,8 +58,8 @@ impl<B: Backend> ObjectStore for Adapter<B> {
     }
 
     async fn get_opts(&self, at: &Path, options: GetOptions) -> Result<GetResult> {
-        let GetOptions { range, if_none_match, .. } = options;
-        let request = Request::Get { key: key_at(at), range: range.clone(), if_none_match };
+        let GetOptions { head, range, if_none_match, .. } = options;
+        let request = Request::Get { key: key_at(at), head, range: range.clone(), if_none_match };
         let Object { bytes, tag } = match self.0.send(request).await {
             Response::Found(object) => object,
             Response::Missing => Err(Error::NotFound { path: at.to_string(), source: "".into() })?,
@@ -66,7 +72,7 @@ impl<B: Backend> ObjectStore for Adapter<B> {
         let range = range.map_or(Ok(0..size), |range| range.as_range(size)).map_err(failure)?;
         let body = bytes.slice(range.start as usize..range.end as usize);
         Ok(GetResult {
-            payload: GetResultPayload::Stream(stream::iter([Ok(body)]).boxed()),
+            payload: GetResultPayload::Stream(self.0.clone().download(body).map(Ok).boxed()),
             meta: ObjectMeta { e_tag: Some(tag.to_string()), ..describe(at.clone(), size) },
             range,
             attributes: Default::default(),

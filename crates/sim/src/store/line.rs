@@ -3,16 +3,20 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tidemark_bucket::Host;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use super::adapter::Backend;
+use super::bandwidth::{Bandwidth, CHUNK};
 use super::network::RESET;
 use super::objects::Response;
 use super::{Cut, Network, Request};
+use crate::Region;
 use crate::machine::Process;
 
 /// Freezes a process at the first request that it matches.
@@ -31,16 +35,20 @@ pub(crate) struct Lag {
 
 /// A node's line to the bucket.
 pub(crate) struct Line {
-    round_trip: Duration,
+    region: Region,
+    pub upload: Bandwidth,
+    pub download: Bandwidth,
     pub cut: Mutex<Option<Cut>>,
     pub lag: Mutex<Option<Lag>>,
     tripwire: Mutex<Option<Tripwire>>,
 }
 
 impl Line {
-    pub fn new(round_trip: Duration) -> Self {
+    pub fn new(region: Region) -> Self {
         Self {
-            round_trip,
+            region,
+            upload: Bandwidth::default(),
+            download: Bandwidth::default(),
             cut: Mutex::default(),
             lag: Mutex::default(),
             tripwire: Mutex::default(),
@@ -79,6 +87,8 @@ pub(crate) struct Link {
 impl Backend for Link {
     async fn send(&self, request: Request) -> Response {
         let Self { network, line, process } = self;
+        process.compute(request.body_size()).await;
+        line.upload.transfer(request.body_size()).await;
         process.checkpoint().await;
         if let Some(sent) = line.trip(&request) {
             tracing::info!("FAULT: frozen just {} {request}", ["before", "after"][sent as usize]);
@@ -94,7 +104,7 @@ impl Backend for Link {
         }
         let lag = line.lag.lock().as_ref().filter(|lag| (lag.matches)(&request)).map(|lag| lag.by);
         let (reply, answer) = oneshot::channel();
-        let carry = network.clone().carry(process.clone(), request, line.round_trip, reply);
+        let carry = network.clone().carry(process.clone(), request, line.region, reply);
         network.carrier.spawn(carry.boxed());
         if let Some(lag) = lag {
             sleep(lag).await;
@@ -103,5 +113,22 @@ impl Backend for Link {
             Ok(response) => response,
             Err(_) => std::future::pending().await,
         }
+    }
+
+    fn download(self: Arc<Self>, body: Bytes) -> BoxStream<'static, Bytes> {
+        let offsets = (0..body.len()).step_by(CHUNK);
+        let receive = move |offset: usize| {
+            let (link, size) = (self.clone(), body.len());
+            let chunk = body.slice(offset..size.min(offset + CHUNK));
+            async move {
+                link.line.download.transfer(chunk.len()).await;
+                // An object is decoded once it is complete.
+                if offset + chunk.len() == size {
+                    link.process.compute(size).await;
+                }
+                chunk
+            }
+        };
+        stream::iter(offsets).then(receive).boxed()
     }
 }

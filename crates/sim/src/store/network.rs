@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_bucket::format::Seal;
@@ -12,10 +11,10 @@ use tokio::time::{sleep, timeout};
 
 use super::objects::{Object, Response};
 use super::weather::Mishap;
-use super::{Damage, Objects, Request, Weather};
-use crate::Dice;
+use super::{Damage, Latency, Objects, Request, Throttle, Weather};
 use crate::machine::Process;
 use crate::oracle::Referee;
+use crate::{Dice, Region};
 
 pub(super) const RESET: Response = Response::Failed("connection reset");
 
@@ -25,6 +24,8 @@ pub(crate) struct Network {
     referee: Arc<Referee>,
     dice: Dice,
     pub objects: Mutex<Objects>,
+    latency: Latency,
+    pub throttle: Mutex<Option<Throttle>>,
     pub weather: Mutex<Weather>,
     /// Delayed writes, each waiting for its key to change.
     ambushes: Mutex<BTreeMap<Key, Vec<oneshot::Sender<()>>>>,
@@ -34,12 +35,14 @@ pub(crate) struct Network {
 }
 
 impl Network {
-    pub fn new(carrier: Arc<Process>, referee: Arc<Referee>, dice: Dice) -> Self {
+    pub fn new(carrier: Arc<Process>, referee: Arc<Referee>, latency: Latency, dice: Dice) -> Self {
         Self {
             carrier,
             referee,
             dice,
             objects: Mutex::default(),
+            latency,
+            throttle: Mutex::default(),
             weather: Mutex::default(),
             ambushes: Mutex::default(),
             pristine: Mutex::default(),
@@ -47,9 +50,10 @@ impl Network {
         }
     }
 
-    /// Ends the bad weather. Whatever is delayed lands now.
+    /// Ends the bad weather and the throttling. Whatever is delayed lands now.
     pub fn calm(&self) {
         *self.weather.lock() = Weather::default();
+        self.throttle.lock().take();
         self.ambushes.lock().clear();
         self.healed.notify_waiters();
     }
@@ -126,18 +130,32 @@ impl Network {
         timeout(self.dice.long_or_short(), self.healed.notified()).await.ok();
     }
 
+    fn mishap(&self, request: &Request) -> Option<Mishap> {
+        if self.throttle.lock().as_mut().is_some_and(|throttle| !throttle.admits(request)) {
+            self.referee.oracle().tally.throttled += 1;
+            return Some(Mishap::Unavailable);
+        }
+        if self.latency.fails(&self.dice) {
+            return Some(Mishap::Unavailable);
+        }
+        self.weather.lock().mishap(request, &self.dice)
+    }
+
     /// Takes `request` to the bucket, and its answer back. Dropping `reply` is a silent loss.
     pub(super) async fn carry(
         self: Arc<Self>,
         sender: Arc<Process>,
         request: Request,
-        round_trip: Duration,
+        region: Region,
         reply: oneshot::Sender<Response>,
     ) {
-        let one_way = round_trip.as_millis() as u64 / 2;
-        let travel = || sleep(self.dice.millis(one_way..=one_way + one_way / 8 + 1));
+        let travel = || sleep(self.latency.one_way(region, &self.dice));
         travel().await;
-        let mishap = self.weather.lock().mishap(&request, &self.dice);
+        let service = self.latency.service_time(&request, &self.objects.lock(), &self.dice);
+        if let Some((before_effect, _)) = service {
+            sleep(before_effect).await;
+        }
+        let mishap = self.mishap(&request);
         if let Some(mishap) = mishap {
             tracing::debug!("{}: {request} meets with a mishap: {mishap:?}", sender.name);
         }
@@ -166,6 +184,9 @@ impl Network {
                 Damage::any(&self.dice).inflict(&mut object.bytes, &self.dice);
             }
             _ => {}
+        }
+        if let Some((_, after_effect)) = service {
+            sleep(after_effect).await;
         }
         travel().await;
         reply.send(response).ok();

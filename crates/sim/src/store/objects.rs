@@ -16,7 +16,7 @@ use crate::Dice;
 #[allow(missing_docs, reason = "the fields are those of the S3 request")]
 pub enum Request {
     /// A GET or a HEAD.
-    Get { key: Key, range: Option<GetRange>, if_none_match: Option<String> },
+    Get { key: Key, head: bool, range: Option<GetRange>, if_none_match: Option<String> },
     /// A PUT, conditional or not.
     Put { key: Key, bytes: Bytes, mode: PutMode },
     /// A LIST of the keys with this prefix.
@@ -34,6 +34,10 @@ impl Request {
     /// Whether it tries to end a log.
     pub fn is_seal(&self) -> bool {
         matches!(self, Self::Put { key, bytes, .. } if Seal::decode(*key, bytes).is_ok())
+    }
+
+    pub(super) fn body_size(&self) -> usize {
+        if let Self::Put { bytes, .. } = self { bytes.len() } else { 0 }
     }
 
     pub(crate) fn seal(key: Key, seal: Seal) -> Self {
@@ -136,6 +140,12 @@ impl Objects {
 
     pub fn size_of(&self, key: Key) -> Option<u64> {
         self.0.get(&key).map(|object| object.bytes.len() as u64)
+    }
+
+    /// Whether `request` is a GET whose answer would carry an object's bytes.
+    pub(super) fn has_body_for(&self, request: &Request) -> bool {
+        let Request::Get { key, head: false, if_none_match, .. } = request else { return false };
+        self.0.get(key).is_some_and(|object| !has_tag(object, if_none_match))
     }
 
     pub(super) fn apply(&mut self, request: &Request) -> Response {

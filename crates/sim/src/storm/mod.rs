@@ -4,6 +4,7 @@
 //! time, since a fault that is always present hides the paths that it cuts short.
 
 mod faults;
+mod slow;
 mod workload;
 
 use std::time::Duration;
@@ -11,6 +12,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 use tracing::Level;
 
+pub use self::slow::large_write;
 pub use self::workload::Workload;
 use crate::{Broken, Dice, Node, Plan, Promise, Report, World, simulate};
 
@@ -20,9 +22,30 @@ const FLOWS_IN: Duration = Duration::from_secs(3);
 /// A watch may have to move to another replica before it hears of the last changes.
 const WATCH_CATCHES_UP_IN: Duration = Duration::from_secs(10);
 
-/// Runs the storm that `seed` picks.
+/// What a storm draws from. Every kind has the faults of the first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Kind {
+    /// Crashes, freezes, cuts, damage, and requests that land late or twice.
+    Faults,
+    /// Lognormal latency, throttling, little bandwidth, slow CPUs and large writes.
+    Slow,
+}
+
+impl Kind {
+    /// Runs the storm of this kind that `seed` picks.
+    pub fn run(self, seed: u64, level: Level) -> Report {
+        let dice = Dice::new(!seed);
+        let plan = Plan::any(&dice);
+        match self {
+            Self::Faults => simulate(seed, plan, level, story),
+            Self::Slow => simulate(seed, slow::plan(plan, &dice), level, slow::story),
+        }
+    }
+}
+
+/// Runs the storm of [`Kind::Faults`] that `seed` picks.
 pub fn storm(seed: u64, level: Level) -> Report {
-    simulate(seed, Plan::any(&Dice::new(!seed)), level, story)
+    Kind::Faults.run(seed, level)
 }
 
 async fn story(world: &World) -> Result<(), Broken> {
@@ -35,12 +58,7 @@ async fn story(world: &World) -> Result<(), Broken> {
     sleep(dice.millis(6_000..=24_000)).await;
     drop(faults);
 
-    match dice.below(4) {
-        0 => world.compactors.iter().for_each(Node::kill),
-        1 => {}
-        _ => world.compactors.iter().for_each(Node::start),
-    }
-    world.heal();
+    heal(world);
     if dice.chance(0.25) {
         sleep(RECOVERS_IN).await;
         world.flows_within(FLOWS_IN).await?;
@@ -49,4 +67,14 @@ async fn story(world: &World) -> Result<(), Broken> {
     world.converge().await?;
     world.within(WATCH_CATCHES_UP_IN, Promise::Watch, || watcher.is_current()).await?;
     world.sweep().await
+}
+
+/// Ends every fault, and leaves all, some or none of the compactors running.
+fn heal(world: &World) {
+    match world.dice().below(4) {
+        0 => world.compactors.iter().for_each(Node::kill),
+        1 => {}
+        _ => world.compactors.iter().for_each(Node::start),
+    }
+    world.heal();
 }

@@ -59,6 +59,19 @@ impl World {
         try_join_all(self.replicas.iter().map(shows)).await.map(drop)
     }
 
+    /// Demands that within `limit` every replica has applied the writes that are in the bucket now.
+    pub async fn catches_up_within(&self, limit: Duration) -> Result<(), Broken> {
+        let everything = self.stage.referee.oracle().counted();
+        let has_caught_up = |replica: &Node| {
+            let tide = replica.replica_status().map(|status| status.tide);
+            let applied = tide.and_then(|tide| self.stage.referee.oracle().writes_up_to(tide));
+            let missing = everything.missing_from(&applied.unwrap_or_default());
+            missing.map_or(Ok(()), |id| Err(format!("{} lacks write {id}", replica.name())))
+        };
+        let all_have = || self.replicas.iter().try_for_each(has_caught_up);
+        self.within(limit, Promise::Progress, all_have).await
+    }
+
     /// Demands that a write to each replica is saved, and shown by all of them, within `limit`.
     pub async fn flows_within(&self, limit: Duration) -> Result<(), Broken> {
         try_join_all(self.replicas.iter().map(|from| self.flows_from(from, limit))).await.map(drop)

@@ -23,8 +23,8 @@ pub use self::node::Node;
 pub use self::watcher::Watcher;
 use crate::machine::{Process, Scheduler, WallClock};
 use crate::oracle::Referee;
-use crate::store::Network;
-use crate::{Broken, Damage, Dice, Plan, Promise, Request, Tally, Weather, trace};
+use crate::store::{Network, Throttle};
+use crate::{Broken, Damage, Dice, Partition, Plan, Promise, Request, Tally, Weather, trace};
 
 /// What all of a world's nodes and clients share.
 struct Stage {
@@ -56,7 +56,8 @@ impl World {
         referee: Arc<Referee>,
     ) -> Self {
         let simulator = Process::start("·", scheduler.clone(), WallClock::new(), dice.fork());
-        let network = Arc::new(Network::new(simulator.clone(), referee.clone(), dice.fork()));
+        let network =
+            Arc::new(Network::new(simulator.clone(), referee.clone(), plan.latency, dice.fork()));
         let bytes = Manifest::new(Nonce(dice.bits()), Nonce(dice.bits()), plan.settings).encode();
         network
             .land(&simulator, &Request::Put { key: Key::Manifest, bytes, mode: PutMode::Create });
@@ -118,6 +119,12 @@ impl World {
         tracing::info!("{weather:?}");
         self.stage.referee.oracle().damage_done |= weather.garbled > 0.0;
         *self.stage.network.weather.lock() = weather;
+    }
+
+    /// Limits the rate of requests, until everything heals.
+    pub fn throttle(&self, partition: Partition) {
+        tracing::info!("FAULT: the bucket is one {partition:?}");
+        *self.stage.network.throttle.lock() = Some(Throttle::new(partition));
     }
 
     /// Damages an object in the bucket.

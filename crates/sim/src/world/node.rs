@@ -12,7 +12,7 @@ use tokio::time::sleep;
 use super::Stage;
 use crate::machine::{Process, WallClock};
 use crate::store::{Adapter, Disk, Lag, Line, Link, Objects};
-use crate::{Cut, Region, ReplicaPlan, Request};
+use crate::{CpuCost, Cut, Region, ReplicaPlan, Request};
 
 /// A program that refuses to start is started again after this long.
 const RESTART_AFTER: Duration = Duration::from_millis(500);
@@ -27,6 +27,7 @@ struct Machine {
     /// Absent for a compactor.
     plan: Option<ReplicaPlan>,
     clock: Arc<WallClock>,
+    cpu_cost: Mutex<CpuCost>,
     line: Arc<Line>,
     disk: Arc<Disk>,
     backup: Mutex<Objects>,
@@ -59,7 +60,8 @@ impl Node {
             name,
             plan,
             clock: WallClock::new(),
-            line: Arc::new(Line::new(region.round_trip())),
+            cpu_cost: Mutex::default(),
+            line: Arc::new(Line::new(region)),
             disk: Arc::new(Disk::new(stage.dice.fork())),
             backup: Mutex::default(),
             life: Mutex::default(),
@@ -73,11 +75,12 @@ impl Node {
 
     /// Starts its program, unless that is running.
     pub fn start(&self) {
-        let Machine { stage, name, clock, life, .. } = &*self.0;
+        let Machine { stage, name, clock, cpu_cost, life, .. } = &*self.0;
         life.lock().get_or_insert_with(|| {
             tracing::info!("{name} starts");
             let (scheduler, dice) = (stage.scheduler.clone(), stage.dice.fork());
             let process = Process::start(name, scheduler, clock.clone(), dice);
+            process.set_cpu_cost(*cpu_cost.lock());
             let starting = process.env().spawn(boot(self.0.clone(), process.clone()));
             Life { process, program: None, starting: Some(starting) }
         });
@@ -157,6 +160,20 @@ impl Node {
         if self.0.line.cut.lock().take().is_some() {
             tracing::info!("{} is reconnected", self.name());
         }
+    }
+
+    /// Limits its line to so many bytes a second in each direction, or lifts the limit.
+    pub fn set_bandwidth(&self, bytes_per_second: Option<u64>) {
+        tracing::info!("the bandwidth of {} is {bytes_per_second:?}", self.name());
+        self.0.line.upload.set(bytes_per_second);
+        self.0.line.download.set(bytes_per_second);
+    }
+
+    /// Makes computation take time, for this program and those that follow it.
+    pub fn set_cpu_cost(&self, cost: CpuCost) {
+        tracing::info!("{} has a {cost:?}", self.name());
+        *self.0.cpu_cost.lock() = cost;
+        self.process().inspect(|process| process.set_cpu_cost(cost));
     }
 
     /// Sets its wall clock ahead of the true time, or behind it.
