@@ -9,11 +9,13 @@ use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
+use tokio::time::Instant;
 
-use crate::control;
 use crate::crowd::{Crowd, Member};
 use crate::disk::Disk;
 use crate::network::Network;
+use crate::network::link::Link;
+use crate::{Latency, control};
 
 /// Deals connections out to `runtimes` in turn, for ever.
 pub async fn accept(
@@ -49,21 +51,28 @@ async fn converse(
         return;
     };
     let (network, disk) = (&network, &disk);
-    let member = &member;
+    let (member, link) = (&member, &Link::open());
     let service = service_fn(|request| async move {
         member.touch();
         if control::is_addressed(&request) {
+            link.end_request(Instant::now());
             Ok(control::answer(request, network, disk).await)
         } else {
-            network.carry(request).await
+            network.carry(request, link).await
         }
     });
     let mut connection =
         pin!(http1::Builder::new().serve_connection(TokioIo::new(stream), service));
+    let should_close = async {
+        tokio::select! {
+            () = member.dismissed() => {}
+            () = link.timed_out(), if network.latency == Latency::Cloud => {}
+        }
+    };
     let ending = tokio::select! {
         biased;
         ending = &mut connection => ending,
-        () = member.dismissed() => {
+        () = should_close => {
             connection.as_mut().graceful_shutdown();
             connection.await
         }

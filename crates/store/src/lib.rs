@@ -44,8 +44,9 @@ mod region;
 mod s3;
 mod server;
 
-pub use config::{Config, Latency};
+pub use config::{Config, Latency, Partition};
 pub use network::faults::{Access, Cut, Faults, Target};
+pub use network::folders::Gets;
 pub use network::stats::{ClientStats, Requests, Stats};
 pub use region::{Region, UnknownRegion};
 pub use server::{Error, Server, serve};

@@ -17,7 +17,7 @@ use crate::background::Background;
 use crate::connection::accept;
 use crate::disk::Disk;
 use crate::network::Network;
-use crate::{Config, Stats, s3};
+use crate::{Config, Stats};
 
 const MAX_THREADS: usize = 8;
 
@@ -70,10 +70,10 @@ pub struct Server {
 impl Server {
     /// Recovers the data directory and starts serving. Blocks until the store takes requests.
     pub fn start(config: Config) -> Result<Self, Error> {
-        let Config { listen, data, latency } = config;
+        let Config { listen, data, latency, partition } = config;
         raise_open_file_limit();
         let disk = Arc::new(Disk::open(&data).map_err(|cause| Error::Data { dir: data, cause })?);
-        let network = Arc::new(Network::new(latency, s3::service(disk.clone())));
+        let network = Arc::new(Network::new(latency, partition, disk.clone()));
 
         let threads = thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
         let started: io::Result<(Vec<_>, Vec<_>)> = (0..threads).map(start_worker).collect();

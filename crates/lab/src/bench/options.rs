@@ -61,12 +61,19 @@ pub struct ClusterOptions {
     /// The `tidemark` program to run [default: the one beside this program].
     #[arg(long, value_name = "PATH")]
     pub binary: Option<PathBuf>,
+    /// The `tidemark` program that runs the store, whatever --binary is [default: the one beside
+    /// this program].
+    #[arg(long, value_name = "PATH")]
+    pub store_binary: Option<PathBuf>,
     /// How many compactors to start.
     #[arg(long, default_value_t = 2)]
     pub compactors: usize,
     /// Passed to the store.
-    #[arg(long, default_value = "standard", value_parser = ["standard", "tail", "none"])]
+    #[arg(long, default_value = "standard", value_parser = ["standard", "tail", "cloud", "none"])]
     pub latency: String,
+    /// Passed to the store.
+    #[arg(long, value_name = "WRITES,READS")]
+    pub partition: Option<String>,
     /// Passed to the replicas.
     #[arg(long, value_parser = ["auto", "all", "hot"])]
     pub hold: Option<String>,
@@ -152,10 +159,12 @@ impl ClusterOptions {
         ]));
         ClusterConfig {
             binary: self.binary.clone(),
+            store_binary: self.store_binary.clone(),
             work: self.work.clone(),
             replicas,
             compactors: self.compactors,
             latency: self.latency.clone(),
+            partition: self.partition.clone(),
             init: Extras::args(self.init_args()),
             compactor: extras(&self.compactor_args),
             replica,

@@ -109,14 +109,19 @@ pub struct ExternalBucket {
 pub struct ClusterConfig {
     /// The `tidemark` program. By default, the one built together with the running program.
     pub binary: Option<PathBuf>,
+    /// The `tidemark` program that runs the local store. By default it is the one built together
+    /// with the running program, so that different builds are compared on the same store.
+    pub store_binary: Option<PathBuf>,
     /// Where to make the cluster's directory. By default, the system's temporary directory.
     pub work: Option<PathBuf>,
     /// How many replicas there are.
     pub replicas: usize,
     /// How many compactors there are.
     pub compactors: usize,
-    /// The local store's latency: `standard`, `tail` or `none`.
+    /// The local store's latency: `standard`, `tail`, `cloud` or `none`.
     pub latency: String,
+    /// The local store's limit on writes and reads a second, such as `3500,5500`.
+    pub partition: Option<String>,
     /// A bucket to use in place of the local store.
     pub external: Option<ExternalBucket>,
     /// A file of rows to import before anything runs.
@@ -139,10 +144,12 @@ impl Default for ClusterConfig {
     fn default() -> Self {
         ClusterConfig {
             binary: None,
+            store_binary: None,
             work: None,
             replicas: 3,
             compactors: 2,
             latency: "standard".into(),
+            partition: None,
             external: None,
             import: None,
             init: Extras::default(),

@@ -66,7 +66,9 @@ impl Cluster {
         fs::create_dir_all(self.data_dir(node))?;
         let log = File::options().create(true).append(true).open(self.log_path(node))?;
         let child = self.node_command(node).stdout(log.try_clone()?).stderr(log).spawn();
-        life.begin(child.with_context(|| format!("cannot run {}", self.binary.display()))?);
+        life.begin(
+            child.with_context(|| format!("cannot run {}", self.binary_of(node).display()))?,
+        );
         Ok(())
     }
 
@@ -101,14 +103,18 @@ impl Cluster {
 
     /// `tidemark SUBCOMMAND`, as a process that will not outlive the cluster.
     pub fn command(&self, subcommand: &str) -> Command {
-        self.nice_command(subcommand, 0)
+        self.nice_command(&self.binary, subcommand, 0)
     }
 
-    fn nice_command(&self, subcommand: &str, niceness: u8) -> Command {
-        let mut command = Command::new(&self.binary);
+    fn binary_of(&self, node: Node) -> &Path {
+        if node == Node::Store { &self.store_binary } else { &self.binary }
+    }
+
+    fn nice_command(&self, binary: &Path, subcommand: &str, niceness: u8) -> Command {
+        let mut command = Command::new(binary);
         if niceness > 0 {
             command = Command::new("nice");
-            command.args(["-n", &niceness.to_string()]).arg(&self.binary);
+            command.args(["-n", &niceness.to_string()]).arg(binary);
         }
         command.arg(subcommand).stdin(Stdio::null()).env("NO_COLOR", "1");
         self.warden.guard(&mut command);
@@ -122,11 +128,12 @@ impl Cluster {
             Node::Replica(_) => ("replica", &self.config.replica),
         };
         let niceness = if let Node::Replica(_) = node { self.config.replica_niceness } else { 0 };
-        let mut command = self.nice_command(subcommand, niceness);
+        let mut command = self.nice_command(self.binary_of(node), subcommand, niceness);
         command.arg("--listen").arg(self.address(node).to_string());
         command.arg("--data").arg(self.data_dir(node));
         if node == Node::Store {
             command.args(["--latency", &self.config.latency]);
+            command.args(self.config.partition.iter().flat_map(|limits| ["--partition", limits]));
         } else {
             self.point_at_bucket(&mut command, &format!("{}.{node}", node.region()));
         }

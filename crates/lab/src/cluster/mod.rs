@@ -52,6 +52,7 @@ const LOG_TAIL_LINES: usize = 30;
 pub struct Cluster {
     config: ClusterConfig,
     binary: PathBuf,
+    store_binary: PathBuf,
     slots: BTreeMap<Node, Slot>,
     store: Option<StoreControl>,
     http: reqwest::Client,
@@ -73,6 +74,8 @@ impl Cluster {
     pub fn new(config: ClusterConfig) -> Result<Cluster> {
         raise_open_file_limit();
         let binary = config.binary.clone().map_or_else(find_binary, Ok)?;
+        let store_binary = config.store_binary.clone().or_else(|| find_binary().ok());
+        let store_binary = store_binary.unwrap_or_else(|| binary.clone());
         let work = config.work.clone().unwrap_or_else(std::env::temp_dir);
         std::fs::create_dir_all(&work)
             .with_context(|| format!("cannot make {}", work.display()))?;
@@ -88,7 +91,16 @@ impl Cluster {
         let store_url = format!("http://{}", slots[&Node::Store].port.address());
         let store = config.external.is_none().then(|| StoreControl::new(&store_url)).transpose()?;
         let http = reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(2)).build()?;
-        Ok(Cluster { config, binary, slots, store, http, warden: Warden::start()?, dir })
+        Ok(Cluster {
+            config,
+            binary,
+            store_binary,
+            slots,
+            store,
+            http,
+            warden: Warden::start()?,
+            dir,
+        })
     }
 
     /// Every replica, running or not.

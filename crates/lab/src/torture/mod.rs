@@ -70,9 +70,12 @@ pub struct Options {
     /// How many rows to load before the faults begin.
     #[arg(long, default_value_t = 5000, env = "TIDEMARK_ROWS")]
     pub rows: usize,
-    /// The store's latency: standard, tail or none.
+    /// The store's latency: standard, tail, cloud or none.
     #[arg(long, default_value = "standard", env = "TIDEMARK_LATENCY")]
     pub latency: String,
+    /// The store's limit on writes and reads a second, such as 3500,5500.
+    #[arg(long, value_name = "WRITES,READS", env = "TIDEMARK_PARTITION")]
+    pub partition: Option<String>,
     /// The `tidemark` program to run, if not the one beside this one.
     #[arg(long, env = "TIDEMARK_BINARY")]
     pub binary: Option<PathBuf>,
@@ -86,6 +89,7 @@ pub async fn run(options: &Options) -> Result<Verdict> {
     let config = ClusterConfig {
         replicas: options.replicas.get(),
         latency: options.latency.clone(),
+        partition: options.partition.clone(),
         binary: options.binary.clone(),
         work: options.work.clone(),
         ..brisk()

@@ -70,6 +70,7 @@ async fn a_short_torture_breaks_no_promise() -> Result<()> {
         sessions: 24,
         rows: 2000,
         latency: "standard".to_owned(),
+        partition: None,
         binary: None,
         work: None,
     };

@@ -139,6 +139,7 @@ impl FromStr for Target {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Mishap {
     Unavailable,
+    InternalError,
     Conflict,
     LandLate(Duration),
     LoseAnswer,

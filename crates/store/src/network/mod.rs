@@ -1,65 +1,92 @@
-//! The pretended network between a client and the bucket.
+//! The simulated network between a client and the bucket.
 //!
 //! A request arrives whole, travels for half its region's round trip, takes effect, and travels
-//! back. On the way it is counted, and may meet the [`faults`] set for its client or the hiccups
-//! of the `tail` profile.
+//! back. On the way it is counted ([`stats`]), and may meet the [`faults`] set for its client or a
+//! [`throttle`]. The [`tail`] profile adds rare delays and errors. The [`cloud`] profile adds a
+//! service time, and the costs of the connection ([`link`]).
 //!
 //! As on a real network, a write that has been sent cannot be called back. It takes effect even
 //! if its client hangs up or dies while it is travelling.
 
+mod cloud;
 pub mod faults;
+pub mod folders;
+pub mod link;
 mod payload;
+mod refusal;
 pub mod stats;
 mod tail;
+mod throttle;
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use http::{Method, Request, Response, StatusCode, header};
+use http::request::Parts;
+use http::{HeaderValue, Method, Request, Response, StatusCode, header};
 use hyper::body::{Body as _, Incoming};
+use percent_encoding::percent_decode_str;
 use s3s::Body;
 use s3s::service::S3Service;
 use tokio::time::Instant;
 
+use self::cloud::{ServiceTime, Work};
 use self::faults::{Access, Cut, FaultTable, Mishap};
+use self::link::Link;
+use self::refusal::Refusal;
 use self::stats::{Client, Clients, Verb};
-use self::tail::Tail;
-use crate::Latency;
+use self::throttle::Throttle;
+use crate::disk::Disk;
+use crate::{Latency, Partition, s3};
 
 /// Closes the connection without an answer.
 #[derive(Debug, thiserror::Error)]
 #[error("the store hung up")]
 pub struct HangUp;
 
+type Answer = Result<Response<Body>, HangUp>;
+
 pub struct Network {
     pub clients: Clients,
     pub faults: FaultTable,
-    latency: Latency,
-    tail: Tail,
+    pub latency: Latency,
+    /// The limits of `--partition`, for each bucket.
+    buckets: Option<Throttle>,
+    /// The limits of the `tail` profile, for each prefix.
+    prefixes: Throttle,
+    disk: Arc<Disk>,
     s3: S3Service,
 }
 
 /// What is going to happen to one request.
-struct Journey {
+struct Plan {
     /// Half the round trip.
     one_way: Duration,
-    /// How much longer than that the request takes to get there.
-    holdup: Duration,
+    /// When the whole request has reached the bucket.
+    arrival: Instant,
+    /// Its service time, and the class that it is expected to be in.
+    service: Option<(ServiceTime, Work)>,
     mishap: Option<Mishap>,
 }
 
 impl Network {
-    pub fn new(latency: Latency, s3: S3Service) -> Self {
-        let (clients, faults, tail) = Default::default();
-        Self { clients, faults, latency, tail, s3 }
+    pub fn new(latency: Latency, partition: Option<Partition>, disk: Arc<Disk>) -> Self {
+        let (clients, faults) = Default::default();
+        let (buckets, prefixes) = (partition.map(Throttle::new), Throttle::new(Partition::S3));
+        Self { clients, faults, latency, buckets, prefixes, s3: s3::service(disk.clone()), disk }
     }
 
     /// Takes a request to the bucket and brings back its answer.
-    pub async fn carry(&self, request: Request<Incoming>) -> Result<Response<Body>, HangUp> {
+    pub async fn carry(&self, request: Request<Incoming>, link: &Link) -> Answer {
         let (mut head, body) = request.into_parts();
         // Any secret will do, so the signature is of no use beyond the name in it. Without one,
         // `s3s` does not hash the request.
         let client = self.clients.identify(head.headers.remove(header::AUTHORIZATION).as_ref());
         let verb = Verb::of(&head);
+        if link.begin_request() {
+            client.count_connection();
+        }
+        let is_cloud = self.latency == Latency::Cloud;
+        let wire = client.region.filter(|_| is_cloud).map(|it| self.latency.round_trip(it));
 
         let cut = self.faults.cut(&client, verb.access());
         if cut == Some(Cut::Reset) {
@@ -68,14 +95,30 @@ impl Network {
         let body = match payload::receive(&mut head.headers, body).await {
             Ok(body) => body,
             Err(payload::Error::Interrupted) => return Err(HangUp),
-            Err(payload::Error::TooLarge) => return Ok(refusal(Refusal::TooLarge)),
-            Err(payload::Error::Malformed) => return Ok(refusal(Refusal::Malformed)),
+            Err(payload::Error::TooLarge) => return Ok(Refusal::TooLarge.response()),
+            Err(payload::Error::Malformed) => return Ok(Refusal::Malformed.response()),
         };
         suffer(cut).await?;
+        if let Some(round_trip) = wire {
+            // A client that gives up during the handshake has sent nothing.
+            pause_until(link.established(round_trip)).await;
+        }
         client.count_request(verb, body.len() as u64);
+        let get = (verb == Verb::Get).then(|| client.folders.count_request(&head));
 
-        let journey = self.plan(&client, verb, &head);
-        let response = self.travel(Request::from_parts(head, body.into()), verb, journey).await?;
+        let plan = self.plan(&client, link, verb, &head, &body);
+        let (answer, due) = self.execute(Request::from_parts(head, body.into()), verb, plan).await;
+        if let (Some(get), Ok(response)) = (get, &answer) {
+            get.count_outcome(response.status());
+        }
+        let response = match (answer, wire) {
+            (Ok(response), Some(round_trip)) => send_back(response, due, link, round_trip).await,
+            (answer, _) => {
+                pause_until(due).await;
+                link.end_request(due);
+                answer?
+            }
+        };
 
         // A cut also swallows the answers that were on their way when it began.
         suffer(self.faults.cut(&client, verb.access())).await?;
@@ -83,76 +126,141 @@ impl Network {
         Ok(response)
     }
 
-    fn plan(&self, client: &Client, verb: Verb, head: &http::request::Parts) -> Journey {
-        let mishap = self.faults.draw(client, verb);
-        let mut journey = Journey { one_way: Duration::ZERO, holdup: Duration::ZERO, mishap };
-        let Some(region) = client.region else { return journey };
-
-        if self.latency != Latency::None {
-            journey.one_way = region.round_trip() / 2;
-        }
-        if self.latency == Latency::Tail {
-            journey.holdup = Tail::holdup();
-            if self.tail.turns_away(head.uri.path(), verb.access()) {
-                journey.mishap = Some(Mishap::Unavailable);
+    fn plan(&self, client: &Client, link: &Link, verb: Verb, head: &Parts, body: &[u8]) -> Plan {
+        // A client that names no region is not delayed.
+        let latency = if client.region.is_some() { self.latency } else { Latency::None };
+        let round_trip = client.region.map_or(Duration::ZERO, |it| latency.round_trip(it));
+        let mut plan = Plan {
+            one_way: round_trip / 2,
+            arrival: Instant::now() + round_trip / 2,
+            service: None,
+            mishap: self.faults.draw(client, verb),
+        };
+        match latency {
+            Latency::None | Latency::Standard => {}
+            Latency::Tail => {
+                plan.arrival += tail::draw_delay();
+                plan.mishap =
+                    tail::draw_unavailable().then_some(Mishap::Unavailable).or(plan.mishap);
+            }
+            Latency::Cloud => {
+                let (random, bytes) = (&mut rand::rng(), body.len() as u64);
+                plan.arrival += link.upload(bytes, round_trip).duration();
+                plan.service =
+                    Some((ServiceTime::draw(random), self.expected_work(verb, head, bytes)));
+                plan.mishap = cloud::draw_error(random).or(plan.mishap);
             }
         }
-        journey
+        if !self.admits(latency, verb, head, body) {
+            client.count_throttled();
+            plan.mishap = Some(Mishap::Unavailable);
+        }
+        plan
     }
 
-    async fn travel(
-        &self,
-        request: Request<Body>,
-        verb: Verb,
-        journey: Journey,
-    ) -> Result<Response<Body>, HangUp> {
-        let Journey { one_way, holdup, mishap } = journey;
-        let is_write = verb.access() == Access::Writes;
-        let there = one_way + holdup;
+    fn admits(&self, latency: Latency, verb: Verb, head: &Parts, body: &[u8]) -> bool {
+        let (path, access) = (head.uri.path(), verb.access());
+        let bucket_admits = |buckets: &Throttle| {
+            let bucket = path.trim_start_matches('/').split('/').next().unwrap_or_default();
+            let cost = if verb == Verb::Delete { payload::deleted_keys(body) } else { 1 };
+            buckets.admits(bucket, access, cost)
+        };
+        (latency != Latency::Tail || self.prefixes.admits(tail::prefix(path), access, 1))
+            && self.buckets.as_ref().is_none_or(bucket_admits)
+    }
 
-        let (response, overslept) = match mishap {
-            Some(Mishap::Unavailable) => (Ok(refusal(Refusal::SlowDown)), pause(there).await),
-            Some(Mishap::Conflict) => (Ok(refusal(Refusal::Conflict)), pause(there).await),
+    /// A GET's service time depends on its outcome, but the outcome is decided within that time. So
+    /// the moment of its effect goes by the likely outcome, and its answer by the real one.
+    fn expected_work(&self, verb: Verb, head: &Parts, bytes: u64) -> Work {
+        let will_be_found = || {
+            let path = percent_decode_str(head.uri.path()).decode_utf8_lossy();
+            !head.headers.contains_key(header::IF_NONE_MATCH)
+                && self.disk.get(path.trim_start_matches('/')).is_some()
+        };
+        match verb {
+            Verb::Put | Verb::Delete => Work::Write(bytes),
+            Verb::List => Work::Read,
+            Verb::Get if head.method == Method::GET && will_be_found() => Work::Read,
+            Verb::Get => Work::Lookup,
+        }
+    }
+
+    /// Lets the request take effect. Returns its answer, and when that reaches the client.
+    async fn execute(&self, request: Request<Body>, verb: Verb, plan: Plan) -> (Answer, Instant) {
+        let Plan { one_way, arrival, service, mishap } = plan;
+        let is_write = verb.access() == Access::Writes;
+        let is_get = verb == Verb::Get && request.method() == Method::GET;
+        let effect =
+            arrival + service.map_or(Duration::ZERO, |(time, work)| time.until_effect(work));
+
+        let refuse = |refusal: Refusal| (Ok(refusal.response()), effect);
+        let (answer, finished) = match mishap {
+            Some(Mishap::Unavailable) => refuse(Refusal::SlowDown),
+            Some(Mishap::InternalError) => refuse(Refusal::InternalError),
+            Some(Mishap::Conflict) => refuse(Refusal::Conflict),
             Some(Mishap::LandLate(late)) if is_write => {
-                tokio::spawn(deliver(self.s3.clone(), request, there + late));
-                (Err(HangUp), pause(there).await)
+                tokio::spawn(deliver(self.s3.clone(), request, effect + late));
+                (Err(HangUp), effect)
             }
-            Some(Mishap::LandLate(late)) => deliver(self.s3.clone(), request, there + late).await,
+            Some(Mishap::LandLate(late)) => deliver(self.s3.clone(), request, effect + late).await,
             // A task of its own carries a write on when its connection closes.
             _ if is_write => {
-                let delivery = tokio::spawn(deliver(self.s3.clone(), request, there));
-                delivery.await.map_err(|_| HangUp)?
+                let delivery = tokio::spawn(deliver(self.s3.clone(), request, effect));
+                delivery.await.unwrap_or((Err(HangUp), effect))
             }
-            _ => deliver(self.s3.clone(), request, there).await,
+            _ => deliver(self.s3.clone(), request, effect).await,
         };
 
-        // Timers only ever fire late. The way back makes up for it, so the error does not double.
-        pause(one_way.saturating_sub(overslept)).await;
-        if mishap == Some(Mishap::LoseAnswer) { Err(HangUp) } else { response }
+        let service_time = service.map_or(Duration::ZERO, |(time, expected)| {
+            time.total(match answer.as_ref().map(Response::status) {
+                Ok(StatusCode::NOT_FOUND | StatusCode::NOT_MODIFIED) => Work::Lookup,
+                _ if is_get => Work::Read,
+                _ => expected,
+            })
+        });
+        let due = finished.max(arrival + service_time) + one_way;
+        (if mishap == Some(Mishap::LoseAnswer) { Err(HangUp) } else { answer }, due)
     }
 }
 
-/// Lets a request take effect after `delay`. Also returns how late the timer was.
-async fn deliver(
-    s3: S3Service,
-    request: Request<Body>,
-    delay: Duration,
-) -> (Result<Response<Body>, HangUp>, Duration) {
-    let overslept = pause(delay).await;
-    let is_head = request.method() == Method::HEAD;
+/// Lets a request take effect at a given moment. Also returns when the bucket would have finished
+/// with it if the timer had been exact, so that a late timer does not delay the answer twice.
+async fn deliver(s3: S3Service, request: Request<Body>, at: Instant) -> (Answer, Instant) {
+    pause_until(at).await;
+    let (began, is_head) = (Instant::now(), request.method() == Method::HEAD);
     // Boxed, because the future is large and would sit in every waiting request and connection.
     let response = Box::pin(s3.call(request)).await.map_err(|_| HangUp);
-    (if is_head { response.map(headers_only) } else { response }, overslept)
+    (if is_head { response.map(headers_only) } else { response }, at + began.elapsed())
 }
 
-/// Sleeps, and returns by how much it overslept.
-async fn pause(length: Duration) -> Duration {
-    if length.is_zero() {
-        return Duration::ZERO;
+/// Sends an answer over a connection of the `cloud` profile. Its headers arrive when it is `due`.
+async fn send_back(
+    mut response: Response<Body>,
+    due: Instant,
+    link: &Link,
+    round_trip: Duration,
+) -> Response<Body> {
+    let length = body_length(&response);
+    let transfer = link.download(length, round_trip);
+    let complete = due + transfer.duration();
+    link.end_request(complete);
+    if link.is_used_up() {
+        response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
     }
-    let end = Instant::now() + length;
-    tokio::time::sleep_until(end).await;
-    end.elapsed()
+    if !transfer.is_chunked() {
+        pause_until(complete).await;
+        return response;
+    }
+    pause_until(due).await;
+    response.headers_mut().insert(header::CONTENT_LENGTH, length.into());
+    response.map(|body| transfer.pace(body, due))
+}
+
+async fn pause_until(moment: Instant) {
+    // The timer rounds up to a millisecond, even for a moment that has just passed.
+    if moment > Instant::now() {
+        tokio::time::sleep_until(moment).await;
+    }
 }
 
 /// Returns only if there is no cut. A black hole lasts until the client gives up and hangs up.
@@ -179,27 +287,4 @@ fn body_length(response: &Response<Body>) -> u64 {
     }
     let declared = || payload::declared_length(response.headers());
     response.body().size_hint().exact().or_else(declared).unwrap_or(0)
-}
-
-/// An answer given without troubling the bucket.
-enum Refusal {
-    SlowDown,
-    Conflict,
-    TooLarge,
-    Malformed,
-}
-
-fn refusal(refusal: Refusal) -> Response<Body> {
-    let (status, code, message) = match refusal {
-        Refusal::SlowDown => (503, "SlowDown", "Please reduce your request rate."),
-        Refusal::Conflict => (409, "ConditionalRequestConflict", "Another write got in the way."),
-        Refusal::TooLarge => (400, "EntityTooLarge", "Upload anything over 1 GiB in parts."),
-        Refusal::Malformed => (400, "IncompleteBody", "The body's chunks are malformed."),
-    };
-    let xml = format!(
-        r#"<?xml version="1.0" encoding="UTF-8"?><Error><Code>{code}</Code><Message>{message}</Message></Error>"#
-    );
-    let response = Response::builder().status(status);
-    let response = response.header(header::CONTENT_TYPE, "application/xml");
-    response.body(xml.into()).expect("the status and header are valid")
 }

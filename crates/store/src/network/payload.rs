@@ -60,6 +60,11 @@ async fn append(mut received: Vec<u8>, piece: Bytes) -> Result<Vec<u8>, Error> {
     tokio::task::spawn_blocking(copy).await.map_err(|_| Error::Interrupted)
 }
 
+/// How many keys a delete removes, given its body. A single delete has no body.
+pub fn deleted_keys(body: &[u8]) -> u32 {
+    String::from_utf8_lossy(body).matches("<Key>").count().max(1) as u32
+}
+
 /// Undoes the `aws-chunked` encoding, in which some SDKs sign a body piece by piece. `s3s` does
 /// that only for requests whose signature it has checked.
 fn unwrap_chunks(mut wrapped: &[u8]) -> Option<Vec<u8>> {

@@ -15,6 +15,7 @@ use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
 use super::faults::Access;
+use super::folders::{Folders, Gets};
 use crate::disk::Usage;
 use crate::{Region, prices};
 
@@ -51,6 +52,12 @@ pub struct ClientStats {
     pub bytes_up: u64,
     /// Bytes that it was sent.
     pub bytes_down: u64,
+    /// The connections on which it has sent a request.
+    pub connections: u64,
+    /// Its requests that got a 503 because a partition or prefix was over its limit.
+    pub throttled: u64,
+    /// Its GETs and HEADs by folder, such as `tides`.
+    pub gets: BTreeMap<String, Gets>,
 }
 
 /// Requests, in the classes that S3 bills.
@@ -116,7 +123,10 @@ impl Verb {
 pub(crate) struct Client {
     pub name: String,
     pub region: Option<Region>,
+    pub folders: Folders,
     requests: [AtomicU64; 4],
+    connections: AtomicU64,
+    throttled: AtomicU64,
     bytes_up: AtomicU64,
     bytes_down: AtomicU64,
 }
@@ -130,6 +140,14 @@ impl Client {
     pub fn count_request(&self, verb: Verb, bytes: u64) {
         self.requests[verb as usize].fetch_add(1, Relaxed);
         self.bytes_up.fetch_add(bytes, Relaxed);
+    }
+
+    pub fn count_connection(&self) {
+        self.connections.fetch_add(1, Relaxed);
+    }
+
+    pub fn count_throttled(&self) {
+        self.throttled.fetch_add(1, Relaxed);
     }
 
     pub fn count_answer(&self, bytes: u64) {
@@ -150,6 +168,9 @@ impl Client {
         own.requests += requests;
         own.bytes_up += up;
         own.bytes_down += down;
+        own.connections += self.connections.load(Relaxed);
+        own.throttled += self.throttled.load(Relaxed);
+        self.folders.add_to(&mut own.gets);
     }
 }
 

@@ -205,7 +205,18 @@ async fn requests_and_bytes_are_counted_for_each_client() {
     let stats: Value = answer.json().await.unwrap();
     let client = |region: Value, [put, get, delete]: [u32; 3], up: u32, down: u32| {
         let requests = json!({"put": put, "get": get, "list": 0, "delete": delete});
-        json!({"region": region, "requests": requests, "bytes_up": up, "bytes_down": down})
+        let gets = match get {
+            0 => json!({}),
+            _ => {
+                json!({"other": {"requests": get, "hits": get, "repeats": get - 1, "not_found": 0}})
+            }
+        };
+        // The test's clients share one connection, which counts for the first to use it.
+        let connections = u32::from(region == "sydney");
+        json!({
+            "region": region, "requests": requests, "bytes_up": up, "bytes_down": down,
+            "connections": connections, "throttled": 0, "gets": gets,
+        })
     };
     let expected = json!({
         "requests": {"put": 2, "get": 3, "list": 0, "delete": 1},
@@ -222,4 +233,22 @@ async fn requests_and_bytes_are_counted_for_each_client() {
 
     let dollars = serde_json::from_value::<Stats>(stats).unwrap().dollars();
     assert!((dollars - 0.000_011_200_2).abs() < 1e-12, "{dollars}");
+}
+
+#[tokio::test]
+async fn gets_are_counted_by_folder_whatever_the_layout_inside_it() {
+    let store = TestStore::start(Latency::None);
+    for path in ["bkt/db/tides/0a/1/5", "bkt/logs/tides/00c0ffee/1/0a/5"] {
+        for method in [Method::GET, Method::PUT, Method::GET, Method::GET] {
+            store.send(VICTIM, method, path).await;
+        }
+    }
+    store.send(VICTIM, Method::GET, "bkt/db/manifest").await;
+
+    let gets = json!(store.server.stats().clients["replica-7"].gets);
+    let expected = json!({
+        "tides": {"requests": 6, "hits": 4, "repeats": 2, "not_found": 2},
+        "manifest": {"requests": 1, "hits": 0, "repeats": 0, "not_found": 1},
+    });
+    assert_eq!(gets, expected);
 }

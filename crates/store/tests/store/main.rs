@@ -1,10 +1,12 @@
 //! The store as its clients see it: over sockets, through `object_store` or plain HTTP.
 
 mod client;
+mod cloud;
 mod faults;
 mod kill;
 mod latency;
 mod ledger;
+mod partition;
 mod protocol;
 mod races;
 
@@ -29,7 +31,11 @@ impl TestStore {
     }
 
     fn start_in(dir: TempDir, latency: Latency) -> Self {
-        let server = Server::start(Config::on_free_port(dir.path(), latency)).unwrap();
+        Self::start_with(Config::on_free_port(dir.path(), latency), dir)
+    }
+
+    fn start_with(config: Config, dir: TempDir) -> Self {
+        let server = Server::start(config).unwrap();
         Self { server, dir, http: reqwest::Client::builder().no_proxy().build().unwrap() }
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::{join_all, select_all};
-use tidemark_store::{Latency, Region, prices};
+use tidemark_store::{Latency, Partition, Region, prices};
 use tokio::net::TcpSocket;
 use tokio::process::Command;
 use tokio::time::Instant;
@@ -52,6 +52,7 @@ impl Member {
 pub struct Fleet {
     pub data: PathBuf,
     pub latency: Latency,
+    partition: Option<Partition>,
     pub store: Member,
     pub compactors: Vec<Member>,
     pub replicas: Vec<Member>,
@@ -85,6 +86,7 @@ impl Fleet {
             store: Member::at("store".into(), Region::HOME, 0)?,
             data: args.data.clone(),
             latency: args.latency,
+            partition: args.partition,
             children: Vec::new(),
             http: reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(5)).build()?,
             _lock: lock,
@@ -98,6 +100,7 @@ impl Fleet {
 
         let mut store = self.server("store", &self.store)?;
         store.args(["--latency", &self.latency.to_string()]);
+        store.args(self.partition.map(|limits| format!("--partition={limits}")));
         self.children.push(Child::spawn("store", store, &logs)?);
         self.await_ok(self.store.addr, "/_store/healthz").await?;
         if !self.is_ok(self.store.addr, MANIFEST).await {

@@ -12,7 +12,7 @@ use std::pin::pin;
 
 use anyhow::Result;
 use clap::value_parser;
-use tidemark_store::Latency;
+use tidemark_store::{Latency, Partition};
 
 pub use self::child::follow_parent;
 use self::fleet::Fleet;
@@ -37,6 +37,10 @@ pub struct Args {
     /// How far away the bucket seems
     #[arg(long, env = "TIDEMARK_LATENCY", value_enum, default_value_t)]
     latency: Latency,
+
+    /// Limit the bucket to this many writes and reads a second, as a new S3 bucket is (3500,5500)
+    #[arg(long, env = "TIDEMARK_PARTITION", value_name = "WRITES,READS")]
+    partition: Option<Partition>,
 }
 
 impl Args {
