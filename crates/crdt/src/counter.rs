@@ -1,22 +1,22 @@
 //! Counters.
 
 use serde::{Deserialize, Serialize};
-use smallvec::{SmallVec, smallvec};
 
 use crate::TideNo;
 use crate::causality::{Beneath, Guard};
 use crate::fields::Field;
+use crate::sorted::InlineList;
 
 /// The sum of a layer's increments: one part for each guard, in order of guard.
 ///
 /// Layers never overlap, so each increment is added exactly once and no entry for each replica is
 /// needed. At the bottom there are no guards, and a counter is a single integer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Counter(SmallVec<[(Option<Guard>, i128); 1]>);
+pub(crate) struct Counter(InlineList<(Option<Guard>, i128)>);
 
 impl Counter {
     pub fn of(guard: Option<Guard>, amount: i128) -> Self {
-        Self(smallvec![(guard, amount)])
+        Self(InlineList::One((guard, amount)))
     }
 
     pub fn value(&self) -> Option<i128> {
@@ -26,14 +26,17 @@ impl Counter {
 
 impl Field for Counter {
     fn join(&mut self, upper: Self, beneath: Beneath) {
-        for (guard, amount) in upper.0.into_iter().filter(|&(guard, _)| beneath.spares(guard)) {
-            let guard = beneath.fringe(guard);
-            match self.0.binary_search_by_key(&guard, |&(guard, _)| guard) {
-                // It takes 2^64 increments of the largest size to wrap.
-                Ok(at) => self.0[at].1 = self.0[at].1.wrapping_add(amount),
-                Err(at) => self.0.insert(at, (guard, amount)),
+        upper.0.consume(&mut |(guard, amount)| {
+            if !beneath.spares(guard) {
+                return;
             }
-        }
+            let guard = beneath.fringe(guard);
+            match self.0.get_mut(&guard) {
+                // It takes 2^64 increments of the largest size to wrap.
+                Some((_, sum)) => *sum = sum.wrapping_add(amount),
+                None => self.0.insert((guard, amount)),
+            }
+        });
     }
 
     fn trim(&mut self, _: TideNo, _: bool) {}
@@ -51,6 +54,6 @@ impl Field for Counter {
     }
 
     fn heap_size(&self) -> usize {
-        0
+        self.0.heap_size()
     }
 }

@@ -3,10 +3,11 @@
 use serde::{Deserialize, Serialize};
 
 use crate::causality::Beneath;
+use crate::sorted::SortedList;
 use crate::{Text, TideNo};
 
 /// What registers, counters and sets have in common.
-pub(crate) trait Field: Default {
+pub(crate) trait Field: Clone + Default {
     /// Puts `upper` on top of `self`.
     fn join(&mut self, upper: Self, beneath: Beneath);
     /// Forgets what is stable under `tidemark`.
@@ -21,35 +22,49 @@ pub(crate) trait Field: Default {
     fn heap_size(&self) -> usize;
 }
 
-/// Fields sorted by name. A row has few, so a vector beats a tree in both time and space.
+/// Fields sorted by name.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Fields<F>(Vec<(Text, F)>);
+pub(crate) struct Fields<F: Clone>(SortedList<(Text, F)>);
 
 impl<F: Field> Fields<F> {
-    pub fn one(name: &Text, field: F) -> Self {
-        Self(vec![(name.clone(), field)])
-    }
-
     /// `fields` must come in order of name.
     pub fn sorted(fields: impl Iterator<Item = (Text, F)>) -> Self {
-        Self(fields.filter(|(_, field)| !field.is_empty()).collect())
+        Self(SortedList::from_sorted(fields.filter(|(_, field)| !field.is_empty()).collect()))
     }
 
     pub fn join(&mut self, upper: Self, beneath: Beneath) {
-        for (name, upper) in upper.0 {
-            let at = self.0.binary_search_by(|(other, _)| other.cmp(&name)).unwrap_or_else(|at| {
-                self.0.insert(at, (name, F::default()));
-                at
+        if !self.is_empty() {
+            return upper.0.consume(&mut |(name, upper)| {
+                self.update(&name, |field| field.join(upper, beneath));
             });
-            self.0[at].1.join(upper, beneath);
-            if self.0[at].1.is_empty() {
-                self.0.remove(at);
+        }
+        // Every cold read starts with this case, which needs no search and no allocation.
+        *self = upper;
+        self.0.retain_mut(&mut |(_, field)| {
+            let upper = std::mem::take(field);
+            field.join(upper, beneath);
+            !field.is_empty()
+        });
+    }
+
+    /// Changes the field `name`, which is empty at first if there is none.
+    pub fn update(&mut self, name: &Text, change: impl FnOnce(&mut F)) {
+        if let Some((_, field)) = self.0.get_mut(name) {
+            change(field);
+            if field.is_empty() {
+                self.0.remove(name);
+            }
+        } else {
+            let mut field = F::default();
+            change(&mut field);
+            if !field.is_empty() {
+                self.0.insert((name.clone(), field));
             }
         }
     }
 
     pub fn trim(&mut self, tidemark: TideNo, bottom: bool) {
-        self.0.retain_mut(|(_, field)| {
+        self.0.retain_mut(&mut |(_, field)| {
             field.trim(tidemark, bottom);
             !field.is_empty()
         });
@@ -74,6 +89,6 @@ impl<F: Field> Fields<F> {
 
     pub fn heap_size(&self) -> usize {
         let held = self.0.iter().map(|(name, field)| name.len() + field.heap_size());
-        self.0.capacity() * size_of::<(Text, F)>() + held.sum::<usize>()
+        self.0.heap_size() + held.sum::<usize>()
     }
 }

@@ -14,6 +14,9 @@
 //!   merged what, or when.
 //! - [`Row::trim`] forgets what no write still to come can depend on, as told by the tidemark.
 //!
+//! A join costs in proportion to the upper layer, times a logarithm, however large the row beneath
+//! it is. Cloning a large row is cheap, since the clones share what neither has changed.
+//!
 //! | | Rule |
 //! |---|---|
 //! | Register | The highest timestamp wins, and a write is stamped above all that it has seen. |
@@ -21,6 +24,7 @@
 //! | Set | A remove takes out the adds it has seen, so a concurrent add wins. |
 //! | Row | Delete wins: an operation counts only if it has seen every delete of its row. |
 
+mod adds;
 mod causality;
 mod clock;
 mod counter;
@@ -31,6 +35,7 @@ mod op;
 mod register;
 mod row;
 mod set;
+mod sorted;
 mod value;
 mod version;
 

@@ -1,10 +1,12 @@
 //! Last-writer-wins registers.
 
+use std::borrow::Borrow;
+
 use serde::{Deserialize, Serialize};
-use smallvec::{SmallVec, smallvec};
 
 use crate::causality::{Beneath, Guard, Origin};
 use crate::fields::Field;
+use crate::sorted::{InlineList, Keyed, NODE_CAPACITY};
 use crate::{Json, LogId, TideNo, Timestamp};
 
 /// The writes that could still turn out to be the winner: one for each guard, in order of guard.
@@ -12,7 +14,7 @@ use crate::{Json, LogId, TideNo, Timestamp};
 /// Keeping only the latest would be wrong. A delete in an older layer may overrule it and spare
 /// the runner-up.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Register(SmallVec<[Candidate; 1]>);
+pub(crate) struct Register(InlineList<Candidate>);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Candidate {
@@ -32,48 +34,72 @@ impl Candidate {
     }
 }
 
+impl Keyed for Candidate {
+    type Key = Option<Guard>;
+
+    fn key(&self) -> impl Borrow<Self::Key> {
+        self.guard()
+    }
+}
+
 impl Register {
     pub fn written(origin: Origin, timestamp: Timestamp, value: Option<Json>) -> Self {
-        Self(smallvec![Candidate { stamp: Some((origin, timestamp)), value }])
+        Self(InlineList::One(Candidate { stamp: Some((origin, timestamp)), value }))
     }
 
     pub fn bare(value: Json) -> Self {
-        Self(smallvec![Candidate { stamp: None, value: Some(value) }])
+        Self(InlineList::One(Candidate { stamp: None, value: Some(value) }))
     }
 
     pub fn value(&self) -> Option<&Json> {
-        self.0.iter().max_by_key(|candidate| candidate.rank())?.value.as_ref()
+        match &self.0 {
+            InlineList::One(winner) => winner.value.as_ref(),
+            candidates => candidates.iter().max_by_key(|each| each.rank())?.value.as_ref(),
+        }
+    }
+
+    /// Drops the candidates that rank below the one without a guard, which nothing can overrule.
+    fn drop_losers(&mut self) {
+        if let Some(safe) = self.0.first().filter(|first| first.guard().is_none()) {
+            let to_beat = safe.rank();
+            self.0.retain_mut(&mut |candidate| candidate.rank() >= to_beat);
+        }
     }
 }
 
 impl Field for Register {
     fn join(&mut self, upper: Self, beneath: Beneath) {
-        for mut candidate in upper.0 {
+        let upper_len = upper.0.len();
+        upper.0.consume(&mut |mut candidate| {
             if let Some((origin, _)) = &mut candidate.stamp {
-                let Some(admitted) = beneath.admit(*origin) else { continue };
+                let Some(admitted) = beneath.admit(*origin) else { return };
                 *origin = admitted;
             }
-            match self.0.binary_search_by_key(&candidate.guard(), Candidate::guard) {
+            match self.0.get_mut(&candidate.guard()) {
                 // Equal ranks are writes of one log, of which the upper is the later.
-                Ok(at) if candidate.rank() >= self.0[at].rank() => self.0[at] = candidate,
-                Ok(_) => {}
-                Err(at) => self.0.insert(at, candidate),
+                Some(old) if candidate.rank() >= old.rank() => *old = candidate,
+                Some(_) => {}
+                None => self.0.insert(candidate),
             }
-        }
-        if let Some(safe) = self.0.first().filter(|first| first.guard().is_none()) {
-            let to_beat = safe.rank();
-            self.0.retain(|candidate| candidate.rank() >= to_beat);
+        });
+        // Losers change no read. Where visiting every candidate would cost far more than the join
+        // did, they are left for `trim`.
+        if (2..=upper_len * NODE_CAPACITY).contains(&self.0.len()) {
+            self.drop_losers();
         }
     }
 
     fn trim(&mut self, tidemark: TideNo, bottom: bool) {
+        if self.0.len() > 1 {
+            self.drop_losers();
+        }
         // In any other layer the stamp is still needed to beat what lies beneath.
         if bottom
-            && let [winner] = &mut self.0[..]
+            && let InlineList::One(winner) = &mut self.0
             && winner.stamp.is_some_and(|(origin, _)| origin.is_settled(tidemark))
         {
             winner.stamp = None;
-            self.0.retain(|winner| winner.value.is_some());
+            self.0.retain_mut(&mut |winner| winner.value.is_some());
         }
     }
 
@@ -90,6 +116,7 @@ impl Field for Register {
     }
 
     fn heap_size(&self) -> usize {
-        self.0.iter().flat_map(|candidate| &candidate.value).map(|json| json.as_str().len()).sum()
+        let values = self.0.iter().flat_map(|candidate| &candidate.value);
+        self.0.heap_size() + values.map(|json| json.as_str().len()).sum::<usize>()
     }
 }

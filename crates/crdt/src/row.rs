@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::causality::{Beneath, Origin};
 use crate::counter::Counter;
-use crate::fields::Fields;
+use crate::fields::{Field, Fields};
 use crate::register::Register;
 use crate::set::Set;
 use crate::{Change, LogId, RowKey, RowValue, TideNo, Tombstone, Write};
@@ -51,28 +51,29 @@ impl Row {
         after: TideNo,
     ) {
         let origin = Origin { log, seen: Some(write.seen), tide };
-        let register = |value| Register::written(origin, write.timestamp, value);
-        let mut one = Self::default();
+        let beneath = Beneath { after, tombstone: self.tombstone };
+        let mut set_register = |field, value| {
+            let written = Register::written(origin, write.timestamp, value);
+            self.registers.update(field, |register| register.join(written, beneath));
+        };
         match change {
-            Change::Set { field, value } => {
-                one.registers = Fields::one(field, register(Some(value.clone())));
-            }
-            Change::Unset { field } => one.registers = Fields::one(field, register(None)),
+            Change::Set { field, value } => set_register(field, Some(value.clone())),
+            Change::Unset { field } => set_register(field, None),
             Change::Incr { field, by } => {
-                one.counters = Fields::one(field, Counter::of(origin.guard(), i128::from(*by)));
+                let increment = Counter::of(origin.guard(), i128::from(*by));
+                self.counters.update(field, |counter| counter.join(increment, beneath));
             }
             Change::Add { field, member } => {
-                one.sets = Fields::one(field, Set::added(member, origin))
+                self.sets.update(field, |set| set.add(member, Some(origin), beneath));
             }
             Change::Remove { field, member } => {
-                one.sets = Fields::one(field, Set::removed(member, origin.guard()));
+                self.sets.update(field, |set| set.remove(member, origin.guard(), beneath));
             }
             Change::Delete => {
-                one.tombstone =
-                    Some(Tombstone { tide, log, other_tide: 0, least_seen: write.seen });
+                let tombstone = Tombstone { tide, log, other_tide: 0, least_seen: write.seen };
+                self.join(Self { tombstone: Some(tombstone), ..Self::default() }, after);
             }
         }
-        self.join(one, after);
     }
 
     /// Forgets the metadata that no later write can need.

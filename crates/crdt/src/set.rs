@@ -1,91 +1,85 @@
 //! Observed-remove sets.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use serde::{Deserialize, Serialize};
-use smallvec::{SmallVec, smallvec};
 
-use crate::causality::{Beneath, Guard, Origin, sees};
+use crate::adds::{Add, Adds};
+use crate::causality::{Beneath, Guard};
 use crate::fields::Field;
+use crate::sorted::SortedList;
 use crate::{Text, TideNo};
 
-/// A layer's adds and removes. Joining costs in proportion to the upper layer, so one add to a
-/// huge set is cheap.
+/// A layer's adds and removes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Set {
     /// The adds that no remove in this layer has seen.
-    members: BTreeMap<Text, Adds>,
+    members: SortedList<(Text, Adds)>,
     /// Removes that have yet to meet the layers beneath.
-    removes: BTreeSet<(Text, Option<Guard>)>,
+    removes: SortedList<((Text, Option<Guard>), ())>,
 }
 
-/// The newest add for each log and guard, in order. `None` is one that every remove will see.
-type Adds = SmallVec<[Option<Origin>; 1]>;
-
 impl Set {
-    pub fn added(member: &Text, origin: Origin) -> Self {
-        Self { members: [(member.clone(), smallvec![Some(origin)])].into(), ..Self::default() }
-    }
-
-    pub fn removed(member: &Text, guard: Option<Guard>) -> Self {
-        Self { removes: [(member.clone(), guard)].into(), ..Self::default() }
-    }
-
-    pub fn bare(members: Vec<Text>) -> Self {
-        let members = members.into_iter().map(|member| (member, smallvec![None])).collect();
-        Self { members, ..Self::default() }
+    pub fn bare(mut members: Vec<Text>) -> Self {
+        members.sort_unstable();
+        members.dedup();
+        let members = members.into_iter().map(|member| (member, Adds::of(None))).collect();
+        Self { members: SortedList::from_sorted(members), ..Self::default() }
     }
 
     pub fn value(&self) -> Option<Vec<Text>> {
-        self.exists().then(|| self.members.keys().cloned().collect())
+        self.exists().then(|| self.members.iter().map(|(member, _)| member.clone()).collect())
     }
 
-    fn remove(&mut self, member: &Text, guard: Option<Guard>) {
-        let Some(adds) = self.members.get_mut(member) else { return };
-        adds.retain(|add| add.is_some_and(|add| !sees(guard, add.tide, add.log)));
-        if adds.is_empty() {
-            self.members.remove(member);
+    /// Puts one remove on top.
+    pub fn remove(&mut self, member: &Text, guard: Option<Guard>, beneath: Beneath) {
+        if let Some((_, adds)) = self.members.get_mut(member) {
+            adds.remove_seen_by(guard);
+            if adds.is_empty() {
+                self.members.remove(member);
+            }
+        }
+        // Under a delete, or under the bottom layer, there is nothing left to remove.
+        if beneath.after > 0 && beneath.tombstone.is_none() {
+            self.removes.insert(((member.clone(), beneath.fringe(guard)), ()));
         }
     }
 
-    fn add(&mut self, member: &Text, add: Option<Origin>) {
-        let adds = self.members.entry(member.clone()).or_default();
-        let identity = |add: &Option<Origin>| add.map(|add| (add.log, add.seen));
-        match adds.binary_search_by_key(&identity(&add), identity) {
-            Ok(at) => adds[at] = adds[at].max(add),
-            Err(at) => adds.insert(at, add),
+    /// Puts one add on top, unless a delete overrules it.
+    pub fn add(&mut self, member: &Text, add: Add, beneath: Beneath) {
+        let Some(add) = admit(add, beneath) else { return };
+        match self.members.get_mut(member) {
+            Some((_, adds)) => adds.insert(add),
+            None => self.members.insert((member.clone(), Adds::of(add))),
         }
     }
+}
+
+/// What `add` becomes in the joined layer, unless a delete overrules it.
+fn admit(add: Add, beneath: Beneath) -> Option<Add> {
+    add.map_or(Some(None), |origin| beneath.admit(origin).map(Some))
 }
 
 impl Field for Set {
     fn join(&mut self, upper: Self, beneath: Beneath) {
-        // Under a delete, or under the bottom layer, there is nothing left to remove.
-        let reaches_further = beneath.after > 0 && beneath.tombstone.is_none();
-        for (member, guard) in upper.removes {
-            self.remove(&member, guard);
-            if reaches_further {
-                self.removes.insert((member, beneath.fringe(guard)));
-            }
+        upper.removes.consume(&mut |((member, guard), ())| self.remove(&member, guard, beneath));
+        if !self.members.is_empty() {
+            return upper.members.consume(&mut |(member, adds)| {
+                adds.consume(&mut |add| self.add(&member, add, beneath));
+            });
         }
-        for (member, adds) in upper.members {
-            for add in adds {
-                match add.map(|origin| beneath.admit(origin)) {
-                    Some(None) => {}
-                    admitted => self.add(&member, admitted.flatten()),
-                }
-            }
-        }
+        // As for a row's fields, an empty list is replaced instead of being filled.
+        self.members = upper.members;
+        self.members.retain_mut(&mut |(_, adds)| {
+            let upper = std::mem::take(adds);
+            upper.consume(&mut |add| admit(add, beneath).into_iter().for_each(|a| adds.insert(a)));
+            !adds.is_empty()
+        });
     }
 
     fn trim(&mut self, tidemark: TideNo, _: bool) {
-        for adds in self.members.values_mut() {
-            for add in adds.iter_mut() {
-                add.take_if(|origin| origin.is_settled(tidemark));
-            }
-            adds.sort_unstable();
-            adds.dedup();
-        }
+        self.members.retain_mut(&mut |(_, adds)| {
+            adds.trim(tidemark);
+            true
+        });
     }
 
     fn is_empty(&self) -> bool {
@@ -97,13 +91,12 @@ impl Field for Set {
     }
 
     fn is_bare(&self) -> bool {
-        self.removes.is_empty() && self.members.values().flatten().all(Option::is_none)
+        self.removes.is_empty() && self.members.iter().all(|(_, adds)| adds.is_bare())
     }
 
     fn heap_size(&self) -> usize {
-        // A tree's nodes have room for 11 entries, and are about half full.
-        let nodes = (11 + 2 * self.members.len()) * size_of::<(Text, Adds)>();
-        let entry = |(member, adds): (&Text, &Adds)| member.len() + size_of_val(&adds[..]);
-        nodes + self.members.iter().map(entry).sum::<usize>()
+        let members = self.members.iter().map(|(member, adds)| member.len() + adds.heap_size());
+        let removes = self.removes.iter().map(|((member, _), ())| member.len());
+        self.members.heap_size() + self.removes.heap_size() + members.chain(removes).sum::<usize>()
     }
 }

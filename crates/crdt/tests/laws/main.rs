@@ -1,5 +1,6 @@
 //! The join's laws, and its agreement with an oracle that forgets nothing.
 
+mod cost;
 mod oracle;
 mod world;
 
