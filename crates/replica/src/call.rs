@@ -9,7 +9,7 @@ use tidemark_bucket::format::Header;
 use tidemark_crdt::{LogId, Position, Seq, TideNo, VersionVector};
 use tokio::time::Instant;
 
-use crate::Session;
+use crate::{Reservation, Session};
 
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(86_400);
 
@@ -50,7 +50,7 @@ impl Call {
 }
 
 /// The result of a read.
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub struct Answer<T> {
     /// What was read.
     pub value: T,
@@ -64,12 +64,15 @@ pub struct Answer<T> {
     pub session: Session,
     /// Whether the read had to wait for the bucket: for rows, or for tides that it needed.
     pub cold: bool,
+    /// Its part of the memory for answers in progress. To keep a large `value` for long, move that
+    /// out and drop the rest.
+    pub memory: Reservation,
 }
 
 impl<T> Answer<T> {
     pub(crate) fn map<U>(self, with: impl FnOnce(T) -> U) -> Answer<U> {
-        let Self { value, version, stale, age, session, cold } = self;
-        Answer { value: with(value), version, stale, age, session, cold }
+        let Self { value, version, stale, age, session, cold, memory } = self;
+        Answer { value: with(value), version, stale, age, session, cold, memory }
     }
 }
 

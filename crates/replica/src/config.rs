@@ -43,6 +43,8 @@ pub struct Config {
     pub hold: Hold,
     /// Bytes of memory for all its caches together.
     pub memory: u64,
+    /// Bytes of memory for answers in progress, in addition to the caches.
+    pub answer_memory: u64,
     /// Bytes of disk that it may use.
     pub disk: u64,
     /// The least time between two segments, if not the default. Shorter is quicker and dearer.
@@ -60,6 +62,7 @@ impl Default for Config {
             region: "local".into(),
             hold: Hold::Auto,
             memory: 256 << 20,
+            answer_memory: 64 << 20,
             disk: 20 << 30,
             push_gap: None,
             tide_gap: None,

@@ -15,8 +15,8 @@ pub enum Error {
     /// `if_exists` named a row that is not there.
     #[error("the row {0:?} does not exist; leave out `if_exists` to create it")]
     NoSuchRow(RowKey),
-    /// Too many writes are waiting.
-    #[error("this replica has too many writes in hand; retry shortly, or use another")]
+    /// Too many writes are waiting, or the memory for answers is used up.
+    #[error("this replica has too much work in progress; retry shortly, or use another")]
     Overloaded,
     /// The replica is cut off.
     #[error("this replica cannot reach the bucket; use another, or retry later")]

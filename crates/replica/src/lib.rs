@@ -17,6 +17,7 @@
 //! - `layers` has the snapshot and the tides, and the caches in front of them.
 //! - `keep` moves on to newer snapshots, and maintains the copy on disk of `--hold all`.
 //! - `watch` turns tides into a stream of changed rows.
+//! - `memory` bounds what reads and watches hold while they are answered.
 //!
 //! Every replica also stands by to gather, in case no compactor is alive.
 
@@ -26,6 +27,7 @@ mod error;
 mod health;
 mod keep;
 mod layers;
+mod memory;
 mod pull;
 mod read;
 mod session;
@@ -47,6 +49,7 @@ use tidemark_compactor::gather::{self, Gathering};
 pub use self::call::{Answer, Call, Pull, Version};
 pub use self::config::{Config, Hold};
 pub use self::error::{Error, Outcome, WriteError};
+pub use self::memory::{AnswerBudget, Reservation};
 pub use self::read::{Digest, Page, Scan};
 pub use self::session::Session;
 use self::state::Shared;
@@ -126,6 +129,11 @@ impl Replica {
     /// Whether it is caught up and taking writes.
     pub fn is_ready(&self) -> bool {
         self.shared.may_write(&mut self.shared.lock(), tokio::time::Instant::now()).is_ok()
+    }
+
+    /// The memory that answers in progress share.
+    pub fn answer_budget(&self) -> &AnswerBudget {
+        &self.shared.answers
     }
 
     /// Waits until it is caught up and taking writes.

@@ -14,7 +14,7 @@ use crate::config::Budget;
 use crate::health::Health;
 use crate::layers::{Barrens, Caches, Layers, RowCache, Snapshot};
 use crate::write::OwnLog;
-use crate::{Call, Config, Error, Session, Version};
+use crate::{AnswerBudget, Call, Config, Error, Session, Version};
 
 /// A digest reads every row, so only this many run at once.
 const DIGESTS: usize = 2;
@@ -26,6 +26,7 @@ pub(crate) struct Shared {
     pub database: Nonce,
     pub settings: Settings,
     pub caches: Arc<Caches>,
+    pub answers: Arc<AnswerBudget>,
     state: Mutex<State>,
     changed: Notify,
     /// There is something for the next segment.
@@ -60,6 +61,7 @@ impl Shared {
         let budget = Budget::of(config.memory);
         let caches = Arc::new(Caches::new(bucket.clone(), disk, &config, budget));
         Self {
+            answers: AnswerBudget::new(config.answer_memory),
             bucket,
             config,
             budget,

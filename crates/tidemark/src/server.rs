@@ -53,10 +53,10 @@ pub struct ServerFlags {
     #[arg(default_value_t = 8192, value_parser = RangedU64ValueParser::<usize>::new().range(1..))]
     max_requests: usize,
 
-    /// The most bytes of large requests and answers to hold at once; more are told 429
+    /// The most memory for answers in progress, and again for request bodies; more are told 429
     #[arg(long, env = "TIDEMARK_MAX_BYTES", value_name = "SIZE", help_heading = "Limits")]
     #[arg(default_value = "64MiB", value_parser = flags::size)]
-    max_bytes: u64,
+    pub max_bytes: u64,
 }
 
 impl ServerFlags {

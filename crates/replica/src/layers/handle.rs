@@ -14,9 +14,12 @@ use tidemark_bucket::{Error, Result};
 use tidemark_crdt::{Row, RowKey};
 
 use super::Caches;
+use crate::memory::charge_or_stop;
 
 /// A read of more blocks than this is sweeping through, and would only flush the caches.
 const LONGEST_CACHED: usize = 16;
+/// Readers reserve memory for blocks of the usual size. They are charged for bytes beyond this.
+const USUAL_BLOCK_MEMORY: usize = 64 << 10;
 
 /// Which of a table's aids to keep in memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -157,15 +160,43 @@ impl Handle {
         for (at, key) in wanted {
             by_block.entry(index.find(key.as_bytes())).or_default().push((at, key));
         }
-        let fetches: Vec<_> =
-            by_block.keys().map(|&block| self.blocks(index, block..block + 1)).collect();
-        let mut rows = Vec::new();
-        for (blocks, wanted) in try_join_all(fetches).await?.iter().zip(by_block.values()) {
-            for &(at, key) in wanted {
+        // Each block is dropped as soon as its rows are decoded.
+        let fetch = |(block, wanted): (usize, Vec<(usize, _)>)| async move {
+            let blocks = self.blocks(index, block..block + 1).await?;
+            let mut rows = Vec::new();
+            for (at, key) in wanted {
                 rows.extend(self.row_in(&blocks[0], key)?.map(|row| (at, row)));
             }
+            drop(blocks);
+            charge_or_stop(rows.iter().map(|(_, row)| row.memory()).sum()).await;
+            Ok::<_, Error>(rows)
+        };
+        let fetches: Vec<_> = by_block.into_iter().map(fetch).collect();
+        Ok(try_join_all(fetches).await?.into_iter().flatten().collect())
+    }
+
+    async fn load_blocks(&self, index: &Index, blocks: Range<usize>) -> Result<Vec<Arc<Block>>> {
+        let resident = self.held.lock().resident.clone();
+        if let Some(rows) = resident {
+            return blocks.map(|number| self.resident_block(&rows, number)).collect();
         }
-        Ok(rows)
+        let mut found = self.cached_blocks(index, blocks.clone()).await;
+        let rest = blocks.start + found.len()..blocks.end;
+        if rest.is_empty() {
+            return Ok(found);
+        }
+        let range = self.table.blocks_range(index, rest.clone());
+        let decode =
+            |bytes: Bytes| Ok((self.table.decode_blocks(index, rest.clone(), &bytes)?, bytes));
+        let (fetched, bytes) =
+            self.caches.fetch(&self.table, self.on_disk, range.clone(), decode).await?;
+        for (number, block) in rest.zip(&fetched).filter(|_| blocks.len() <= LONGEST_CACHED) {
+            let at = self.table.blocks_range(index, number..number + 1);
+            let stored = &bytes[(at.start - range.start) as usize..(at.end - range.start) as usize];
+            self.caches.offer((self.table.key, number), block, (!self.on_disk).then_some(stored));
+        }
+        found.extend(fetched);
+        Ok(found)
     }
 
     /// The first of `blocks` that the caches have, up to one that they do not.
@@ -203,27 +234,16 @@ impl Source for Handle {
         }
     }
 
+    /// Large blocks are charged by their stored size before they are fetched, and for the rest
+    /// once they are decompressed.
     async fn blocks(&self, index: &Index, blocks: Range<usize>) -> Result<Vec<Arc<Block>>> {
-        let resident = self.held.lock().resident.clone();
-        if let Some(rows) = resident {
-            return blocks.map(|number| self.resident_block(&rows, number)).collect();
-        }
-        let mut found = self.cached_blocks(index, blocks.clone()).await;
-        let rest = blocks.start + found.len()..blocks.end;
-        if rest.is_empty() {
-            return Ok(found);
-        }
-        let range = self.table.blocks_range(index, rest.clone());
-        let decode =
-            |bytes: Bytes| Ok((self.table.decode_blocks(index, rest.clone(), &bytes)?, bytes));
-        let (fetched, bytes) =
-            self.caches.fetch(&self.table, self.on_disk, range.clone(), decode).await?;
-        for (number, block) in rest.zip(&fetched).filter(|_| blocks.len() <= LONGEST_CACHED) {
-            let at = self.table.blocks_range(index, number..number + 1);
-            let stored = &bytes[(at.start - range.start) as usize..(at.end - range.start) as usize];
-            self.caches.offer((self.table.key, number), block, (!self.on_disk).then_some(stored));
-        }
-        found.extend(fetched);
-        Ok(found)
+        let (usual, range) =
+            (blocks.len() * USUAL_BLOCK_MEMORY, self.table.blocks_range(index, blocks.clone()));
+        let stored = (range.end - range.start) as usize;
+        charge_or_stop(stored.saturating_sub(usual)).await;
+        let blocks = self.load_blocks(index, blocks).await?;
+        let decompressed: usize = blocks.iter().map(|block| block.memory()).sum();
+        charge_or_stop(decompressed.saturating_sub(stored.max(usual))).await;
+        Ok(blocks)
     }
 }

@@ -20,6 +20,7 @@ pub(crate) use self::scan::wade_for_ever;
 pub use self::scan::{Digest, Page, Scan};
 use crate::health::RECENT;
 use crate::layers::{View, noting_fetches};
+use crate::memory::{Demand, Priority, charge};
 use crate::state::{Shared, State};
 use crate::write::OwnOp;
 use crate::{Answer, Call, Error, Replica, Session};
@@ -28,6 +29,16 @@ use crate::{Answer, Call, Error, Replica, Session};
 const PATIENCE_WHEN_CUT_OFF: Duration = Duration::from_millis(500);
 /// After a file was swept from under a read, it tries again this often until a newer snapshot is in.
 const RETRY_EVERY: Duration = Duration::from_millis(250);
+
+/// About the memory that an ordinary row takes as a [`RowValue`], apart from its text.
+const ROW_OVERHEAD: usize = 1536;
+/// What [`row_memory`] gives for an ordinary row.
+pub(crate) const TYPICAL_ROW_MEMORY: usize = 2560;
+/// About the memory that the lookup of one key takes while it waits for its blocks.
+const LOOKUP_MEMORY: usize = 1024;
+/// A cold row is charged as a block, as a row, as a value and as JSON. A batch that has been
+/// charged more than this is therefore certain to be too large, and fetches no further row.
+const MAX_BATCH_MEMORY: usize = 5 * limits::ANSWER;
 
 /// Some of a read's rows, as they were at the end of `tide`.
 struct InHand {
@@ -45,23 +56,20 @@ impl Replica {
         if keys.len() > limits::ROWS {
             return Err(Error::Invalid(format!("a read takes up to {} rows", limits::ROWS)));
         }
-        let (shared, deadline) = (&*self.shared, call.deadline());
-        let (asked, keys) = (keys, &*sorted_once_each(keys));
-        let attempt = || {
-            shared.with_rows(keys, deadline, |state, mut rows| {
-                if let Some(own) = &state.own {
-                    let overlaid =
-                        |(row, key)| OwnOp::apply_all(row, own.shown_ops(key), state.header.tide);
-                    rows = rows.into_iter().zip(keys).map(overlaid).collect();
-                }
-                shared.answer(state, call, rows)
-            })
-        };
-        let answer = shared.read_when_fresh(call, deadline, attempt).await?;
-        let value = |key| answer.value[keys.partition_point(|other| other < key)].value(key);
-        let values = one_answer(asked.iter().map(value))?;
-        Ok(answer.map(|_| values))
+        let demand = batch_demand(keys.len(), MAX_BATCH_MEMORY, Priority::Request);
+        self.shared.read_rows(keys, call, demand).await
     }
+}
+
+/// The memory that a read of `rows` rows asks for. `max` does not apply to a read of one row.
+pub(crate) fn batch_demand(rows: usize, max: usize, priority: Priority) -> Demand {
+    let max = if rows > 1 { max } else { usize::MAX };
+    Demand { buffers: rows * LOOKUP_MEMORY, expected: rows * TYPICAL_ROW_MEMORY, max, priority }
+}
+
+/// About the memory that `row` takes in an answer: once as a value, and once more as JSON.
+pub(crate) fn row_memory(row: &RowValue) -> usize {
+    ROW_OVERHEAD + 2 * (row.key.len() + row.size())
 }
 
 /// A row that is named many times is still fetched and joined only once.
@@ -87,26 +95,64 @@ fn one_answer(
         if size > limits::ANSWER {
             return Err(Error::TooLarge);
         }
+        if !charge(row.as_ref().map_or(0, row_memory)) {
+            return Err(Error::Overloaded);
+        }
         answer.push(row);
     }
     Ok(answer)
 }
 
 impl Shared {
+    /// The rows `asked`, all at one version.
+    pub(crate) async fn read_rows(
+        &self,
+        asked: &[RowKey],
+        call: &Call,
+        demand: Demand,
+    ) -> Result<Answer<Vec<Option<RowValue>>>, Error> {
+        let (keys, deadline) = (&*sorted_once_each(asked), call.deadline());
+        let attempt = || async {
+            let answer = self.with_rows(keys, deadline, |state, mut rows| {
+                if let Some(own) = &state.own {
+                    let overlaid =
+                        |(row, key)| OwnOp::apply_all(row, own.shown_ops(key), state.header.tide);
+                    rows = rows.into_iter().zip(keys).map(overlaid).collect();
+                }
+                self.answer(state, call, rows)
+            });
+            let Some(answer) = answer.await? else { return Ok(None) };
+            let value = |key| answer.value[keys.partition_point(|other| other < key)].value(key);
+            let values = one_answer(asked.iter().map(value))?;
+            Ok(Some(answer.map(|_| values)))
+        };
+        self.read_when_fresh(call, deadline, Some(demand), attempt).await
+    }
+
     /// Runs `attempt` once the replica is new enough for `call`, and again if it gives no answer.
+    ///
+    /// With a `demand`, it runs within the memory for answers. That is reserved only after the
+    /// wait, so a call whose session is far ahead holds none.
     async fn read_when_fresh<T, F: Future<Output = Result<Option<Answer<T>>, Error>>>(
         &self,
         call: &Call,
         deadline: Instant,
+        demand: Option<Demand>,
         attempt: impl Fn() -> F,
     ) -> Result<Answer<T>, Error> {
         let mut cold = false;
         loop {
             cold |= self.freshen(call, deadline).await?;
-            let (answer, fetched) = noting_fetches(attempt()).await;
+            let (result, fetched) = noting_fetches(async {
+                match demand {
+                    Some(demand) => self.answers.run(demand, deadline, &attempt).await,
+                    None => Ok((Box::pin(attempt()).await?, self.answers.empty(Priority::Request))),
+                }
+            })
+            .await;
             cold |= fetched;
-            if let Some(answer) = answer? {
-                return Ok(Answer { cold, ..answer });
+            if let (Some(answer), memory) = result? {
+                return Ok(Answer { cold, memory, ..answer });
             }
         }
     }
@@ -116,7 +162,8 @@ impl Shared {
     fn answer<T>(&self, state: &State, call: &Call, value: T) -> Option<Answer<T>> {
         let (version, age) = (state.version(), state.health.age()?);
         let session = Session { database: self.database, tide: version.tide(), plus: version.plus };
-        let answer = Answer { value, version, stale: age > RECENT, age, session, cold: false };
+        let (stale, memory) = (age > RECENT, self.answers.empty(Priority::Request));
+        let answer = Answer { value, version, stale, age, session, cold: false, memory };
         state.has_reached(call.session).then_some(answer)
     }
 

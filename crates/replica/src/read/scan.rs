@@ -11,7 +11,9 @@ use tidemark_crdt::{Row, RowKey, RowValue, Text, TideNo, limits};
 use tokio::time::{Instant, timeout_at};
 use xxhash_rust::xxh3::Xxh3;
 
+use super::{TYPICAL_ROW_MEMORY, row_memory};
 use crate::layers::{Barrens, View};
+use crate::memory::{Demand, Priority, charge};
 use crate::state::Shared;
 use crate::write::OwnOp;
 use crate::{Answer, Call, Error, Replica};
@@ -25,6 +27,10 @@ const LONGEST_WADE: Duration = Duration::from_secs(60);
 const FAR_AHEAD: Readahead = Readahead { first: 32, most: 96, depth: 4 };
 /// About how many rows a block holds, for sizing a scan's first request.
 const ROWS_PER_BLOCK: usize = 100;
+/// About the memory that each block of readahead takes: one block in each of a few layers.
+const READAHEAD_MEMORY: usize = 128 << 10;
+/// About the memory that a digest takes. It keeps no rows, so that does not grow.
+const DIGEST_MEMORY: usize = FAR_AHEAD.most * READAHEAD_MEMORY;
 
 /// Asks for one page of a table.
 #[derive(Clone, Debug)]
@@ -70,13 +76,22 @@ impl Replica {
             if page.rows.len() == scan.limit || *size > limits::ANSWER {
                 page.next = page.rows.last().map(|last| last.key.clone());
             } else {
+                if !charge(row_memory(&row)) {
+                    return false;
+                }
                 *size += row.size();
                 page.rows.push(row);
             }
             page.next.is_none()
         };
         let empty = || (Page { rows: Vec::new(), next: None }, 0);
-        let answer = self.shared.walk(&keys, readahead, call, call.deadline(), empty, collect);
+        let demand = Some(Demand {
+            buffers: readahead.first * READAHEAD_MEMORY,
+            expected: scan.limit * TYPICAL_ROW_MEMORY,
+            max: usize::MAX,
+            priority: Priority::Request,
+        });
+        let answer = self.shared.walk(&keys, readahead, demand, call, empty, collect);
         Ok(answer.await?.map(|(page, _)| page))
     }
 
@@ -86,6 +101,9 @@ impl Replica {
         let _turn = timeout_at(deadline, self.shared.digests.acquire())
             .await
             .map_err(|_| Error::Timeout)?;
+        let _memory =
+            self.shared.answers.reserve(DIGEST_MEMORY, Priority::Request, deadline).await?;
+        let call = &Call { timeout: deadline - Instant::now(), ..*call };
         let absorb = |(hasher, rows): &mut (Box<Xxh3>, u64), row| {
             hasher
                 .update(&postcard::to_stdvec::<RowValue>(&row).expect("a vector takes any bytes"));
@@ -93,8 +111,7 @@ impl Replica {
             true
         };
         let start = || (Box::new(Xxh3::new()), 0);
-        let answer =
-            self.shared.walk(&KeyRange::ALL, FAR_AHEAD, call, deadline, start, absorb).await?;
+        let answer = self.shared.walk(&KeyRange::ALL, FAR_AHEAD, None, call, start, absorb).await?;
         Ok(answer
             .map(|(hasher, rows)| Digest { digest: format!("{:032x}", hasher.digest128()), rows }))
     }
@@ -106,9 +123,9 @@ impl Replica {
 pub(crate) async fn wade_for_ever(shared: Arc<Shared>) {
     loop {
         let keys = shared.wait(|state| state.wading.clone()).await;
-        let (call, deadline) = (Call::default(), Instant::now() + LONGEST_WADE);
+        let call = Call { timeout: LONGEST_WADE, ..Call::default() };
         // If it fails, the scans go on by themselves and meet the error.
-        shared.walk(&keys, FAR_AHEAD, &call, deadline, || (), |(), _| false).await.ok();
+        shared.walk(&keys, FAR_AHEAD, None, &call, || (), |(), _| false).await.ok();
         shared.lock().wading = None;
         shared.announce();
     }
@@ -122,11 +139,12 @@ impl Shared {
         &self,
         keys: &KeyRange,
         readahead: Readahead,
+        demand: Option<Demand>,
         call: &Call,
-        deadline: Instant,
         start: impl Fn() -> T,
         visit: impl Fn(&mut T, RowValue) -> bool,
     ) -> Result<Answer<T>, Error> {
+        let deadline = call.deadline();
         // A walk that reads far ahead is as quick as the wader, or is the wader.
         let may_wait = AtomicBool::new(readahead.most < FAR_AHEAD.most);
         let attempt = || async {
@@ -160,7 +178,7 @@ impl Shared {
                 view = layers.view();
             }
         };
-        self.read_when_fresh(call, deadline, attempt).await
+        self.read_when_fresh(call, deadline, demand, attempt).await
     }
 }
 

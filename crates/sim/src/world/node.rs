@@ -282,6 +282,7 @@ impl Machine {
         };
         let (region, push_gap) = (format!("{region:?}"), cluster.push_gap);
         let config = tidemark_replica::Config {
+            answer_memory: 1 << 20,
             name,
             region,
             hold,

@@ -65,7 +65,7 @@ impl<'a> Input<'a> {
         params: &Params<'_>,
     ) -> Result<(T, Share), Problem> {
         let deadline = self.arrived + params.timeout.min(BODY_PATIENCE);
-        let mut share = self.bytes.charge(0);
+        let mut share = self.bytes.empty();
         let bytes = read_body(self.body, limit, deadline, &mut share).await?;
         *self.body_read = true;
         match serde_json::from_slice(&bytes) {

@@ -48,6 +48,9 @@ pub fn set_gauges(node: Option<&Node>, limits: &Limits) {
     gauge!("tidemark_http_connections").set(limits.connections.used() as f64);
     gauge!("tidemark_http_requests_in_flight").set(limits.requests.used() as f64);
     gauge!("tidemark_http_bytes_in_flight").set(limits.bytes.used() as f64);
+    if let Some(Node::Replica(replica)) = node {
+        gauge!("tidemark_answer_bytes").set(replica.answer_budget().used() as f64);
+    }
     let ready = node.is_some_and(|node| super::health::readyz(node).is_ok());
     gauge!("tidemark_ready").set(f64::from(ready));
 }

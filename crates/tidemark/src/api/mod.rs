@@ -51,7 +51,7 @@ pub enum Node {
 pub struct Limits {
     pub connections: Budget,
     pub requests: Budget,
-    /// Large bodies: of requests, and of answers that their clients have yet to read.
+    /// Large bodies of requests. The replica has its own budget for answers.
     pub bytes: Budget,
 }
 
@@ -107,13 +107,8 @@ impl Api {
         }
         route.check_method(&input.head.method)?;
         // A server that is overloaded must still be able to say that it is alive, and how busy.
-        let place = if route.role.is_some() { Some(self.admit(input.peer)?) } else { None };
-        let mut response = self.dispatch(route, input).await?;
-        // The answer to a write is never large, so a saved write is never told 429.
-        if place.is_some() && !response.body_mut().fits_in(&self.limits.bytes) {
-            return Err(Problem::too_many("bytes are in flight"));
-        }
-        Ok(response)
+        let _place = if route.role.is_some() { Some(self.admit(input.peer)?) } else { None };
+        self.dispatch(route, input).await
     }
 
     async fn dispatch(&self, route: Route<'_>, mut input: Input<'_>) -> Result<Response, Problem> {
@@ -178,6 +173,10 @@ impl Site for Api {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         response
+    }
+
+    fn is_short_of_memory(&self) -> bool {
+        matches!(self.node.get(), Some(Node::Replica(replica)) if replica.answer_budget().is_exhausted())
     }
 }
 

@@ -3,7 +3,7 @@
 use http::{HeaderName, HeaderValue};
 use serde::{Deserialize, Serialize, Serializer};
 use tidemark_crdt::{RowKey, RowValue, Text, limits};
-use tidemark_replica::{Answer, Replica, Scan, Session, Version};
+use tidemark_replica::{Answer, Error, Replica, Scan, Session, Version};
 use utoipa::ToSchema;
 
 use super::input::{Input, Object};
@@ -42,22 +42,27 @@ impl Serialize for Spelt<'_> {
     }
 }
 
-/// Answers with what `shape` makes of the value and the facts.
-fn reply<'a, T, Shaped: Serialize>(
-    answer: &'a Answer<T>,
+/// Answers with the JSON that `encode` makes of the value and the facts. That takes over the
+/// answer's memory reservation, until the client has read it.
+fn reply<T>(
+    mut answer: Answer<T>,
     vector: Vector,
-    shape: impl FnOnce(&'a T, ReadFacts<'a>) -> Shaped,
-) -> Response {
+    encode: impl FnOnce(&T, ReadFacts) -> Response,
+) -> Result<Response, Problem> {
     let facts = ReadFacts {
         version: Spelt(&answer.version, vector),
         stale: answer.stale,
         age_ms: answer.age.as_millis() as u64,
         session: &answer.session,
     };
-    let mut response = json(&shape(&answer.value, facts));
+    let mut response = encode(&answer.value, facts);
+    if !answer.memory.resize(response.body().whole_length()) {
+        return Err(Error::Overloaded.into());
+    }
+    response.body_mut().hold(answer.memory);
     let cache = if answer.cold { "miss" } else { "hit" };
     response.headers_mut().insert(CACHE, HeaderValue::from_static(cache));
-    response
+    Ok(response)
 }
 
 /// One row.
@@ -86,7 +91,7 @@ pub async fn get(
 ) -> Result<Response, Problem> {
     let params = input.params()?;
     let answer = replica.read(&[route.row()?], &input.call(&params)?).await?;
-    Ok(reply(&answer, params.vector, |rows, facts| RowAnswer { row: &rows[0], facts }))
+    reply(answer, params.vector, |rows, facts| json(&RowAnswer { row: &rows[0], facts }))
 }
 
 /// The rows to read.
@@ -129,7 +134,7 @@ pub async fn read(replica: &Replica, input: &mut Input<'_>) -> Result<Response, 
     let params = input.params()?;
     let (request, _bytes) = input.json::<ReadRequest>(LONGEST_READ, &params).await?;
     let answer = replica.read(&keys(request)?, &input.call(&params)?).await?;
-    Ok(reply(&answer, params.vector, |rows, facts| RowsAnswer { rows, facts }))
+    reply(answer, params.vector, |rows, facts| json(&RowsAnswer { rows, facts }))
 }
 
 fn keys(ReadRequest { rows }: ReadRequest) -> Result<Vec<RowKey>, Problem> {
@@ -181,11 +186,9 @@ pub async fn scan(
         limit: params.limit,
     };
     let answer = replica.scan(&scan, &input.call(&params)?).await?;
-    Ok(reply(&answer, params.vector, |page, facts| PageAnswer {
-        rows: &page.rows,
-        next: &page.next,
-        facts,
-    }))
+    reply(answer, params.vector, |page, facts| {
+        json(&PageAnswer { rows: &page.rows, next: &page.next, facts })
+    })
 }
 
 /// A fingerprint of the database.
@@ -213,9 +216,7 @@ struct DigestAnswer<'a> {
 pub async fn digest(replica: &Replica, input: &Input<'_>) -> Result<Response, Problem> {
     let params = input.params()?;
     let answer = replica.digest(&input.call(&params)?).await?;
-    Ok(reply(&answer, params.vector, |all, facts| DigestAnswer {
-        digest: &all.digest,
-        rows: all.rows,
-        facts,
-    }))
+    reply(answer, params.vector, |all, facts| {
+        json(&DigestAnswer { digest: &all.digest, rows: all.rows, facts })
+    })
 }

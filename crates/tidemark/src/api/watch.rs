@@ -5,8 +5,7 @@
 
 use std::io::Write;
 
-use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::stream;
 use http::header::CACHE_CONTROL;
 use http::{HeaderName, HeaderValue};
 use serde::Serialize;
@@ -19,12 +18,9 @@ use super::params::Vector;
 use super::read::Spelt;
 use super::route::Route;
 use super::schema;
-use crate::http::{Body, Problem, Response, respond};
+use crate::http::{Body, Problem, Response, guarded, respond};
 
 const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
-
-/// A tide brings many changes at once, and they may as well share a packet.
-const EVENTS_PER_CHUNK: usize = 32;
 
 /// The `data` of a `change` event.
 #[derive(Serialize, ToSchema)]
@@ -43,7 +39,8 @@ pub struct Change<'a> {
 /// Server-sent events, starting now. A `change` event has a `Change` as its data; quick changes to
 /// one row may come as one. To resume, on any replica, send the last `id` as `Last-Event-ID`. An
 /// `id` may also come with no event, to move that place on. A `reset` event means that changes
-/// were missed: read the rows again.
+/// were missed: read the rows again. A stream that cannot stay current ends: resume it on another
+/// replica.
 #[utoipa::path(
     get,
     path = "/v1/tables/{table}/watch",
@@ -54,7 +51,7 @@ pub struct Change<'a> {
         schema::SessionHeader, schema::Freshness, schema::Timeout,
     ),
     responses(
-        (status = 200, description = "Events, without end", body = String, content_type = "text/event-stream"),
+        (status = 200, description = "Events", body = String, content_type = "text/event-stream"),
         schema::Failures,
     ),
 )]
@@ -77,13 +74,16 @@ pub async fn watch(
 }
 
 fn events(watch: Watch, vector: Vector) -> Body {
-    let events = stream::unfold(watch, |mut watch| async { Some((watch.next().await?, watch)) });
-    Body::stream(events.ready_chunks(EVENTS_PER_CHUNK).map(move |events| {
+    Body::stream(stream::unfold(watch, move |mut watch| async move {
+        let (events, mut memory) = watch.next_batch().await?;
         let mut text = Vec::new();
-        for event in &events {
-            encode(event, vector, &mut text).expect("writing to memory cannot fail");
+        for event in events {
+            encode(&event, vector, &mut text).expect("writing to memory cannot fail");
         }
-        Bytes::from(text)
+        // If the text is larger than was reserved for it, and there is no room, it is sent anyway.
+        // The connection asks for no more events until then.
+        let _ = memory.resize(text.len());
+        Some((guarded(text.into(), memory), watch))
     }))
 }
 

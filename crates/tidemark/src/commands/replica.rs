@@ -66,8 +66,18 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Result<()> {
         let Self { name, region, hold, memory, disk, push_gap, tide_gap, .. } = self;
-        let config =
-            Config { name, region, hold, memory, disk, push_gap, tide_gap, ..Config::default() };
+        let answer_memory = self.server.max_bytes;
+        let config = Config {
+            name,
+            region,
+            hold,
+            memory,
+            answer_memory,
+            disk,
+            push_gap,
+            tide_gap,
+            ..Config::default()
+        };
         let url = &self.bucket.url;
         let open = async {
             let replica = Replica::open(url, &self.data, config).await;

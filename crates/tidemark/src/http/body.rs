@@ -14,9 +14,9 @@ use serde::Serialize;
 use tokio::time::{Instant, timeout_at};
 
 use super::wire::Turn;
-use super::{Budget, Code, Problem, Response, Share};
+use super::{Code, Problem, Response, Share};
 
-/// Bodies this small are bounded by the number of requests alone, so that a few clients with large
+/// Request bodies this small are bounded by the number of requests alone, so that a few clients with large
 /// ones cannot shut everybody else out.
 const SMALL: usize = 16 << 10;
 
@@ -53,32 +53,33 @@ impl Body {
         Self { content: Content::Stream(chunks.boxed()), turn: None }
     }
 
-    /// Counts a large body against `budget` until its last byte has left the process. It may be the
-    /// one that overdraws the budget, so that no answer is too large ever to be sent.
-    #[must_use = "a body that does not fit should be dropped"]
-    pub fn fits_in(&mut self, budget: &Budget) -> bool {
-        if let Content::Whole(Some(bytes)) = &mut self.content
-            && bytes.len() > SMALL
-        {
-            if budget.is_overdrawn() {
-                return false;
-            }
-            let _share = budget.charge(bytes.len());
-            *bytes = Bytes::from_owner(Charged { bytes: bytes.clone(), _share });
+    /// The length of a body that is not a stream.
+    pub fn whole_length(&self) -> usize {
+        self.size_hint().lower() as usize
+    }
+
+    /// Keeps `guard` until the last byte of this body has left the process.
+    pub fn hold(&mut self, guard: impl Send + 'static) {
+        if let Content::Whole(Some(bytes)) = &mut self.content {
+            *bytes = guarded(bytes.clone(), guard);
         }
-        true
     }
 }
 
-struct Charged {
-    bytes: Bytes,
-    _share: Share,
-}
-
-impl AsRef<[u8]> for Charged {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
+/// The same bytes. `guard` is dropped with the last of them.
+pub fn guarded(bytes: Bytes, guard: impl Send + 'static) -> Bytes {
+    struct Guarded<G> {
+        bytes: Bytes,
+        _guard: G,
     }
+
+    impl<G> AsRef<[u8]> for Guarded<G> {
+        fn as_ref(&self) -> &[u8] {
+            &self.bytes
+        }
+    }
+
+    Bytes::from_owner(Guarded { bytes, _guard: guard })
 }
 
 impl<T: Into<Bytes>> From<T> for Body {

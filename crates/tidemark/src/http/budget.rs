@@ -30,21 +30,15 @@ impl Budget {
         self.used.load(Relaxed)
     }
 
-    /// Whether more is taken than there is.
-    pub fn is_overdrawn(&self) -> bool {
-        self.used() > self.limit
-    }
-
     /// Takes `amount`, if that much is left.
     pub fn take(&self, amount: usize) -> Option<Share> {
-        let mut share = self.charge(0);
+        let mut share = self.empty();
         share.grow(amount).then_some(share)
     }
 
-    /// Takes `amount` even if it is not there, to account for what has been spent already.
-    pub fn charge(&self, amount: usize) -> Share {
-        self.used.fetch_add(amount, Relaxed);
-        Share { budget: self.clone(), amount }
+    /// A share of nothing, which can grow.
+    pub fn empty(&self) -> Share {
+        Share { budget: self.clone(), amount: 0 }
     }
 }
 
@@ -78,11 +72,7 @@ mod tests {
         let mut share = budget.take(6).unwrap();
         assert!(budget.take(5).is_none());
         assert!(share.grow(4) && !share.grow(1));
-        assert!(!budget.is_overdrawn());
-
-        let spent = budget.charge(3);
-        assert!(budget.is_overdrawn());
-        drop((share, spent));
+        drop(share);
         assert_eq!(budget.used(), 0);
     }
 }

@@ -67,7 +67,8 @@ async fn converse<S: AsyncRead + AsyncWrite + Unpin>(mut stream: S, peer: &Peer,
             Ok::<_, Infallible>(response)
         }
     });
-    let wire = TokioIo::new(Wire::new(&mut stream, conversation.clone()));
+    let is_short_of_memory = || site.is_short_of_memory();
+    let wire = TokioIo::new(Wire::new(&mut stream, conversation.clone(), &is_short_of_memory));
     let ending = http1::Builder::new().max_buf_size(BUFFER).serve_connection(wire, service).await;
 
     let complaint = ending.err().and_then(|error| complaint(&error, &conversation));

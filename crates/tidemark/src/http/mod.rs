@@ -23,7 +23,7 @@ mod wire;
 
 use hyper::body::Incoming;
 
-pub use body::{Body, json, read_body, respond};
+pub use body::{Body, guarded, json, read_body, respond};
 pub use budget::{Budget, Share};
 pub use connection::Peer;
 pub use listener::Listener;
@@ -40,4 +40,8 @@ pub type Response = http::Response<Body>;
 pub trait Site: Send + Sync + 'static {
     /// Answers one request. The future is dropped if the client hangs up.
     fn answer(&self, request: Request, peer: &Peer) -> impl Future<Output = Response> + Send;
+
+    /// Whether requests are failing for lack of memory. Clients that are slow to read their answers
+    /// are then disconnected sooner.
+    fn is_short_of_memory(&self) -> bool;
 }

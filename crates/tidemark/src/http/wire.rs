@@ -26,6 +26,10 @@ pub const HEAD_PATIENCE: Duration = Duration::from_secs(5);
 pub const IDLE_PATIENCE: Duration = Duration::from_secs(150);
 /// For a client that takes no byte of its answer.
 const WRITE_PATIENCE: Duration = Duration::from_secs(30);
+/// While the server is short of memory, a client has this long to read all that is buffered for it.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+/// How often those two limits are checked while a write is blocked.
+const BLOCKED_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
@@ -96,13 +100,25 @@ pub struct Wire<'a, S> {
     stream: &'a mut S,
     conversation: Conversation,
     silence: Pin<Box<Sleep>>,
-    /// Runs while a write cannot make progress.
-    blockage: Option<Pin<Box<Sleep>>>,
+    is_short_of_memory: &'a (dyn Fn() -> bool + Sync),
+    backlog: Option<Backlog>,
+}
+
+/// Exists from the first write that blocks until everything buffered has been written.
+struct Backlog {
+    since: Instant,
+    last_progress: Instant,
+    next_check: Pin<Box<Sleep>>,
 }
 
 impl<'a, S> Wire<'a, S> {
-    pub fn new(stream: &'a mut S, conversation: Conversation) -> Self {
-        Self { stream, conversation, silence: Box::pin(sleep(IDLE_PATIENCE)), blockage: None }
+    pub fn new(
+        stream: &'a mut S,
+        conversation: Conversation,
+        is_short_of_memory: &'a (dyn Fn() -> bool + Sync),
+    ) -> Self {
+        let silence = Box::pin(sleep(IDLE_PATIENCE));
+        Self { stream, conversation, silence, is_short_of_memory, backlog: None }
     }
 
     /// Ready once the client's turn has run out.
@@ -121,11 +137,25 @@ impl<'a, S> Wire<'a, S> {
         written: Poll<io::Result<T>>,
     ) -> Poll<io::Result<T>> {
         if written.is_ready() {
-            self.blockage = None;
+            if let Some(backlog) = &mut self.backlog {
+                backlog.last_progress = Instant::now();
+            }
             return written;
         }
-        let blockage = self.blockage.get_or_insert_with(|| Box::pin(sleep(WRITE_PATIENCE)));
-        blockage.as_mut().poll(context).map(|()| Err(io::ErrorKind::TimedOut.into()))
+        let now = Instant::now();
+        let backlog = self.backlog.get_or_insert_with(|| {
+            let next_check = Box::pin(sleep(BLOCKED_CHECK_INTERVAL));
+            Backlog { since: now, last_progress: now, next_check }
+        });
+        while backlog.next_check.as_mut().poll(context).is_ready() {
+            if now >= backlog.last_progress + WRITE_PATIENCE
+                || (now >= backlog.since + DRAIN_TIMEOUT && (self.is_short_of_memory)())
+            {
+                return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
+            }
+            backlog.next_check.as_mut().reset(now + BLOCKED_CHECK_INTERVAL);
+        }
+        Poll::Pending
     }
 }
 
@@ -177,6 +207,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Wire<'_, S> {
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         let flushed = Pin::new(&mut self.stream).poll_flush(context);
         ready!(self.unless_blocked(context, flushed))?;
+        self.backlog = None;
         if self.conversation.flushed() {
             // `hyper` may not read again until it is woken, so the clock has to start here.
             let _ = self.poll_silence(context);
@@ -198,7 +229,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_head_gets_less_time_than_the_silence_before_it() {
         let (mut client, mut server) = duplex(64);
-        let mut wire = Wire::new(&mut server, Conversation::new(IDLE_PATIENCE));
+        let mut wire = Wire::new(&mut server, Conversation::new(IDLE_PATIENCE), &|| false);
         sleep(IDLE_PATIENCE / 2).await;
 
         client.write_all(b"G").await.unwrap();
@@ -213,7 +244,24 @@ mod tests {
         let (_client, mut server) = duplex(64);
         let conversation = Conversation::new(IDLE_PATIENCE);
         let _turn = conversation.take_turn();
-        let written = Wire::new(&mut server, conversation).write_all(&[0; 65]).await;
+        let written = Wire::new(&mut server, conversation, &|| false).write_all(&[0; 65]).await;
         assert_eq!(written.unwrap_err().kind(), io::ErrorKind::TimedOut);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_reader_is_disconnected_only_when_memory_is_short() {
+        for short_of_memory in [false, true] {
+            let (mut client, mut server) = duplex(64);
+            tokio::spawn(async move {
+                while client.read_u8().await.is_ok() {
+                    sleep(Duration::from_secs(1)).await;
+                }
+            });
+            let conversation = Conversation::new(IDLE_PATIENCE);
+            let (_turn, is_short) = (conversation.take_turn(), || short_of_memory);
+            let written =
+                Wire::new(&mut server, conversation, &is_short).write_all(&[0; 200]).await;
+            assert_eq!(written.is_err(), short_of_memory);
+        }
     }
 }

@@ -24,11 +24,13 @@ const GAUGES: &[(&str, &str)] = &[
     ("snapshot_runs", "Runs in the snapshot. A cold read may have to ask each."),
     ("http_connections", "Open connections."),
     ("http_requests_in_flight", "Requests under /v1/ that are being worked on."),
-    ("http_bytes_in_flight", "Bytes of large requests, and of large answers not yet read."),
+    ("http_bytes_in_flight", "Bytes of large request bodies."),
+    ("answer_bytes", "Memory reserved for answers that are being built, or are not yet read."),
 ];
 
 const COUNTERS: &[(&str, &str)] = &[
     ("http_requests_total", "Requests answered, by call and by `ok` or the problem's code."),
+    ("watches_ended_total", "Watches that ended because they could not stay current, by reason."),
     ("store_requests_total", "Requests to the bucket, counting retries and hedges."),
     ("store_bytes_total", "Bytes sent to the bucket and fetched from it."),
     ("store_hedges_total", "Requests sent again because the first was slow."),

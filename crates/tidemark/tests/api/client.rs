@@ -93,14 +93,20 @@ impl Connection {
 
     /// The next answer. The body of a stream is left unread.
     pub async fn answer(&mut self) -> Answer {
+        let head = self.head().await;
+        let length = head.headers.get("content-length").map_or(0, |length| length.parse().unwrap());
+        Answer { body: self.text(length).await, ..head }
+    }
+
+    /// The next answer, with its body left unread.
+    pub async fn head(&mut self) -> Answer {
         let status_line = self.line().await;
         let status = status_line.split(' ').nth(1).expect("an answer").parse().unwrap();
         let mut headers = BTreeMap::new();
         while let Some((name, value)) = self.line().await.split_once(": ") {
             headers.insert(name.to_owned(), value.to_owned());
         }
-        let length = headers.get("content-length").map_or(0, |length| length.parse().unwrap());
-        Answer { status, headers, body: self.text(length).await }
+        Answer { status, headers, body: String::new() }
     }
 
     /// The next piece of a stream, or `None` at its end.

@@ -6,6 +6,7 @@ mod dev;
 mod hostile;
 mod input;
 mod lifecycle;
+mod memory;
 mod rows;
 mod security;
 mod watch;

@@ -1,0 +1,159 @@
+//! Counting the memory that one read takes, while it runs.
+//!
+//! A read starts with a reservation of its expected size, and calls [`charge`] as it meets rows and
+//! large blocks. If the reservation cannot grow, the read does not wait while it holds memory,
+//! because reads would then wait for each other. It is dropped, and starts again once it has a
+//! reservation twice as large.
+
+use std::cell::RefCell;
+use std::future::{pending, poll_fn};
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::Poll;
+
+use tokio::time::Instant;
+
+use super::{AnswerBudget, Priority, Reservation};
+use crate::Error;
+
+/// The memory that a read expects to need, in bytes.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Demand {
+    /// What it uses until it ends, without calling [`charge`].
+    pub buffers: usize,
+    /// A guess at the sum of its calls to [`charge`].
+    pub expected: usize,
+    /// Once that sum is larger than this, the read fails as too large.
+    pub max: usize,
+    pub priority: Priority,
+}
+
+struct Meter {
+    demand: Demand,
+    reservation: Reservation,
+    /// The bytes that `reservation` covers.
+    reserved: usize,
+    charged: usize,
+    stopped: bool,
+}
+
+tokio::task_local! {
+    static METER: RefCell<Meter>;
+}
+
+/// Counts `bytes` against the read that this task is running, if it is running one. After false,
+/// the read should allocate nothing more: whatever it returns is discarded.
+#[must_use]
+pub(crate) fn charge(bytes: usize) -> bool {
+    METER.try_with(|meter| meter.borrow_mut().charge(bytes)).unwrap_or(true)
+}
+
+/// As [`charge`], but it never returns if there is no room. The read is then dropped.
+pub(crate) async fn charge_or_stop(bytes: usize) {
+    if !charge(bytes) {
+        pending().await
+    }
+}
+
+impl Meter {
+    fn charge(&mut self, bytes: usize) -> bool {
+        self.charged += bytes;
+        let needed = self.demand.buffers + self.charged;
+        self.stopped = self.stopped
+            || self.charged > self.demand.max
+            || (needed > self.reserved && !self.reservation.resize(needed));
+        self.reserved = self.reserved.max(needed);
+        !self.stopped
+    }
+}
+
+impl AnswerBudget {
+    /// Runs `read` within the budget. Returns its result, and a reservation of what it charged.
+    pub(crate) async fn run<T, F: Future<Output = Result<T, Error>>>(
+        self: &Arc<Self>,
+        demand: Demand,
+        deadline: Instant,
+        read: impl Fn() -> F,
+    ) -> Result<(T, Reservation), Error> {
+        let mut reserved = demand.buffers + demand.expected;
+        loop {
+            let reservation = self.reserve(reserved, demand.priority, deadline).await?;
+            let meter = Meter { demand, reservation, reserved, charged: 0, stopped: false };
+            let mut read = pin!(read());
+            let until_stopped = poll_fn(|context| {
+                let result = read.as_mut().poll(context);
+                if METER.with(|meter| meter.borrow().stopped) {
+                    return Poll::Ready(None);
+                }
+                result.map(Some)
+            });
+            let mut metered = pin!(METER.scope(RefCell::new(meter), until_stopped));
+            let result = metered.as_mut().await;
+            let Meter { mut reservation, charged, .. } =
+                metered.take_value().expect("the meter is taken once").into_inner();
+            match result {
+                Some(result) => {
+                    let _always_shrinks = reservation.resize(charged);
+                    return Ok((result?, reservation));
+                }
+                None if charged > demand.max => return Err(Error::TooLarge),
+                None => reserved = demand.buffers + 2 * charged,
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::time::Duration;
+
+    use futures::future::join_all;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+    const DEMAND: Demand =
+        Demand { buffers: 0, expected: MIB, max: 100 * MIB, priority: Priority::Request };
+
+    async fn read(
+        budget: &Arc<AnswerBudget>,
+        mebibytes: usize,
+        held: &Cell<usize>,
+    ) -> Result<(), Error> {
+        struct Held<'a>(&'a Cell<usize>);
+        impl Drop for Held<'_> {
+            fn drop(&mut self) {
+                self.0.update(|held| held - 1);
+            }
+        }
+        let grow = || async {
+            let mut rows = Vec::new();
+            for _ in 0..mebibytes {
+                charge_or_stop(MIB).await;
+                held.update(|held| held + 1);
+                rows.push(Held(held));
+                assert!(held.get() <= mebibytes.max(64), "{} MiB are held", held.get());
+                sleep(Duration::from_millis(1)).await;
+            }
+            Ok(())
+        };
+        budget.run(DEMAND, Instant::now() + Duration::from_secs(5), grow).await.map(drop)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn reads_that_outgrow_their_guess_all_finish_within_the_budget() {
+        let (budget, held) = (AnswerBudget::new(64 << 20), Cell::new(0));
+        let results = join_all((0..20).map(|_| read(&budget, 30, &held))).await;
+        assert_eq!(results, vec![Ok(()); 20]);
+        assert_eq!(budget.used(), 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_read_may_exceed_the_budget_but_not_its_own_maximum() {
+        let (budget, held) = (AnswerBudget::new(64 << 20), Cell::new(0));
+        assert_eq!(read(&budget, 100, &held).await, Ok(()));
+        assert_eq!(read(&budget, 101, &held).await, Err(Error::TooLarge));
+    }
+}

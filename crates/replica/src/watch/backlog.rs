@@ -1,0 +1,179 @@
+//! The keys that have changed and are still to be told, and the prefetching of their rows.
+//!
+//! A cold row takes a round trip to the bucket, so a watch must fetch thousands at once to keep up.
+//! Each batch of keys has a task that loads its rows into the row cache and keeps nothing itself.
+//! The watch then reads the batches in order, from the cache. So its events never go back in
+//! version, and a client that stops reading leaves only keys behind.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use tidemark_bucket::Task;
+use tidemark_bucket::table::{KeyRange, Layer, Merge, Readahead};
+use tidemark_crdt::{Position, RowKey, TideNo};
+use tokio::time::Instant;
+
+use super::STALL_TIMEOUT;
+use crate::Reservation;
+use crate::memory::Priority;
+use crate::read::batch_demand;
+use crate::state::{Shared, State};
+
+/// The most tides whose keys are listed together. A row that changes in several is told once.
+const MAX_TIDES_PER_ROUND: usize = 20;
+/// The most batches that are prefetched at once.
+const MAX_BATCHES: usize = 128;
+/// Prefetched rows may fill this fraction of the row cache, so that they stay until they are read.
+const ROW_CACHE_DIVISOR: usize = 2;
+/// A prefetch stops when it has loaded this much. Its rows are then read in smaller groups.
+const MAX_PREFETCH_MEMORY: usize = 4 << 20;
+const READAHEAD: Readahead = Readahead { first: 1, most: 8, depth: 1 };
+
+/// The tides that the watch needs are no longer known, or cannot be read.
+pub(super) struct TidesLost;
+
+/// Some changed keys, in key order.
+pub(super) struct Batch {
+    pub keys: Vec<RowKey>,
+    /// Whether they come from this replica's own segments, ahead of their tide.
+    pub early: bool,
+    /// Once this batch and those before it are told, so is every change up to this tide.
+    pub completes: Option<TideNo>,
+    /// `None` once it has ended.
+    pub prefetch: Option<Task<()>>,
+}
+
+pub(super) struct Backlog {
+    shared: Arc<Shared>,
+    keys: KeyRange,
+    /// Every change up to this tide is in a batch, or has been told.
+    listed: TideNo,
+    /// The last tide of a round that is partly listed, and the key at which it goes on.
+    unfinished: Option<(TideNo, Vec<u8>)>,
+    /// The last own segment looked at.
+    own: Option<Position>,
+    batches: VecDeque<Batch>,
+    /// Covers the keys in `batches`.
+    memory: Reservation,
+}
+
+impl Backlog {
+    /// Starts after the tide `listed`, and after the own segment `own`.
+    pub fn new(shared: Arc<Shared>, keys: KeyRange, listed: TideNo, own: Option<Position>) -> Self {
+        let memory = shared.answers.empty(Priority::Background);
+        Self { shared, keys, listed, unfinished: None, own, batches: VecDeque::new(), memory }
+    }
+
+    /// The batch that is to be told next.
+    pub fn front(&mut self) -> Option<&mut Batch> {
+        self.batches.front_mut()
+    }
+
+    /// Removes the front batch if all its keys are told. Returns the tide that this completes.
+    pub fn pop_told(&mut self) -> Option<TideNo> {
+        self.batches.pop_front_if(|batch| batch.keys.is_empty())?.completes
+    }
+
+    /// Drops all batches, and goes on after `tide`.
+    pub fn restart(&mut self, tide: TideNo) {
+        (self.listed, self.unfinished) = (tide, None);
+        self.batches.clear();
+    }
+
+    /// Whether another batch may be added, if each row takes `row_memory` bytes.
+    pub fn has_room(&mut self, row_memory: usize) -> bool {
+        let keys = || self.batches.iter().flat_map(|batch| &batch.keys);
+        let key_memory = keys().map(|key| size_of::<RowKey>() + key.as_bytes().len()).sum();
+        let max_rows = self.shared.budget.rows / ROW_CACHE_DIVISOR / row_memory;
+        let fits = self.batches.len() < MAX_BATCHES && keys().count() < max_rows;
+        self.memory.resize(key_memory) && (fits || self.batches.is_empty())
+    }
+
+    /// A test of whether the replica has changes that are not listed yet.
+    pub fn news_check(&self) -> impl Fn(&State) -> bool + use<> {
+        let (listed, own) = (self.listed, self.own);
+        move |state| state.header.tide > listed || state.version().plus > own
+    }
+
+    /// Adds up to `max_keys` of the keys that own segments have changed. The tides tell the others.
+    pub fn list_own(&mut self, max_keys: usize) {
+        let state = self.shared.lock();
+        let shown = state.version().plus;
+        let Some(own) = state.own.as_ref().filter(|_| shown > self.own) else {
+            self.own = self.own.max(shown);
+            return;
+        };
+        let after = self.own.filter(|at| at.log == own.id()).map_or(0, |at| at.seq);
+        let rows = own.shown_rows(&self.keys, after);
+        drop(state);
+        self.own = shown;
+        self.push(rows.into_iter().map(|(key, _)| key).take(max_keys).collect(), true, None);
+    }
+
+    /// Adds up to `max_keys` of the keys that the next tides have changed. Safe to cancel.
+    pub async fn list_tides(&mut self, max_keys: usize) -> Result<(), TidesLost> {
+        let mut range = self.keys.clone();
+        let (layers, last) = {
+            let state = self.shared.lock();
+            let mut last = state.header.tide;
+            if last <= self.listed {
+                return Ok(());
+            }
+            if let Some((tide, from)) = &self.unfinished {
+                (last, range.from) = (*tide, from.clone());
+            }
+            let tides = state.layers.tides_after(self.listed).ok_or(TidesLost)?;
+            let tides: Vec<_> =
+                tides.take_while(|(tide, _)| *tide <= last).take(MAX_TIDES_PER_ROUND).collect();
+            if self.unfinished.is_none() {
+                last = tides.get(MAX_TIDES_PER_ROUND - 1).map_or(last, |(tide, _)| *tide);
+            }
+            let layers = tides.into_iter().map(|(_, rows)| Layer::of_table(rows.clone()));
+            (layers.collect(), last)
+        };
+        let mut keys = self.keys_in(layers, &range, max_keys + 1).await.map_err(|_| TidesLost)?;
+        let next = if keys.len() > max_keys { keys.pop() } else { None };
+        self.unfinished = next.map(|next| (last, next.as_bytes().to_vec()));
+        let completes = self.unfinished.is_none().then_some(last);
+        self.listed = completes.unwrap_or(self.listed);
+        self.push(keys, false, completes);
+        Ok(())
+    }
+
+    fn keys_in(
+        &self,
+        layers: Vec<Layer>,
+        range: &KeyRange,
+        max_keys: usize,
+    ) -> impl Future<Output = tidemark_bucket::Result<Vec<RowKey>>> {
+        let env = self.shared.bucket.env();
+        async move {
+            let mut merge = Merge::open(env, layers, range, READAHEAD).await?;
+            let mut keys = Vec::new();
+            while keys.len() < max_keys
+                && let Some(versions) = merge.next().await?
+            {
+                keys.push(versions.row_key()?);
+            }
+            Ok(keys)
+        }
+    }
+
+    fn push(&mut self, keys: Vec<RowKey>, early: bool, completes: Option<TideNo>) {
+        if let (true, Some(last)) = (keys.is_empty(), self.batches.back_mut()) {
+            last.completes = last.completes.max(completes);
+            return;
+        }
+        let start = || self.shared.bucket.env().spawn(prefetch(self.shared.clone(), keys.clone()));
+        let prefetch = (!keys.is_empty()).then(start);
+        self.batches.push_back(Batch { keys, early, completes, prefetch });
+    }
+}
+
+/// Loads the rows `keys` into the row cache. If that fails, the watch's own read meets the error.
+async fn prefetch(shared: Arc<Shared>, keys: Vec<RowKey>) {
+    let demand = batch_demand(keys.len(), MAX_PREFETCH_MEMORY, Priority::Background);
+    let deadline = Instant::now() + STALL_TIMEOUT / 2;
+    let load = || shared.with_rows(&keys, deadline, |_, _| ());
+    shared.answers.run(demand, deadline, load).await.ok();
+}

@@ -1,0 +1,290 @@
+//! Live changes.
+//!
+//! A watch is a reader with a position in the tides. It works only when it is polled, and the
+//! replica keeps no queue of events for it, so a slow client delays nobody else. At worst the tides
+//! that it has not looked at are forgotten, and it gets a reset.
+//!
+//! `backlog` finds the changed keys and prefetches their rows. This module reads those rows, a few
+//! at a time, and makes events of them.
+//!
+//! A watch that cannot stay current ends, so that its client resumes on another replica. That is
+//! when the replica has stopped pulling, when no row can be read, or when the watch is far behind.
+
+mod backlog;
+mod event;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::future::pending;
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::future::select;
+use tidemark_bucket::table::KeyRange;
+use tidemark_crdt::{RowKey, RowValue, TideNo};
+use tokio::time::{Instant, sleep, timeout};
+use xxhash_rust::xxh3::xxh3_128;
+
+use self::backlog::{Backlog, TidesLost};
+pub use self::event::{Bookmark, Event};
+use crate::health::CAUGHT_UP;
+use crate::memory::Priority;
+use crate::read::{TYPICAL_ROW_MEMORY, batch_demand, row_memory};
+use crate::state::State;
+use crate::{Answer, Call, Error, Pull, Replica, Reservation, Session};
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// A watch ends when the replica's last successful pull is older than this.
+const MAX_PULL_AGE: Duration = Duration::from_secs(5);
+/// A watch ends when it has rows to tell, and has been able to read none for this long.
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// A watch ends when it has not finished with a tide that the replica applied this long ago.
+const MAX_LAG: Duration = Duration::from_secs(15);
+const MAX_ROWS_PER_READ: usize = 64;
+/// The memory that the rows of one read should take. A read of twice as much is split.
+const READ_MEMORY: usize = 256 << 10;
+/// The most rows that are told ahead of their tide at one time.
+const MAX_TOLD_EARLY: usize = 256;
+
+/// A stream of changes to the rows with one prefix.
+pub struct Watch {
+    replica: Replica,
+    backlog: Backlog,
+    told: Bookmark,
+    /// Hashes of the rows that were told as soon as they were saved here, so that their tide need
+    /// not tell them again.
+    told_early: BTreeMap<RowKey, u128>,
+    events: VecDeque<Event>,
+    /// Covers the rows in `events`.
+    memory: Reservation,
+    /// About the memory that each of the latest rows took.
+    row_memory: usize,
+    next_heartbeat: Instant,
+    /// Since when it has been trying to read the next rows.
+    reading_since: Option<Instant>,
+    /// A tide that is still to be told, and when the watch first saw it.
+    pending_tide: Option<(TideNo, Instant)>,
+    ended: bool,
+}
+
+impl Replica {
+    /// Watches the rows that start with `prefix`, from `resume` or else from now.
+    ///
+    /// The first event is a [`Event::Progress`] that says where the watch begins.
+    pub async fn watch(
+        &self,
+        prefix: RowKey,
+        resume: Option<Bookmark>,
+        call: &Call,
+    ) -> Result<Watch, Error> {
+        let (shared, deadline) = (&self.shared, call.deadline());
+        shared.freshen(call, deadline).await?;
+        if let Some(Bookmark { session, .. }) = resume {
+            shared
+                .freshen(&Call { session: Some(session), pull: Pull::None, ..*call }, deadline)
+                .await?;
+        }
+        let version = {
+            let mut state = shared.lock();
+            if !has_pulled_within(&state, CAUGHT_UP) {
+                let cut_off = shared.is_cut_off(&mut state);
+                return Err(if cut_off { Error::BucketUnreachable } else { Error::NotReady });
+            }
+            state.version()
+        };
+        let session =
+            Session { database: shared.database, tide: version.tide(), plus: version.plus };
+        let told = resume.unwrap_or(Bookmark { tide: session.tide, session });
+        let keys = KeyRange::with_prefix(prefix.as_bytes());
+        let own = version.plus.filter(|_| resume.is_none());
+        Ok(Watch {
+            replica: self.clone(),
+            backlog: Backlog::new(shared.clone(), keys, told.tide, own),
+            told,
+            told_early: BTreeMap::new(),
+            events: [Event::Progress { bookmark: told }].into(),
+            memory: shared.answers.empty(Priority::Background),
+            row_memory: TYPICAL_ROW_MEMORY,
+            next_heartbeat: Instant::now() + HEARTBEAT_INTERVAL,
+            reading_since: None,
+            pending_tide: None,
+            ended: false,
+        })
+    }
+}
+
+fn has_pulled_within(state: &State, max_age: Duration) -> bool {
+    state.health.age().is_some_and(|age| age <= max_age)
+}
+
+impl Watch {
+    /// The next event. Safe to cancel.
+    ///
+    /// `None` means that the watch cannot stay current here, or that the replica is shutting down.
+    /// Resume from the last bookmark, on another replica if there is one.
+    pub async fn next(&mut self) -> Option<Event> {
+        self.fill().await;
+        self.events.pop_front()
+    }
+
+    /// As [`Self::next`], but all the events that are ready, and the reservation that covers them.
+    pub async fn next_batch(&mut self) -> Option<(Vec<Event>, Reservation)> {
+        self.fill().await;
+        let (events, memory) = (self.events.drain(..).collect::<Vec<_>>(), self.take_memory());
+        (!events.is_empty()).then_some((events, memory))
+    }
+
+    fn take_memory(&mut self) -> Reservation {
+        std::mem::replace(&mut self.memory, self.replica.shared.answers.empty(Priority::Background))
+    }
+
+    /// Works until there are events, or until the watch has ended.
+    async fn fill(&mut self) {
+        while self.events.is_empty() && !self.ended {
+            drop(self.take_memory());
+            tokio::task::consume_budget().await;
+            self.step().await;
+            if !self.events.is_empty() {
+                self.next_heartbeat = Instant::now() + HEARTBEAT_INTERVAL;
+            }
+        }
+    }
+
+    /// Lists more keys, reads more rows, or waits until it can do one of those.
+    async fn step(&mut self) {
+        let shared = self.replica.shared.clone();
+        let (has_news, has_room) =
+            (self.backlog.news_check(), self.backlog.has_room(self.row_memory));
+        let must_end = |state: &State| state.closing || !has_pulled_within(state, MAX_PULL_AGE);
+        let can_list = {
+            let state = shared.lock();
+            if must_end(&state) {
+                let reason = (!state.closing).then_some("not_pulling");
+                return self.end(reason);
+            }
+            if self.pending_tide.is_none() && state.header.tide > self.told.tide {
+                self.pending_tide = Some((state.header.tide, Instant::now()));
+            }
+            has_room && has_news(&state)
+        };
+        if self.backlog.front().is_some()
+            && self.reading_since.get_or_insert_with(Instant::now).elapsed() >= STALL_TIMEOUT
+        {
+            return self.end(Some("stalled"));
+        }
+        if Instant::now() >= self.next_heartbeat {
+            return self.events.push_back(Event::Progress { bookmark: self.told });
+        }
+        if can_list {
+            return self.list().await;
+        }
+
+        let batch = self.backlog.front();
+        if batch.as_ref().is_some_and(|batch| batch.prefetch.is_none()) {
+            return self.read().await;
+        }
+        let prefetched = pin!(async {
+            let Some(batch) = batch else { return pending().await };
+            if let Some(prefetch) = &mut batch.prefetch {
+                prefetch.await;
+            }
+            batch.prefetch = None;
+        });
+        let wake =
+            |state: &mut State| (must_end(state) || has_room && has_news(state)).then_some(());
+        select(prefetched, pin!(shared.wait_until(self.next_heartbeat, wake))).await;
+    }
+
+    fn end(&mut self, reason: Option<&'static str>) {
+        self.ended = true;
+        self.backlog.restart(self.told.tide);
+        if let Some(reason) = reason {
+            metrics::counter!("tidemark_watches_ended_total", "reason" => reason).increment(1);
+        }
+    }
+
+    fn rows_per_read(&self) -> usize {
+        (READ_MEMORY / self.row_memory).clamp(1, MAX_ROWS_PER_READ)
+    }
+
+    async fn list(&mut self) {
+        let max_keys = self.rows_per_read();
+        self.backlog.list_own(max_keys.min(MAX_TOLD_EARLY.saturating_sub(self.told_early.len())));
+        match timeout(STALL_TIMEOUT, self.backlog.list_tides(max_keys)).await {
+            Ok(Ok(())) => {}
+            Ok(Err(TidesLost)) => self.reset(),
+            Err(_) => self.end(Some("stalled")),
+        }
+    }
+
+    fn reset(&mut self) {
+        self.told.tide = self.replica.shared.lock().header.tide;
+        self.told.session.tide = self.told.tide;
+        self.told_early.clear();
+        self.backlog.restart(self.told.tide);
+        (self.reading_since, self.pending_tide) = (None, None);
+        self.events.push_back(Event::Reset { bookmark: self.told });
+    }
+
+    /// Reads and tells the next rows of the first batch.
+    async fn read(&mut self) {
+        let max_rows = self.rows_per_read();
+        let Some(batch) = self.backlog.front() else { return };
+        let keys = &batch.keys[..max_rows.min(batch.keys.len())];
+        let count = keys.len();
+        if count > 0 {
+            let call =
+                Call { session: Some(self.told.session), pull: Pull::None, ..Call::default() };
+            let demand = batch_demand(count, 2 * READ_MEMORY, Priority::Background);
+            match self.replica.shared.read_rows(keys, &call, demand).await {
+                Ok(answer) => self.tell(answer),
+                Err(Error::TooLarge | Error::Overloaded | Error::Timeout) if count > 1 => {
+                    self.row_memory = READ_MEMORY / (count / 2);
+                    return;
+                }
+                Err(_) => return sleep(RETRY_INTERVAL).await,
+            }
+        }
+        self.reading_since = None;
+        if let Some(tide) = self.backlog.pop_told() {
+            self.complete(tide);
+        }
+    }
+
+    /// Makes events of the rows in `answer`, which are the first of the first batch.
+    fn tell(&mut self, answer: Answer<Vec<Option<RowValue>>>) {
+        let Some(batch) = self.backlog.front() else { return };
+        let rows = answer.value;
+        let average = rows.iter().flatten().map(row_memory).sum::<usize>() / rows.len();
+        self.row_memory = self.row_memory.midpoint(average.max(TYPICAL_ROW_MEMORY));
+        (self.told.session, self.memory) = (answer.session, answer.memory);
+        for (key, row) in batch.keys.drain(..rows.len()).zip(rows) {
+            let hash = || xxh3_128(&postcard::to_stdvec(&row).expect("a vector takes any bytes"));
+            let told_before = if batch.early {
+                self.told_early.insert(key.clone(), hash())
+            } else {
+                self.told_early.remove(&key)
+            };
+            if told_before.is_none_or(|told| told != hash()) {
+                let (version, bookmark) = (answer.version.clone(), self.told);
+                self.events.push_back(Event::Change { key, row, version, bookmark });
+            }
+        }
+    }
+
+    /// Notes that every change up to `tide` has been told.
+    ///
+    /// A watch that lags ends only here, just after its bookmark has moved. Otherwise a client that
+    /// is too slow for one large round would resume before it for ever.
+    fn complete(&mut self, tide: TideNo) {
+        self.told.tide = tide;
+        if let Some(Event::Change { bookmark, .. }) = self.events.back_mut() {
+            *bookmark = self.told;
+        }
+        self.pending_tide.take_if(|(pending, _)| *pending <= tide);
+        if self.pending_tide.is_some_and(|(_, since)| since.elapsed() > MAX_LAG) {
+            self.events.push_back(Event::Progress { bookmark: self.told });
+            self.end(Some("lagging"));
+        }
+    }
+}
