@@ -47,7 +47,7 @@ pub struct Config {
     pub answer_memory: u64,
     /// Bytes of disk that it may use.
     pub disk: u64,
-    /// The least time between two segments, if not the default. Shorter is quicker and dearer.
+    /// The least time between two pushes, if not the default. Shorter is quicker and dearer.
     pub push_gap: Option<Duration>,
     /// The time between tides when it has to gather, if not the default.
     pub tide_gap: Option<Duration>,

@@ -29,6 +29,9 @@ const FAR_GAP: Duration = Duration::from_millis(70);
 const FAR: Duration = Duration::from_millis(220);
 /// A far replica keeps in step with tides that are so far apart, and otherwise has its own gap.
 const GAPS_IN_STEP: RangeInclusive<Duration> = FAR_GAP..=NEAR_GAP;
+/// The gap that a segment announces when the next one is sent straight after it. The gatherer asks
+/// for the next one this often, so it is not zero.
+const BURST_GAP_MS: u16 = 20;
 /// After this many segments with no pause between them, the log calls itself steady.
 const STEADY_AFTER: u32 = 5;
 
@@ -121,6 +124,12 @@ impl Cadence {
             steady,
             spread_ms: 0,
         }
+    }
+
+    /// Describes a segment that goes `now` and is not the last of its push. The next stays due.
+    pub fn push_in_burst(&self, now: Instant) -> Pulse {
+        let at_ms = (now - self.origin).as_millis() as u64;
+        Pulse { at_ms, gap_ms: BURST_GAP_MS, steady: false, spread_ms: 0 }
     }
 
     /// How much later than `beat` the next one should lie, give or take whole gaps.

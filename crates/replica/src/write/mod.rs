@@ -126,7 +126,7 @@ impl Shared {
             }
             let timestamp =
                 clock.stamp(self.bucket.env().wall_clock_ms(), header.tide, header.highest);
-            Ok(own.append(batch.stamp(header.tide, timestamp)))
+            Ok(own.append(batch, header, timestamp))
         };
         self.with_rows(&required, deadline, stamp).await?
     }

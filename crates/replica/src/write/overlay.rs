@@ -11,6 +11,8 @@ use tidemark_crdt::{Change, Position, Row, RowKey, Seq, TideNo, Write};
 #[derive(Clone)]
 pub(crate) struct OwnOp {
     pub position: Position,
+    /// The write's place in its segment.
+    pub write_index: usize,
     pub write: Arc<Write>,
     index: usize,
 }
@@ -38,9 +40,9 @@ impl OwnOp {
 pub(super) struct Overlay(BTreeMap<RowKey, VecDeque<OwnOp>>);
 
 impl Overlay {
-    pub fn add(&mut self, position: Position, write: &Arc<Write>) {
+    pub fn add(&mut self, position: Position, write_index: usize, write: &Arc<Write>) {
         for (index, op) in write.ops.iter().enumerate() {
-            let own = OwnOp { position, write: write.clone(), index };
+            let own = OwnOp { position, write_index, write: write.clone(), index };
             self.0.entry(op.row.clone()).or_default().push_back(own);
         }
     }

@@ -1,18 +1,20 @@
 //! The replica's own log, from stamping a write until the tidemark has passed it. No I/O.
 //!
 //! ```text
-//!  … covered by a tide │ saved, and shown on top of the tides │ being pushed │ open
+//!  … covered by a tide │ saved, and shown on top of the tides │ being pushed │ unsent
 //!               `covered`                                `saved`
 //! ```
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_bucket::format::{Header, Pulse, Segment, Tide};
 use tidemark_bucket::table::KeyRange;
-use tidemark_crdt::{Batch, Change, LogId, Op, Position, RowKey, Seq, TideNo, Tombstone, Write};
+use tidemark_crdt::{
+    Batch, Change, LogId, Op, Position, RowKey, Seq, TideNo, Timestamp, Tombstone, Write,
+};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -22,6 +24,11 @@ use crate::health::CAUGHT_UP;
 
 /// The memory that an operation takes here, besides its text.
 const OP_OVERHEAD: usize = 300;
+/// A segment takes no write that would bring its operations past this many bytes. A larger write
+/// has a segment to itself. This bounds the time to encode, upload, fetch and decode one.
+const MAX_SEGMENT_SIZE: usize = 1 << 20;
+/// The bytes that an operation takes in a segment, besides its text.
+const STORED_OP_OVERHEAD: usize = 16;
 /// Covered writes are remembered only in order to report those overruled, and only up to this.
 const REMEMBERED: usize = 8 << 20;
 
@@ -42,6 +49,10 @@ struct OwnSegment {
     writes: Vec<Arc<Write>>,
     waiters: Vec<oneshot::Sender<Fate>>,
     memory: usize,
+    /// Roughly its size in the bucket, before compression.
+    size: usize,
+    /// The indexes of the writes that were reported as overruled.
+    overruled: BTreeSet<usize>,
     /// When it was sent and what was sent, until a tide covers it.
     sent: Option<(Instant, Bytes)>,
     /// The tide that covered it.
@@ -61,6 +72,10 @@ pub(crate) struct OwnLog {
     /// The segments sent and still remembered, the first of which is number `oldest`.
     segments: VecDeque<OwnSegment>,
     oldest: Seq,
+    /// Segments that are full and still unsent, each with its floor: the tide that the first write
+    /// after it had seen.
+    full: VecDeque<(OwnSegment, Arc<Header>)>,
+    /// The unsent segment after those, which takes new writes.
     open: OwnSegment,
     wants_drain: bool,
     covered: Seq,
@@ -70,8 +85,6 @@ pub(crate) struct OwnLog {
     overlay: Overlay,
     uncovered_memory: usize,
     covered_memory: usize,
-    /// The remembered writes that were already reported as overruled.
-    overruled: Vec<(Seq, Arc<Write>)>,
     echo: Option<Echo>,
 }
 
@@ -81,6 +94,7 @@ impl OwnLog {
             id,
             segments: VecDeque::new(),
             oldest: 1,
+            full: VecDeque::new(),
             open: OwnSegment::default(),
             wants_drain: false,
             covered: 0,
@@ -89,7 +103,6 @@ impl OwnLog {
             overlay: Overlay::default(),
             uncovered_memory: 0,
             covered_memory: 0,
-            overruled: Vec::new(),
             echo: None,
         }
     }
@@ -98,7 +111,7 @@ impl OwnLog {
         self.id
     }
 
-    /// Where the open segment will go.
+    /// Where the first unsent segment will go.
     pub fn next_position(&self) -> Position {
         Position { log: self.id, seq: self.oldest + self.segments.len() as Seq }
     }
@@ -115,16 +128,24 @@ impl OwnLog {
         self.uncovered_memory + memory_of(batch.ops()) <= budget
     }
 
-    pub fn append(&mut self, write: Write) -> Receipt {
-        let (position, write) = (self.next_position(), Arc::new(write));
+    /// Stamps `batch` as having seen the tide with the header `applied`, and adds it to the log.
+    pub fn append(&mut self, batch: Batch, applied: &Arc<Header>, timestamp: Timestamp) -> Receipt {
+        let size = batch.size() + STORED_OP_OVERHEAD * batch.ops().len();
+        if self.open.size > 0 && self.open.size + size > MAX_SEGMENT_SIZE {
+            self.full.push_back((std::mem::take(&mut self.open), applied.clone()));
+        }
+        let seq = self.next_position().seq + self.full.len() as Seq;
+        let position = Position { log: self.id, seq };
+        let write = Arc::new(batch.stamp(applied.tide, timestamp));
         let (waiter, fate) = oneshot::channel();
-        let receipt = Receipt { position, seen: write.seen, fate };
-        self.overlay.add(position, &write);
-        self.open.memory += memory_of(&write.ops);
-        self.uncovered_memory += memory_of(&write.ops);
+        let memory = memory_of(&write.ops);
+        self.overlay.add(position, self.open.writes.len(), &write);
+        self.uncovered_memory += memory;
+        self.open.memory += memory;
+        self.open.size += size;
         self.open.writes.push(write);
         self.open.waiters.push(waiter);
-        receipt
+        Receipt { position, seen: applied.tide, fate }
     }
 
     /// Has the next segment ask the gatherer for a drain, and says where that will be.
@@ -137,11 +158,18 @@ impl OwnLog {
         self.wants_drain || !self.open.writes.is_empty()
     }
 
-    /// Closes the open segment. `floor` is the last tide applied: every write stamped so far is in
-    /// this segment or before it, and every later one will have seen that tide.
-    pub fn cut(&mut self, floor: TideNo, pulse: Pulse) -> (Position, Bytes) {
+    /// Whether the unsent writes need more than one segment.
+    pub fn has_full_segment(&self) -> bool {
+        !self.full.is_empty()
+    }
+
+    /// Closes the first unsent segment. `applied` is the header of the last tide applied, which
+    /// every write that is still to be stamped will have seen.
+    pub fn cut(&mut self, applied: &Arc<Header>, pulse: Pulse) -> (Position, Bytes) {
         let position = self.next_position();
-        let mut segment = std::mem::take(&mut self.open);
+        let (mut segment, floor) = (self.full.pop_front())
+            .unwrap_or_else(|| (std::mem::take(&mut self.open), applied.clone()));
+        let floor = floor.tide;
         let (writes, wants_drain) = (segment.writes.clone(), std::mem::take(&mut self.wants_drain));
         let bytes = Segment { pulse, floor, wants_drain, writes }.encode(position);
         segment.sent = Some((Instant::now(), bytes.clone()));
@@ -220,7 +248,6 @@ impl OwnLog {
             self.covered_memory -= segment.memory;
             self.oldest += 1;
         }
-        self.overruled.retain(|(seq, _)| *seq >= self.oldest);
     }
 
     /// The last segment that reads show on top of the tides, if any.
@@ -250,24 +277,33 @@ impl OwnLog {
             return 0;
         }
         // No write stamped so far has seen this tide. What is left is whether the delete saw it.
-        let before = self.overruled.len();
+        let mut by_segment = BTreeMap::<Seq, u64>::new();
         for op in self.overlay.ops(key, 0, Seq::MAX) {
-            let landed = self.segment(op.position.seq).and_then(|segment| segment.landed);
-            let concurrent = landed.is_none_or(|landed| landed > tombstone.least_seen);
-            let reported = || self.overruled.iter().rev().any(|(_, w)| Arc::ptr_eq(w, &op.write));
-            if concurrent && *op.change() != Change::Delete && !reported() {
-                let (row, seq) = (RowKey::from_bytes(key).ok(), op.position.seq);
-                tracing::info!(?row, log = self.id, seq, "a concurrent delete overruled a write");
-                self.overruled.push((seq, op.write.clone()));
+            let at = (op.position.seq - self.oldest) as usize;
+            let segment = match at.checked_sub(self.segments.len()) {
+                None => &mut self.segments[at],
+                Some(at) => self.full.get_mut(at).map_or(&mut self.open, |(full, _)| full),
+            };
+            let concurrent = segment.landed.is_none_or(|landed| landed > tombstone.least_seen);
+            if concurrent
+                && *op.change() != Change::Delete
+                && segment.overruled.insert(op.write_index)
+            {
+                *by_segment.entry(op.position.seq).or_default() += 1;
             }
         }
-        (self.overruled.len() - before) as u64
+        for (seq, writes) in &by_segment {
+            let (row, log) = (RowKey::from_bytes(key).ok(), self.id);
+            tracing::info!(?row, log, seq, writes, "a concurrent delete overruled a write");
+        }
+        by_segment.values().sum()
     }
 
     /// Tells the writers of segment `first` and all after it that their writes will never appear.
     pub fn refuse_from(&mut self, first: Seq) {
         let skipped = first.saturating_sub(self.oldest) as usize;
-        for segment in self.segments.iter_mut().skip(skipped).chain([&mut self.open]) {
+        let unsent = self.full.iter_mut().map(|(full, _)| full).chain([&mut self.open]);
+        for segment in self.segments.iter_mut().skip(skipped).chain(unsent) {
             segment.settle(|| Fate::Refused);
         }
     }
@@ -283,3 +319,6 @@ impl Drop for OwnLog {
 fn memory_of(ops: &[Op]) -> usize {
     ops.iter().map(|op| op.size() + OP_OVERHEAD).sum()
 }
+
+#[cfg(test)]
+mod tests;

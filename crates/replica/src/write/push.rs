@@ -131,6 +131,10 @@ impl<'a> Pusher<'a> {
                         let store = fill(bucket, Key::Segment(position), bytes);
                         storing.push_back(store.map(move |holder| (position, holder)));
                     }
+                    // Other tasks run between the segments of a burst.
+                    if self.cadence.earliest() <= Instant::now() {
+                        tokio::task::yield_now().await;
+                    }
                 }
                 () = shared.push_wanted.notified() => {}
                 () = &mut mending => {}
@@ -141,19 +145,23 @@ impl<'a> Pusher<'a> {
     fn cut(&mut self) -> Option<(Position, Bytes)> {
         let now = Instant::now();
         let mut state = self.shared.lock();
-        let floor = state.header.tide;
+        let applied = state.header.clone();
         let own = state.own.as_mut()?;
         self.heartbeat = now + Self::heartbeat_every(self.shared);
-        if !own.has_unsent() && floor == self.floor {
+        if !own.has_unsent() && applied.tide == self.floor {
             return None;
         }
-        self.floor = floor;
+        self.floor = applied.tide;
         if let Some(echo) = own.take_echo() {
             self.cadence.hear(echo);
         }
         let (seq, distance) = (own.next_position().seq, self.shared.bucket.distance());
-        let pulse = self.cadence.push(seq, now, own.has_unsent(), distance);
-        Some(own.cut(floor, pulse))
+        let pulse = if own.has_full_segment() {
+            self.cadence.push_in_burst(now)
+        } else {
+            self.cadence.push(seq, now, own.has_unsent(), distance)
+        };
+        Some(own.cut(&applied, pulse))
     }
 }
 
