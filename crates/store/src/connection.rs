@@ -4,9 +4,12 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use http::{Request, StatusCode};
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
+use tidemark_origin::OriginPolicy;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::time::Instant;
@@ -21,6 +24,7 @@ use crate::{Latency, control};
 pub async fn accept(
     listener: TcpListener,
     runtimes: Vec<Handle>,
+    origins: Arc<OriginPolicy>,
     network: Arc<Network>,
     disk: Arc<Disk>,
 ) {
@@ -29,7 +33,8 @@ pub async fn accept(
         crowd.thin_out();
         match listener.accept().await.and_then(|(stream, _)| stream.into_std()) {
             Ok(stream) => {
-                runtime.spawn(converse(stream, crowd.member(), network.clone(), disk.clone()));
+                let (member, origins) = (crowd.member(), origins.clone());
+                runtime.spawn(converse(stream, member, origins, network.clone(), disk.clone()));
             }
             Err(error) => {
                 // Clients see no error when descriptors run out, only silence, so say it here.
@@ -44,17 +49,21 @@ pub async fn accept(
 async fn converse(
     stream: std::net::TcpStream,
     member: Member,
+    origins: Arc<OriginPolicy>,
     network: Arc<Network>,
     disk: Arc<Disk>,
 ) {
     let Ok(stream) = stream.set_nodelay(true).and_then(|()| TcpStream::from_std(stream)) else {
         return;
     };
-    let (network, disk) = (&network, &disk);
+    let (origins, network, disk) = (&origins, &network, &disk);
     let (member, link) = (&member, &Link::open());
-    let service = service_fn(|request| async move {
+    let service = service_fn(|request: Request<Incoming>| async move {
         member.touch();
-        if control::is_addressed(&request) {
+        if let Err(refusal) = origins.check(request.headers()) {
+            link.end_request(Instant::now());
+            Ok(control::text(StatusCode::FORBIDDEN, &refusal.to_string()))
+        } else if control::is_addressed(&request) {
             link.end_request(Instant::now());
             Ok(control::answer(request, network, disk).await)
         } else {

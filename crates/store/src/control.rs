@@ -60,7 +60,8 @@ fn parse_target(target: &str) -> Result<Target, String> {
     percent_decode_str(target).decode_utf8_lossy().parse().map_err(|error| format!("{error}"))
 }
 
-fn text(status: StatusCode, line: &str) -> Response<Body> {
+/// An answer of one line of text.
+pub fn text(status: StatusCode, line: &str) -> Response<Body> {
     response(status, "text/plain; charset=utf-8", format!("{line}\n"))
 }
 

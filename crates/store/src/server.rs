@@ -9,6 +9,7 @@ use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tidemark_origin::OriginPolicy;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::{self, Handle, Runtime};
 use tokio::sync::oneshot;
@@ -82,7 +83,8 @@ impl Server {
         let entered = runtimes[0].enter();
         let (listener, addr) =
             bind(listen).map_err(|cause| Error::Listen { addr: listen, cause })?;
-        tokio::spawn(accept(listener, runtimes.clone(), network.clone(), disk.clone()));
+        let origins = Arc::new(OriginPolicy::listening_on(addr));
+        tokio::spawn(accept(listener, runtimes.clone(), origins, network.clone(), disk.clone()));
         drop(entered);
 
         tracing::info!(%addr, %latency, objects = disk.usage().objects, "the store is serving");

@@ -46,3 +46,9 @@ pub fn raise_open_file_limit() {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
 }
+
+/// How many files and sockets the process may have open.
+pub fn open_file_limit() -> usize {
+    let limit = getrlimit(Resource::Nofile).current;
+    limit.and_then(|limit| usize::try_from(limit).ok()).unwrap_or(usize::MAX)
+}

@@ -7,9 +7,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::{BoolishValueParser, RangedU64ValueParser};
+use tidemark_origin::OriginPolicy;
 
 use crate::api::{Api, Limits, Node};
-use crate::http::{self, Budget, Listener, Tokens};
+use crate::http::{self, Budget, Listener, Slots, Tokens};
 use crate::telemetry::Telemetry;
 use crate::{flags, process};
 
@@ -28,7 +29,7 @@ pub struct ServerFlags {
     #[arg(long, env = "TIDEMARK_TOKEN_FILE", value_name = "FILE", help_heading = "Security")]
     token_file: Option<PathBuf>,
 
-    /// Listen beyond loopback with no tokens, so that anyone who can connect may do anything
+    /// Answer beyond loopback, and to any host name, with no tokens, so that anyone who can connect may do anything
     #[arg(long, env = "TIDEMARK_INSECURE", help_heading = "Security")]
     #[arg(value_parser = BoolishValueParser::new())]
     insecure: bool,
@@ -70,7 +71,8 @@ impl ServerFlags {
         let limits = self.limits();
         let connections = limits.connections.clone();
         tracing::info!(url = %listener.url(), tokens = tokens.is_some(), "listening");
-        let api = Arc::new(Api::new(tokens, limits, Telemetry::install(self.dollars_per_gb)?));
+        let telemetry = Telemetry::install(self.dollars_per_gb)?;
+        let api = Arc::new(Api::new(self.origins(), tokens, limits, telemetry));
         let accepting = tokio::spawn(listener.serve(api.clone(), connections));
 
         tokio::select! {
@@ -102,6 +104,13 @@ impl ServerFlags {
         self.token_file.as_deref().map(Tokens::load).transpose()
     }
 
+    fn origins(&self) -> OriginPolicy {
+        if self.token_file.is_some() || self.insecure {
+            return OriginPolicy::any_host();
+        }
+        OriginPolicy::listening_on(self.listen)
+    }
+
     fn listener(&self) -> Result<Listener> {
         let files = self.tls_cert.as_deref().zip(self.tls_key.as_deref());
         let tls = files.map(|(chain, key)| http::acceptor(chain, key)).transpose()?;
@@ -110,8 +119,15 @@ impl ServerFlags {
     }
 
     fn limits(&self) -> Limits {
+        /// Descriptors for the bucket, the disk, and connections that are told 429.
+        const RESERVED_FILES: usize = 2048;
+        let files = process::open_file_limit();
+        let connections = self.max_connections.min(files - RESERVED_FILES.min(files / 2));
+        if connections < self.max_connections {
+            tracing::warn!(connections, "`ulimit -n` is too low for --max-connections");
+        }
         Limits {
-            connections: Budget::new(self.max_connections),
+            connections: Slots::new(connections),
             requests: Budget::new(self.max_requests),
             bytes: Budget::new(usize::try_from(self.max_bytes).unwrap_or(usize::MAX)),
         }

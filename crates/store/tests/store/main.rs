@@ -1,5 +1,6 @@
 //! The store as its clients see it: over sockets, through `object_store` or plain HTTP.
 
+mod browsers;
 mod client;
 mod cloud;
 mod faults;

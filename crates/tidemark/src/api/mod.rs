@@ -1,8 +1,8 @@
 //! The HTTP API of a replica, and the small part of it that a compactor shares.
 //!
-//! Every request takes the same steps, all in [`Api::handle`]: `route` says what it is, its token
-//! is checked, it is admitted or told 429, `params` reads its query and headers, and a handler
-//! answers it:
+//! Every request takes the same steps, all in [`Api::handle`]: `route` says what it is, its origin
+//! and its token are checked, it is admitted or told 429, `params` reads its query and headers, and
+//! a handler answers it:
 //!
 //! - `write`, `read` and `watch` turn requests into calls on a [`Replica`].
 //! - `health` has the pages for operators, and `console` the one for browsers.
@@ -31,13 +31,16 @@ use http::header::{ALLOW, CONNECTION};
 use hyper::body::Body as _;
 use parking_lot::Mutex;
 use tidemark_compactor::Compactor;
+use tidemark_origin::OriginPolicy;
 use tidemark_replica::{Error, Replica};
 use tokio::time::Instant;
 
 use self::input::Input;
 use self::meters::Meters;
 use self::route::{Endpoint, Route};
-use crate::http::{Budget, Code, Outcome, Peer, Problem, Request, Response, Share, Site, Tokens};
+use crate::http::{
+    Budget, Code, Outcome, Peer, Problem, Request, Response, Share, Site, Slots, Tokens,
+};
 use crate::telemetry::Telemetry;
 
 /// The process behind the API.
@@ -49,7 +52,7 @@ pub enum Node {
 
 /// How much a server takes on at once. Beyond it, clients are told 429.
 pub struct Limits {
-    pub connections: Budget,
+    pub connections: Slots,
     pub requests: Budget,
     /// Large bodies of requests. The replica has its own budget for answers.
     pub bytes: Budget,
@@ -58,6 +61,7 @@ pub struct Limits {
 /// The API. It serves from the moment the port is open, which may be long before the bucket answers.
 pub struct Api {
     node: OnceLock<Node>,
+    origins: OriginPolicy,
     tokens: Option<Tokens>,
     limits: Limits,
     telemetry: Telemetry,
@@ -67,9 +71,14 @@ pub struct Api {
 
 impl Api {
     /// An API that answers `not_ready` until it is given its node.
-    pub fn new(tokens: Option<Tokens>, limits: Limits, telemetry: Telemetry) -> Self {
+    pub fn new(
+        origins: OriginPolicy,
+        tokens: Option<Tokens>,
+        limits: Limits,
+        telemetry: Telemetry,
+    ) -> Self {
         let (node, meters, closing) = Default::default();
-        Self { node, tokens, limits, telemetry, meters, closing }
+        Self { node, origins, tokens, limits, telemetry, meters, closing }
     }
 
     /// Starts answering from `node`.
@@ -102,8 +111,15 @@ impl Api {
     }
 
     async fn handle(&self, route: Route<'_>, input: Input<'_>) -> Result<Response, Problem> {
+        let headers = &input.head.headers;
+        // Other sites may link to the console and to the other pages, which change nothing.
+        let allowed = match route.role {
+            Some(_) => self.origins.check(headers),
+            None => self.origins.check_host(headers),
+        };
+        allowed.map_err(|refusal| Problem::new(Code::Forbidden, refusal.to_string()))?;
         if let (Some(tokens), Some(role)) = (&self.tokens, route.role) {
-            tokens.check(&input.head.headers, role)?;
+            tokens.check(headers, role)?;
         }
         route.check_method(&input.head.method)?;
         // A server that is overloaded must still be able to say that it is alive, and how busy.
@@ -130,7 +146,7 @@ impl Api {
     }
 
     fn admit(&self, peer: &Peer) -> Result<Share, Problem> {
-        if peer.one_too_many {
+        if !peer.confirm() {
             return Err(Problem::too_many("connections are open"));
         }
         self.limits.requests.take(1).ok_or_else(|| Problem::too_many("requests are in flight"))
@@ -169,7 +185,7 @@ impl Site for Api {
         let answer = self.handle(route, input).await;
         self.meters.record(route.endpoint, answer.as_ref().err(), arrived.elapsed());
         let mut response = answer.unwrap_or_else(|problem| failure(route.endpoint, problem));
-        if !body_read || peer.one_too_many || self.closing.load(Ordering::Relaxed) {
+        if !body_read || peer.is_over_limit() || self.closing.load(Ordering::Relaxed) {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         response

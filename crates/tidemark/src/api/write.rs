@@ -48,7 +48,6 @@ struct WriteAnswer {
     ),
 )]
 pub async fn write(replica: &Replica, input: &mut Input<'_>) -> Result<Response, Problem> {
-    refuse_other_sites(input)?;
     let params = input.params()?;
     let (request, _bytes) = input.json::<WriteRequest>(limits::WRITE, &params).await?;
     let batch = batch(request.ops)?;
@@ -74,16 +73,6 @@ fn batch(ops: Vec<Object<JsonOp>>) -> Result<Batch, Problem> {
         Op::try_from(op).map_err(|why| Problem::invalid(format!("ops[{index}]: {why}")))
     };
     Ok(Batch::new(ops.into_iter().enumerate().map(convert).collect::<Result<_, _>>()?)?)
-}
-
-/// Any web page can make its visitor's browser post a form to localhost, where a replica asks for
-/// no token. The browser says when that is what it is doing.
-fn refuse_other_sites(input: &Input) -> Result<(), Problem> {
-    if input.head.headers.get("sec-fetch-site").is_some_and(|site| site == "cross-site") {
-        let detail = "pages of other sites may not write; send the write from their server";
-        return Err(Problem::new(Code::Forbidden, detail));
-    }
-    Ok(())
 }
 
 impl From<WriteError> for Problem {

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-/// So many connections, requests or bytes. Nobody waits for it: a queue would be one more thing
-/// to bound, and a client that is told at once can try another replica.
+/// So many requests or bytes. Nobody waits for it: a queue would be one more thing to bound, and
+/// a client that is told at once can try another replica.
 #[derive(Clone, Debug)]
 pub struct Budget {
     used: Arc<AtomicUsize>,

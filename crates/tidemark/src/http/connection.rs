@@ -12,6 +12,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
+use super::slots::Slot;
 use super::socket::Socket;
 use super::wire::{Conversation, HEAD_PATIENCE, IDLE_PATIENCE, Wire};
 use super::{Code, Outcome, Problem, Site};
@@ -24,11 +25,22 @@ const LINGER: Duration = Duration::from_secs(5);
 /// The client at the other end of a connection.
 pub struct Peer {
     socket: Socket,
-    /// The server has too many connections, and keeps this one only to say so.
-    pub one_too_many: bool,
+    slot: Slot,
+    over_limit: bool,
 }
 
 impl Peer {
+    /// Whether the server has too many connections, and keeps this one only to say so.
+    pub fn is_over_limit(&self) -> bool {
+        self.over_limit
+    }
+
+    /// Notes that the client may use the API, so that its connection is never closed to make room
+    /// for another. Returns false if the server has no room for this one.
+    pub fn confirm(&self) -> bool {
+        !self.over_limit && self.slot.confirm()
+    }
+
     /// Whether the client has closed the connection, as of this instant.
     pub fn has_hung_up(&self) -> bool {
         self.socket.has_hung_up()
@@ -38,12 +50,13 @@ impl Peer {
 /// Serves a connection until either side is done with it.
 pub async fn serve(
     stream: TcpStream,
-    one_too_many: bool,
+    slot: Slot,
+    over_limit: bool,
     tls: Option<TlsAcceptor>,
     site: &impl Site,
 ) {
     let socket = Socket::new(stream);
-    let peer = Peer { socket: socket.clone(), one_too_many };
+    let peer = Peer { socket: socket.clone(), slot, over_limit };
     let Some(tls) = tls else { return converse(socket, &peer, site).await };
     // Boxed, so that plain connections do not carry room for the state of TLS.
     let encrypted = Box::pin(async {
@@ -57,7 +70,7 @@ pub async fn serve(
 }
 
 async fn converse<S: AsyncRead + AsyncWrite + Unpin>(mut stream: S, peer: &Peer, site: &impl Site) {
-    let patience = if peer.one_too_many { HEAD_PATIENCE } else { IDLE_PATIENCE };
+    let patience = if peer.over_limit { HEAD_PATIENCE } else { IDLE_PATIENCE };
     let conversation = Conversation::new(patience);
     let service = service_fn(|request| {
         let turn = conversation.take_turn();

@@ -8,12 +8,12 @@ use std::time::Duration;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio_rustls::TlsAcceptor;
 
-use super::{Budget, Site, connection};
+use super::{Site, Slots, connection};
 
 /// When a replica fails, all of its clients come to the next one at once.
 const BACKLOG: u32 = 4096;
 /// Connections beyond the limit that are kept just long enough to be told 429.
-const LOBBY: usize = 256;
+const MAX_OVER_LIMIT: usize = 256;
 
 /// A bound port.
 pub struct Listener {
@@ -39,8 +39,8 @@ impl Listener {
 
     /// Serves `site` to as many clients as `connections` allows. Dropping the future closes the
     /// port, and leaves the connections that there are to finish.
-    pub async fn serve(self, site: Arc<impl Site>, connections: Budget) {
-        let lobby = Budget::new(LOBBY);
+    pub async fn serve(self, site: Arc<impl Site>, connections: Slots) {
+        let excess = Slots::new(MAX_OVER_LIMIT);
         loop {
             let stream = match self.socket.accept().await {
                 Ok((stream, _)) => stream,
@@ -51,13 +51,16 @@ impl Listener {
                     continue;
                 }
             };
-            let seat = connections.take(1);
-            let one_too_many = seat.is_none();
-            let Some(place) = seat.or_else(|| lobby.take(1)) else { continue };
+            let slot = connections.take();
+            let over_limit = slot.is_none();
+            let Some((slot, evicted)) = slot.or_else(|| excess.take()) else { continue };
             let (site, tls) = (site.clone(), self.tls.clone());
             tokio::spawn(async move {
-                connection::serve(stream, one_too_many, tls, &*site).await;
-                drop(place);
+                tokio::select! {
+                    biased;
+                    _ = evicted => {}
+                    () = connection::serve(stream, slot, over_limit, tls, &*site) => {}
+                }
             });
         }
     }

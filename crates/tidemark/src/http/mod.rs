@@ -2,7 +2,7 @@
 //!
 //! `hyper` speaks the protocol. This module adds what a database's front door needs around it:
 //!
-//! - `listener` accepts connections, up to a limit, and `tls` encrypts them.
+//! - `listener` accepts connections, `slots` limits their number, and `tls` encrypts them.
 //! - `connection` serves one. Under it, `wire` gives every wait on the client a deadline, and
 //!   `socket` can tell at any moment whether the client is still there.
 //! - `tokens` knows who may do what, and `budget` bounds the requests and bytes in flight.
@@ -16,6 +16,7 @@ mod budget;
 mod connection;
 mod listener;
 mod problem;
+mod slots;
 mod socket;
 mod tls;
 mod tokens;
@@ -28,6 +29,7 @@ pub use budget::{Budget, Share};
 pub use connection::Peer;
 pub use listener::Listener;
 pub use problem::{Code, Outcome, Problem};
+pub use slots::Slots;
 pub use tls::acceptor;
 pub use tokens::{Role, Tokens};
 

@@ -49,6 +49,7 @@ const RARE_COUNTERS: &[(&str, &str)] = &[
     ("corrupt_objects_total", "Objects that failed their checksum even when fetched again."),
     ("overruled_writes_total", "This replica's writes that a concurrent delete overruled."),
     ("http_unknown_writes_total", "Writes answered with the outcome `unknown`."),
+    ("http_evicted_connections_total", "Connections closed for room before they showed a token."),
     ("abandoned_writes_total", "Writes left unstamped because their client had hung up."),
     ("leaps_total", "Times the replica started over from the snapshot."),
     ("local_copy_failures_total", "Failures to keep the replica's copy on disk."),

@@ -15,6 +15,7 @@ use crate::PATIENCE;
 #[derive(Clone)]
 pub struct Client {
     addr: SocketAddr,
+    host: String,
     headers: String,
 }
 
@@ -24,12 +25,17 @@ impl Client {
     }
 
     pub fn at(addr: SocketAddr) -> Self {
-        Self { addr, headers: String::new() }
+        Self { addr, host: "test".into(), headers: String::new() }
     }
 
     /// The same client, sending one more header.
     pub fn with(&self, name: &str, value: &str) -> Self {
-        Self { addr: self.addr, headers: format!("{}{name}: {value}\r\n", self.headers) }
+        Self { headers: format!("{}{name}: {value}\r\n", self.headers), ..self.clone() }
+    }
+
+    /// The same client, naming another `Host`.
+    pub fn with_host(&self, host: &str) -> Self {
+        Self { host: host.into(), ..self.clone() }
     }
 
     /// The same client, in the session that got `answer`.
@@ -47,9 +53,9 @@ impl Client {
 
     /// The bytes of a request.
     pub fn request(&self, method: &str, target: &str, body: impl AsRef<[u8]>) -> Vec<u8> {
-        let (headers, body) = (&self.headers, body.as_ref());
+        let (host, headers, body) = (&self.host, &self.headers, body.as_ref());
         let length = format!("Content-Length: {}\r\n", body.len());
-        let head = format!("{method} {target} HTTP/1.1\r\nHost: test\r\n{headers}{length}\r\n");
+        let head = format!("{method} {target} HTTP/1.1\r\nHost: {host}\r\n{headers}{length}\r\n");
         [head.as_bytes(), body].concat()
     }
 

@@ -1,4 +1,4 @@
-//! Tokens, TLS and the loopback rule.
+//! Tokens, TLS, the loopback rule, and clients that should not be there.
 
 use std::fs;
 use std::path::Path;
@@ -8,7 +8,7 @@ use serde_json::json;
 use tidemark_lab::cluster::{Cluster, Extras, Node};
 
 use crate::client::Client;
-use crate::{BINARY, FIRST, config, eventually, set};
+use crate::{BINARY, FIRST, config, eventually, set, start};
 
 fn file(dir: &Path, name: &str, text: &str) -> String {
     fs::write(dir.join(name), text).unwrap();
@@ -78,6 +78,71 @@ async fn with_a_certificate_it_speaks_only_tls() {
     assert!(https.get(cluster.url(FIRST) + "/healthz").send().await.is_err());
     let silent = Client::of(&cluster, FIRST).connect().await.is_closed().await;
     assert!(silent, "a handshake that never begins must not hold its connection");
+}
+
+#[tokio::test]
+async fn a_web_page_can_neither_write_nor_read_without_a_token() {
+    let (cluster, program) = start(1, &[]).await;
+    let local = program.with_host("localhost:7400");
+    let rebound = program.with_host("evil.test:7400");
+    for page in [
+        local.with("Origin", "http://evil.test"),
+        local.with("Origin", "http://localhost:3000").with("Sec-Fetch-Site", "same-site"),
+        local.with("Origin", "null"),
+        rebound.with("Origin", "http://evil.test:7400"),
+    ] {
+        page.write(&[set("page", 1)]).await.refused(403, "forbidden");
+    }
+    for path in ["/v1/tables/t/rows", "/v1/tables/t/watch", "/metrics", "/"] {
+        rebound.get(path).await.problem(403, "forbidden");
+    }
+    let compactor = Client::of(&cluster, Node::Compactor(0)).with_host("evil.test:7400");
+    compactor.get("/v1/status").await.problem(403, "forbidden");
+
+    assert_eq!(local.with("Sec-Fetch-Site", "cross-site").get("/").await.status, 200);
+    local.with("Origin", "http://localhost:7400").write(&[set("console", 1)]).await.ok();
+    let curl = local.with("Content-Type", "application/x-www-form-urlencoded");
+    curl.write(&[set("curl", 1)]).await.ok();
+    assert_eq!(program.keys().await, ["console", "curl"]);
+}
+
+#[tokio::test]
+async fn an_insecure_replica_takes_any_host_but_no_other_origin() {
+    let (_cluster, client) = start(1, &["--insecure"]).await;
+    let named = client.with_host("db.example.com:7400");
+    named.write(&[set("program", 1)]).await.ok();
+    let page = named.with("Origin", "http://evil.test");
+    page.write(&[set("page", 1)]).await.refused(403, "forbidden");
+}
+
+#[tokio::test]
+async fn connections_that_show_no_token_keep_nobody_out() {
+    let dir = tempfile::tempdir().unwrap();
+    let tokens = file(dir.path(), "tokens", "write secret\n");
+    let (_cluster, nobody) = start(1, &["--token-file", &tokens, "--max-connections", "64"]).await;
+    let writer = nobody.with_host("db.example.com").with("Authorization", "Bearer secret");
+    let write = writer.request(
+        "POST",
+        "/v1/write?timeout_ms=60000",
+        json!({"ops": [set("k", 1)]}).to_string(),
+    );
+    let mut pooled = writer.connect().await;
+    pooled.send(&write).await;
+    pooled.answer().await.ok();
+
+    let slow_body = nobody.request("POST", "/v1/write", "{}");
+    let healthz = nobody.request("GET", "/healthz", "");
+    for sent in [&b""[..], b"POST /v1/wr", &slow_body[..slow_body.len() - 1], &healthz] {
+        let mut strangers = Vec::new();
+        for _ in 0..400 {
+            let mut stranger = nobody.connect().await;
+            stranger.send(sent).await;
+            strangers.push(stranger);
+        }
+        writer.send(&write).await.ok();
+        pooled.send(&write).await;
+        pooled.answer().await.ok();
+    }
 }
 
 #[test]
