@@ -45,7 +45,7 @@ pub struct Config {
     pub memory: u64,
     /// Bytes of memory for answers in progress, in addition to the caches.
     pub answer_memory: u64,
-    /// Bytes of disk that it may use.
+    /// Bytes of disk that it may use. [`Hold::All`] keeps every row even if that takes more.
     pub disk: u64,
     /// The least time between two pushes, if not the default. Shorter is quicker and dearer.
     pub push_gap: Option<Duration>,

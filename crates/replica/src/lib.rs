@@ -16,6 +16,7 @@
 //! - `read` waits until the replica is new enough for the caller, then joins the layers.
 //! - `layers` has the snapshot and the tides, and the caches in front of them.
 //! - `keep` moves on to newer snapshots, and maintains the copy on disk of `--hold all`.
+//! - `disk` keeps the files of `layers` and `keep` within `--disk`.
 //! - `watch` turns tides into a stream of changed rows.
 //! - `memory` bounds what reads and watches hold while they are answered.
 //!
@@ -23,6 +24,7 @@
 
 mod call;
 mod config;
+mod disk;
 mod error;
 mod health;
 mod keep;
@@ -40,7 +42,6 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use object_store::local::LocalFileSystem;
 use parking_lot::Mutex;
 use tidemark_bucket::format::{Gatherer, Role};
 use tidemark_bucket::{Bucket, Env, Task};
@@ -89,10 +90,8 @@ impl Replica {
             tidemark_bucket::Error::Misconfigured(format!("cannot keep data in {data}: {why}"))
         };
         // A folder of our own, since whatever is in it may be deleted.
-        let folder = data.join("cache");
-        std::fs::create_dir_all(&folder).map_err(|why| unusable(&why))?;
-        let disk = LocalFileSystem::new_with_prefix(folder).map_err(|why| unusable(&why))?;
-        let disk = Bucket::local(Arc::new(disk.with_automatic_cleanup(false)), env.clone());
+        let disk = disk::open(&data.join("cache")).map_err(|why| unusable(&why))?;
+        let disk = Bucket::local(Arc::new(disk), env.clone());
         Self::start(Bucket::connect(bucket_url, env)?, disk, config).await
     }
 
@@ -102,6 +101,12 @@ impl Replica {
         disk: Bucket,
         config: Config,
     ) -> tidemark_bucket::Result<Self> {
+        let disk = match config.hold {
+            Hold::All => disk,
+            Hold::Auto | Hold::Hot => {
+                disk.wrap_local(|store| Arc::new(disk::Quota::new(store, config.disk)))
+            }
+        };
         let manifest = bucket.open_manifest().await?;
         let shared = Arc::new(Shared::new(bucket.clone(), disk, config, manifest));
         let keeper = keep::Keeper::recover(shared.clone()).await;

@@ -34,6 +34,8 @@ pub(crate) struct Shared {
     /// The snapshot in use should be looked at now.
     pub upkeep_wanted: Notify,
     pub digests: Semaphore,
+    /// Held while the manifest is read for a status.
+    pub status_refresh: tokio::sync::Mutex<()>,
 }
 
 /// Everything in here describes the same moment: the end of the tide in `header`.
@@ -86,6 +88,7 @@ impl Shared {
             push_wanted: Notify::new(),
             upkeep_wanted: Notify::new(),
             digests: Semaphore::new(DIGESTS),
+            status_refresh: Default::default(),
         }
     }
 

@@ -10,8 +10,10 @@ use crate::state::Shared;
 use crate::write::OwnLog;
 use crate::{Hold, Replica};
 
-/// Asking for the status has a manifest older than this read again, for next time.
-const MANIFEST_FRESH_FOR: Duration = Duration::from_secs(2);
+/// A status describes a manifest that is at most this old, if the bucket answers.
+const MAX_MANIFEST_AGE: Duration = Duration::from_millis(500);
+/// A status waits this long for the bucket, and then describes the last manifest seen.
+const MANIFEST_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A replica's state, for people and their dashboards.
 #[derive(Clone, Debug, Serialize)]
@@ -85,14 +87,28 @@ pub struct LogStatus {
 }
 
 impl Replica {
-    /// Its state, and the fleet's as far as it knows.
+    /// As [`Self::status`], after reading the bucket's manifest unless that was just done.
+    ///
+    /// A replica with a copy on disk has no other reason to follow the bucket's snapshot.
+    pub async fn current_status(&self) -> Status {
+        let shared = &self.shared;
+        let refresh = async {
+            // Calls that come together share one request.
+            let _turn = shared.status_refresh.lock().await;
+            let is_old = shared.lock().manifest.1.elapsed() > MAX_MANIFEST_AGE;
+            if is_old && !shared.is_cut_off(&mut shared.lock()) {
+                shared.refresh_manifest().await.ok();
+            }
+        };
+        tokio::time::timeout(MANIFEST_TIMEOUT, refresh).await.ok();
+        self.status()
+    }
+
+    /// Its state, and the fleet's as far as it knows. It sends no request.
     pub fn status(&self) -> Status {
         let (shared, ready) = (&self.shared, self.is_ready());
         let state = shared.lock();
-        let (header, (manifest, read_at)) = (&state.header, &state.manifest);
-        if read_at.elapsed() > MANIFEST_FRESH_FOR {
-            shared.upkeep_wanted.notify_one();
-        }
+        let (header, (manifest, _)) = (&state.header, &state.manifest);
         let logs =
             header.owners.iter().zip(header.vector.logs.values()).map(|((&log, owner), &seq)| {
                 let (name, region) = (owner.join.name.clone(), owner.join.region.clone());

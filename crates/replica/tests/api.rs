@@ -6,8 +6,8 @@ use std::time::Duration;
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use serde_json::{Value, json};
-use tidemark_bucket::format::Settings;
-use tidemark_bucket::{Bucket, Env, Folder};
+use tidemark_bucket::format::{Manifest, Settings};
+use tidemark_bucket::{Bucket, Env, Folder, Key};
 use tidemark_crdt::{Batch, JsonOp, RowKey, limits};
 use tidemark_replica::{Call, Config, Error, Event, Hold, Outcome, Pull, Replica, Scan, Session};
 
@@ -193,4 +193,19 @@ async fn a_clean_shutdown_leaves_neither_a_log_nor_a_seal() {
     assert_eq!(stayer.status().logs.len(), 1);
     let objects = bucket.list(Folder::Logs, 100).await.unwrap();
     assert!(objects.iter().all(|object| object.size > tidemark_bucket::format::Seal::SIZE));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_first_status_of_a_replica_with_a_copy_shows_the_newest_snapshot() {
+    let (bucket, _others) = two_replicas().await;
+    let disk = Bucket::local(Arc::new(InMemory::new()), Env::system(1));
+    let config = Config { hold: Hold::All, ..Config::default() };
+    let replica = Replica::start(bucket.clone(), disk, config).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert_eq!(replica.status().hold, Hold::All);
+
+    let old = bucket.manifest().await.unwrap();
+    let new = Manifest { generation: old.value.generation + 1, ..(*old.value).clone() };
+    bucket.swap(Key::Manifest, new.encode(), &old.revision).await.unwrap().unwrap();
+    assert_eq!(replica.current_status().await.snapshot.generation, new.generation);
 }

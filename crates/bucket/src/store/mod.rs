@@ -75,6 +75,14 @@ impl Bucket {
         Self::with_lanes(Pools::shared(store), env, |_| Lane::local())
     }
 
+    /// A [local](Self::local) store again, behind the layer that `wrap` puts on it.
+    pub fn wrap_local(
+        &self,
+        wrap: impl FnOnce(Arc<dyn ObjectStore>) -> Arc<dyn ObjectStore>,
+    ) -> Self {
+        Self::local(wrap(self.0.pools.rest.clone()), self.env().clone())
+    }
+
     fn with_lanes(pools: Pools, env: Env, lane: fn(&'static str) -> Lane) -> Self {
         let [gets, puts, lists, deletes] = ["get", "put", "list", "delete"].map(lane);
         Self(Arc::new(Shared {

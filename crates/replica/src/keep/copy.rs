@@ -84,7 +84,7 @@ impl LocalCopy {
     /// error is the bucket's, and the inner is the disk's.
     pub async fn download(&mut self, manifest: &Manifest) -> Result<Result<bool>> {
         self.dirty = true;
-        self.delete_unused(manifest).await;
+        self.delete_unused(manifest.files()).await;
         let missing: Vec<_> =
             manifest.files().filter(|file| !self.files.contains_key(&file.key())).collect();
         let (mut missing, began) = (&missing[..], Instant::now());
@@ -116,21 +116,19 @@ impl LocalCopy {
         let mut tree =
             Tree::new(self.disk.clone(), LOCAL_EPOCH, header, runs, shared.config.effort);
         let (mut fits, mut last_fold) = (self.publish(&held, &tree).await?, Instant::now());
-        let mut refreshing = None;
         while fits {
             tokio::select! {
                 biased;
-                changed = tree.changed() => {
-                    changed?;
-                    fits = self.publish(&held, &tree).await?;
-                }
-                () = sleep(LOOK_EVERY) => {}
-                // It may be the status page, asking about the bucket's snapshot.
-                () = shared.upkeep_wanted.notified() => {
-                    let shared = shared.clone();
-                    let env = self.disk.env();
-                    refreshing.replace(env.spawn(async move { shared.refresh_manifest().await.ok() }));
-                }
+                changed = tree.changed() => match changed {
+                    Ok(()) => fits = self.publish(&held, &tree).await?,
+                    // The disk may be full of replaced files that reads are still using. The tree
+                    // tries again after a pause.
+                    Err(_) if self.files.len() > files_of(&tree).count() => {}
+                    Err(error) => return Err(error),
+                },
+                () = sleep(LOOK_EVERY) => self.delete_unused(files_of(&tree)).await,
+                // A read may have found the copy damaged.
+                () = shared.upkeep_wanted.notified() => {}
             }
             if shared.caches.copy_is_damaged.load(Ordering::Relaxed) {
                 return Err(Error::corrupt(
@@ -183,20 +181,24 @@ impl LocalCopy {
             installed
         };
         shared.announce();
-        self.delete_unused(&manifest).await;
+        self.delete_unused(manifest.files()).await;
         let size: u64 = manifest.files().map(File::size).sum();
         Ok(installed && (shared.config.hold == Hold::All || size <= shared.config.disk / 8 * 7))
     }
 
-    /// Deletes the files that `manifest` does not name and that no read is using.
-    async fn delete_unused(&mut self, manifest: &Manifest) {
-        let named: std::collections::BTreeSet<_> = manifest.files().map(File::key).collect();
+    /// Deletes the files that are not among `wanted` and that no read is using.
+    async fn delete_unused(&mut self, wanted: impl Iterator<Item = &File>) {
+        let named: std::collections::BTreeSet<_> = wanted.map(File::key).collect();
         let unused = self
             .files
             .extract_if(.., |key, handle| !named.contains(key) && handle.strong_count() == 0);
         let unused: Vec<_> = unused.map(|(key, _)| key).collect();
         self.disk.delete(&unused).await.ok();
     }
+}
+
+fn files_of(tree: &Tree) -> impl Iterator<Item = &File> {
+    tree.runs().iter().flat_map(|run| &run.files)
 }
 
 async fn fetch(bucket: &Bucket, file: &File) -> Result<bytes::Bytes> {

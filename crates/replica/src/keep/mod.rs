@@ -113,14 +113,16 @@ impl Keeper {
             self.generation = Some(manifest.generation);
         }
         let size = manifest.files().map(|file| file.size()).sum();
-        let wanted = self.shared.wants_copy(size);
-        self.shared.caches.disk_cache.set_enabled(!wanted);
+        let wanted = self.shared.wants_copy(size) && Instant::now() >= self.disk_rests_until;
+        // The disk holds either a copy or a cache, and one is deleted before the other grows.
         if !wanted || self.shared.caches.copy_is_damaged.load(Ordering::Relaxed) {
             self.copy.wipe().await;
         }
-        if !wanted || Instant::now() < self.disk_rests_until {
+        if !wanted {
+            self.shared.caches.disk_cache.enable();
             return Ok(false);
         }
+        self.shared.caches.disk_cache.disable().await;
         match self.copy.download(&manifest).await? {
             Ok(complete) => self.held = complete.then_some(manifest),
             Err(error) => self.rest_disk(&error),
@@ -182,7 +184,7 @@ impl Keeper {
 }
 
 impl Shared {
-    async fn refresh_manifest(&self) -> Result<Arc<Manifest>> {
+    pub(crate) async fn refresh_manifest(&self) -> Result<Arc<Manifest>> {
         let manifest = self.bucket.manifest().await?.value;
         self.lock().manifest = (manifest.clone(), Instant::now());
         Ok(manifest)

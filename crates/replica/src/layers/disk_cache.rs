@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tidemark_bucket::{Bucket, Key, Task};
 
@@ -29,10 +30,13 @@ pub(crate) struct DiskCache {
 struct Inner {
     enabled: bool,
     places: BTreeMap<BlockId, (u64, Range<usize>)>,
-    /// The pages on disk, oldest first, each with the task that writes it.
-    pages: VecDeque<(u64, Task<()>)>,
+    /// The pages on disk, oldest first, each with the blocks that were put in it.
+    pages: VecDeque<(u64, Vec<BlockId>)>,
+    /// The write of the newest of those. There is one at a time, so a slow disk queues nothing.
+    writing: Option<Task<()>>,
     open_page: u64,
     open: Vec<u8>,
+    open_blocks: Vec<BlockId>,
 }
 
 impl DiskCache {
@@ -43,9 +47,22 @@ impl DiskCache {
         Self { disk, page_size: page_size as usize, most_pages, inner: Mutex::default() }
     }
 
-    /// The disk holds either this cache or a copy of the database.
-    pub fn set_enabled(&self, enabled: bool) {
-        self.inner.lock().enabled = enabled && self.most_pages > 0;
+    pub fn enable(&self) {
+        self.inner.lock().enabled = self.most_pages > 0;
+    }
+
+    /// Takes no more blocks, and returns when all its pages are deleted.
+    pub async fn disable(&self) {
+        let old = {
+            let inner = &mut *self.inner.lock();
+            // Page numbers are not used twice, since a read of an old page may be in progress.
+            std::mem::replace(inner, Inner { open_page: inner.open_page, ..Inner::default() })
+        };
+        if let Some(writing) = old.writing {
+            writing.await;
+        }
+        let pages: Vec<_> = old.pages.iter().map(|&(page, _)| Key::Scratch(page)).collect();
+        self.disk.delete(&pages).await.ok();
     }
 
     pub(super) async fn get(&self, id: BlockId) -> Option<Bytes> {
@@ -66,8 +83,12 @@ impl DiskCache {
             return;
         }
         if inner.open.len() + stored.len() > self.page_size {
+            if inner.writing.as_mut().is_some_and(|writing| writing.now_or_never().is_none()) {
+                return;
+            }
             self.turn_page(inner);
         }
+        inner.open_blocks.push(id);
         let start = inner.open.len();
         inner.open.extend_from_slice(stored);
         inner.places.insert(id, (inner.open_page, start..inner.open.len()));
@@ -77,16 +98,62 @@ impl DiskCache {
         let (page, bytes) = (inner.open_page, Bytes::from(std::mem::take(&mut inner.open)));
         inner.open_page += 1;
         let full = inner.pages.len() >= self.most_pages;
-        let evicted = inner.pages.pop_front_if(|_| full).map(|(oldest, _)| oldest);
-        if let Some(evicted) = evicted {
-            inner.places.retain(|_, (page, _)| *page != evicted);
-        }
+        let evicted = inner.pages.pop_front_if(|_| full).map(|(oldest, blocks)| {
+            for id in blocks {
+                // The block may have been stored again in a newer page.
+                if inner.places.get(&id).is_some_and(|&(page, _)| page == oldest) {
+                    inner.places.remove(&id);
+                }
+            }
+            oldest
+        });
         let disk = self.disk.clone();
         // If the disk is full or broken, reads of this page will miss.
         let write = async move {
             disk.delete(evicted.map(Key::Scratch).as_slice()).await.ok();
             disk.put(Key::Scratch(page), bytes).await.ok();
         };
-        inner.pages.push_back((page, self.disk.env().spawn(write)));
+        inner.pages.push_back((page, std::mem::take(&mut inner.open_blocks)));
+        inner.writing = Some(self.disk.env().spawn(write));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+    use tidemark_bucket::{Env, Folder};
+    use tokio::time::sleep;
+
+    use super::*;
+
+    const DISK: u64 = 16_000;
+
+    async fn used(disk: &Bucket) -> u64 {
+        disk.list(Folder::Scratch, usize::MAX).await.unwrap().iter().map(|page| page.size).sum()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_cache_on_a_slow_disk_stays_within_its_size_and_leaves_nothing_behind() {
+        let wait = Duration::from_millis(50);
+        let slow = ThrottleConfig { wait_delete_per_call: wait, ..Default::default() };
+        let store = Arc::new(ThrottledStore::new(InMemory::new(), slow));
+        let disk = Bucket::local(store, Env::system(1));
+        let cache = DiskCache::new(disk.clone(), &Config { disk: DISK, ..Config::default() });
+        cache.enable();
+        for burst in 0..50 {
+            (0..100).for_each(|block| cache.insert((Key::Scratch(burst), block), &[7; 400]));
+            sleep(2 * wait).await;
+            assert!(used(&disk).await <= DISK);
+        }
+        assert!(used(&disk).await > DISK / 2);
+        assert_eq!(cache.get((Key::Scratch(0), 0)).await, None);
+        assert_eq!(cache.get((Key::Scratch(49), 0)).await.unwrap(), [7; 400][..]);
+
+        cache.disable().await;
+        assert_eq!(used(&disk).await, 0);
     }
 }

@@ -14,11 +14,13 @@ pub(crate) struct Disk {
     dice: Dice,
     pub files: Mutex<Objects>,
     full: AtomicBool,
+    /// The bytes that the node's program is allowed to store.
+    allowance: u64,
 }
 
 impl Disk {
-    pub fn new(dice: Dice) -> Self {
-        Self { dice, files: Mutex::default(), full: AtomicBool::new(false) }
+    pub fn new(dice: Dice, allowance: u64) -> Self {
+        Self { dice, files: Mutex::default(), full: AtomicBool::new(false), allowance }
     }
 
     pub fn set_full(&self, full: bool) {
@@ -49,6 +51,8 @@ impl Backend for Disk {
             _ => self.files.lock().apply(&request),
         };
         tracing::trace!("disk: {request} → {response}");
+        let used: u64 = self.files.lock().0.values().map(|file| file.bytes.len() as u64).sum();
+        assert!(used <= self.allowance, "{used} bytes are on a disk of {}", self.allowance);
         response
     }
 }

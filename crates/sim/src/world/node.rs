@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidemark_bucket::{Bucket, Task};
 use tidemark_compactor::Compactor;
-use tidemark_replica::Replica;
+use tidemark_replica::{Hold, Replica};
 use tokio::time::sleep;
 
 use super::Stage;
@@ -55,6 +55,7 @@ enum Program {
 impl Node {
     pub(super) fn new(stage: &Arc<Stage>, name: String, plan: Option<ReplicaPlan>) -> Self {
         let region = plan.map_or(Region::UsEast, |plan| plan.region);
+        let allowance = plan.filter(|plan| plan.hold != Hold::All).map_or(u64::MAX, |it| it.disk);
         Self(Arc::new(Machine {
             stage: stage.clone(),
             name,
@@ -62,7 +63,7 @@ impl Node {
             clock: WallClock::new(),
             cpu_cost: Mutex::default(),
             line: Arc::new(Line::new(region)),
-            disk: Arc::new(Disk::new(stage.dice.fork())),
+            disk: Arc::new(Disk::new(stage.dice.fork(), allowance)),
             backup: Mutex::default(),
             life: Mutex::default(),
         }))

@@ -4,6 +4,7 @@
 
 mod compactors;
 mod damage;
+mod disk;
 mod gathering;
 mod outages;
 mod paused_replica;

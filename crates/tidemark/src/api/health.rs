@@ -12,9 +12,9 @@ const TEXT: &str = "text/plain; charset=utf-8";
     tag = "operations",
     responses((status = 200, description = "The state", body = schema::Status), schema::Failures),
 )]
-pub fn status(node: &Node) -> Result<Response, Problem> {
+pub async fn status(node: &Node) -> Result<Response, Problem> {
     match node {
-        Node::Replica(replica) => Ok(json(&replica.status())),
+        Node::Replica(replica) => Ok(json(&replica.current_status().await)),
         Node::Compactor(compactor) => match &*compactor.lock() {
             Some(compactor) => Ok(json(&compactor.status())),
             None => Err(Problem::new(Code::NotReady, "this compactor is stopping; ask another")),

@@ -135,7 +135,7 @@ impl Api {
             Endpoint::Scan => read::scan(self.replica()?, route, &input).await,
             Endpoint::Digest => read::digest(self.replica()?, &input).await,
             Endpoint::Watch => watch::watch(self.replica()?, route, &input).await,
-            Endpoint::Status => health::status(self.node()?),
+            Endpoint::Status => health::status(self.node()?).await,
             Endpoint::Healthz => Ok(health::healthz()),
             Endpoint::Readyz => health::readyz(self.node()?),
             Endpoint::Metrics => Ok(health::metrics(self)),
