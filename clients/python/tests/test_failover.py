@@ -3,6 +3,7 @@
 import select
 import socket
 import threading
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from urllib.parse import urlsplit
 
 import pytest
@@ -68,6 +69,40 @@ def test_a_frozen_replica_costs_one_unknown_write(cluster: Cluster, connect: typ
         db.write([S1.incr("scans", 100)])
     db.write([S1.incr("scans")])
     assert scans(db) == 1
+
+
+def test_a_token_that_a_ready_replica_never_reaches_moves_no_other_session(
+    cluster: Cluster, connect: type[Client]
+) -> None:
+    class BehindEverySession(BaseHTTPRequestHandler):
+        """Is ready, and answers a request with a session token as if that were forged."""
+
+        def do_GET(self) -> None:
+            self.send_response(503 if "Tidemark-Session" in self.headers else 200)
+            self.end_headers()
+            self.wfile.write(b'{"name":"behind","code":"behind_session","detail":""}')
+
+    writer = connect(cluster.start(1))
+    writer.write([S1.incr("scans")])
+    with HTTPServer(("127.0.0.1", 0), BehindEverySession) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        db = connect([f"http://127.0.0.1:{server.server_port}", *cluster.urls])
+        assert len(db.session(writer.session_token).page("shipments").value.rows) == 1
+        assert db.status()["name"] == "behind"
+        server.shutdown()
+    with pytest.raises(ValueError, match="too long"):
+        db.session("x" * 100_000)
+
+
+def test_all_sessions_leave_a_replica_that_is_behind_because_it_is_cut_off(
+    cluster: Cluster, connect: type[Client]
+) -> None:
+    urls = cluster.start(2)
+    db, elsewhere = connect(urls), connect(urls[1])
+    cluster.cut(0)
+    elsewhere.write([S1.incr("scans")])
+    assert db.session(elsewhere.session_token).get(S1).value is not None
+    assert db.status()["name"] == "replica-1"
 
 
 def lose_one_answer(replica: str, instead: bytes) -> str:

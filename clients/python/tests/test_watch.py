@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from cluster import Cluster
 
-from tidemark import AsyncClient, Change, Client, ReadFailed, Reset, RowId, Watch
+from tidemark import AsyncClient, Change, Client, ReadFailed, RowId, Watch
 
 
 def book(db: Client, *keys: str) -> None:
@@ -57,11 +57,41 @@ def test_a_watch_leaves_a_frozen_replica(cluster: Cluster, connect: type[Client]
         expect(watch, "S2")
 
 
-def test_a_change_that_cannot_be_read_is_a_reset(cluster: Cluster, connect: type[Client]) -> None:
+def test_a_watch_leaves_a_replica_that_is_cut_off(cluster: Cluster, connect: type[Client]) -> None:
+    urls = cluster.start(2)
+    with connect(urls).watch("shipments") as watch:
+        cluster.cut(0)
+        book(connect(urls[1]), "S1")
+        expect(watch, "S1")
+
+
+def test_a_watch_has_a_bookmark_before_its_first_event(
+    cluster: Cluster, connect: type[Client]
+) -> None:
     db = connect(cluster.start(1))
     with db.watch("shipments") as watch:
-        cluster.set_raw(RowId("shipments", "deep"), "route", "[" * 30_000 + "]" * 30_000)
-        assert next(watch) == Reset()
+        bookmark = watch.bookmark
+    assert bookmark is not None
+    book(db, "S1")
+    with db.watch("shipments", bookmark=bookmark) as watch:
+        expect(watch, "S1")
+
+
+def test_a_deeply_nested_value_is_watched_and_read(cluster: Cluster, connect: type[Client]) -> None:
+    db = connect(cluster.start(1))
+    with db.watch("shipments") as watch:
+        deep = '[{"a":' * 7_000 + '["]", 1.5, {}, null]' + "}]" * 7_000
+        cluster.set_raw(RowId("shipments", "S1"), "route", deep)
+        watched = expect(watch, "S1").row
+    book(db, "S2")
+    scanned, neighbour = db.scan("shipments")
+    assert neighbour.registers == {"status": "booked\u2028"}
+    for row in watched, scanned:
+        assert row is not None
+        value = row.registers["route"]
+        for _ in range(7_000):
+            value = value[0]["a"]
+        assert value == ["]", 1.5, {}, None]
 
 
 def test_a_cancelled_wait_loses_no_event(cluster: Cluster) -> None:

@@ -9,7 +9,7 @@ use reqwest::{Method, RequestBuilder};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::fleet::{Attempt, Failure, Fleet, Kind};
+use crate::fleet::{Attempt, Failure, Fleet, Kind, check_token};
 use crate::{
     Answer, Digest, Error, Op, Options, Page, Row, RowId, Saved, Version, Watch, WriteError,
 };
@@ -216,6 +216,7 @@ impl Client {
         fill: impl Fn(RequestBuilder) -> RequestBuilder,
         decode: impl Fn(&[u8]) -> serde_json::Result<T> + Copy,
     ) -> Result<T, Failure> {
+        check_token(self.session_token()).map_err(Failure::unsent)?;
         let attempt = |attempt| {
             let request = Attempt::request(attempt, method.clone(), path, self.session_token());
             let request = fill(request);

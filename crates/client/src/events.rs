@@ -15,6 +15,8 @@ pub(crate) struct Message {
 #[derive(Debug, Default)]
 pub(crate) struct Decoder {
     unread: BytesMut,
+    /// How many bytes of `unread` are known to hold no line end. A line may be megabytes long.
+    searched: usize,
     message: Message,
 }
 
@@ -25,7 +27,9 @@ impl Decoder {
 
     pub fn next_message(&mut self) -> Option<Message> {
         loop {
-            let end = self.unread.iter().position(|&byte| byte == b'\n')?;
+            let from = std::mem::replace(&mut self.searched, self.unread.len());
+            let end = from + self.unread[from..].iter().position(|&byte| byte == b'\n')?;
+            self.searched = 0;
             let line = self.unread.split_to(end + 1);
             let line = String::from_utf8_lossy(&line);
             let line = line.trim_end_matches(['\r', '\n']);

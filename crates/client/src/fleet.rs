@@ -15,6 +15,9 @@ const GRACE: Duration = Duration::from_secs(1);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Less than a replica keeps an idle connection, so that it never closes one under a write.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+const READY_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+/// Far longer than any session token or bookmark, and far shorter than a replica's limit on headers.
+const MAX_TOKEN_LENGTH: usize = 1024;
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
@@ -65,8 +68,22 @@ impl Fleet {
         kind: Kind,
         attempt: impl Fn(Attempt<'a>) -> F,
     ) -> Result<T, Failure> {
+        self.persist_from(self.current(), kind, attempt).await
+    }
+
+    /// The replica at which calls start.
+    pub fn current(&self) -> usize {
+        self.current.load(Ordering::Relaxed)
+    }
+
+    /// As [`Self::persist`], starting at the replica `first`.
+    pub async fn persist_from<'a, T, F: Future<Output = Result<T, Failure>>>(
+        &'a self,
+        first: usize,
+        kind: Kind,
+        attempt: impl Fn(Attempt<'a>) -> F,
+    ) -> Result<T, Failure> {
         let began = Instant::now();
-        let first = self.current.load(Ordering::Relaxed);
         let (mut made, mut pause) = (0, FIRST_PAUSE);
         loop {
             let replica = (first + made) % self.replicas.len();
@@ -76,7 +93,9 @@ impl Fleet {
                 Err(failure) if failure.error.is_transient() => failure,
                 Err(failure) => return Err(failure),
             };
-            self.move_on_from(replica);
+            if replica == self.current() && this.is_unfit(&failure.error).await {
+                self.move_on_from(replica);
+            }
             if kind == Kind::Write && !failure.refused {
                 return Err(failure);
             }
@@ -96,7 +115,7 @@ impl Fleet {
     }
 
     /// Starts later calls at the next replica, unless another session has moved on already.
-    pub fn move_on_from(&self, replica: usize) {
+    fn move_on_from(&self, replica: usize) {
         let next = (replica + 1) % self.replicas.len();
         self.current.compare_exchange(replica, next, Ordering::Relaxed, Ordering::Relaxed).ok();
     }
@@ -139,6 +158,23 @@ impl Attempt<'_> {
         Failure { error, refused: false, retry_after: Duration::ZERO }
     }
 
+    /// Whether `error` shows that every session should leave this replica.
+    ///
+    /// One request can cause some errors by itself, for example with a forged session token. Those
+    /// count only if the replica also says that it is not ready.
+    async fn is_unfit(self, error: &Error) -> bool {
+        match error.code() {
+            None | Some(Code::NotReady | Code::BucketUnreachable) => true,
+            Some(Code::Overloaded) => false,
+            Some(_) if self.fleet.replicas.len() == 1 => false,
+            Some(_) => {
+                let ready =
+                    self.fleet.http.get(self.url() + "/readyz").timeout(READY_CHECK_TIMEOUT);
+                !ready.send().await.is_ok_and(|answer| answer.status().is_success())
+            }
+        }
+    }
+
     async fn within_time<T>(
         self,
         exchange: impl Future<Output = Result<T, Failure>>,
@@ -170,7 +206,7 @@ impl Attempt<'_> {
 }
 
 impl Failure {
-    fn unsent(error: Error) -> Self {
+    pub fn unsent(error: Error) -> Self {
         Self { error, refused: true, retry_after: Duration::ZERO }
     }
 }
@@ -185,6 +221,14 @@ impl From<Failure> for WriteError {
     fn from(failure: Failure) -> Self {
         if failure.refused { Self::Refused(failure.error) } else { Self::Unknown(failure.error) }
     }
+}
+
+/// A header that is too long breaks the connection, which would look like a failed replica.
+pub(crate) fn check_token(token: Option<&str>) -> Result<(), Error> {
+    if token.is_some_and(|token| token.len() > MAX_TOKEN_LENGTH) {
+        return Err(Error::Usage("this is too long to be a session token or a bookmark".into()));
+    }
+    Ok(())
 }
 
 fn base_url(text: &str) -> Result<String, Error> {

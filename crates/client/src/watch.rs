@@ -1,5 +1,6 @@
 //! Live changes, from whichever replica is alive.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::client::table_path;
 use crate::events::{Decoder, Message};
-use crate::fleet::{Attempt, Fleet, Kind};
+use crate::fleet::{Attempt, Fleet, Kind, check_token};
 use crate::{Error, Row, Version};
 
 /// A replica says something every five seconds. One that has missed two turns is frozen or gone.
@@ -48,9 +49,11 @@ pub struct Watch {
     subject: Arc<Subject>,
     bookmark: Option<String>,
     connection: Option<Connection>,
+    /// Where the next search for a replica starts: after the one that last had the watch.
+    next_replica: usize,
     /// The search for a replica, if one is under way. It is a task of its own, or a caller who
     /// keeps cancelling `next` would start it over each time, and never get past a frozen replica.
-    connecting: JoinSet<Result<Connection, Error>>,
+    connecting: JoinSet<Result<(Connection, Option<String>), Error>>,
     next_connect: Instant,
 }
 
@@ -81,7 +84,9 @@ impl Watch {
         bookmark: Option<String>,
     ) -> Result<Self, Error> {
         let path = table_path(table, "watch")?;
+        check_token(session.as_deref()).and(check_token(bookmark.as_deref()))?;
         let mut watch = Self {
+            next_replica: fleet.current(),
             subject: Arc::new(Subject { fleet, session, path, prefix: prefix.into() }),
             bookmark,
             connection: None,
@@ -93,6 +98,7 @@ impl Watch {
     }
 
     /// Where [`Client::watch_from`](crate::Client::watch_from) can go on after the last event.
+    /// There is one from the start, before any event has come.
     pub fn bookmark(&self) -> Option<&str> {
         self.bookmark.as_deref()
     }
@@ -105,14 +111,11 @@ impl Watch {
         loop {
             let Some(connection) = &mut self.connection else {
                 self.connect().await?;
-                if self.bookmark.is_none() {
-                    // The first replica failed before it said where the watch began.
-                    return Ok(Event::Reset);
-                }
                 continue;
             };
             let Some(message) = connection.next_message().await else {
-                self.subject.fleet.move_on_from(connection.replica);
+                // Only this watch moves. It may have ended because it was read too slowly.
+                self.next_replica = connection.replica + 1;
                 self.connection = None;
                 continue;
             };
@@ -139,21 +142,29 @@ impl Watch {
             let start = self.next_connect.max(Instant::now());
             self.next_connect = start + RECONNECT_GAP;
             let (subject, bookmark) = (self.subject.clone(), self.bookmark.clone());
+            let first = self.next_replica;
             self.connecting.spawn(async move {
                 sleep_until(start).await;
-                subject.connect(bookmark.as_deref()).await
+                subject.connect(first, bookmark.as_deref()).await
             });
         }
         let ended = self.connecting.join_next().await.expect("a search is under way");
         let stopped = |why| Error::Usage(format!("the search for a replica was stopped: {why}"));
-        self.connection = Some(ended.map_err(stopped)??);
+        let (connection, start) = ended.map_err(stopped)??;
+        self.connection = Some(connection);
+        self.bookmark = self.bookmark.take().or(start);
         Ok(())
     }
 }
 
 impl Subject {
-    /// Finds a replica that takes the watch, from `bookmark` or else from now.
-    async fn connect(&self, bookmark: Option<&str>) -> Result<Connection, Error> {
+    /// Finds a replica that takes the watch, from `bookmark` or else from now. In that case it also
+    /// returns the stream's first `id`, which says where the watch began.
+    async fn connect(
+        &self,
+        first: usize,
+        bookmark: Option<&str>,
+    ) -> Result<(Connection, Option<String>), Error> {
         let attempt = |attempt| {
             let request =
                 Attempt::request(attempt, Method::GET, &self.path, self.session.as_deref());
@@ -161,10 +172,19 @@ impl Subject {
             if let Some(bookmark) = bookmark {
                 request = request.header("Last-Event-ID", bookmark);
             }
-            async move { Ok((attempt.replica, attempt.send(request).await?)) }
+            async move {
+                let (replica, response) = (attempt.replica, attempt.send(request).await?);
+                let mut connection =
+                    Connection { replica, response, decoder: Decoder::default(), silent_at: None };
+                let mut start = None;
+                while bookmark.is_none() && start.is_none() {
+                    let ended = || attempt.broken(&io::Error::from(io::ErrorKind::UnexpectedEof));
+                    start = connection.next_message().await.ok_or_else(ended)?.id;
+                }
+                Ok((connection, start))
+            }
         };
-        let (replica, response) = self.fleet.persist(Kind::Read, attempt).await?;
-        Ok(Connection { replica, response, decoder: Decoder::default(), silent_at: None })
+        Ok(self.fleet.persist_from(first, Kind::Read, attempt).await?)
     }
 }
 

@@ -113,6 +113,8 @@ class AsyncClient:
         watch = AsyncWatch(self._http, follower)
         await watch._connect()
         try:
+            while not follower.has_started():
+                await watch._receive()
             yield watch
         finally:
             await watch._close()
@@ -142,8 +144,9 @@ class AsyncWatch:
         self._receiving: asyncio.Task[None] | None = None
 
     @property
-    def bookmark(self) -> str | None:
-        """Where another watch can go on after the last event."""
+    def bookmark(self) -> str:
+        """Where another watch can go on after the last event, or from the start of this one."""
+        assert self._follower.bookmark is not None
         return self._follower.bookmark
 
     def __aiter__(self) -> Self:
@@ -163,7 +166,6 @@ class AsyncWatch:
             self._follower.feed(await anext(self._chunks))
         except (StopAsyncIteration, httpx.RequestError):
             await self._stream.aclose()
-            self._follower.fleet.lost(self._stream)
             await self._connect()
 
     async def _close(self) -> None:
@@ -173,11 +175,11 @@ class AsyncWatch:
         await self._stream.aclose()
 
     async def _connect(self) -> None:
-        self._stream = await _carry_out(self._http, self._follower.connect(), stream=True)
+        self._stream = await _carry_out(self._http, self._follower.connect())
         self._chunks = self._stream.aiter_bytes()
 
 
-async def _carry_out(http: httpx.AsyncClient, plan: Plan[T], *, stream: bool = False) -> T:
+async def _carry_out(http: httpx.AsyncClient, plan: Plan[T]) -> T:
     reply: Reply | None = None
     while True:
         try:
@@ -186,14 +188,15 @@ async def _carry_out(http: httpx.AsyncClient, plan: Plan[T], *, stream: bool = F
             result: T = end.value
             return result
         if isinstance(step, httpx.Request):
-            reply = await _send(http, step, stream)
+            reply = await _send(http, step)
         else:
             await asyncio.sleep(step)
 
 
-async def _send(http: httpx.AsyncClient, request: httpx.Request, stream: bool) -> Reply:
+async def _send(http: httpx.AsyncClient, request: httpx.Request) -> Reply:
     try:
-        response = await http.send(request, stream=stream)
+        is_stream = request.headers.get("Accept") == _calls.EVENT_STREAM
+        response = await http.send(request, stream=is_stream)
         if not response.is_success:
             await response.aread()
     except httpx.RequestError as error:

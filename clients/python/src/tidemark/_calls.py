@@ -4,17 +4,18 @@ import json
 import re
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
-from decimal import Decimal
 from typing import Any, Generic, TypeVar
 
 import httpx
 
+from . import _json
 from ._model import Answer, Change, Digest, Op, Page, Pull, Row, RowId, Saved, Version
 
 T = TypeVar("T")
 
 # What reading an answer raises if it is not Tidemark's.
 MALFORMED = (ValueError, LookupError, TypeError, AttributeError)
+EVENT_STREAM = "text/event-stream"
 
 
 @dataclass(frozen=True)
@@ -82,14 +83,14 @@ def watch(table: str, prefix: str, bookmark: str | None) -> Call[httpx.Response]
         _table_path(table, "watch"),
         lambda response: (response, None),
         {"prefix": prefix},
-        {} if bookmark is None else {"Last-Event-ID": bookmark},
+        {"Accept": EVENT_STREAM} | ({} if bookmark is None else {"Last-Event-ID": bookmark}),
         is_stream=True,
     )
 
 
 def change(data: bytes) -> Change:
     """Reads the data of a `change` event."""
-    body = _decode(data)
+    body = _json.decode(data)
     return Change(body["table"], body["key"], _row_or_none(body["row"]), _version(body["version"]))
 
 
@@ -100,7 +101,7 @@ def _fetch(rows: Iterable[RowId], pull: Pull, value: Callable[[Any], T]) -> Call
 
 def _answer(value: Callable[[Any], T]) -> Callable[[httpx.Response], tuple[Answer[T], str]]:
     def decode(response: httpx.Response) -> tuple[Answer[T], str]:
-        body = _decode(response.content)
+        body = _json.decode(response.content)
         answer = Answer(value(body), _version(body["version"]), body["stale"], body["age_ms"])
         return answer, body["session"]
 
@@ -123,14 +124,6 @@ def _version(body: Any) -> Version:
 def _encode(body: object) -> bytes:
     # A register is stored as the text it came in, so escapes would count against its limit.
     return json.dumps(body, ensure_ascii=False, allow_nan=False, separators=(",", ":")).encode()
-
-
-def _decode(text: bytes) -> Any:
-    try:
-        return json.loads(text)
-    except ValueError:
-        # A register may hold an integer with more digits than Python's `int` will take from text.
-        return json.loads(text, parse_int=lambda digits: int(Decimal(digits)))
 
 
 def _table_path(table: str, call: str) -> str:

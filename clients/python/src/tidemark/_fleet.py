@@ -30,11 +30,15 @@ CONNECT_TIMEOUT = 2.0
 SILENCE = 12.0
 # Less than a replica keeps an idle connection, so that it never closes one under a write.
 IDLE_TIMEOUT = 60.0
+READY_CHECK_TIMEOUT = 1.0
+# Far longer than any token, and far shorter than a replica's limit on headers.
+MAX_TOKEN_LENGTH = 1024
 FIRST_PAUSE = 0.05
 LONGEST_PAUSE = 1.0
 
 NEVER_SENT = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
 WRONG_EVERYWHERE = {"invalid", "too_large", "unauthenticated", "forbidden", "no_such_row"}
+REPLICA_FAULTS = {"unreachable", "unanswered", "not_ready", "bucket_unreachable"}
 
 
 @dataclass
@@ -45,7 +49,7 @@ class Session:
 
     def __post_init__(self) -> None:
         if self.token is not None:
-            _check_header("session token", self.token)
+            check_token("session token", self.token)
 
 
 @dataclass(frozen=True)
@@ -81,16 +85,19 @@ class Fleet:
         self._replicas = [_base_url(url) for url in urls]
         self._current = 0
         self._timeout = timeout
-        self._retry_for = retry_for
+        self.retry_for = retry_for
         self._headers: dict[str, str] = {}
         if token is not None:
             _check_header("bearer token", token)
             self._headers["Authorization"] = f"Bearer {token}"
 
-    def plan(self, call: Call[T], session: Session) -> Plan[T]:
-        """Goes round the replicas until one answers, or another try would be useless or unsafe."""
-        give_up_at = time.monotonic() + self._retry_for
-        first, count = self._current, len(self._replicas)
+    def plan(self, call: Call[T], session: Session, first: int | None = None) -> Plan[T]:
+        """Goes round the replicas until one answers, or another try would be useless or unsafe.
+
+        It starts at the replica `first`, or else at the one that all sessions are using.
+        """
+        give_up_at = time.monotonic() + self.retry_for
+        first, count = self._current if first is None else first, len(self._replicas)
         made, pause = 0, FIRST_PAUSE
         while True:
             index = (first + made) % count
@@ -110,7 +117,8 @@ class Fleet:
             error = failure.as_error(call, self._replicas[index])
             if failure.code in WRONG_EVERYWHERE:
                 raise error
-            self._move_on_from(index)
+            if index == self._current and (yield from self._is_unfit(index, failure)):
+                self._move_on_from(index)
             left = give_up_at - time.monotonic()
             if isinstance(error, WriteUnknown) or (left <= 0 and made >= count):
                 raise error from (reply if isinstance(reply, Exception) else None)
@@ -119,11 +127,24 @@ class Fleet:
                 yield min(left, max(pause * random.uniform(0.5, 1), failure.retry_after))
                 pause = min(pause * 2, LONGEST_PAUSE)
 
-    def lost(self, stream: httpx.Response) -> None:
-        """Notes that a replica's stream broke or fell silent."""
-        current = self._current
-        if str(stream.url).startswith(self._replicas[current] + "/"):
-            self._move_on_from(current)
+    def index_of(self, response: httpx.Response) -> int:
+        """Which replica gave this answer."""
+        urls = [replica + "/v1/" for replica in self._replicas]
+        return next(index for index, url in enumerate(urls) if str(response.url).startswith(url))
+
+    def _is_unfit(self, index: int, failure: Failure) -> Plan[bool]:
+        """Whether `failure` shows that every session should leave this replica.
+
+        One request can cause some failures by itself, for example with a forged session token.
+        Those count only if the replica also says that it is not ready.
+        """
+        if failure.code in REPLICA_FAULTS:
+            return True
+        if failure.code == "overloaded" or len(self._replicas) == 1:
+            return False
+        url, timeout = self._replicas[index] + "/readyz", httpx.Timeout(READY_CHECK_TIMEOUT)
+        reply = yield httpx.Request("GET", url, extensions={"timeout": timeout.as_dict()})
+        return not (isinstance(reply, httpx.Response) and reply.is_success)
 
     def _move_on_from(self, index: int) -> None:
         """Starts later calls at the next replica, unless another session has moved on already."""
@@ -174,6 +195,13 @@ def _base_url(text: str) -> str:
     if url.scheme not in ("http", "https") or not url.host:
         raise ValueError(f"{text!r} is not a URL such as http://127.0.0.1:7400")
     return str(url).rstrip("/")
+
+
+def check_token(what: str, token: str) -> None:
+    """A header that is malformed or too long breaks the connection, as a failed replica would."""
+    if len(token) > MAX_TOKEN_LENGTH:
+        raise ValueError(f"this is too long to be a {what}")
+    _check_header(what, token)
 
 
 def _check_header(what: str, value: str) -> None:

@@ -125,6 +125,8 @@ class Client:
         """Changes to the rows that start with `prefix`, from entering the block or a bookmark."""
         watch = Watch(self._http, Follower(self._fleet, self._session, table, prefix, bookmark))
         try:
+            while not watch._follower.has_started():
+                watch._receive()
             yield watch
         finally:
             watch._stream.close()
@@ -158,8 +160,9 @@ class Watch:
         self._connect()
 
     @property
-    def bookmark(self) -> str | None:
-        """Where another watch can go on after the last event."""
+    def bookmark(self) -> str:
+        """Where another watch can go on after the last event, or from the start of this one."""
+        assert self._follower.bookmark is not None
         return self._follower.bookmark
 
     def __iter__(self) -> Self:
@@ -167,20 +170,22 @@ class Watch:
 
     def __next__(self) -> Event:
         while (event := self._follower.next_event()) is None:
-            try:
-                self._follower.feed(next(self._chunks))
-            except (StopIteration, httpx.RequestError):
-                self._stream.close()
-                self._follower.fleet.lost(self._stream)
-                self._connect()
+            self._receive()
         return event
 
+    def _receive(self) -> None:
+        try:
+            self._follower.feed(next(self._chunks))
+        except (StopIteration, httpx.RequestError):
+            self._stream.close()
+            self._connect()
+
     def _connect(self) -> None:
-        self._stream = _carry_out(self._http, self._follower.connect(), stream=True)
+        self._stream = _carry_out(self._http, self._follower.connect())
         self._chunks = self._stream.iter_bytes()
 
 
-def _carry_out(http: httpx.Client, plan: Plan[T], *, stream: bool = False) -> T:
+def _carry_out(http: httpx.Client, plan: Plan[T]) -> T:
     reply: Reply | None = None
     while True:
         try:
@@ -189,14 +194,15 @@ def _carry_out(http: httpx.Client, plan: Plan[T], *, stream: bool = False) -> T:
             result: T = end.value
             return result
         if isinstance(step, httpx.Request):
-            reply = _send(http, step, stream)
+            reply = _send(http, step)
         else:
             time.sleep(step)
 
 
-def _send(http: httpx.Client, request: httpx.Request, stream: bool) -> Reply:
+def _send(http: httpx.Client, request: httpx.Request) -> Reply:
     try:
-        response = http.send(request, stream=stream)
+        is_stream = request.headers.get("Accept") == _calls.EVENT_STREAM
+        response = http.send(request, stream=is_stream)
         if not response.is_success:
             response.read()
     except httpx.RequestError as error:

@@ -6,7 +6,8 @@ from collections import deque
 import httpx
 
 from . import _calls
-from ._fleet import Fleet, Plan, Session
+from ._errors import ReadFailed
+from ._fleet import Fleet, Plan, Session, check_token
 from ._model import Event, Reset
 
 # Keeps a replica that accepts a watch and drops it at once from being asked in a tight loop.
@@ -19,46 +20,63 @@ class Follower:
     def __init__(
         self, fleet: Fleet, session: Session, table: str, prefix: str, bookmark: str | None
     ) -> None:
-        self.fleet = fleet
+        if bookmark is not None:
+            check_token("bookmark", bookmark)
+        self._fleet = fleet
         self.bookmark = bookmark
         self._session = Session(session.token)
         self._table = table
         self._prefix = prefix
-        self._connected_at: float | None = None
-        self._missed_changes = False
-        self._partial_line = b""
+        self._start_by = time.monotonic() + fleet.retry_for
+        self._stream: httpx.Response | None = None
+        self._connected_at = 0.0
+        self._partial_line = bytearray()
         self._lines: deque[bytes] = deque()
         self._fields: dict[bytes, bytes] = {}
 
     def connect(self) -> Plan[httpx.Response]:
         """Finds a replica that takes the watch, from where it has got to."""
-        if self._connected_at is not None:
+        first = None
+        if self._stream is not None:
+            if self.bookmark is None and time.monotonic() > self._start_by:
+                detail = "the stream ended before it said where it began"
+                raise ReadFailed("unanswered", detail, str(self._stream.url))
+            # Only this watch moves. It may have ended because it was read too slowly.
+            first = self._fleet.index_of(self._stream) + 1
             yield max(0.0, self._connected_at + RECONNECT_GAP - time.monotonic())
         call = _calls.watch(self._table, self._prefix, self.bookmark)
-        self._partial_line, self._lines, self._fields = b"", deque(), {}
-        stream = yield from self.fleet.plan(call, self._session)
-        # The first replica may have failed before it said where the watch began.
-        self._missed_changes = self._connected_at is not None and self.bookmark is None
+        self._partial_line, self._lines, self._fields = bytearray(), deque(), {}
+        self._stream = yield from self._fleet.plan(call, self._session, first)
         self._connected_at = time.monotonic()
-        return stream
+        return self._stream
 
     def feed(self, chunk: bytes) -> None:
         """Takes more of the stream."""
         # As bytes, since Python's idea of a line also ends at characters that JSON may hold.
-        *lines, self._partial_line = (self._partial_line + chunk).split(b"\n")
-        self._lines.extend(line.removesuffix(b"\r") for line in lines)
+        *line_ends, rest = chunk.split(b"\n")
+        for end in line_ends:
+            self._lines.append(bytes(self._partial_line + end).removesuffix(b"\r"))
+            self._partial_line.clear()
+        self._partial_line += rest
+
+    def has_started(self) -> bool:
+        """Whether there is a bookmark. A stream's first message has one, and no event."""
+        while self._lines and self.bookmark is None:
+            self._take_line()
+        return self.bookmark is not None
 
     def next_event(self) -> Event | None:
         """The next event that has arrived whole. The bookmark moves only as far as that."""
-        if self._missed_changes:
-            self._missed_changes = False
-            return Reset()
         while self._lines:
-            if line := self._lines.popleft():
-                name, _, value = line.partition(b":")
-                self._fields[name] = value.removeprefix(b" ")
-            elif event := self._end_message():
+            if event := self._take_line():
                 return event
+        return None
+
+    def _take_line(self) -> Event | None:
+        if not (line := self._lines.popleft()):
+            return self._end_message()
+        name, _, value = line.partition(b":")
+        self._fields[name] = value.removeprefix(b" ")
         return None
 
     def _end_message(self) -> Event | None:
@@ -67,7 +85,7 @@ class Follower:
         if fields.get(b"event") == b"change":
             try:
                 event = _calls.change(fields[b"data"])
-            except (*_calls.MALFORMED, RecursionError):
+            except _calls.MALFORMED:
                 # A change that cannot be read is a change missed.
                 event = Reset()
         elif fields.get(b"event") == b"reset":

@@ -94,6 +94,41 @@ async fn a_frozen_replica_costs_one_unknown_write_and_no_read() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_token_that_a_ready_replica_never_reaches_moves_no_other_session() -> Result<()> {
+    let cluster = start(1).await?;
+    let (db, row) =
+        (Client::new([behind_every_session().await?, cluster.url(FIRST)])?, shipment("S1"));
+    let token = {
+        let mut writer = client(&cluster)?;
+        writer.write([row.incr("scans", 1)]).await?;
+        writer.session_token().unwrap().to_owned()
+    };
+    db.resume(token).get(&row, Pull::None).await?;
+    assert_eq!(db.status().await?["name"], "behind");
+
+    let too_long = db.resume("x".repeat(1 << 20)).get(&row, Pull::None).await;
+    assert!(matches!(too_long, Err(Error::Usage(_))));
+    Ok(())
+}
+
+#[tokio::test]
+async fn all_sessions_leave_a_replica_that_is_behind_because_it_is_cut_off() -> Result<()> {
+    let cluster = start(2).await?;
+    let (db, row) = (client(&cluster)?, shipment("S1"));
+    let first = db.status().await?["name"].clone();
+    cluster.cut(FIRST).await?;
+    while cluster.is_ready(FIRST).await {
+        sleep(Duration::from_millis(50)).await;
+    }
+    let mut elsewhere = Client::new([cluster.url(SECOND)])?;
+    elsewhere.write([row.incr("scans", 1)]).await?;
+
+    db.resume(elsewhere.session_token().unwrap()).get(&row, Pull::None).await?;
+    assert_ne!(db.status().await?["name"], first);
+    Ok(())
+}
+
+#[tokio::test]
 async fn under_load_and_crashes_nothing_counts_twice() -> Result<()> {
     let cluster = start(3).await?;
     let db = client(&cluster)?;
@@ -139,6 +174,29 @@ async fn lose_one_answer(cluster: &Cluster, instead: &'static str) -> Result<Str
             _ = answer.read_u8() => {}
         }
         client.write_all(instead.as_bytes()).await
+    });
+    Ok(url)
+}
+
+/// A server that is ready, and answers a request with a session token as if that were forged.
+async fn behind_every_session() -> Result<String> {
+    let listener = TcpListener::bind("127.0.0.1:0").await?;
+    let url = format!("http://{}", listener.local_addr()?);
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = listener.accept().await {
+            let mut head = Vec::new();
+            while !head.ends_with(b"\r\n\r\n") {
+                head.push(client.read_u8().await?);
+            }
+            let has_token = String::from_utf8_lossy(&head).contains("tidemark-session");
+            let status = if has_token { 503 } else { 200 };
+            let body = r#"{"name":"behind","code":"behind_session","detail":""}"#;
+            let answer = format!("HTTP/1.1 {status} \r\nconnection: close\r\n\r\n{body}");
+            client.write_all(answer.as_bytes()).await?;
+            client.shutdown().await?;
+            tokio::io::copy(&mut client, &mut tokio::io::sink()).await?;
+        }
+        anyhow::Ok(())
     });
     Ok(url)
 }

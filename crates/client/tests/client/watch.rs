@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use tidemark_client::{Change, Client, Event, Watch};
+use tidemark_client::{Change, Client, Event, Scan, Watch};
 use tokio::time::timeout;
 
 use crate::{FIRST, SECOND, THIRD, client, shipment, start};
@@ -81,4 +81,41 @@ async fn a_watch_gets_past_a_frozen_replica_however_often_its_waits_are_cancelle
         }
     }
     bail!("the watch never reached the third replica")
+}
+
+#[tokio::test]
+async fn a_watch_has_a_bookmark_before_its_first_event() -> Result<()> {
+    let cluster = start(1).await?;
+    let mut db = client(&cluster)?;
+    let bookmark = db.watch("shipments", "S").await?.bookmark().unwrap().to_owned();
+    db.write([shipment("S1").set("status", "booked")]).await?;
+    expect_keys(&mut db.watch_from("shipments", "S", &bookmark).await?, &["S1"]).await
+}
+
+#[tokio::test]
+async fn a_watch_leaves_a_replica_that_is_cut_off() -> Result<()> {
+    let cluster = start(2).await?;
+    let mut watch = client(&cluster)?.watch("shipments", "S").await?;
+    cluster.cut(FIRST).await?;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    Client::new([cluster.url(SECOND)])?.write([shipment("S1").set("status", "booked")]).await?;
+    expect_keys(&mut watch, &["S1"]).await
+}
+
+#[tokio::test]
+async fn a_deeply_nested_value_is_watched_and_read() -> Result<()> {
+    let cluster = start(1).await?;
+    let mut db = client(&cluster)?;
+    let mut watch = db.watch("shipments", "S").await?;
+    let deep = "[".repeat(30_000) + &"]".repeat(30_000);
+    let op =
+        format!(r#"{{"op":"set","table":"shipments","key":"S1","field":"route","value":{deep}}}"#);
+    let write =
+        reqwest::Client::builder().no_proxy().build()?.post(cluster.url(FIRST) + "/v1/write");
+    write.body(format!(r#"{{"ops":[{op}]}}"#)).send().await?.error_for_status()?;
+
+    assert!(next_change(&mut watch).await?.row.unwrap().registers["route"].as_str() == deep);
+    let page = db.page("shipments", &Scan::default()).await?.value;
+    assert!(page.rows[0].registers["route"].as_str() == deep);
+    Ok(())
 }
