@@ -31,3 +31,4 @@ pub use error::{Error, Result};
 pub use init::{InitError, init};
 pub use key::{FileName, Folder, Key, Nonce};
 pub use store::{Bucket, Listed, Revision, Versioned};
+pub use store::{InvalidClock, check_clock, while_clock_is_valid};

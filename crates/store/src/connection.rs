@@ -1,8 +1,10 @@
 //! Accepts connections, and hands each request to the control API or to the network.
 
+use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::task::Poll;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use http::{Request, StatusCode};
 use hyper::body::Incoming;
@@ -72,6 +74,9 @@ async fn converse(
     });
     let mut connection =
         pin!(http1::Builder::new().serve_connection(TokioIo::new(stream), service));
+    // `hyper` may panic if it runs while the system clock is before 1970.
+    let clock_is_invalid =
+        poll_fn(|_| if SystemTime::now() < UNIX_EPOCH { Poll::Ready(()) } else { Poll::Pending });
     let should_close = async {
         tokio::select! {
             () = member.dismissed() => {}
@@ -80,6 +85,7 @@ async fn converse(
     };
     let ending = tokio::select! {
         biased;
+        () = clock_is_invalid => return tracing::error!("this machine's clock is set before 1970"),
         ending = &mut connection => ending,
         () = should_close => {
             connection.as_mut().graceful_shutdown();

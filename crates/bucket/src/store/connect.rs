@@ -9,6 +9,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, ObjectStoreScheme, RetryConfig};
 use url::Url;
 
+use super::clock::ClockChecked;
 use super::hedge::Lane;
 use super::pools::Pools;
 use crate::{Bucket, Env, Error, Result};
@@ -88,5 +89,5 @@ fn open(url: &str) -> Result<Arc<dyn ObjectStore>, Box<dyn std::error::Error>> {
         ),
         _ => return Err("that kind of store has no compare-and-swap".into()),
     };
-    Ok(Arc::new(PrefixStore::new(store, prefix)))
+    Ok(Arc::new(ClockChecked(PrefixStore::new(store, prefix))))
 }

@@ -4,6 +4,7 @@
 //! store more than once. A conditional write that reports failure may therefore have collided
 //! with *itself*. Only success is ever certain, and callers are written that way.
 
+mod clock;
 mod connect;
 mod hedge;
 mod manifest;
@@ -19,6 +20,7 @@ use object_store::{GetOptions, GetResult, ObjectStore, ObjectStoreExt, PutMode, 
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+pub use self::clock::{InvalidClock, check_clock, while_clock_is_valid};
 use self::hedge::{Lane, within};
 use self::pools::Pools;
 use crate::format::Manifest;

@@ -64,6 +64,10 @@ pub enum Command {
 impl Command {
     /// Does it.
     pub fn run(self) -> Result<()> {
+        // A replica or a compactor waits until the clock is corrected.
+        if !matches!(self, Self::Replica(_) | Self::Compactor(_) | Self::Completions(_)) {
+            tidemark_bucket::check_clock()?;
+        }
         match self {
             Self::Dev(args) => args.run(),
             Self::Verb(verb) => verb.run(),

@@ -7,6 +7,7 @@ use std::time::Duration;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
+use tidemark_bucket::while_clock_is_valid;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -60,9 +61,10 @@ pub async fn serve(
     let Some(tls) = tls else { return converse(socket, &peer, site).await };
     // Boxed, so that plain connections do not carry room for the state of TLS.
     let encrypted = Box::pin(async {
-        match timeout(HEAD_PATIENCE, tls.accept(socket)).await {
-            Ok(Ok(stream)) => converse(stream, &peer, site).await,
-            Ok(Err(error)) => tracing::debug!(%error, "a TLS handshake failed"),
+        match timeout(HEAD_PATIENCE, while_clock_is_valid(tls.accept(socket))).await {
+            Ok(Ok(Ok(stream))) => converse(stream, &peer, site).await,
+            Ok(Ok(Err(error))) => tracing::debug!(%error, "a TLS handshake failed"),
+            Ok(Err(error)) => tracing::debug!(%error, "a TLS handshake was abandoned"),
             Err(_) => tracing::debug!("a TLS handshake took too long"),
         }
     });
@@ -82,9 +84,16 @@ async fn converse<S: AsyncRead + AsyncWrite + Unpin>(mut stream: S, peer: &Peer,
     });
     let is_short_of_memory = || site.is_short_of_memory();
     let wire = TokioIo::new(Wire::new(&mut stream, conversation.clone(), &is_short_of_memory));
-    let ending = http1::Builder::new().max_buf_size(BUFFER).serve_connection(wire, service).await;
+    let serving = http1::Builder::new().max_buf_size(BUFFER).serve_connection(wire, service);
 
-    let complaint = ending.err().and_then(|error| complaint(&error, &conversation));
+    let complaint = match while_clock_is_valid(serving).await {
+        Ok(ending) => ending.err().and_then(|error| complaint(&error, &conversation)),
+        // A request that the site has been given may have had an effect, so it gets no answer.
+        Err(_) if !conversation.is_clients_turn() => None,
+        Err(clock) => {
+            Some(Problem::new(Code::NotReady, clock.to_string()).with_outcome(Outcome::Refused))
+        }
+    };
     let _ = timeout(LINGER, close(stream, complaint)).await;
 }
 

@@ -63,6 +63,11 @@ impl Conversation {
         matches!(*self.0.lock(), Phase::Head { .. })
     }
 
+    /// Whether every request so far has been answered in full.
+    pub fn is_clients_turn(&self) -> bool {
+        self.deadline().is_some()
+    }
+
     /// When the client's turn runs out, if it is the client's turn.
     fn deadline(&self) -> Option<Instant> {
         match *self.0.lock() {
@@ -193,7 +198,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Wire<'_, S> {
     ) -> Poll<io::Result<usize>> {
         // Out of turn, `hyper` only ever says that it cannot parse a request, and with no body.
         // That is dropped, so that the connection can say it properly.
-        if self.conversation.deadline().is_some() {
+        if self.conversation.is_clients_turn() {
             return Poll::Ready(Ok(slices.iter().map(|slice| slice.len()).sum()));
         }
         let written = Pin::new(&mut self.stream).poll_write_vectored(context, slices);

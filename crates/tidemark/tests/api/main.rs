@@ -2,6 +2,8 @@
 //! written, since a well-behaved HTTP library would tidy away most of what is tested here.
 
 mod client;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod clock;
 mod dev;
 mod hostile;
 mod input;
