@@ -29,7 +29,7 @@ use tokio::time::Instant;
 pub(crate) use self::barrens::Barrens;
 pub(crate) use self::caches::{Caches, noting_fetches};
 pub(crate) use self::handle::{Handle, Parts};
-pub(crate) use self::row_cache::RowCache;
+pub(crate) use self::row_cache::{CachedRow, RowCache};
 pub(crate) use self::snapshot::{Snapshot, View};
 
 /// Tides that the snapshot covers stay this long, within this share of the memory for tides. They

@@ -19,14 +19,17 @@ const MOST_WAITING: usize = 2048;
 
 pub(crate) struct RowCache {
     /// Least recently read first.
-    rows: LinkedHashMap<RowKey, Entry>,
+    rows: LinkedHashMap<RowKey, CachedRow>,
     size: usize,
     budget: usize,
     /// That of some tide up to the last one applied.
     tidemark: TideNo,
+    /// Set while a tide is being joined with copies of the rows.
+    inserts_paused: bool,
 }
 
-struct Entry {
+#[derive(Clone)]
+pub(crate) struct CachedRow {
     row: Arc<Row>,
     /// Encoded deltas still to be joined, end to end and oldest first.
     waiting: Vec<u8>,
@@ -38,7 +41,7 @@ struct Entry {
 
 impl RowCache {
     pub fn new(budget: usize) -> Self {
-        Self { rows: LinkedHashMap::new(), size: 0, budget, tidemark: 0 }
+        Self { rows: LinkedHashMap::new(), size: 0, budget, tidemark: 0, inserts_paused: false }
     }
 
     pub fn len(&self) -> usize {
@@ -59,11 +62,14 @@ impl RowCache {
 
     /// `row` must be the state at the end of the last tide applied.
     pub fn insert(&mut self, key: RowKey, row: Arc<Row>) {
+        if self.inserts_paused {
+            return;
+        }
         let weight = weigh(key.as_bytes(), &row);
         if weight > self.budget {
             return;
         }
-        let entry = Entry { row, waiting: Vec::new(), weight, growth: 0 };
+        let entry = CachedRow { row, waiting: Vec::new(), weight, growth: 0 };
         self.size += entry.size();
         self.size -= self.rows.insert(key, entry).map_or(0, |old| old.size());
         self.evict();
@@ -79,6 +85,33 @@ impl RowCache {
         self.size += entry.size();
         if entry.waiting.len() > MOST_WAITING {
             self.settle(key);
+        }
+        self.evict();
+    }
+
+    /// Takes no new rows until [`Self::resume_with`] or [`Self::clear`].
+    pub fn pause_inserts(&mut self) {
+        self.inserts_paused = true;
+    }
+
+    /// A copy of the row `key`, to be changed without the lock. It does not count as a read.
+    pub fn copy_of(&self, key: &[u8]) -> Option<CachedRow> {
+        self.rows.get(key).cloned()
+    }
+
+    /// Gives each of `rows` that is still cached its new state, or forgets it if there is none.
+    pub fn resume_with(&mut self, rows: Vec<(Vec<u8>, Option<CachedRow>)>) {
+        self.inserts_paused = false;
+        for (key, new) in rows {
+            let Some(entry) = self.rows.get_mut(&key[..]) else { continue };
+            self.size -= entry.size();
+            match new {
+                Some(new) => {
+                    self.size += new.size();
+                    *entry = new;
+                }
+                None => drop(self.rows.remove(&key[..])),
+            }
         }
         self.evict();
     }
@@ -106,9 +139,15 @@ impl RowCache {
     }
 }
 
-impl Entry {
-    fn size(&self) -> usize {
+impl CachedRow {
+    pub fn size(&self) -> usize {
         self.weight + self.waiting.capacity()
+    }
+
+    /// The row `key` with the next tide's encoded `delta` on top, unless that cannot be decoded.
+    pub fn joined_with(mut self, key: &[u8], delta: &[u8], tidemark: TideNo) -> Option<Self> {
+        self.waiting.extend_from_slice(delta);
+        self.settle(key, tidemark).ok().map(|()| self)
     }
 
     fn settle(&mut self, key: &[u8], tidemark: TideNo) -> Result<(), Undecodable> {
@@ -158,6 +197,25 @@ mod tests {
                 assert_eq!(row.counters["n"], i128::from(tide) - 1);
             }
         }
+    }
+
+    #[test]
+    fn a_staged_tide_is_invisible_until_it_is_complete_and_no_row_misses_it() {
+        let [old, new] = ["old", "new"].map(|key| RowKey::new("t", key).unwrap());
+        let count = |cache: &mut RowCache, key| Some(cache.get(key)?.value(key)?.counters["n"]);
+        let mut cache = RowCache::new(1 << 20);
+        cache.insert(old.clone(), Arc::default());
+        cache.update(old.as_bytes(), &increment(&old, 2), 1);
+
+        cache.pause_inserts();
+        let copy = cache.copy_of(old.as_bytes()).unwrap();
+        let staged = copy.joined_with(old.as_bytes(), &increment(&old, 3), 1);
+        cache.insert(new.clone(), Arc::default());
+        assert_eq!(count(&mut cache, &old), Some(1));
+
+        cache.resume_with(vec![(old.as_bytes().to_vec(), staged)]);
+        assert_eq!(count(&mut cache, &old), Some(2));
+        assert_eq!(cache.get(&new), None);
     }
 
     #[test]

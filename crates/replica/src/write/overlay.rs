@@ -58,6 +58,11 @@ impl Overlay {
         }
     }
 
+    /// The rows that have any operations.
+    pub fn keys(&self) -> impl Iterator<Item = &RowKey> {
+        self.0.keys()
+    }
+
     /// The operations on `key` in the segments after `after`, up to and including `upto`.
     pub fn ops(&self, key: &[u8], after: Seq, upto: Seq) -> impl Iterator<Item = &OwnOp> + use<'_> {
         self.0.get(key).into_iter().flat_map(move |ops| between(ops, after, upto))

@@ -271,6 +271,11 @@ impl OwnLog {
         self.overlay.ops(key.as_bytes(), self.covered, Seq::MAX)
     }
 
+    /// The rows for which [`Self::report_overruled`] may have something to report.
+    pub fn written_rows(&self) -> impl Iterator<Item = &RowKey> {
+        self.overlay.keys()
+    }
+
     /// Logs each write to `key` that a new tide's `tombstone` overrules, and counts them.
     pub fn report_overruled(&mut self, key: &[u8], tombstone: Tombstone) -> u64 {
         if tombstone.log == self.id && tombstone.other_tide == 0 {

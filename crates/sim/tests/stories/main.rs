@@ -6,6 +6,7 @@ mod compactors;
 mod damage;
 mod disk;
 mod gathering;
+mod large_tides;
 mod outages;
 mod paused_replica;
 mod sessions;

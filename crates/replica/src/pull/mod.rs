@@ -2,19 +2,32 @@
 //!
 //! A tide is not applied row by row. It goes on the stack of layers as it came, and only the rows
 //! that are cached here are joined with it, so the work follows this replica's reads and not the
-//! world's writes.
+//! world's writes. A small tide is applied in one step, and a large one through `staging`.
+
+mod staging;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_bucket::format::{Manifest, Tide};
 use tidemark_bucket::log::{CatchUp, Follower, Step};
-use tidemark_bucket::table::Block;
-use tidemark_crdt::Row;
+use tidemark_bucket::table::{Block, Resident};
+use tidemark_crdt::{Row, Tombstone};
 
+use self::staging::Staged;
 use crate::Hold;
 use crate::layers::{Handle, Snapshot};
 use crate::state::{Shared, State};
+
+/// A tide whose blocks take more memory than this is staged on a bulk thread. A smaller one is not
+/// worth the change of threads.
+const MAX_INLINE_TIDE: usize = 1 << 20;
+
+/// A tide's rows, ready to be applied under the lock.
+enum Prepared {
+    Inline(Vec<Arc<Block>>),
+    Staged(Staged),
+}
 
 pub(crate) fn follower(shared: &Shared) -> Follower {
     // A leap costs a cache, or a whole copy of the database.
@@ -29,7 +42,7 @@ pub(crate) async fn pull_for_ever(shared: Arc<Shared>, mut follower: Follower) {
     let progress = follower.progress();
     loop {
         match follower.next().await {
-            Step::Tide(tide) => apply(&shared, tide),
+            Step::Tide(tide) => apply(&shared, tide).await,
             Step::Leap(manifest) => leap(&shared, &manifest),
             Step::Current => {}
         }
@@ -46,8 +59,11 @@ pub(crate) async fn pull_for_ever(shared: Arc<Shared>, mut follower: Follower) {
     }
 }
 
-fn apply(shared: &Shared, tide: Tide) {
-    let blocks = tide.rows.as_ref().map_or(Ok(Vec::new()), |rows| rows.decode_all());
+async fn apply(shared: &Arc<Shared>, tide: Tide) {
+    let prepared = match &tide.rows {
+        Some(rows) => prepare(shared, rows).await,
+        None => Ok(Prepared::Inline(Vec::new())),
+    };
     let handle = tide.rows.clone().map(|rows| Handle::of_tide(rows, &shared.caches));
 
     let mut state = shared.lock();
@@ -57,8 +73,9 @@ fn apply(shared: &Shared, tide: Tide) {
     if let Some(own) = &mut state.own {
         own.hear(&tide);
     }
-    match blocks {
-        Ok(blocks) => blocks.iter().for_each(|block| apply_block(&mut state, block)),
+    match prepared {
+        Ok(Prepared::Inline(blocks)) => blocks.iter().for_each(|it| apply_block(&mut state, it)),
+        Ok(Prepared::Staged(staged)) => staged.commit(&mut state),
         // With nothing cached, whoever needs those rows meets the error for themselves.
         Err(error) => {
             error.raise_alarm();
@@ -69,14 +86,36 @@ fn apply(shared: &Shared, tide: Tide) {
     state.move_to(tide.header);
 }
 
+/// Only decoding tells how large a tide is, since it may be compressed a thousand times over.
+async fn prepare(shared: &Arc<Shared>, rows: &Arc<Resident>) -> tidemark_bucket::Result<Prepared> {
+    let (mut blocks, mut memory) = (Vec::new(), 0);
+    for number in 0..rows.resident_index().blocks() {
+        let block = rows.decode(number..number + 1)?.remove(0);
+        memory += block.memory();
+        if memory > MAX_INLINE_TIDE {
+            let staging = Staged::prepare(shared.clone(), rows.clone());
+            return shared.bucket.env().spawn_bulk(staging).await.map(Prepared::Staged);
+        }
+        blocks.push(block);
+    }
+    Ok(Prepared::Inline(blocks))
+}
+
 fn apply_block(state: &mut State, block: &Block) {
     state.barrens.exclude_keys_of(block);
     for (key, delta) in block.entries() {
         state.rows.update(key, delta, state.header.tidemark);
-        if let (Some(own), Ok(Some(tombstone))) = (&mut state.own, Row::decode_tombstone(delta)) {
+    }
+    if let Some(own) = &mut state.own {
+        for (key, tombstone) in tombstones(block) {
             state.overruled += own.report_overruled(key, tombstone);
         }
     }
+}
+
+/// The rows that a tide's `block` deletes.
+fn tombstones(block: &Block) -> impl Iterator<Item = (&[u8], Tombstone)> {
+    block.entries().filter_map(|(key, delta)| Some((key, Row::decode_tombstone(delta).ok()??)))
 }
 
 fn leap(shared: &Shared, manifest: &Manifest) {
