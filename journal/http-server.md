@@ -78,8 +78,8 @@ But a batch may name one row a thousand times, so a request of 30 KB for a row o
 4 GB, and as much again as JSON. A batch now fetches each row once and is `too_large` beyond
 128 MiB, which is twice what 1,000 of the longest values take. A page ends early there.
 
-Not covered: a cold batch of many different large rows fetches them all before it is turned down,
-and watches are bounded only by the number of connections.
+That still left cold batches, concurrent scans and watches unbounded. Answers now have
+[a budget of their own](answer-memory.md), which is reserved before they are built.
 
 ## The ports of `tidemark dev`
 

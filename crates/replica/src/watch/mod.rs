@@ -228,6 +228,8 @@ impl Watch {
 
     /// Reads and tells the next rows of the first batch.
     async fn read(&mut self) {
+        // A tide wakes every watch at once, and the rows are usually cached, so none would wait.
+        tokio::task::yield_now().await;
         let max_rows = self.rows_per_read();
         let Some(batch) = self.backlog.front() else { return };
         let keys = &batch.keys[..max_rows.min(batch.keys.len())];

@@ -77,7 +77,8 @@ async fn converse<S: AsyncRead + AsyncWrite + Unpin>(mut stream: S, peer: &Peer,
     let service = service_fn(|request| {
         let turn = conversation.take_turn();
         async move {
-            let mut response = site.answer(request, peer).await;
+            // Boxed, so that an idle connection does not carry room for the state of a request.
+            let mut response = Box::pin(site.answer(request, peer)).await;
             response.body_mut().turn = Some(turn);
             Ok::<_, Infallible>(response)
         }

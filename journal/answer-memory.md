@@ -1,0 +1,69 @@
+# Memory for answers, and watches that keep up or end
+
+The new figures are from a development build, and the old ones from a release build. All are from a
+shared 32-core machine with a load average of 15 to 45, so they show sizes and not fine differences.
+
+## The problem
+
+Version one counted an answer only after it had built it, and did not count watches at all. With
+`--memory 256MiB`, 200 watches that were never read took 3,580 MiB: each kept 256 decoded rows and 32
+encoded events. Concurrent scans each kept their blocks and rows, with no limit but their number.
+
+## One budget, reserved before the work
+
+The size of an answer is not known until it is built. Three ways around that were considered:
+
+- **Reserve the worst case.** That is 128 MiB for a page, so scans would run one at a time.
+- **Wait for more memory in the middle.** Reads then hold memory and wait for each other.
+- **Reserve a guess, grow without waiting, and start again with twice as much if that fails.** This
+  was chosen. Doubling bounds the repeated work, and a read that waits holds nothing.
+
+Memory is reserved after the wait for the session, or forged tokens could hold the budget for free.
+The count is kept in a task-local variable, so the code that loads blocks needs no new parameter.
+
+Smallest-first order in one queue was not used: it does not help once slow readers hold everything.
+A quarter of the budget is kept for small reservations instead, reservations of up to 32 KiB are not
+counted, and slow readers are disconnected after 10 s while others are being refused.
+
+In the first design an answer larger than the budget took the whole general pool. A busy watch always
+holds a little of that, so such an answer could never have run. It now takes seven eighths.
+
+| Load | Before | After |
+|---|---|---|
+| 200 unread watches, 256 rows of 60 KB | 3,580 MiB | 130 MiB |
+| Scans of 1,000 rows, all at once | 500 MiB for 2,000; 1,226 timed out | 380 MiB for 8,000; 109 answered, the others 429 |
+| 200 cold reads of different rows of 3.8 MB | not measured | 149 MiB |
+| 50 cold batches of 200 such rows | not measured | 419 MiB; each got 413 or 429 |
+
+Most of the 380 MiB is connections: 8,000 that had sent nothing took 260 MiB. Beside each of the last
+two loads, a client that read single rows and pages of 100 got every answer, within 0.5 s.
+
+The budget counts estimates, not allocations. The one answer that may exceed it can take about twice
+its size, so a page of 128 MiB took 340 MiB.
+
+## The watch
+
+Version one read 256 changed rows at a time, one read after another, and tried a failed read again
+for ever while it sent heartbeats. So it was slow when far away, stuck when 256 rows were too large
+for one read, and looked alive when cut off.
+
+Running many reads at once and sending their results has two faults. They end in any order, and
+events must not go back in version. And a client that stops reading leaves all the results in memory.
+So the concurrent work only loads the row cache, which has its own limit, and keeps nothing. One small
+read at a time then makes the events, from the cache. Each prefetch is a task of its own, because a
+future that a blocked connection does not poll would keep its place in the limit on fetches.
+
+| Cold changed rows a second, in Sydney | Before | After |
+|---|---|---|
+| 2,000 | 693 told a second; 27.8 s behind after 40 s | 0.6 s behind |
+| 4,500 | not measured | 4,025 told a second; 5.9 s behind after 40 s, at 0.8 core |
+
+The second line was not looked into. The window allows about 5,000 rows in flight, so the limit on
+fetches and the CPU of that build are the suspects.
+
+With 200 watches woken by one tide, the replica once logged that it had been frozen: their rows were
+cached, so none of them ever waited. Each now yields before every read.
+
+A watch ends when the replica has not pulled for 5 s, when no row could be read for 10 s, or when it is
+15 s behind. It ends for lag only just after its bookmark has moved. Otherwise a client that is too slow
+for one large tide would resume before that tide for ever.
