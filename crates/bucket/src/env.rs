@@ -35,6 +35,7 @@ impl Env {
     }
 
     /// The real machine, which starts `bulk_threads` threads when it is first given bulk work.
+    /// With none, bulk work shares the caller's threads, which suits a test that pauses time.
     pub fn system(bulk_threads: usize) -> Self {
         Self(Arc::new(System { bulk_threads, bulk: OnceLock::new() }))
     }
@@ -123,6 +124,9 @@ impl Host for System {
     }
 
     fn spawn_bulk(&self, task: BoxFuture<'static, ()>) {
+        if self.bulk_threads == 0 {
+            return self.spawn(task);
+        }
         let start = || {
             Builder::new_multi_thread()
                 .worker_threads(self.bulk_threads)

@@ -25,9 +25,19 @@ pub enum Error {
     /// The URL or the credentials are wrong. Tell a person.
     #[error("{0}")]
     Misconfigured(String),
+    /// The stored format is older or newer than this program can read. Stop.
+    #[error("{0}")]
+    Incompatible(String),
+    /// The bucket no longer holds the history that this process knows. Stop, and start afresh.
+    #[error(
+        "the bucket no longer holds the history that this process knows: {0}. It was emptied, \
+         replaced or restored from a copy; run `tidemark verify`, then restart this process"
+    )]
+    Diverged(String),
     /// There is no manifest. Tell a person.
     #[error(
-        "there is no database in this bucket; check the URL, or create one with `tidemark init`"
+        "there is no database in this bucket; check the URL, or create one with `tidemark init`. \
+         If there was one and its manifest is lost, run `tidemark repair`"
     )]
     NoDatabase,
 }
@@ -36,6 +46,16 @@ impl Error {
     /// Says that the object at `key` is damaged.
     pub fn corrupt(key: Key, why: impl ToString) -> Self {
         Self::Corrupt { key, why: why.to_string() }
+    }
+
+    /// Says that the object at `key` was stored, is still needed, and is not there.
+    pub fn lost(key: Key) -> Self {
+        Self::corrupt(key, "it was stored and is still needed, but the bucket has lost it")
+    }
+
+    /// Whether a process that meets this error must stop using the bucket.
+    pub fn is_fatal(&self) -> bool {
+        matches!(self, Self::Incompatible(_) | Self::Diverged(_))
     }
 
     /// Tells the operator, if this is damage that fetching again has not cured.

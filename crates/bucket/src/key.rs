@@ -1,13 +1,16 @@
 //! The names of objects.
+//!
+//! A [`Key`] names an object within its database. The name in the store also has the database's
+//! id, after the top folder. Where requests are spread over several prefixes, the prefix comes
+//! before the term or epoch, so that a store's split of its key space outlasts both.
 
 use std::fmt;
 
-use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use tidemark_crdt::{LogId, Position, TideNo};
 
 /// S3 serves 5,500 reads a second from one prefix, and every replica reads every tide.
-const TIDE_LANES: u64 = 4;
+const TIDE_PREFIX_SHARDS: u64 = 4;
 
 /// A random name, used once: for a database, a gatherer's term, a join or a file.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -40,7 +43,7 @@ pub struct FileName {
     pub id: Nonce,
 }
 
-/// Names an object, relative to the database's prefix.
+/// Names an object within its database.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Key {
     /// The manifest.
@@ -54,6 +57,11 @@ pub enum Key {
     Segment(Position),
     /// A slot in a term's log.
     Tide(Nonce, TideNo),
+    /// A second copy of what a gatherer tried to store in its slot, until the snapshot covers it.
+    /// Copies sort by number, whatever their term.
+    TideCopy(TideNo, Nonce),
+    /// A second copy of the manifest of this generation.
+    ManifestCopy(u64),
     /// A snapshot file.
     File(FileName),
     /// Not part of the database: an object that tests the store, or a page of a disk cache.
@@ -61,7 +69,7 @@ pub enum Key {
 }
 
 impl Key {
-    /// The key at `path`, if Tidemark could have written it.
+    /// The inverse of `to_string`.
     pub fn parse(path: &str) -> Option<Self> {
         let key = match path.split('/').collect::<Vec<_>>()[..] {
             ["manifest"] => Self::Manifest,
@@ -72,8 +80,13 @@ impl Key {
             ["logs", log, seq] => {
                 Self::Segment(Position { log: log.parse().ok()?, seq: seq.parse().ok()? })
             }
-            ["tides", term, _, tide] => Self::Tide(Nonce::parse(term)?, tide.parse().ok()?),
-            ["snapshots", epoch, _, id] => {
+            ["tides", _, term, tide] => Self::Tide(Nonce::parse(term)?, tide.parse().ok()?),
+            ["copies", name] => match name.split('-').collect::<Vec<_>>()[..] {
+                ["tide", tide, term] => Self::TideCopy(tide.parse().ok()?, Nonce::parse(term)?),
+                ["manifest", generation] => Self::ManifestCopy(generation.parse().ok()?),
+                _ => return None,
+            },
+            ["snapshots", _, epoch, id] => {
                 Self::File(FileName { epoch: epoch.parse().ok()?, id: Nonce::parse(id)? })
             }
             ["scratch", number] => Self::Scratch(number.parse().ok()?),
@@ -82,8 +95,26 @@ impl Key {
         (key.to_string() == path).then_some(key)
     }
 
-    pub(crate) fn path(self) -> Path {
-        Path::parse(self.to_string()).expect("keys are plain ASCII")
+    /// The object's name in the store, below the database's URL.
+    pub fn stored_name(self, database: Nonce) -> String {
+        let name = self.to_string();
+        if self.is_in_database() { insert_database(&name, database) } else { name }
+    }
+
+    /// The inverse of [`Self::stored_name`]. The manifest and scratch objects have no database.
+    pub fn parse_stored(name: &str) -> Option<(Option<Nonce>, Self)> {
+        if let Some(key) = Self::parse(name).filter(|key| !key.is_in_database()) {
+            return Some((None, key));
+        }
+        let (folder, rest) = name.split_once('/')?;
+        let (database, rest) = rest.split_once('/')?;
+        let (database, key) = (Nonce::parse(database)?, Self::parse(&format!("{folder}/{rest}"))?);
+        (key.stored_name(database) == name).then_some((Some(database), key))
+    }
+
+    /// Whether the stored name has the database's id.
+    pub(crate) fn is_in_database(self) -> bool {
+        !matches!(self, Self::Manifest | Self::Scratch(_))
     }
 
     /// Starts each checksum in the object, so that good bytes in the wrong place fail it too.
@@ -99,9 +130,13 @@ impl fmt::Display for Key {
             Self::Join(nonce) => write!(f, "joins/{nonce}"),
             Self::Handover(term) => write!(f, "joins/handover-{term}"),
             Self::Segment(Position { log, seq }) => write!(f, "logs/{log}/{seq:012}"),
-            Self::Tide(term, tide) => write!(f, "tides/{term}/{}/{tide:012}", tide % TIDE_LANES),
+            Self::Tide(term, tide) => {
+                write!(f, "tides/{}/{term}/{tide:012}", tide % TIDE_PREFIX_SHARDS)
+            }
+            Self::TideCopy(tide, term) => write!(f, "copies/tide-{tide:012}-{term}"),
+            Self::ManifestCopy(generation) => write!(f, "copies/manifest-{generation:012}"),
             Self::File(FileName { epoch, id }) => {
-                write!(f, "snapshots/{epoch}/{:02x}/{id}", id.0 >> 56)
+                write!(f, "snapshots/{:02x}/{epoch}/{id}", id.0 >> 56)
             }
             Self::Scratch(number) => write!(f, "scratch/{number}"),
         }
@@ -119,6 +154,8 @@ pub enum Folder {
     Log(LogId),
     /// Every term's log.
     Tides,
+    /// Second copies of the manifest and of recent tides.
+    Copies,
     /// Snapshot files.
     Snapshots,
     /// See [`Key::Scratch`].
@@ -126,14 +163,21 @@ pub enum Folder {
 }
 
 impl Folder {
-    pub(crate) fn path(self) -> Path {
+    /// The folder's name in the store, below the database's URL.
+    pub fn stored_name(self, database: Nonce) -> String {
         match self {
-            Self::Joins => "joins".into(),
-            Self::Logs => "logs".into(),
-            Self::Log(log) => format!("logs/{log}").into(),
-            Self::Tides => "tides".into(),
-            Self::Snapshots => "snapshots".into(),
+            Self::Joins => format!("joins/{database}"),
+            Self::Logs => format!("logs/{database}"),
+            Self::Log(log) => format!("logs/{database}/{log}"),
+            Self::Tides => format!("tides/{database}"),
+            Self::Copies => format!("copies/{database}"),
+            Self::Snapshots => format!("snapshots/{database}"),
             Self::Scratch => "scratch".into(),
         }
     }
+}
+
+fn insert_database(name: &str, database: Nonce) -> String {
+    let (folder, rest) = name.split_once('/').expect("a key in a database has a folder");
+    format!("{folder}/{database}/{rest}")
 }

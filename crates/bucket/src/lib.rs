@@ -1,11 +1,12 @@
 //! The bucket: the only place where Tidemark's processes meet.
 //!
 //! ```text
-//! manifest                    the snapshot, and the only object that ever changes
-//! joins/<nonce>               a replica asking for a log
-//! logs/<log>/<seq>            a replica's segments, ending in a seal
-//! tides/<term>/<lane>/<n>     a gatherer's tides, ending in a seal
-//! snapshots/<epoch>/…/<id>    the snapshot's sorted files
+//! manifest                          the snapshot, and the only object that ever changes
+//! joins/<db>/<nonce>                a replica asking for a log
+//! logs/<db>/<log>/<seq>             a replica's segments, ending in a seal
+//! tides/<db>/<shard>/<term>/<n>     a gatherer's tides, ending in a seal
+//! copies/<db>/…                     second copies of the manifest and of recent tides
+//! snapshots/<db>/…/<epoch>/<id>     the snapshot's sorted files
 //! ```
 //!
 //! From the bottom up:
@@ -17,6 +18,7 @@
 //! - [`log`] has the sealed log, which carries both segments and tides: filling its slots, and
 //!   following it with probes timed to arrive just after each object does.
 
+mod clock;
 mod env;
 mod error;
 pub mod format;
@@ -26,6 +28,7 @@ pub mod log;
 mod store;
 pub mod table;
 
+pub use clock::RunningClock;
 pub use env::{Env, Host, Task};
 pub use error::{Error, Result};
 pub use init::{InitError, init};

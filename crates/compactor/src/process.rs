@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidemark_bucket::format::{Gatherer, Role};
 use tidemark_bucket::log::{CatchUp, Follower, Step};
-use tidemark_bucket::{Bucket, Result, Task};
+use tidemark_bucket::{Bucket, Error, Result, Task};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -31,6 +31,7 @@ pub struct Config {
 
 /// Gathers, folds and sweeps, or stands by to. Dropping it stops all of that at once.
 pub struct Compactor {
+    bucket: Bucket,
     board: Board,
     gathering: Gathering,
     stop: watch::Sender<bool>,
@@ -48,19 +49,20 @@ impl Compactor {
         // In a manifest, no name means no compactor.
         let name = if name.is_empty() { "compactor".into() } else { name };
         let manifest = gather_bucket.open_manifest().await?;
+        let bulk_bucket = bulk_bucket.sharing_database_with(&gather_bucket);
         let (board, recent) = (Board::new(name.clone(), &manifest), Recent::new(&manifest.header));
         let env = gather_bucket.env().clone();
 
         let follower =
             Follower::catching_up(gather_bucket.clone(), manifest.header.clone(), CATCH_UP);
-        let gatherer = Gatherer { role: Role::Compactor, name: name.as_str().into() };
+        let gatherer = Gatherer::new(Role::Compactor, &name);
         let config = gather::Config { gatherer, settings: manifest.settings, tide_gap };
         let gathering = Gathering::start(gather_bucket.clone(), follower.progress(), config);
         let following = env.spawn(follow(follower, recent.clone(), board.clone()));
 
         let (stop, stopping) = watch::channel(false);
         let standby = Folding {
-            bucket: gather_bucket,
+            bucket: gather_bucket.clone(),
             bulk_bucket,
             name,
             effort,
@@ -68,12 +70,18 @@ impl Compactor {
             board: board.clone(),
         };
         let folding = env.spawn(standby.run(stopping));
-        Ok(Self { board, gathering, stop, folding, _following: following })
+        Ok(Self { bucket: gather_bucket, board, gathering, stop, folding, _following: following })
     }
 
     /// Where it stands.
     pub fn status(&self) -> Status {
         Status { gathering: self.gathering.is_active(), ..self.board.read() }
+    }
+
+    /// Waits for an error that it cannot recover from, after which it no longer uses the bucket.
+    pub fn failed(&self) -> impl Future<Output = Error> + use<> {
+        let bucket = self.bucket.clone();
+        async move { bucket.halted().await }
     }
 
     /// Stops. If it holds the epoch, it first publishes its work and invites a successor.

@@ -61,6 +61,8 @@ pub struct Swept {
     pub joins: u64,
     /// Snapshot files.
     pub files: u64,
+    /// Second copies of tides and manifests.
+    pub copies: u64,
 }
 
 /// Where a compactor's tasks post their news.
@@ -143,6 +145,7 @@ impl Board {
             Some(Key::Tide(..)) => (&mut swept.tides, "tide"),
             Some(Key::Join(_) | Key::Handover(_)) => (&mut swept.joins, "join"),
             Some(Key::File(_)) => (&mut swept.files, "file"),
+            Some(Key::TideCopy(..) | Key::ManifestCopy(_)) => (&mut swept.copies, "copy"),
             Some(Key::Manifest | Key::Scratch(_)) | None => return,
         };
         *total += keys.len() as u64;

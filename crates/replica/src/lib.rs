@@ -113,7 +113,7 @@ impl Replica {
         let follower = pull::follower(&shared);
 
         let gather = gather::Config {
-            gatherer: Gatherer { role: Role::Replica, name: shared.config.name.as_str().into() },
+            gatherer: Gatherer::new(Role::Replica, &shared.config.name),
             settings: shared.settings,
             tide_gap: shared.config.tide_gap,
         };
@@ -145,6 +145,13 @@ impl Replica {
     pub async fn ready(&self) {
         let now = tokio::time::Instant::now;
         self.shared.wait(|state| self.shared.may_write(state, now()).ok()).await;
+    }
+
+    /// Waits for an error that it cannot recover from, such as a bucket that was replaced or rolled
+    /// back. From then on it refuses every call, and a new replica must be started.
+    pub fn failed(&self) -> impl Future<Output = tidemark_bucket::Error> + use<> {
+        let bucket = self.shared.bucket.clone();
+        async move { bucket.halted().await }
     }
 
     /// Saves the writes in hand, refuses more, and seals its log, so that it neither holds the

@@ -7,7 +7,8 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Serialize, Serializer};
 use tidemark_bucket::Nonce;
-use tidemark_crdt::{Position, TideNo};
+use tidemark_bucket::format::TideId;
+use tidemark_crdt::Position;
 
 use crate::Error;
 
@@ -18,7 +19,8 @@ use crate::Error;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Session {
     pub(crate) database: Nonce,
-    pub(crate) tide: TideNo,
+    /// The last tide shown.
+    pub(crate) tide: TideId,
     /// The last segment shown that the tide does not cover.
     pub(crate) plus: Option<Position>,
 }
@@ -64,7 +66,8 @@ mod tests {
     #[test]
     fn a_token_survives_the_trip_and_notices_tampering() {
         let plus = Some(Position { log: u32::MAX, seq: u64::MAX });
-        let session = Session { database: Nonce(u64::MAX), tide: u64::MAX, plus };
+        let tide = TideId { term: Nonce(u64::MAX), tide: u64::MAX };
+        let session = Session { database: Nonce(u64::MAX), tide, plus };
         let text = session.to_string();
         assert_eq!(text.parse(), Ok(session));
         for at in 0..text.len() {

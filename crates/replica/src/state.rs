@@ -6,14 +6,13 @@ use parking_lot::{Mutex, MutexGuard};
 use tidemark_bucket::format::{Header, Manifest, Settings};
 use tidemark_bucket::table::KeyRange;
 use tidemark_bucket::{Bucket, Nonce};
-use tidemark_crdt::HybridClock;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
 
 use crate::config::Budget;
 use crate::health::Health;
 use crate::layers::{Barrens, Caches, Layers, RowCache, Snapshot};
-use crate::write::OwnLog;
+use crate::write::{OwnLog, StampClock};
 use crate::{AnswerBudget, Call, Config, Error, Session, Version};
 
 /// A digest reads every row, so only this many run at once.
@@ -50,7 +49,7 @@ pub(crate) struct State {
     pub own: Option<OwnLog>,
     /// The own log, from when a tide retires it until its waiting writes are seen to.
     pub retired: Option<OwnLog>,
-    pub clock: HybridClock,
+    pub clock: StampClock,
     pub health: Health,
     /// The newest manifest seen, and when. It may be ahead of `header`, or behind `layers`.
     pub manifest: (Arc<Manifest>, Instant),
@@ -77,7 +76,7 @@ impl Shared {
                 wading: None,
                 own: None,
                 retired: None,
-                clock: HybridClock::default(),
+                clock: StampClock::new(&manifest.header),
                 health: Health::new(),
                 manifest: (manifest, Instant::now()),
                 overruled: 0,
@@ -130,7 +129,17 @@ impl Shared {
             let advice = "this session token is from another database; start a new session";
             return Err(Error::Invalid(advice.into()));
         }
+        if call.session.is_some_and(|session| self.lock().header.conflicts_with(session.tide)) {
+            let advice = "this session token names writes that the database no longer has, as \
+                          after a restore; start a new session";
+            return Err(Error::Invalid(advice.into()));
+        }
         Ok(())
+    }
+
+    /// The token of a session that has been shown `version`.
+    pub fn session_at(&self, version: &Version) -> Session {
+        Session { database: self.database, tide: version.header.id(), plus: version.plus }
     }
 }
 
@@ -147,7 +156,7 @@ impl State {
             self.header.vector.includes(position)
                 || self.own.as_ref().is_some_and(|own| own.has_saved(position))
         };
-        self.header.tide >= session.tide && session.plus.is_none_or(has)
+        !self.header.rules_out(session.tide) && session.plus.is_none_or(has)
     }
 
     /// Forgets all but the own log, and goes on from `snapshot`, whose last tide has `header`.
@@ -169,6 +178,7 @@ impl State {
         if let Some(own) = &mut self.own {
             own.on_tide(&header);
         }
+        self.clock.observe(&header);
         self.header = header;
     }
 }

@@ -20,11 +20,11 @@ async fn two_replicas() -> (Bucket, [Replica; 2]) {
             wait_put_per_call: wait,
             ..Default::default()
         };
-        Bucket::new(Arc::new(ThrottledStore::new(store.clone(), delays)), Env::system(1))
+        Bucket::new(Arc::new(ThrottledStore::new(store.clone(), delays)), Env::system(0))
     };
     tidemark_bucket::init(&connect(0), Settings::default()).await.unwrap();
     let start = async |millis| {
-        let disk = Bucket::local(Arc::new(InMemory::new()), Env::system(1));
+        let disk = Bucket::local(Arc::new(InMemory::new()), Env::system(0));
         let config = Config { hold: Hold::Hot, ..Config::default() };
         Replica::start(connect(millis), disk, config).await.unwrap()
     };
@@ -198,7 +198,7 @@ async fn a_clean_shutdown_leaves_neither_a_log_nor_a_seal() {
 #[tokio::test(start_paused = true)]
 async fn the_first_status_of_a_replica_with_a_copy_shows_the_newest_snapshot() {
     let (bucket, _others) = two_replicas().await;
-    let disk = Bucket::local(Arc::new(InMemory::new()), Env::system(1));
+    let disk = Bucket::local(Arc::new(InMemory::new()), Env::system(0));
     let config = Config { hold: Hold::All, ..Config::default() };
     let replica = Replica::start(bucket.clone(), disk, config).await.unwrap();
     tokio::time::sleep(Duration::from_secs(2)).await;

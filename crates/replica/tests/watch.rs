@@ -31,10 +31,10 @@ impl Pair {
         let link = |millis| {
             Arc::new(ThrottledStore::new(store.clone(), delays(Duration::from_millis(millis))))
         };
-        let bucket = |link| Bucket::new(link, Env::system(1));
+        let bucket = |link| Bucket::new(link, Env::system(0));
         tidemark_bucket::init(&bucket(link(0)), Settings::default()).await.unwrap();
         let start = async |link, config| {
-            let disk = Bucket::local(Arc::new(InMemory::new()), Env::system(1));
+            let disk = Bucket::local(Arc::new(InMemory::new()), Env::system(0));
             let config = Config { hold: Hold::Hot, ..config };
             let replica = Replica::start(bucket(link), disk, config).await.unwrap();
             replica.ready().await;

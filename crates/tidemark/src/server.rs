@@ -75,11 +75,16 @@ impl ServerFlags {
         let api = Arc::new(Api::new(self.origins(), tokens, limits, telemetry));
         let accepting = tokio::spawn(listener.serve(api.clone(), connections));
 
-        tokio::select! {
-            node = open => api.open(node?),
+        let node = tokio::select! {
+            node = open => node?,
             () = &mut stop => return Ok(()),
+        };
+        let failed = node.failed();
+        api.open(node);
+        tokio::select! {
+            error = failed => return Err(error.into()),
+            () = stop => {}
         }
-        stop.await;
 
         tracing::info!("shutting down");
         accepting.abort();

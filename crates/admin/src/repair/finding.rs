@@ -114,7 +114,7 @@ impl fmt::Display for Finding {
 impl fmt::Display for LostWrites {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { log, owner, first, last, unreadable, writes, rows } = self;
-        let Join { name, region } = owner;
+        let Join { name, region, .. } = owner;
         writeln!(f, "  Lost: slots {first} to {last} of log {log}, from {name} in {region}.")?;
         let unreadable: Vec<_> = unreadable.iter().map(Seq::to_string).collect();
         writeln!(f, "        Unreadable, with unknown writes: slot {}.", unreadable.join(", "))?;

@@ -157,7 +157,11 @@ fn from_neighbours(
     let earlier = || logs.iter().zip(&cuts).map(|(it, &cut)| (it.log, &it.segments[..cut]));
     let writes = orders(earlier()).next().unwrap_or_default();
     // The tidemark, the floors and the drain stay as they were. Too low is always safe.
-    let mut header = Header { term: walk.term(), tide, ..Header::clone(&walk.head) };
+    let mut header = match walk.term() {
+        term if term == walk.head.term => Header::clone(&walk.head),
+        term => walk.head.succeeded_by(term, next.gatherer.clone()),
+    };
+    (header.tide, header.acknowledged) = (tide, tide - 1);
     header.highest = writes.iter().map(|(_, write)| write.timestamp).fold(header.highest, u64::max);
     for (&log, owner) in next.owners.range(header.vector.next_log..) {
         // A new log's floor is the tide that admitted it.

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tidemark_admin::verify::Problem;
 use tidemark_admin::{Progress, Result, export, import, verify};
 use tidemark_bucket::format::{
-    File, Header, Join, Manifest, Owner, Pulse, Run, Seal, Segment, Settings, Tide, Timing,
+    File, Header, Join, Manifest, Owner, Pulse, Run, Seal, Segment, Settings, Tide, TideId, Timing,
 };
 use tidemark_bucket::table::{KeyRange, TableOptions, TableWriter};
 use tidemark_bucket::{Bucket, Env, FileName, Folder, Key, Nonce};
@@ -60,7 +60,7 @@ impl Stage {
     pub fn admit(&mut self, name: &str) -> LogId {
         let log = self.header.vector.next_log;
         self.header.vector.next_log += 1;
-        let join = Join { name: name.into(), region: name.split('-').next().unwrap().into() };
+        let join = Join::new(name, name.split('-').next().unwrap());
         let owner = Owner { floor: self.header.tide + 1, nonce: Nonce(log.into()), join };
         self.header.owners.insert(log, owner);
         self.pushed.insert(log, 0);
@@ -85,11 +85,12 @@ impl Stage {
     pub async fn store_segment(&self, key: Key, seen: u64, ops: Vec<Op>) -> Arc<Write> {
         let Key::Segment(position) = key else { panic!("{key} is not in a replica's log") };
         let write = Arc::new(Write { seen, timestamp: seen, ops });
+        let applied =
+            TideId { term: self.header.term_of(seen).unwrap_or(self.header.term), tide: seen };
         let segment = Segment {
-            pulse: Pulse::default(),
-            floor: seen,
-            wants_drain: false,
+            acknowledged: position.seq - 1,
             writes: vec![write.clone()],
+            ..Segment::empty(applied)
         };
         self.bucket.put(key, segment.encode(position)).await.unwrap();
         write
@@ -97,6 +98,7 @@ impl Stage {
 
     /// Gathers all that was pushed, in the order in which it was.
     pub async fn tide(&mut self) -> Key {
+        self.header.acknowledged = self.header.tide;
         self.header.tide += 1;
         self.header.vector.logs = self.pushed.clone();
         let timestamps = self.waiting.iter().map(|(_, write)| write.timestamp);
@@ -131,6 +133,9 @@ impl Stage {
     /// Seals the term, and begins another.
     pub async fn take_over(&mut self) -> Key {
         let key = Key::Tide(self.header.term, self.header.tide + 1);
+        if self.header.lineage.last().is_none_or(|end| end.tide < self.header.tide) {
+            self.header.lineage.push(self.header.id());
+        }
         self.header.term = Nonce(self.bucket.env().random());
         self.header.gatherer.name = "compactor-0".into();
         self.bucket.put(key, Seal { successor: self.header.term }.encode(key)).await.unwrap();

@@ -14,7 +14,7 @@ async fn a_flipped_bit_or_a_truncation_in_any_object_is_named() {
     stage.take_over().await;
     stage.tide().await;
     stage.push(1, vec![incr("a", 1)]).await;
-    stage.bucket.put(Key::Join(Nonce(9)), Join::default().encode(Nonce(9))).await.unwrap();
+    stage.bucket.put(Key::Join(Nonce(9)), Join::default().encode(Nonce(9), 0)).await.unwrap();
     assert_eq!(stage.problems().await, []);
 
     let mut keys = vec![Key::Manifest];

@@ -3,25 +3,36 @@
 //! ```text
 //! envelope    "TDMK"  kind:u8  version:u8  length:u32  payload  checksum:u32
 //! compressed  size before compression:u32  zstd frame
+//! packed      compressed(required features  value  extensions), each in postcard's encoding
 //! ```
 //!
 //! Integers are little-endian. Checksums are CRC-32, salted with the object's key.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zstd::bulk::{Compressor, Decompressor};
 
+use super::Features;
 use crate::{Error, Key, Result};
 
 const MAGIC: &[u8; 4] = b"TDMK";
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const HEAD: usize = 10;
 /// The bytes that an envelope adds to its payload.
 pub(crate) const OVERHEAD: usize = HEAD + 4;
 const LARGEST_INFLATED: usize = 1 << 30;
+
+const MIGRATE_FROM_VERSION_ONE: &str = "this database has the format of Tidemark version one. To \
+    migrate it, stop its replicas and then its compactors, run `tidemark export` with the old \
+    program, and run `tidemark init` and `tidemark import` with this one on an empty prefix. The \
+    runbook has the steps";
+
+/// Optional additions to a packed value, each under a tag. A reader skips tags that it does not know.
+pub(crate) type Extensions = BTreeMap<u16, Vec<u8>>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 #[repr(u8)]
@@ -62,21 +73,23 @@ pub(crate) fn unwrap(key: Key, kind: Kind, bytes: &[u8]) -> Result<&[u8]> {
     let length = u32::from_le_bytes([a, b, c, d]) as usize + OVERHEAD;
     let envelope = bytes.get(..length).ok_or_else(|| corrupt("it is truncated"))?;
     let checked = strip_checksum(envelope, key.salt()).map_err(corrupt)?;
-    if version != VERSION {
-        return Err(Error::Misconfigured(format!("{key} has format {version}; upgrade Tidemark")));
+    match version {
+        VERSION => Ok(&checked[HEAD..]),
+        1 => Err(Error::Incompatible(MIGRATE_FROM_VERSION_ONE.into())),
+        _ => Err(Error::Incompatible(format!("{key} has format {version}; upgrade Tidemark"))),
     }
-    Ok(&checked[HEAD..])
 }
 
-/// An envelope around `value`, compressed.
-pub(crate) fn pack(key: Key, kind: Kind, value: &impl Serialize) -> Bytes {
-    pack_with_hints(key, kind, value, &[])
-}
-
-/// As [`pack`], with bytes after the value that a reader is free to ignore.
-pub(crate) fn pack_with_hints(key: Key, kind: Kind, value: &impl Serialize, hints: &[u8]) -> Bytes {
-    let mut plain = postcard::to_stdvec(value).expect("a vector takes any bytes");
-    plain.extend_from_slice(hints);
+/// An envelope around `value`, compressed. Its reader must understand the features `required`.
+pub(crate) fn pack(
+    key: Key,
+    kind: Kind,
+    required: Features,
+    value: &impl Serialize,
+    extensions: &Extensions,
+) -> Bytes {
+    let plain =
+        postcard::to_stdvec(&(required, value, extensions)).expect("a vector takes any bytes");
     let mut payload = Vec::new();
     compress(&plain, 1, &mut payload);
     wrap(key, kind, &payload).into()
@@ -85,7 +98,7 @@ pub(crate) fn pack_with_hints(key: Key, kind: Kind, value: &impl Serialize, hint
 /// What was packed into an envelope.
 pub(crate) struct Unpacked<T> {
     pub value: T,
-    pub hints: Vec<u8>,
+    pub extensions: Extensions,
     /// The length of the envelope.
     pub length: usize,
 }
@@ -98,9 +111,12 @@ pub(crate) fn unpack<T: DeserializeOwned>(
 ) -> Result<Unpacked<T>> {
     let payload = unwrap(key, kind, bytes)?;
     let plain = inflate(payload).map_err(|why| Error::corrupt(key, why))?;
-    let (value, hints) =
-        postcard::take_from_bytes(&plain).map_err(|why| Error::corrupt(key, why))?;
-    Ok(Unpacked { value, hints: hints.into(), length: payload.len() + OVERHEAD })
+    let malformed = |why| Error::corrupt(key, why);
+    // A feature may change the layout of everything that follows the set of features.
+    let (required, rest) = postcard::take_from_bytes::<Features>(&plain).map_err(malformed)?;
+    required.check_known(key)?;
+    let (value, extensions) = postcard::from_bytes(rest).map_err(malformed)?;
+    Ok(Unpacked { value, extensions, length: payload.len() + OVERHEAD })
 }
 
 pub(crate) fn checksum(bytes: &[u8], salt: u32) -> u32 {

@@ -5,8 +5,28 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tidemark_crdt::{LogId, Text, TideNo, Timestamp, VersionVector};
 
-use super::Join;
-use crate::Nonce;
+use super::{Features, Join};
+use crate::{Key, Nonce};
+
+/// The earlier terms that a header remembers.
+const MAX_LINEAGE: usize = 16;
+
+/// Identifies a tide, and with it the whole chain of tides before it: a term has one writer, and
+/// starts from one tide.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TideId {
+    /// The term in whose log the tide lies.
+    pub term: Nonce,
+    /// The tide's number.
+    pub tide: TideNo,
+}
+
+impl TideId {
+    /// The tide's slot.
+    pub fn key(self) -> Key {
+        Key::Tide(self.term, self.tide)
+    }
+}
 
 /// All that a reader or a new gatherer needs in order to go on from a tide.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +37,15 @@ pub struct Header {
     pub gatherer: Gatherer,
     /// The tide's number.
     pub tide: TideNo,
+    /// The last tide of each recent term before this one, oldest first.
+    pub lineage: Vec<TideId>,
+    /// The gatherer knew that all tides up to this one were stored when it cut this tide.
+    pub acknowledged: TideNo,
+    /// How much longer than usual standbys should wait for the next tide, which may be large.
+    pub grace_ms: u32,
+    /// The database's clock, in milliseconds since 1970. It follows the wall clocks of the majority
+    /// of machines, and never falls.
+    pub clock_ms: u64,
     /// The segments included in the tides so far.
     pub vector: VersionVector,
     /// An entry for each live log.
@@ -49,6 +78,15 @@ pub struct Gatherer {
     pub role: Role,
     /// Its name, for people.
     pub name: Text,
+    /// The format features that it understands.
+    pub understands: Features,
+}
+
+impl Gatherer {
+    /// A process of this version of the program.
+    pub fn new(role: Role, name: &str) -> Self {
+        Self { role, name: name.into(), understands: Features::KNOWN }
+    }
 }
 
 /// The two kinds of process.
@@ -67,8 +105,12 @@ impl Header {
     pub fn first(term: Nonce) -> Self {
         Self {
             term,
-            gatherer: Gatherer { role: Role::Compactor, name: Text::default() },
+            gatherer: Gatherer::new(Role::Compactor, ""),
             tide: 1,
+            lineage: Vec::new(),
+            acknowledged: 1,
+            grace_ms: 0,
+            clock_ms: 0,
             vector: VersionVector::default(),
             owners: BTreeMap::new(),
             tidemark: 1,
@@ -78,8 +120,96 @@ impl Header {
         }
     }
 
+    /// The header that the first tide of the new `term` starts from.
+    pub fn succeeded_by(&self, term: Nonce, gatherer: Gatherer) -> Self {
+        let forgotten = (self.lineage.len() + 1).saturating_sub(MAX_LINEAGE);
+        let lineage = [&self.lineage[forgotten..], &[self.id()]].concat();
+        Self {
+            term,
+            gatherer,
+            tide: self.tide + 1,
+            lineage,
+            acknowledged: self.tide,
+            ..self.clone()
+        }
+    }
+
+    /// Which tide this is.
+    pub fn id(&self) -> TideId {
+        TideId { term: self.term, tide: self.tide }
+    }
+
+    /// The term of tide number `tide` in this chain, unless that tide is later than this one or
+    /// older than the lineage.
+    pub fn term_of(&self, tide: TideNo) -> Option<Nonce> {
+        let oldest = self.lineage.first().map_or(0, |end| end.tide);
+        let mut ends = self.lineage.iter().copied().chain([self.id()]);
+        ends.find(|end| (oldest..=end.tide).contains(&tide)).map(|end| end.term)
+    }
+
+    /// Whether `other` is known to be this tide or an earlier one of its chain.
+    pub fn descends_from(&self, other: TideId) -> bool {
+        self.term_of(other.tide) == Some(other.term)
+    }
+
+    /// Whether no chain can hold both this tide and `other`, as far as this header shows.
+    pub fn conflicts_with(&self, other: TideId) -> bool {
+        self.term_of(other.tide).is_some_and(|term| term != other.term)
+            || self.lineage.iter().any(|end| end.term == other.term && end.tide < other.tide)
+    }
+
+    /// Whether `other` is known not to be this tide or an earlier one of its chain.
+    pub fn rules_out(&self, other: TideId) -> bool {
+        other.tide > self.tide || self.conflicts_with(other)
+    }
+
+    /// Whether no chain can hold both tides, as far as either header shows.
+    pub fn diverges_from(&self, other: &Self) -> bool {
+        self.conflicts_with(other.id()) || other.conflicts_with(self.id())
+    }
+
     /// The live log that was admitted for the join `nonce`.
     pub fn log_of(&self, nonce: Nonce) -> Option<LogId> {
         self.owners.iter().find(|(_, owner)| owner.nonce == nonce).map(|(&log, _)| log)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Goes on from `header` in `term`, up to tide `last`.
+    fn continued(header: &Header, term: u64, last: TideNo) -> Header {
+        Header { tide: last, ..header.succeeded_by(Nonce(term), header.gatherer.clone()) }
+    }
+
+    fn id(term: u64, tide: TideNo) -> TideId {
+        TideId { term: Nonce(term), tide }
+    }
+
+    #[test]
+    fn a_header_tells_its_own_chain_from_a_fork() {
+        let fork_point = continued(&Header::first(Nonce(1)), 2, 10);
+        let header = continued(&fork_point, 3, 20);
+        for ancestor in [id(1, 1), id(2, 2), id(2, 10), id(3, 11), id(3, 20)] {
+            assert!(header.descends_from(ancestor) && !header.conflicts_with(ancestor));
+        }
+        for foreign in [id(2, 11), id(2, 500), id(4, 15), id(3, 10)] {
+            assert!(header.conflicts_with(foreign) && !header.descends_from(foreign));
+        }
+        for possible_future in [id(3, 21), id(4, 21)] {
+            assert!(!header.conflicts_with(possible_future));
+        }
+        assert!(header.diverges_from(&continued(&fork_point, 4, 500)));
+        assert!(!header.diverges_from(&continued(&header, 4, 500)));
+    }
+
+    #[test]
+    fn nothing_is_claimed_about_tides_older_than_the_lineage() {
+        let next = |header: Header, term| continued(&header, term, 10 * term);
+        let header = (2..40).fold(Header::first(Nonce(1)), next);
+        assert_eq!(header.lineage.len(), MAX_LINEAGE);
+        assert!(!header.descends_from(id(2, 15)) && !header.conflicts_with(id(2, 15)));
+        assert!(header.descends_from(id(38, 375)));
     }
 }

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_crdt::{Span, TideNo};
 
-use super::Header;
-use super::frame::{self, Kind};
+use super::frame::{self, Extensions, Kind};
+use super::{Features, Header};
 use crate::table::{KeyRange, Table, TableMeta, TableWriter};
 use crate::{FileName, Key, Nonce, Result};
 
@@ -35,12 +35,16 @@ impl Default for Settings {
 pub struct Manifest {
     /// Tells this database from every other.
     pub database: Nonce,
+    /// The format features that are switched on. None is ever switched off.
+    pub features: Features,
     /// Rises with every swap.
     pub generation: u64,
     /// Rises when a compactor takes over.
     pub epoch: u64,
     /// The name of the epoch's compactor, or nothing once it has stepped down.
     pub compactor: String,
+    /// The format features that the epoch's compactor understands.
+    pub compactor_understands: Features,
     /// Whether a replica or compactor has relied on what tide 1 holds. An import must come first.
     pub opened: bool,
     /// The database's settings.
@@ -87,9 +91,11 @@ impl Manifest {
         let bottom = Run { span, tidemark: header.tidemark, keys: KeyRange::ALL, files: vec![] };
         Self {
             database,
+            features: Features::KNOWN,
             generation: 0,
             epoch: 0,
             compactor: String::new(),
+            compactor_understands: Features::KNOWN,
             opened: false,
             settings,
             header,
@@ -109,7 +115,7 @@ impl Manifest {
 
     /// The object to store.
     pub fn encode(&self) -> Bytes {
-        frame::pack(Key::Manifest, Kind::Manifest, self)
+        frame::pack(Key::Manifest, Kind::Manifest, self.features, self, &Extensions::new())
     }
 
     /// Checks and decodes the object.

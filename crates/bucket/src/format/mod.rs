@@ -4,6 +4,7 @@
 //! [`Error::Corrupt`](crate::Error::Corrupt) for anything it cannot vouch for, and never panics.
 //! `tests/fixtures` holds one of each object, so a change to a format fails a test.
 
+mod features;
 pub(crate) mod frame;
 mod header;
 mod manifest;
@@ -11,7 +12,8 @@ mod segment;
 mod slot;
 mod tide;
 
-pub use header::{Gatherer, Header, Owner, Role};
+pub use features::Features;
+pub use header::{Gatherer, Header, Owner, Role, TideId};
 pub use manifest::{File, Manifest, Run, Settings};
 pub use segment::{Join, Segment};
 pub use slot::{Entry, Pulse, Seal, Slot};

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_crdt::{Op, Position, Text, TideNo, Write};
+use tidemark_crdt::{Op, Position, Seq, Text, TideNo, Write};
 
-use super::frame::{self, Kind};
-use super::{Entry, Pulse};
+use super::frame::{self, Extensions, Kind};
+use super::{Entry, Features, Pulse, TideId};
 use crate::table::LONGEST_KEY;
 use crate::{Error, Key, Nonce, Result};
 
@@ -16,6 +16,12 @@ use crate::{Error, Key, Nonce, Result};
 pub struct Segment {
     /// When it was sent.
     pub pulse: Pulse,
+    /// Its replica's wall clock at that time, in milliseconds since 1970.
+    pub wall_clock_ms: u64,
+    /// Its replica knew that all segments of the log up to this one were stored.
+    pub acknowledged: Seq,
+    /// The last tide that its replica had applied. The floor and each `seen` are in this chain.
+    pub applied: TideId,
     /// No later write in this log has a smaller `seen`.
     pub floor: TideNo,
     /// A strong read is waiting, and asks the gatherer to drain every log.
@@ -25,9 +31,22 @@ pub struct Segment {
 }
 
 impl Segment {
+    /// A segment with no writes, from a replica whose last tide is `applied`.
+    pub fn empty(applied: TideId) -> Self {
+        Self {
+            pulse: Pulse::default(),
+            wall_clock_ms: 0,
+            acknowledged: 0,
+            applied,
+            floor: applied.tide,
+            wants_drain: false,
+            writes: Vec::new(),
+        }
+    }
+
     /// The object to store at `position`.
     pub fn encode(&self, position: Position) -> Bytes {
-        frame::pack(Key::Segment(position), Kind::Segment, self)
+        frame::pack(Key::Segment(position), Kind::Segment, Features::NONE, self, &Extensions::new())
     }
 }
 
@@ -47,23 +66,31 @@ impl Entry for Segment {
     }
 }
 
-/// A replica's request for a log. What it says is for people only.
+/// What a replica says about itself when it asks for a log.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Join {
-    /// The replica's name.
+    /// The replica's name, for people.
     pub name: Text,
-    /// Its region.
+    /// Its region, for people.
     pub region: Text,
+    /// The format features that it understands.
+    pub understands: Features,
 }
 
 impl Join {
-    /// The object to store under `nonce`.
-    pub fn encode(&self, nonce: Nonce) -> Bytes {
-        frame::pack(Key::Join(nonce), Kind::Join, self)
+    /// A replica of this version of the program.
+    pub fn new(name: &str, region: &str) -> Self {
+        Self { name: name.into(), region: region.into(), understands: Features::KNOWN }
     }
 
-    /// Checks and decodes the object stored under `nonce`.
-    pub fn decode(nonce: Nonce, bytes: &[u8]) -> Result<Self> {
+    /// The object to store under `nonce`, with the replica's wall clock.
+    pub fn encode(&self, nonce: Nonce, wall_clock_ms: u64) -> Bytes {
+        let value = (self, wall_clock_ms);
+        frame::pack(Key::Join(nonce), Kind::Join, Features::NONE, &value, &Extensions::new())
+    }
+
+    /// Checks and decodes the object stored under `nonce`: the join, and the wall clock.
+    pub fn decode(nonce: Nonce, bytes: &[u8]) -> Result<(Self, u64)> {
         Ok(frame::unpack(Key::Join(nonce), Kind::Join, bytes)?.value)
     }
 }

@@ -6,10 +6,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidemark_crdt::{LogId, Row, RowKey};
 
-use super::frame::{self, Kind, Unpacked};
-use super::{Entry, Header, Pulse};
+use super::frame::{self, Extensions, Kind, Unpacked};
+use super::{Entry, Features, Header, Pulse};
 use crate::table::{Resident, Table, TableMeta, TableOptions, TableWriter};
 use crate::{Error, Key, Result};
+
+/// The tag of the extension that holds [`Timing::waits`].
+const WAITS: u16 = 1;
 
 /// The header, the pulse, and the table's description and checksum if it has any rows.
 type Front<H> = (H, Pulse, Option<(TableMeta, u32)>);
@@ -41,6 +44,10 @@ impl Timing {
         let logs = header.vector.logs.keys();
         Self { pulse, waits: logs.map(|&log| wait_of(log).and_then(byte).unwrap_or(0)).collect() }
     }
+
+    fn decode(pulse: Pulse, mut extensions: Extensions) -> Self {
+        Self { pulse, waits: extensions.remove(&WAITS).unwrap_or_default() }
+    }
 }
 
 impl From<Pulse> for Timing {
@@ -63,14 +70,16 @@ impl Tide {
         let (meta, body) = writer.finish().unzip();
         let body = body.unwrap_or_default();
         let front: Front<_> = (header, pulse, meta.map(|meta| (meta, frame::checksum(&body, 0))));
-        [&frame::pack_with_hints(key, Kind::Tide, &front, &waits)[..], &body].concat().into()
+        let extensions = Extensions::from([(WAITS, waits)]);
+        let envelope = frame::pack(key, Kind::Tide, Features::NONE, &front, &extensions);
+        [&envelope[..], &body].concat().into()
     }
 
     /// The header alone, which has its own checksum and can outlive damage to the rows.
     pub fn decode_header(key: Key, bytes: &[u8]) -> Result<(Header, Timing)> {
-        let Unpacked { value: (header, pulse, _), hints: waits, .. } =
+        let Unpacked { value: (header, pulse, _), extensions, .. } =
             frame::unpack::<Front<_>>(key, Kind::Tide, bytes)?;
-        Ok((header, Timing { pulse, waits }))
+        Ok((header, Timing::decode(pulse, extensions)))
     }
 
     /// The description of the rows, if there are any. It lies beside the header.
@@ -90,7 +99,7 @@ impl Tide {
 
 impl Entry for Tide {
     fn decode(key: Key, bytes: Bytes) -> Result<Self> {
-        let Unpacked { value: (header, pulse, table), hints: waits, length: offset } =
+        let Unpacked { value: (header, pulse, table), extensions, length: offset } =
             frame::unpack::<Front<Header>>(key, Kind::Tide, &bytes)?;
         if key != Key::Tide(header.term, header.tide) {
             return Err(Error::corrupt(key, "its header names another tide"));
@@ -104,7 +113,7 @@ impl Entry for Tide {
         };
         Ok(Self {
             header: Arc::new(header),
-            timing: Timing { pulse, waits },
+            timing: Timing::decode(pulse, extensions),
             rows: rows.map(Arc::new),
         })
     }

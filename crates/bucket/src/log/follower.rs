@@ -9,7 +9,8 @@ use tidemark_crdt::TideNo;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use super::{Found, Log, Probing, Tail, read_slot};
+use super::holes::check_same_chain;
+use super::{Found, FreeSlot, Log, Probing, Tail, examine_free_slot, read_slot};
 use crate::format::{Header, Manifest, Slot, Tide};
 use crate::{Bucket, Error, Key, Nonce, Result};
 
@@ -19,6 +20,8 @@ const SUSPECT_AFTER: Duration = Duration::from_millis(1300);
 const TRUST_FOR: Duration = Duration::from_millis(2500);
 /// A silence counts only while the answers that report it are no further apart than this.
 const LONGEST_DOZE: Duration = Duration::from_millis(1500);
+/// The manifest is read at least this often, to notice a bucket that was replaced or rolled back.
+const MANIFEST_CHECK_INTERVAL: Duration = Duration::from_secs(6);
 
 /// What a [`Follower`] has learnt.
 pub enum Step {
@@ -46,6 +49,8 @@ pub struct Progress {
     pub silence: Option<(Instant, Instant)>,
     /// The next slot, if it is damaged.
     pub corrupt: Option<Key>,
+    /// The terms that have begun since a tide last moved any log forward.
+    pub fruitless_terms: u32,
 }
 
 /// How a [`Follower`] that is behind gets back to the front.
@@ -64,6 +69,8 @@ enum Verdict {
     /// when.
     Overtaken(u64),
     Horizon(Horizon),
+    /// The bucket has lost the tide in this slot.
+    Lost(Key),
     Leap(Arc<Manifest>),
     Nothing,
 }
@@ -84,6 +91,8 @@ pub struct Follower {
     /// The latest time at which the tides are known not to have been swept from under us.
     vouched_at: Option<Instant>,
     horizon: Option<Horizon>,
+    /// A slot whose tide the bucket has lost. A 404 for it does not mean that nothing is new.
+    lost: Option<Key>,
     /// A look at the manifest, under way.
     check: Option<BoxFuture<'static, Verdict>>,
     next_check: Instant,
@@ -109,9 +118,11 @@ impl Follower {
                 current_at: None,
                 silence: None,
                 corrupt: None,
+                fruitless_terms: 0,
             }),
             vouched_at: None,
             horizon: None,
+            lost: None,
             check: None,
             next_check: Instant::now(),
             catch_up,
@@ -149,6 +160,7 @@ impl Follower {
     fn on_found(&mut self, found: Found<Tide>) -> Option<Step> {
         match found {
             Found::Entry(tide, newest_until) => {
+                self.check_history(&tide.header)?;
                 // The tail's sense of time rests on a 404, which needs to have been checked.
                 let newest_until = newest_until.filter(|_| self.vouched_at.is_some());
                 let newest_until = newest_until.max(self.reach_horizon(&tide.header));
@@ -172,13 +184,18 @@ impl Follower {
                 self.progress.send_modify(|progress| {
                     (progress.term, progress.steady) = (seal.successor, false);
                     (progress.silence, progress.corrupt) = (None, None);
+                    progress.fruitless_terms += 1;
                 });
                 None
             }
             Found::Nothing(asked) => {
                 let unvouched_for = self.vouched_at.map_or(Duration::MAX, |at| asked - at);
                 if unvouched_for > SUSPECT_AFTER {
-                    self.start_check(explain(self.bucket.clone(), self.next_slot(), Some(asked)));
+                    let Progress { header, term, .. } = self.progress.borrow().clone();
+                    self.start_check(explain_free(self.bucket.clone(), header, term, asked));
+                }
+                if self.lost == Some(self.next_slot()) {
+                    return None;
                 }
                 let trusted = unvouched_for <= TRUST_FOR;
                 self.progress.send_modify(|progress| {
@@ -191,13 +208,24 @@ impl Follower {
                 trusted.then_some(Step::Current)
             }
             Found::Corrupt(key) => {
-                self.start_check(explain(self.bucket.clone(), key, None));
+                self.start_check(explain_corrupt(self.bucket.clone(), key));
                 self.progress.send_modify(|progress| {
                     (progress.silence, progress.corrupt) = (None, Some(key));
                 });
                 None
             }
         }
+    }
+
+    /// Halts the process, and returns `None`, if the snapshot is in another chain than `header`.
+    fn check_history(&mut self, header: &Header) -> Option<()> {
+        let Some((manifest, read_at)) = self.bucket.known_manifest() else { return Some(()) };
+        if read_at.elapsed() > MANIFEST_CHECK_INTERVAL && self.vouched_at.is_some() {
+            let bucket = self.bucket.clone();
+            self.start_check(async move { bucket.manifest().await.map(|_| Verdict::Nothing) });
+        }
+        let checked = check_same_chain(header, &manifest.header);
+        checked.inspect_err(|error| self.bucket.halt_if_fatal(error)).ok()
     }
 
     /// When `header` was the newest or yet to come, if it is at the horizon.
@@ -234,8 +262,15 @@ impl Follower {
                 self.horizon = Some(horizon);
                 None
             }
+            Verdict::Lost(slot) => {
+                self.lost = Some(slot);
+                self.progress.send_modify(|progress| progress.silence = None);
+                None
+            }
             Verdict::Leap(manifest) if manifest.header.tide >= self.tail.head() => {
-                let header = manifest.header.clone();
+                let (last, header) =
+                    (self.progress.borrow().header.clone(), manifest.header.clone());
+                self.check_history(&last)?;
                 if header.term == self.progress.borrow().term && self.vouched_at.is_some() {
                     self.tail.skip_to(header.tide + 1);
                 } else {
@@ -252,23 +287,53 @@ impl Follower {
     fn move_to(&self, header: Arc<Header>, steady: bool, current_at: Option<Instant>) {
         self.progress.send_modify(|progress| {
             let (term, current_at) = (header.term, progress.current_at.max(current_at));
-            *progress = Progress { header, term, steady, current_at, silence: None, corrupt: None };
+            let is_fruitless =
+                progress.fruitless_terms > 0 && header.vector == progress.header.vector;
+            let fruitless_terms = if is_fruitless { progress.fruitless_terms } else { 0 };
+            let (silence, corrupt) = (None, None);
+            *progress =
+                Progress { header, term, steady, current_at, silence, corrupt, fruitless_terms };
         });
     }
 }
 
-/// Finds out whether `slot`, which is damaged or was free at `free_at`, has been absorbed.
-async fn explain(bucket: Bucket, slot: Key, free_at: Option<Instant>) -> Result<Verdict> {
-    let manifest = bucket.manifest().await?.value;
-    if matches!(slot, Key::Tide(_, tide) if manifest.header.tide < tide) {
-        return Ok(free_at.map_or(Verdict::Nothing, Verdict::NotYet));
+/// Finds out why the slot after `last` in the log of `term` was free at `free_at`.
+async fn explain_free(
+    bucket: Bucket,
+    last: Arc<Header>,
+    term: Nonce,
+    free_at: Instant,
+) -> Result<Verdict> {
+    let (tide, slot) = (last.tide + 1, Key::Tide(term, last.tide + 1));
+    match examine_free_slot(&bucket, &last, term).await? {
+        FreeSlot::End | FreeSlot::Filled => Ok(Verdict::NotYet(free_at)),
+        FreeSlot::Restored => Ok(Verdict::Nothing),
+        FreeSlot::Lost => Ok(Verdict::Lost(slot)),
+        FreeSlot::Covered(manifest) => explain_covered(&bucket, slot, tide, manifest).await,
     }
+}
+
+/// Finds out whether the snapshot offers a way past the damaged `slot`.
+async fn explain_corrupt(bucket: Bucket, slot: Key) -> Result<Verdict> {
+    let manifest = bucket.manifest().await?.value;
+    match slot {
+        Key::Tide(_, tide) if manifest.header.tide >= tide => {
+            explain_covered(&bucket, slot, tide, manifest).await
+        }
+        _ => Ok(Verdict::Nothing),
+    }
+}
+
+/// Chooses between reading `slot`, whose number is `tide`, and the `manifest` that covers it.
+async fn explain_covered(
+    bucket: &Bucket,
+    slot: Key,
+    tide: TideNo,
+    manifest: Arc<Manifest>,
+) -> Result<Verdict> {
     // It may have been written and absorbed since we asked, and a leap throws the caches away.
-    match read_slot::<Tide>(&bucket, slot).await {
-        Ok(Some(_)) => Ok(match slot {
-            Key::Tide(_, tide) => Verdict::Overtaken(manifest.header.tide + 1 - tide),
-            _ => Verdict::Nothing,
-        }),
+    match read_slot::<Tide>(bucket, slot).await {
+        Ok(Some(_)) => Ok(Verdict::Overtaken(manifest.header.tide + 1 - tide)),
         Ok(None) | Err(Error::Corrupt { .. }) => Ok(Verdict::Leap(manifest)),
         Err(error) => Err(error),
     }

@@ -11,9 +11,12 @@
 //!   is *shown true* by a manifest, read after it, that does not cover its slot. Likewise only such
 //!   a manifest tells whether a 404 means "not yet" or "long gone".
 //!
+//! Nobody seals a slot before `holes` has ruled out that the bucket has lost what it held.
+//!
 //! A [`Tail`] reads one log in order. A [`Follower`] reads the tides, from term to term.
 
 mod follower;
+mod holes;
 mod offset;
 mod schedule;
 mod tail;
@@ -23,6 +26,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 pub use self::follower::{CatchUp, Follower, Progress, Step, tides_after};
+pub use self::holes::{FreeSlot, examine_free_slot, is_lost_segment, read_tide_copy};
 pub use self::schedule::Probing;
 pub use self::tail::{Found, Log, Tail, read_slot};
 use crate::format::Seal;

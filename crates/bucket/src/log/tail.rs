@@ -106,7 +106,7 @@ impl<T: Entry> Tail<T> {
         self.instant(now).unwrap_or(self.origin)
     }
 
-    /// Goes on from the later slot `head`.
+    /// Goes on from the slot `head`.
     pub fn skip_to(&mut self, head: u64) {
         self.requests.clear();
         self.early.clear();
@@ -222,5 +222,5 @@ impl<T: Entry> Tail<T> {
 pub async fn read_slot<T: Entry>(bucket: &Bucket, key: Key) -> Result<Option<Slot<T>>> {
     let attempt =
         || async { bucket.get(key).await?.map(|bytes| Slot::decode(key, bytes)).transpose() };
-    twice_if_corrupt(attempt).await
+    twice_if_corrupt(attempt).await.inspect_err(|error| bucket.halt_if_fatal(error))
 }

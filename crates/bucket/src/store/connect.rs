@@ -10,7 +10,6 @@ use object_store::{ClientConfigKey, ObjectStore, ObjectStoreScheme, RetryConfig}
 use url::Url;
 
 use super::clock::ClockChecked;
-use super::hedge::Lane;
 use super::pools::Pools;
 use crate::{Bucket, Env, Error, Result};
 
@@ -31,7 +30,7 @@ impl Bucket {
             })
         };
         let pools = Pools { tides: pool()?, segments: pool()?, rest: pool()? };
-        Ok(Self::with_lanes(pools, env, Lane::remote))
+        Ok(Self::with_lanes(pools, env, false))
     }
 }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use object_store::GetOptions;
+use tokio::time::Instant;
 
 use super::Fetched;
 use crate::error::twice_if_corrupt;
@@ -14,28 +15,55 @@ const RETRY_AFTER: Duration = Duration::from_millis(500);
 
 impl Bucket {
     /// The manifest, as it was at some moment after this call began.
+    ///
+    /// Fails with [`Error::Diverged`] if it does not follow from one that was read before.
     pub async fn manifest(&self) -> Result<Versioned<Arc<Manifest>>> {
-        twice_if_corrupt(|| self.fetch_manifest()).await.inspect_err(Error::raise_alarm)
+        twice_if_corrupt(|| self.fetch_manifest()).await.inspect_err(|error| {
+            error.raise_alarm();
+            self.halt_if_fatal(error);
+        })
+    }
+
+    /// The newest manifest that this process knows, and when it last read or swapped the manifest.
+    pub fn known_manifest(&self) -> Option<(Arc<Manifest>, Instant)> {
+        self.1.manifest.lock().as_ref().map(|(known, at)| (known.value.clone(), *at))
     }
 
     async fn fetch_manifest(&self) -> Result<Versioned<Arc<Manifest>>> {
-        let known = self.0.manifest.lock().clone();
+        // Taken before the request is sent, so the store cannot rightly answer with an older one.
+        let known = self.1.manifest.lock().as_ref().map(|(known, _)| known.clone());
         let if_none_match = known.as_ref().and_then(|known| known.revision.0.e_tag.clone());
         let options = GetOptions { if_none_match, ..GetOptions::default() };
-        match (self.fetch(Key::Manifest, options).await?, known) {
-            (Fetched::Unchanged, Some(known)) => Ok(known),
+        let manifest = match (self.fetch(Key::Manifest, options).await?, known) {
+            (Fetched::Unchanged, Some(known)) => known,
             (Fetched::Found(Versioned { value, revision }), known) => {
                 let value = Arc::new(Manifest::decode(&value)?);
-                if known.is_some_and(|known| known.value.database != value.database) {
-                    let why = "the database in this bucket was replaced; restart this process";
-                    return Err(Error::Misconfigured(why.into()));
+                if value.database != *self.1.id.get_or_init(|| value.database) {
+                    return Err(Error::Diverged("it holds another database".into()));
                 }
-                let manifest = Versioned { value, revision };
-                *self.0.manifest.lock() = Some(manifest.clone());
-                Ok(manifest)
+                known.map_or(Ok(()), |known| check_follows(&known.value, &value))?;
+                Versioned { value, revision }
             }
-            _ => Err(Error::NoDatabase),
+            (_, Some(_)) => return Err(Error::Diverged("its manifest is gone".into())),
+            (_, None) => return Err(Error::NoDatabase),
+        };
+        self.remember_manifest(&manifest);
+        Ok(manifest)
+    }
+
+    fn remember_manifest(&self, manifest: &Versioned<Arc<Manifest>>) {
+        let mut known = self.1.manifest.lock();
+        let generation = manifest.value.generation;
+        if known.as_ref().is_none_or(|(known, _)| known.value.generation <= generation) {
+            *known = Some((manifest.clone(), Instant::now()));
         }
+    }
+
+    /// Stores a second copy of `manifest`, which must have been published. If the manifest is ever
+    /// lost, `repair` puts the newest copy back, so nothing that a copy needs may be swept before a
+    /// later copy is stored.
+    pub async fn store_manifest_copy(&self, manifest: &Manifest) -> Result<()> {
+        self.put(Key::ManifestCopy(manifest.generation), manifest.encode()).await
     }
 
     /// Publishes `new`, as the generation after `old`, if `old` is still the manifest.
@@ -48,7 +76,8 @@ impl Bucket {
     ) -> Result<Option<Versioned<Arc<Manifest>>>> {
         new.generation = old.value.generation + 1;
         let revision = self.swap(Key::Manifest, new.encode(), &old.revision).await?;
-        Ok(revision.map(|revision| Versioned { value: Arc::new(new), revision }))
+        let published = revision.map(|revision| Versioned { value: Arc::new(new), revision });
+        Ok(published.inspect(|published| self.remember_manifest(published)))
     }
 
     /// The manifest, once it is marked as [`Manifest::opened`]. Every replica and compactor
@@ -73,8 +102,26 @@ impl Bucket {
             }
             let opened = Manifest { opened: true, ..Manifest::clone(&manifest.value) };
             if let Some(manifest) = self.swap_manifest(&manifest, opened).await? {
+                // A compactor stores one too, but this database may run long without a compactor.
+                self.store_manifest_copy(&manifest.value).await.ok();
                 return Ok(manifest);
             }
         }
     }
+}
+
+/// Fails unless `later` can have been reached from `earlier` by swaps.
+fn check_follows(earlier: &Manifest, later: &Manifest) -> Result<()> {
+    let follows = earlier == later
+        || later.generation > earlier.generation
+            && later.epoch >= earlier.epoch
+            && later.header.tide >= earlier.header.tide
+            && !later.header.conflicts_with(earlier.header.id());
+    if follows {
+        return Ok(());
+    }
+    let describe =
+        |it: &Manifest| format!("generation {} at tide {}", it.generation, it.header.tide);
+    let (earlier, later) = (describe(earlier), describe(later));
+    Err(Error::Diverged(format!("its manifest has {later}, which does not follow from {earlier}")))
 }

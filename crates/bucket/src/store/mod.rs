@@ -6,6 +6,7 @@
 
 mod clock;
 mod connect;
+mod database;
 mod hedge;
 mod manifest;
 mod pools;
@@ -16,14 +17,14 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, TryStreamExt};
+use object_store::path::Path;
 use object_store::{GetOptions, GetResult, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
-use parking_lot::Mutex;
 use tokio::time::Instant;
 
 pub use self::clock::{InvalidClock, check_clock, while_clock_is_valid};
+use self::database::Database;
 use self::hedge::{Lane, within};
 use self::pools::Pools;
-use crate::format::Manifest;
 use crate::{Env, Error, Folder, Key, Result};
 
 /// S3's limit on keys in one listing page, and in one bulk delete.
@@ -53,7 +54,7 @@ pub struct Listed {
 
 /// A database's part of an object store. Clones share connections and what they have learnt.
 #[derive(Clone)]
-pub struct Bucket(Arc<Shared>);
+pub struct Bucket(Arc<Shared>, Arc<Database>);
 
 struct Shared {
     pools: Pools,
@@ -62,19 +63,18 @@ struct Shared {
     puts: Lane,
     lists: Lane,
     deletes: Lane,
-    /// The last manifest read, so that reading it again costs no transfer.
-    manifest: Mutex<Option<Versioned<Arc<Manifest>>>>,
+    is_local: bool,
 }
 
 impl Bucket {
     /// The database at the root of `store`, across a network.
     pub fn new(store: Arc<dyn ObjectStore>, env: Env) -> Self {
-        Self::with_lanes(Pools::shared(store), env, Lane::remote)
+        Self::with_lanes(Pools::shared(store), env, false)
     }
 
     /// A store on this machine's disk, whose requests are neither hedged nor counted.
     pub fn local(store: Arc<dyn ObjectStore>, env: Env) -> Self {
-        Self::with_lanes(Pools::shared(store), env, |_| Lane::local())
+        Self::with_lanes(Pools::shared(store), env, true)
     }
 
     /// A [local](Self::local) store again, behind the layer that `wrap` puts on it.
@@ -85,17 +85,10 @@ impl Bucket {
         Self::local(wrap(self.0.pools.rest.clone()), self.env().clone())
     }
 
-    fn with_lanes(pools: Pools, env: Env, lane: fn(&'static str) -> Lane) -> Self {
+    fn with_lanes(pools: Pools, env: Env, is_local: bool) -> Self {
+        let lane = |kind| if is_local { Lane::local() } else { Lane::remote(kind) };
         let [gets, puts, lists, deletes] = ["get", "put", "list", "delete"].map(lane);
-        Self(Arc::new(Shared {
-            pools,
-            env,
-            gets,
-            puts,
-            lists,
-            deletes,
-            manifest: Mutex::default(),
-        }))
+        Self(Arc::new(Shared { pools, env, gets, puts, lists, deletes, is_local }), Arc::default())
     }
 
     /// The process's clock, dice and scheduler.
@@ -130,7 +123,7 @@ impl Bucket {
 
     /// The size of an object.
     pub async fn head(&self, key: Key) -> Result<Option<u64>> {
-        let path = key.path();
+        let path = self.path(key).await?;
         let attempt = || async {
             match self.0.pools.of(key).head(&path).await {
                 Err(object_store::Error::NotFound { .. }) => Ok(None),
@@ -157,7 +150,7 @@ impl Bucket {
     }
 
     async fn fetch(&self, key: Key, options: GetOptions) -> Result<Fetched> {
-        let path = key.path();
+        let path = self.path(key).await?;
         // A part of a tide is wanted by a cold read, and not by the tide's follower.
         let pool = if options.range.is_some() { &*self.0.pools.rest } else { self.0.pools.of(key) };
         let attempt = || async {
@@ -218,7 +211,8 @@ impl Bucket {
         use object_store::Error::{AlreadyExists, Precondition};
         self.0.puts.count_bytes(body.len());
         let conditional = mode != PutMode::Overwrite;
-        match self.0.pools.of(key).put_opts(&key.path(), body.clone().into(), mode.into()).await {
+        let path = self.path(key).await?;
+        match self.0.pools.of(key).put_opts(&path, body.clone().into(), mode.into()).await {
             Ok(stored) => Ok(Some(Revision(stored.into()))),
             Err(AlreadyExists { .. } | Precondition { .. }) if conditional => Ok(None),
             Err(error) => Err(error.into()),
@@ -241,15 +235,32 @@ impl Bucket {
 
     /// Up to `limit` of Tidemark's objects in `folder`, in no promised order.
     pub async fn list(&self, folder: Folder, limit: usize) -> Result<Vec<Listed>> {
-        let prefix = folder.path();
+        self.list_from(folder, None, limit).await
+    }
+
+    /// As [`Self::list`], for the objects whose names sort after that of `key`.
+    pub async fn list_after(&self, folder: Folder, key: Key, limit: usize) -> Result<Vec<Listed>> {
+        self.list_from(folder, Some(self.path(key).await?), limit).await
+    }
+
+    async fn list_from(
+        &self,
+        folder: Folder,
+        after: Option<Path>,
+        limit: usize,
+    ) -> Result<Vec<Listed>> {
+        let prefix = self.folder_path(folder).await?;
         let attempt = || async {
-            let mut listing = self.0.pools.rest.list(Some(&prefix));
+            let mut listing = match &after {
+                Some(after) => self.0.pools.rest.list_with_offset(Some(&prefix), after),
+                None => self.0.pools.rest.list(Some(&prefix)),
+            };
             let mut found = Vec::new();
             while found.len() < limit
                 && let Some(object) = within(0, listing.try_next()).await??
             {
-                let key = Key::parse(object.location.as_ref());
-                found.extend(key.map(|key| Listed { key, size: object.size }));
+                let key = Key::parse_stored(object.location.as_ref());
+                found.extend(key.map(|(_, key)| Listed { key, size: object.size }));
             }
             self.0.lists.count_requests(found.len() / PAGE);
             Ok(found)
@@ -261,7 +272,10 @@ impl Bucket {
     pub async fn delete(&self, keys: &[Key]) -> Result<()> {
         for keys in keys.chunks(PAGE) {
             let attempt = || async {
-                let paths: Vec<_> = keys.iter().map(|key| Ok(key.path())).collect();
+                let mut paths = Vec::new();
+                for &key in keys {
+                    paths.push(Ok(self.path(key).await?));
+                }
                 let mut results =
                     self.0.pools.rest.delete_stream(futures::stream::iter(paths).boxed());
                 while let Some(result) = within(keys.len() << 14, results.next()).await? {

@@ -12,6 +12,7 @@ use crate::objects::{self, EMPTY_TIDE, Fixture, JOIN, MANIFEST, SEGMENT, TIDE, U
 /// The bytes of an envelope before its payload, and those of a checksum.
 const HEAD: usize = 10;
 const SUM: usize = 4;
+pub const VERSION: u8 = 2;
 
 /// Where in an object the hostile bytes go.
 #[derive(Clone, Copy, Debug)]
@@ -63,7 +64,7 @@ impl Decoder {
     pub fn feed(self, input: &[u8]) -> Result<()> {
         let rewrap = |(path, stored): Fixture, new: &[u8]| {
             let (key, rest) = (key(path), &stored[HEAD + payload((path, stored)).len() + SUM..]);
-            (key, [&envelope(key, stored[4], 1, new), rest].concat())
+            (key, [&envelope(key, stored[4], VERSION, new), rest].concat())
         };
         let (key, bytes) = match self {
             Self::Manifest => {
@@ -100,7 +101,7 @@ impl Decoder {
             table.extend([&part[..], &checksum(salt, &part)].concat());
             (part.len() + SUM) as u32
         });
-        let bytes = [envelope(file.key(), b'F', 1, &[]), table].concat();
+        let bytes = [envelope(file.key(), b'F', VERSION, &[]), table].concat();
         let meta = TableMeta { blocks_size, index_size, filter_size, ..file.meta };
         objects::read_file(&File { name: file.name, meta }, bytes.into()).map(drop)
     }
@@ -139,7 +140,7 @@ fn checksum(salt: u32, bytes: &[u8]) -> [u8; SUM] {
     hasher.finalize().to_le_bytes()
 }
 
-fn deflate(plain: &[u8]) -> Vec<u8> {
+pub fn deflate(plain: &[u8]) -> Vec<u8> {
     [&(plain.len() as u32).to_le_bytes()[..], &zstd::bulk::compress(plain, 1).unwrap()].concat()
 }
 

@@ -1,6 +1,6 @@
 //! Stored bytes are a contract, and they are hostile.
 //!
-//! - `tests/fixtures` has one of each object as format 1 wrote it, and `samples` what they mean.
+//! - `tests/fixtures` has one of each object as format 2 wrote it, and `samples` what they mean.
 //!   The files must never change: a new format gets new ones beside them.
 //! - `objects` reads each kind of object to the last row.
 //! - `hostile` wraps any bytes in valid checksums, so that they reach the decoders behind those.
@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use proptest::prelude::*;
 use proptest::sample::Index;
-use tidemark_bucket::format::{Entry, Header, Pulse, Segment, Tide, Timing};
+use tidemark_bucket::format::{Entry, Header, Manifest, Segment, Tide, Timing};
 use tidemark_bucket::{Error, FileName, Key, Nonce};
 use tidemark_crdt::{Change, Op, Position, RowKey, Write};
 
@@ -24,6 +24,12 @@ use self::objects::{FIXTURES, read};
 #[test]
 fn every_fixture_still_means_what_it_did() {
     let samples = samples::encoded();
+    // For a new format: `SAMPLES_TO=folder cargo test` writes them out, numbered in this order.
+    if let Some(folder) = std::env::var_os("SAMPLES_TO").map(std::path::PathBuf::from) {
+        for (number, bytes) in samples.iter().enumerate() {
+            std::fs::write(folder.join(number.to_string()), bytes).unwrap();
+        }
+    }
     for ((path, stored), fresh) in FIXTURES.into_iter().zip(&samples) {
         let key = Key::parse(path).unwrap();
         let meant = objects::read_with(&samples[0], key, fresh).unwrap();
@@ -87,8 +93,35 @@ fn good_bytes_in_the_wrong_place_are_an_error() {
 
 #[test]
 fn a_later_format_asks_for_an_upgrade_and_is_not_called_corrupt() {
-    let later = hostile::envelope(Key::Manifest, b'M', 2, b"anything");
-    assert!(matches!(read(Key::Manifest, &later), Err(Error::Misconfigured(_))));
+    let later = hostile::envelope(Key::Manifest, b'M', hostile::VERSION + 1, b"anything");
+    assert_incompatible(&later, "upgrade Tidemark");
+}
+
+#[test]
+fn an_object_that_needs_an_unknown_feature_asks_for_an_upgrade() {
+    // The features come first, as a variable-length integer. This one has only bit 20.
+    let payload = hostile::deflate(b"\x80\x80\x40 any layout");
+    let later = hostile::envelope(Key::Manifest, b'M', hostile::VERSION, &payload);
+    assert_incompatible(&later, "(feature 20); upgrade Tidemark");
+}
+
+#[test]
+fn a_database_of_version_one_is_told_how_to_migrate() {
+    assert_incompatible(include_bytes!("../fixtures/v1-manifest"), "`tidemark export`");
+}
+
+fn assert_incompatible(manifest: &[u8], advice: &str) {
+    let result = Manifest::decode(manifest);
+    assert!(matches!(&result, Err(Error::Incompatible(why)) if why.contains(advice)), "{result:?}");
+}
+
+#[test]
+fn a_stored_name_has_the_id_of_its_database() {
+    for (name, _) in FIXTURES {
+        let (key, database) = (Key::parse(name).unwrap(), Nonce(0xdb));
+        let expected = (key != Key::Manifest).then_some(database);
+        assert_eq!(Key::parse_stored(&key.stored_name(database)), Some((expected, key)));
+    }
 }
 
 #[test]
@@ -96,8 +129,9 @@ fn a_segment_with_a_key_that_no_table_can_hold_is_corrupt() {
     for size in [0, 70_000] {
         let row = RowKey::from_bytes(&vec![b'k'; size]).unwrap();
         let write = Write { seen: 1, timestamp: 1, ops: vec![Op { row, change: Change::Delete }] };
-        let (pulse, position) = (Pulse::default(), Position { log: 1, seq: 1 });
-        let segment = Segment { pulse, floor: 1, wants_drain: false, writes: vec![write.into()] };
+        let position = Position { log: 1, seq: 1 };
+        let segment =
+            Segment { writes: vec![write.into()], ..Segment::empty(Header::first(Nonce(1)).id()) };
         assert_corrupt(Key::Segment(position), &segment.encode(position), format_args!("{size}"));
     }
 }

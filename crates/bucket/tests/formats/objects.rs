@@ -11,20 +11,20 @@ use tidemark_crdt::{Row, RowKey, gather};
 /// The key of an object, and its bytes.
 pub type Fixture = (&'static str, &'static [u8]);
 
-pub const MANIFEST: Fixture = ("manifest", include_bytes!("../fixtures/v1-manifest"));
-pub const JOIN: Fixture = ("joins/00000000000000b2", include_bytes!("../fixtures/v1-join"));
-pub const SEGMENT: Fixture = ("logs/2/000000000017", include_bytes!("../fixtures/v1-segment"));
-pub const LOG_SEAL: Fixture = ("logs/2/000000000018", include_bytes!("../fixtures/v1-log-seal"));
+pub const MANIFEST: Fixture = ("manifest", include_bytes!("../fixtures/v2-manifest"));
+pub const JOIN: Fixture = ("joins/00000000000000b2", include_bytes!("../fixtures/v2-join"));
+pub const SEGMENT: Fixture = ("logs/2/000000000017", include_bytes!("../fixtures/v2-segment"));
+pub const LOG_SEAL: Fixture = ("logs/2/000000000018", include_bytes!("../fixtures/v2-log-seal"));
 pub const TIDE: Fixture =
-    ("tides/00000000000000a1/1/000000000041", include_bytes!("../fixtures/v1-tide"));
+    ("tides/1/00000000000000a1/000000000041", include_bytes!("../fixtures/v2-tide"));
 pub const EMPTY_TIDE: Fixture =
-    ("tides/00000000000000a1/2/000000000042", include_bytes!("../fixtures/v1-empty-tide"));
+    ("tides/2/00000000000000a1/000000000042", include_bytes!("../fixtures/v2-empty-tide"));
 pub const TERM_SEAL: Fixture =
-    ("tides/00000000000000a1/3/000000000043", include_bytes!("../fixtures/v1-term-seal"));
+    ("tides/3/00000000000000a1/000000000043", include_bytes!("../fixtures/v2-term-seal"));
 pub const BOTTOM_FILE: Fixture =
-    ("snapshots/3/00/00000000000000f0", include_bytes!("../fixtures/v1-bottom-file"));
+    ("snapshots/00/3/00000000000000f0", include_bytes!("../fixtures/v2-bottom-file"));
 pub const UPPER_FILE: Fixture =
-    ("snapshots/3/00/00000000000000f1", include_bytes!("../fixtures/v1-upper-file"));
+    ("snapshots/00/3/00000000000000f1", include_bytes!("../fixtures/v2-upper-file"));
 
 pub const FIXTURES: [Fixture; 9] =
     [MANIFEST, JOIN, SEGMENT, LOG_SEAL, TIDE, EMPTY_TIDE, TERM_SEAL, BOTTOM_FILE, UPPER_FILE];

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_bucket::format::{
-    File, Gatherer, Header, Join, Manifest, Owner, Pulse, Role, Run, Seal, Segment, Settings, Tide,
+    Features, File, Gatherer, Header, Join, Manifest, Owner, Pulse, Role, Run, Seal, Segment,
+    Settings, Tide, TideId,
 };
 use tidemark_bucket::table::{KeyRange, TableOptions, TableWriter};
 use tidemark_bucket::{FileName, Key, Nonce};
@@ -21,7 +22,15 @@ pub fn encoded() -> [Bytes; 9] {
     let (position, writes) = (Position { log: 2, seq: 17 }, writes());
     let rows = |tide| gather(tide, [2, 5, 2].into_iter().zip(&writes));
     let shared = writes.iter().cloned().map(Arc::new).collect();
-    let segment = Segment { pulse: PULSE, floor: 37, wants_drain: true, writes: shared };
+    let segment = Segment {
+        pulse: PULSE,
+        wall_clock_ms: 1_800_000_000_050,
+        acknowledged: 15,
+        applied: TideId { term: TERM, tide: 39 },
+        floor: 37,
+        wants_drain: true,
+        writes: shared,
+    };
 
     let small_blocks = TableOptions { block_size: 100, ..TableOptions::BOTTOM };
     let (bottom, bottom_bytes) = file(0xf0, small_blocks, (0..6).map(bare_row));
@@ -29,7 +38,7 @@ pub fn encoded() -> [Bytes; 9] {
         file(0xf1, TableOptions::UPPER, rows(40).map(|(key, row)| (key.clone(), row)));
     [
         manifest(bottom, upper).encode(),
-        join().encode(Nonce(0xb2)),
+        join().encode(Nonce(0xb2), 1_800_000_000_007),
         segment.encode(position),
         Seal::FINAL.encode(Key::Segment(Position { seq: 18, ..position })),
         Tide::encode(&header(41), PULSE, rows(41)),
@@ -41,14 +50,22 @@ pub fn encoded() -> [Bytes; 9] {
 }
 
 fn join() -> Join {
-    Join { name: "dispatch-7".into(), region: "sydney".into() }
+    Join { name: "dispatch-7".into(), region: "sydney".into(), understands: Features(3) }
 }
 
 fn header(tide: u64) -> Header {
     Header {
         term: TERM,
-        gatherer: Gatherer { role: Role::Replica, name: "dispatch-1".into() },
+        gatherer: Gatherer {
+            role: Role::Replica,
+            name: "dispatch-1".into(),
+            understands: Features(5),
+        },
         tide,
+        lineage: vec![TideId { term: Nonce(0xa0), tide: 21 }],
+        acknowledged: 38,
+        grace_ms: 2000,
+        clock_ms: 1_800_000_000_077,
         vector: VersionVector { next_log: 6, logs: [(2, 17)].into() },
         owners: [(2, Owner { floor: 37, nonce: Nonce(0xb2), join: join() })].into(),
         tidemark: 36,
@@ -63,9 +80,11 @@ fn manifest(bottom: File, upper: File) -> Manifest {
     let keys = KeyRange { from: b"a".to_vec(), until: Some(b"z".to_vec()) };
     Manifest {
         database: Nonce(0xdb),
+        features: Features::NONE,
         generation: 12,
         epoch: 3,
         compactor: "compactor-0".into(),
+        compactor_understands: Features(9),
         opened: true,
         settings: Settings { retire_after, snapshot_every, keep },
         header: Arc::new(header(40)),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_bucket::format::Manifest;
+use tidemark_bucket::format::{Features, Manifest};
 use tidemark_bucket::{Error, Versioned};
 use tokio::time::{Instant, sleep};
 
@@ -35,6 +35,7 @@ impl Folding {
                         let claim = last_claim.insert(self.next_epoch(&manifest.value)).clone();
                         // Only a clear success counts: a rival's claim can be the very same bytes.
                         if let Ok(Some(won)) = self.bucket.swap_manifest(&manifest, claim).await {
+                            self.store_manifest_copy(&won.value).await;
                             return won;
                         }
                     }
@@ -51,9 +52,18 @@ impl Folding {
         }
     }
 
+    /// The sweeper may act on a manifest only once that manifest has a second copy.
+    pub(super) async fn store_manifest_copy(&self, manifest: &Manifest) {
+        while let Err(error) = self.bucket.store_manifest_copy(manifest).await {
+            tracing::warn!(%error, "cannot store the manifest's second copy");
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
     fn next_epoch(&self, old: &Manifest) -> Manifest {
         let (generation, epoch) = (old.generation + 1, old.epoch + 1);
-        Manifest { generation, epoch, compactor: self.name.clone(), ..old.clone() }
+        let (compactor, compactor_understands) = (self.name.clone(), Features::KNOWN);
+        Manifest { generation, epoch, compactor, compactor_understands, ..old.clone() }
     }
 }
 

@@ -135,6 +135,7 @@ impl<'a> Epoch<'a> {
             ..*self.published.value
         };
         let Some(published) = self.swap(new).await else { return false };
+        self.process.store_manifest_copy(&published.value).await;
         self.process.board.saw_manifest(&published.value);
         self.sweeper.published(published.value.clone());
         self.published = published;

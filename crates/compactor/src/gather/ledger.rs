@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_bucket::Nonce;
-use tidemark_bucket::format::{Header, Join, Owner, Segment};
+use tidemark_bucket::format::{Header, Join, Owner, Role, Segment};
 use tidemark_crdt::{LogId, TideNo};
 
 use super::Config;
+use super::clock::MajorityClock;
 use super::rhythm::SHORTEST_GAP;
 
 /// A listing of joins can be older than a retirement, so a retired nonce is not admitted again for
@@ -24,6 +25,7 @@ pub(super) struct Ledger {
     still_for: BTreeMap<LogId, Duration>,
     retired: BTreeMap<Nonce, Duration>,
     drain: Option<Drain>,
+    clock: MajorityClock,
 }
 
 /// A round of reading every log to its end.
@@ -46,15 +48,16 @@ impl Ledger {
             (shortest_gap * tides).min(retire_after.saturating_sub(FRESH_START))
         };
         Self {
-            next: Header { term, gatherer, tide: last.tide + 1, ..last.clone() },
+            next: last.succeeded_by(term, gatherer),
             still_for: last.owners.iter().map(|(&log, owner)| (log, still_for(owner))).collect(),
             retired: BTreeMap::new(),
             drain: None,
+            clock: MajorityClock::new(last.clock_ms, last.owners.keys().copied()),
         }
     }
 
     /// Gives the replica that joined with `nonce` a log, unless it has had one.
-    pub fn admit(&mut self, nonce: Nonce, join: Join) -> Option<LogId> {
+    pub fn admit(&mut self, nonce: Nonce, join: Join, wall_clock_ms: u64) -> Option<LogId> {
         if self.next.log_of(nonce).is_some() || self.retired.contains_key(&nonce) {
             return None;
         }
@@ -64,6 +67,7 @@ impl Ledger {
         // It learns its id from this tide, so it will write nothing that has not seen it.
         self.next.owners.insert(log, Owner { floor: self.next.tide, nonce, join });
         self.still_for.insert(log, Duration::ZERO);
+        self.clock.report(log, wall_clock_ms);
         Some(log)
     }
 
@@ -75,6 +79,7 @@ impl Ledger {
             owner.floor = segment.floor;
             self.still_for.insert(log, Duration::ZERO);
         }
+        self.clock.report(log, segment.wall_clock_ms);
         let timestamps = segment.writes.iter().map(|write| write.timestamp);
         self.next.highest = timestamps.fold(self.next.highest, u64::max);
         if segment.wants_drain {
@@ -86,13 +91,16 @@ impl Ledger {
     pub fn retire(&mut self, log: LogId) {
         self.next.vector.logs.remove(&log);
         self.still_for.remove(&log);
+        self.clock.retire(log);
         self.retired
             .extend(self.next.owners.remove(&log).map(|owner| (owner.nonce, Duration::ZERO)));
         self.read_to_end(log, TideNo::MAX);
     }
 
-    /// Notes that tides have been flowing for `elapsed` more.
-    pub fn age(&mut self, elapsed: Duration) {
+    /// Notes that the oldest tide in flight was stored, and that tides have been flowing for
+    /// `elapsed` more.
+    pub fn tide_stored(&mut self, elapsed: Duration) {
+        self.next.acknowledged += 1;
         self.still_for
             .values_mut()
             .chain(self.retired.values_mut())
@@ -129,7 +137,12 @@ impl Ledger {
     }
 
     /// The header of the tide that holds all that has been noted. Starts on the next.
-    pub fn cut(&mut self) -> Header {
+    ///
+    /// `wall_clock_ms` is this machine's.
+    pub fn cut(&mut self, wall_clock_ms: u64, grace_ms: u32) -> Header {
+        // A replica already has a vote through its log.
+        let own_vote = (self.next.gatherer.role == Role::Compactor).then_some(wall_clock_ms);
+        (self.next.clock_ms, self.next.grace_ms) = (self.clock.now_ms(own_vote), grace_ms);
         if let Some(drain) = self.drain.take_if(|drain| drain.unread.is_empty()) {
             self.next.drained = drain.after;
         }
@@ -143,7 +156,7 @@ impl Ledger {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_bucket::format::{Gatherer, Role, Settings};
+    use tidemark_bucket::format::{Gatherer, Settings};
 
     use super::*;
 
@@ -152,20 +165,20 @@ mod tests {
         for tide_gap in [None, Some(Duration::from_millis(50)), Some(Duration::from_millis(20))] {
             let (gap, retire_after) = (tide_gap.unwrap_or(SHORTEST_GAP), Duration::from_secs(60));
             let config = Config {
-                gatherer: Gatherer { role: Role::Compactor, name: "c".into() },
+                gatherer: Gatherer::new(Role::Compactor, "c"),
                 settings: Settings { retire_after, ..Settings::default() },
                 tide_gap,
             };
             let take_over = |last: &Header| Ledger::new(last, Nonce(last.tide), &config);
             let mut ledger = take_over(&Header::first(Nonce(0)));
-            let log = ledger.admit(Nonce(7), Join::default()).unwrap();
+            let log = ledger.admit(Nonce(7), Join::default(), 0).unwrap();
             let tides_in = |seconds| Duration::from_secs(seconds).div_duration_f64(gap) as u32;
             let overdue_at = (1..tides_in(100)).find(|tide| {
-                let header = ledger.cut();
+                let header = ledger.cut(0, 0);
                 if tide % tides_in(10) == 0 {
                     ledger = take_over(&header);
                 }
-                ledger.age(gap);
+                ledger.tide_stored(gap);
                 ledger.is_overdue(log, retire_after)
             });
             let in_time = tides_in(60)..tides_in(70);

@@ -9,8 +9,10 @@
 //! - `standby` watches for silence, and seals the old term to begin a new one.
 //! - `reign` is one term's work: cutting a tide at each beat, and storing it.
 //! - `reader` tails one log, and seals it when told to. `joins` lists who wants a log.
-//! - `ledger` decides what the next header says. It does no I/O.
+//! - `ledger` decides what the next header says, with the help of `clock` and `grace`. No I/O.
 
+mod clock;
+mod grace;
 mod joins;
 mod ledger;
 mod reader;

@@ -3,17 +3,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_bucket::format::{Seal, Segment};
-use tidemark_bucket::log::{Found, Log, Probing, Tail};
-use tidemark_bucket::{Bucket, Task};
-use tidemark_crdt::{LogId, Seq, TideNo};
+use tidemark_bucket::format::{Header, Seal, Segment};
+use tidemark_bucket::log::{Found, Log, Probing, Tail, is_lost_segment};
+use tidemark_bucket::{Bucket, Error, Key, Task};
+use tidemark_crdt::{LogId, Position, Seq, TideNo};
 use tokio::sync::{Semaphore, mpsc, watch};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 /// Segments read but not yet in a tide. When tides cannot be stored, reading stops here.
 const BACKLOG: usize = 32;
 const WIDEST_WINDOW: u64 = 16;
-const SEAL_EVERY: Duration = Duration::from_millis(500);
+const SEAL_INTERVAL: Duration = Duration::from_millis(500);
+/// A log that needs repair is examined again this often.
+const DAMAGE_RECHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What a reader has found, in the order in which it did.
 pub(super) enum Report {
@@ -32,21 +34,33 @@ struct Orders {
     seal: bool,
 }
 
+/// What all readers of one term share.
+#[derive(Clone)]
+pub(super) struct ReaderContext {
+    pub bucket: Bucket,
+    /// Each request takes one of these.
+    pub permits: Arc<Semaphore>,
+    /// The header of the last tide cut.
+    pub last_cut: watch::Receiver<Arc<Header>>,
+}
+
 pub(super) struct Reader {
     reports: mpsc::Receiver<Report>,
     orders: watch::Sender<Orders>,
-    _task: Task<()>,
+    _task: Task<Option<()>>,
 }
 
 impl Reader {
-    /// Reads `log` from the segment after `included`. Each request takes one of `turns`.
-    pub fn start(bucket: &Bucket, log: LogId, included: Seq, turns: &Arc<Semaphore>) -> Self {
+    /// Reads `log` from the segment after `included`.
+    pub fn start(context: &ReaderContext, log: LogId, included: Seq) -> Self {
         let (sender, reports) = mpsc::channel(BACKLOG);
         let (orders, receiver) = watch::channel(Orders::default());
-        let log = Log::Replica(log);
-        let tail = Tail::new(bucket.clone(), log, included + 1, Probing::Creeping, WIDEST_WINDOW);
-        let work = read(bucket.clone(), log, tail.taking_turns(turns.clone()), receiver, sender);
-        Self { reports, orders, _task: bucket.env().spawn(async { work.await.unwrap_or(()) }) }
+        let ReaderContext { bucket, permits, last_cut } = context.clone();
+        let head = included + 1;
+        let tail =
+            Tail::new(bucket.clone(), Log::Replica(log), head, Probing::Creeping, WIDEST_WINDOW);
+        let task = ReaderTask { bucket, log, tail: tail.taking_turns(permits), last_cut };
+        Self { reports, orders, _task: context.bucket.env().spawn(task.run(receiver, sender)) }
     }
 
     pub fn take(&mut self) -> Option<Report> {
@@ -62,46 +76,86 @@ impl Reader {
     }
 }
 
-/// Returns at the seal, or when nobody listens any more.
-async fn read(
+struct ReaderTask {
     bucket: Bucket,
-    log: Log,
-    mut tail: Tail<Segment>,
-    mut orders: watch::Receiver<Orders>,
-    reports: mpsc::Sender<Report>,
-) -> Option<()> {
-    let (mut drain_after, mut draining_since) = (0, None);
-    let mut next_seal = Instant::now();
-    loop {
-        let found = tokio::select! {
-            biased;
-            changed = orders.changed() => {
-                changed.ok()?;
-                if std::mem::replace(&mut drain_after, orders.borrow().drain_after) != drain_after {
-                    draining_since = Some(tail.hurry());
+    log: LogId,
+    tail: Tail<Segment>,
+    last_cut: watch::Receiver<Arc<Header>>,
+}
+
+impl ReaderTask {
+    /// Returns at the seal, or when nobody listens any more.
+    async fn run(
+        mut self,
+        mut orders: watch::Receiver<Orders>,
+        reports: mpsc::Sender<Report>,
+    ) -> Option<()> {
+        let (mut drain_after, mut draining_since) = (0, None);
+        let (mut next_seal, mut hole) = (Instant::now(), None);
+        loop {
+            let found = tokio::select! {
+                biased;
+                changed = orders.changed() => {
+                    changed.ok()?;
+                    if std::mem::replace(&mut drain_after, orders.borrow().drain_after) != drain_after {
+                        draining_since = Some(self.tail.hurry());
+                    }
+                    continue;
                 }
-                continue;
-            }
-            found = tail.next() => found,
-        };
-        match found {
-            Found::Entry(segment, _) => {
-                reports.send(Report::Segment(segment, Instant::now())).await.ok()?
-            }
-            // If this seal is false, a later gatherer has passed us, and no tide of ours counts.
-            Found::Seal(_) => return reports.send(Report::Sealed).await.ok(),
-            Found::Nothing(asked) => {
-                if draining_since.take_if(|since| asked >= *since).is_some() {
-                    reports.send(Report::ReadToEnd(drain_after)).await.ok()?;
+                found = self.tail.next() => found,
+            };
+            match found {
+                Found::Entry(segment, _) if self.last_cut.borrow().rules_out(segment.applied) => {
+                    self.reject_last_segment().await?;
+                    draining_since = draining_since.map(|_| self.tail.hurry());
                 }
-                if orders.borrow().seal && Instant::now() >= next_seal {
-                    // Whether the seal or the owner's segment wins the slot, the tail will see it.
-                    let key = log.slot(tail.head());
-                    bucket.create(key, Seal::FINAL.encode(key)).await.ok();
-                    next_seal = Instant::now() + SEAL_EVERY;
+                Found::Entry(segment, _) => {
+                    reports.send(Report::Segment(segment, Instant::now())).await.ok()?
                 }
+                // If this seal is false, a later gatherer has passed us, and no tide of ours counts.
+                Found::Seal(_) => return reports.send(Report::Sealed).await.ok(),
+                Found::Nothing(asked) => {
+                    let head = self.tail.head();
+                    if hole != Some(head)
+                        && draining_since.take_if(|since| asked >= *since).is_some()
+                    {
+                        reports.send(Report::ReadToEnd(drain_after)).await.ok()?;
+                    }
+                    if orders.borrow().seal && Instant::now() >= next_seal {
+                        hole = self.seal_unless_hole().await.unwrap_or(hole);
+                        let pause =
+                            if hole.is_some() { DAMAGE_RECHECK_INTERVAL } else { SEAL_INTERVAL };
+                        next_seal = Instant::now() + pause;
+                    }
+                }
+                Found::Corrupt(_) => {}
             }
-            Found::Corrupt(_) => {}
         }
+    }
+
+    /// Tries to seal the first free slot. Returns that slot instead if the bucket has lost its segment.
+    async fn seal_unless_hole(&mut self) -> tidemark_bucket::Result<Option<Seq>> {
+        let position = Position { log: self.log, seq: self.tail.head() };
+        let key = Key::Segment(position);
+        if is_lost_segment(&self.bucket, position).await? {
+            Error::lost(key).raise_alarm();
+            return Ok(Some(position.seq));
+        }
+        // Whether the seal or the owner's segment wins the slot, the tail will see it.
+        self.bucket.create(key, Seal::FINAL.encode(key)).await.map(|_| None)
+    }
+
+    /// Goes back to the segment just read, which was stamped after tides that are not in this
+    /// gatherer's chain. The log stops there until `repair` has rewritten the segment.
+    async fn reject_last_segment(&mut self) -> Option<()> {
+        let position = Position { log: self.log, seq: self.tail.head() - 1 };
+        // The usual cause is that this gatherer has been replaced. Then no later tide is stored.
+        let cut = self.last_cut.borrow().tide;
+        self.last_cut.wait_for(|header| header.acknowledged > cut).await.ok()?;
+        let why = "it was written after tides that the bucket no longer has";
+        Error::corrupt(Key::Segment(position), why).raise_alarm();
+        sleep(DAMAGE_RECHECK_INTERVAL).await;
+        self.tail.skip_to(position.seq);
+        Some(())
     }
 }

@@ -5,18 +5,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::FuturesOrdered;
-use tidemark_bucket::format::{Role, Tide, Timing};
+use futures::{FutureExt, StreamExt};
+use tidemark_bucket::format::{Header, Role, Tide, TideId, Timing};
 use tidemark_bucket::log::{Holder, Progress, fill};
-use tidemark_bucket::{Key, Nonce, Task};
+use tidemark_bucket::{Bucket, Key, Nonce, Task};
 use tidemark_crdt::{LogId, Op, TideNo, Write, gather};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep_until};
 
+use super::grace::{Grace, LARGE_TIDE};
 use super::joins::{Joins, watch_joins};
 use super::ledger::Ledger;
-use super::reader::{Reader, Report};
+use super::reader::{Reader, ReaderContext, Report};
 use super::rhythm::{HEARTBEAT, Rhythm};
 use super::standby::Standby;
 
@@ -40,32 +41,60 @@ pub(super) struct Reign<'a> {
     ledger: Ledger,
     rhythm: Rhythm,
     readers: BTreeMap<LogId, Reader>,
-    turns: Arc<Semaphore>,
+    reader_context: ReaderContext,
+    last_cut: watch::Sender<Arc<Header>>,
+    grace: Grace,
+    /// What the readers have found, while it waits for the standbys to be warned of its size.
+    deferred: Option<Collected>,
     /// The log that the next tide takes from first, so that large tides starve none.
     first_served: LogId,
     joins: watch::Receiver<Joins>,
     _listing: Task<()>,
-    /// Each yields what holds its slot, and the beat of its tide.
-    storing: FuturesOrdered<Task<(Holder, Instant)>>,
+    storing: FuturesOrdered<Task<StoredTide>>,
+    /// The PUTs of the tides' second copies. Nothing waits for them.
+    copying: VecDeque<Task<()>>,
     last_stored: Instant,
+    /// The latest tides that are known to be in their slots.
     copies: VecDeque<(Key, Bytes)>,
     mending: Option<(Instant, Task<()>)>,
 }
 
-/// What the readers have found since the last beat.
+/// The end of an attempt to store a tide.
+struct StoredTide {
+    key: Key,
+    bytes: Bytes,
+    holder: Holder,
+    beat: Instant,
+    is_large: bool,
+}
+
+/// The readers' reports since the last tide, and the bytes of operations in them.
+#[derive(Default)]
+struct Collected {
+    reports: Vec<(LogId, Report)>,
+    size: usize,
+}
+
+/// What goes into a tide.
 #[derive(Default)]
 struct Haul {
     writes: Vec<(LogId, Arc<Write>)>,
     /// When the last segment of each steady log came.
     arrivals: BTreeMap<LogId, Instant>,
     any_log_ended: bool,
+    is_large: bool,
 }
 
 impl<'a> Reign<'a> {
     pub fn new(process: &'a Standby, term: Nonce, after: Progress) -> Self {
         let Standby { bucket, config, .. } = process;
-        let (joins, listing) = watch_joins(bucket, term);
-        let turns = Arc::new(Semaphore::new(PROBES_AT_ONCE));
+        let (joins, listing) = watch_joins(bucket, term, process.progress.clone());
+        let last_cut = watch::Sender::new(after.header.clone());
+        let reader_context = ReaderContext {
+            bucket: bucket.clone(),
+            permits: Arc::new(Semaphore::new(PROBES_AT_ONCE)),
+            last_cut: last_cut.subscribe(),
+        };
         let logs = after.header.vector.logs.iter();
         Self {
             process,
@@ -75,13 +104,17 @@ impl<'a> Reign<'a> {
             ledger: Ledger::new(&after.header, term, config),
             rhythm: Rhythm::new(config.tide_gap),
             readers: logs
-                .map(|(&log, &seq)| (log, Reader::start(bucket, log, seq, &turns)))
+                .map(|(&log, &seq)| (log, Reader::start(&reader_context, log, seq)))
                 .collect(),
-            turns,
+            reader_context,
+            last_cut,
+            grace: Grace::inherit(after.header.grace_ms),
+            deferred: None,
             first_served: 0,
             joins,
             _listing: listing,
             storing: FuturesOrdered::new(),
+            copying: VecDeque::new(),
             last_stored: Instant::now(),
             copies: VecDeque::new(),
             mending: None,
@@ -93,11 +126,11 @@ impl<'a> Reign<'a> {
         loop {
             tokio::select! {
                 biased;
-                Some((holder, beat)) = self.storing.next() => {
-                    if holder != Holder::Us {
+                Some(stored) = self.storing.next() => {
+                    if stored.holder != Holder::Us {
                         return "another gatherer has sealed this term";
                     }
-                    self.on_stored(beat);
+                    self.on_stored(stored);
                 }
                 () = sleep_until(self.rhythm.beat()) => {
                     if let Some(why) = self.reason_to_stop() {
@@ -123,10 +156,14 @@ impl<'a> Reign<'a> {
         }
     }
 
-    fn on_stored(&mut self, beat: Instant) {
+    fn on_stored(&mut self, StoredTide { key, bytes, beat, is_large, .. }: StoredTide) {
         self.rhythm.stored(beat);
+        self.keep_copy(key, bytes);
+        if is_large {
+            self.grace.large_tide_stored(beat.elapsed());
+        }
         // In an outage no replica can raise its floor, so that time must not count against them.
-        self.ledger.age(self.last_stored.elapsed().min(HEARTBEAT.mul_f64(1.1)));
+        self.ledger.tide_stored(self.last_stored.elapsed().min(HEARTBEAT.mul_f64(1.1)));
         self.last_stored = Instant::now();
     }
 
@@ -137,11 +174,16 @@ impl<'a> Reign<'a> {
             return;
         }
         let admitted = self.admit();
-        let haul = self.collect();
+        let collected = self.deferred.take().unwrap_or_else(|| self.collect());
+        if collected.size > LARGE_TIDE && !self.grace.request_large_tide() {
+            self.deferred = Some(collected);
+            return self.cut(beat, Haul::default());
+        }
+        let haul = self.include(collected);
         let news =
             admitted || haul.any_log_ended || !haul.writes.is_empty() || self.ledger.is_awaited();
         if news || self.rhythm.owes_tide(beat) {
-            self.cut(beat, &haul);
+            self.cut(beat, haul);
         }
         if let Some(after) = self.ledger.begin_drain() {
             self.readers.values().for_each(|reader| reader.drain(after));
@@ -152,70 +194,93 @@ impl<'a> Reign<'a> {
     fn admit(&mut self) -> bool {
         let before = self.readers.len();
         if self.joins.has_changed().unwrap_or(false) {
-            for (&nonce, join) in &self.joins.borrow_and_update().waiting {
-                if let Some(log) = self.ledger.admit(nonce, join.clone()) {
+            for (&nonce, (join, wall_clock_ms)) in &self.joins.borrow_and_update().waiting {
+                if let Some(log) = self.ledger.admit(nonce, join.clone(), *wall_clock_ms) {
                     tracing::info!(log, name = %join.name, "admitting a replica");
-                    self.readers
-                        .insert(log, Reader::start(&self.process.bucket, log, 0, &self.turns));
+                    self.readers.insert(log, Reader::start(&self.reader_context, log, 0));
                 }
             }
         }
         self.readers.len() > before
     }
 
-    /// Takes what the readers have found.
-    fn collect(&mut self) -> Haul {
-        let (mut haul, mut size) = (Haul::default(), 0);
-        let mut logs: Vec<_> = self.readers.keys().copied().collect();
-        let turn = logs.partition_point(|&log| log < self.first_served);
-        logs.rotate_left(turn);
-        for log in logs {
-            while size < LARGEST_TIDE
-                && let Some(report) = self.readers.get_mut(&log).and_then(Reader::take)
+    /// Takes what the readers have found, up to the size of a tide.
+    fn collect(&mut self) -> Collected {
+        let mut collected = Collected::default();
+        let mut readers: Vec<_> = self.readers.iter_mut().collect();
+        let turn = readers.partition_point(|&(&log, _)| log < self.first_served);
+        readers.rotate_left(turn);
+        for (&log, reader) in readers {
+            while collected.size < LARGEST_TIDE
+                && let Some(report) = reader.take()
             {
                 self.first_served = log + 1;
-                match report {
-                    Report::Segment(segment, arrived) => {
-                        self.ledger.include(log, &segment);
-                        match segment.pulse.steady {
-                            true => haul.arrivals.insert(log, arrived),
-                            false => haul.arrivals.remove(&log),
-                        };
-                        size +=
-                            segment.writes.iter().flat_map(|w| &w.ops).map(Op::size).sum::<usize>();
-                        haul.writes.extend(segment.writes.into_iter().map(|write| (log, write)));
-                    }
-                    Report::ReadToEnd(after) => self.ledger.read_to_end(log, after),
-                    Report::Sealed => {
-                        tracing::info!(log, "retiring a log");
-                        self.ledger.retire(log);
-                        self.readers.remove(&log);
-                        haul.any_log_ended = true;
-                    }
+                if let Report::Segment(segment, _) = &report {
+                    let ops = segment.writes.iter().flat_map(|write| &write.ops);
+                    collected.size += ops.map(Op::size).sum::<usize>();
+                }
+                collected.reports.push((log, report));
+            }
+        }
+        collected
+    }
+
+    /// Enters the reports in the ledger, and returns the input of the tide that must follow.
+    fn include(&mut self, Collected { reports, size }: Collected) -> Haul {
+        let mut haul = Haul { is_large: size > LARGE_TIDE, ..Haul::default() };
+        for (log, report) in reports {
+            match report {
+                Report::Segment(segment, arrived) => {
+                    self.ledger.include(log, &segment);
+                    match segment.pulse.steady {
+                        true => haul.arrivals.insert(log, arrived),
+                        false => haul.arrivals.remove(&log),
+                    };
+                    haul.writes.extend(segment.writes.into_iter().map(|write| (log, write)));
+                }
+                Report::ReadToEnd(after) => self.ledger.read_to_end(log, after),
+                Report::Sealed => {
+                    tracing::info!(log, "retiring a log");
+                    self.ledger.retire(log);
+                    self.readers.remove(&log);
+                    haul.any_log_ended = true;
                 }
             }
-            if let Some(reader) = self.readers.get(&log) {
-                let retire_after = self.process.config.settings.retire_after;
-                reader.set_sealing(self.ledger.is_overdue(log, retire_after));
-            }
+        }
+        let retire_after = self.process.config.settings.retire_after;
+        for (&log, reader) in &self.readers {
+            reader.set_sealing(self.ledger.is_overdue(log, retire_after));
         }
         haul
     }
 
-    fn cut(&mut self, beat: Instant, Haul { writes, arrivals, .. }: &Haul) {
-        let header = self.ledger.cut();
+    fn cut(&mut self, beat: Instant, Haul { writes, arrivals, is_large, .. }: Haul) {
+        let (bucket, env) = (self.process.bucket.clone(), self.process.bucket.env());
+        let header = Arc::new(self.ledger.cut(env.wall_clock_ms(), self.grace.grace_ms()));
+        self.last_cut.send_replace(header.clone());
         let pulse = self.rhythm.pulse(beat, !writes.is_empty());
         let timing = Timing::new(pulse, &header, |log| Some(beat - *arrivals.get(&log)?));
-        let rows = gather(header.tide, writes.iter().map(|(log, write)| (*log, &**write)));
-        let (key, bytes) = (Key::Tide(self.term, header.tide), Tide::encode(&header, timing, rows));
         metrics::counter!("tidemark_tides_total").increment(1);
         metrics::counter!("tidemark_gathered_writes_total").increment(writes.len() as u64);
         metrics::gauge!("tidemark_tide_spread_seconds").set(f64::from(pulse.spread_ms) / 1000.0);
 
-        self.keep_copy(key, bytes.clone());
-        let bucket = self.process.bucket.clone();
-        let store = async move { (fill(&bucket, key, bytes).await, beat) };
-        self.storing.push_back(self.process.bucket.env().spawn(store));
+        let id = header.id();
+        let encode = async move {
+            let rows = gather(header.tide, writes.iter().map(|(log, write)| (*log, &**write)));
+            Tide::encode(&header, timing, rows)
+        };
+        let encoded =
+            if is_large { env.spawn_bulk(encode).boxed() } else { encode.boxed() }.shared();
+        if self.copying.len() > 2 * PIPELINE {
+            self.copying.pop_front();
+        }
+        let copy = store_copy(bucket.clone(), id, encoded.clone());
+        self.storing.push_back(env.spawn(async move {
+            let (key, bytes) = (id.key(), encoded.await);
+            let holder = fill(&bucket, key, bytes.clone()).await;
+            StoredTide { key, bytes, holder, beat, is_large }
+        }));
+        self.copying.push_back(env.spawn(copy));
     }
 
     fn keep_copy(&mut self, key: Key, bytes: Bytes) {
@@ -230,14 +295,19 @@ impl<'a> Reign<'a> {
     fn mend(&mut self) {
         self.mending.take_if(|(since, _)| since.elapsed() > Duration::from_secs(5));
         let Some(corrupt) = self.process.progress.borrow().corrupt else { return };
-        // An unacknowledged slot may hold a rival's seal, and must not be overwritten.
-        let acknowledged = self.copies.len().saturating_sub(self.storing.len());
-        let copy = self.copies.iter().take(acknowledged).find(|(key, _)| *key == corrupt);
+        let copy = self.copies.iter().find(|(key, _)| *key == corrupt);
         if let (Some((key, bytes)), None) = (copy.cloned(), &self.mending) {
             tracing::warn!(%key, "writing a damaged tide again");
             let bucket = self.process.bucket.clone();
             let put = async move { bucket.put(key, bytes).await.unwrap_or(()) };
             self.mending = Some((Instant::now(), self.process.bucket.env().spawn(put)));
         }
+    }
+}
+
+/// Stores the second copy of a tide, from which any process can put a lost tide back.
+async fn store_copy(bucket: Bucket, id: TideId, bytes: impl Future<Output = Bytes>) {
+    if let Err(error) = bucket.put(Key::TideCopy(id.tide, id.term), bytes.await).await {
+        tracing::debug!(%error, tide = id.tide, "a tide has no second copy");
     }
 }

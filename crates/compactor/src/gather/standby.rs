@@ -5,10 +5,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tidemark_bucket::format::{Role, Seal};
-use tidemark_bucket::log::{Holder, Progress, fill};
+use tidemark_bucket::log::{FreeSlot, Holder, Progress, examine_free_slot, fill};
 use tidemark_bucket::{Bucket, Key, Nonce};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Config;
 use super::reign::Reign;
@@ -19,6 +19,10 @@ const COMPACTOR_PATIENCE: Duration = Duration::from_millis(700);
 /// A replica waits until any compactor has had its turn, and then for a random part of `STAGGER`.
 const REPLICA_PATIENCE: Duration = Duration::from_millis(3000);
 const STAGGER: Duration = Duration::from_millis(1500);
+/// The compactors' wait doubles this many times at most, while takeovers move no log forward.
+const MAX_DOUBLINGS: u32 = 7;
+/// A replica always waits at least this much longer than a compactor's timeout.
+const COMPACTOR_HEAD_START: Duration = Duration::from_millis(1300);
 const ASK_FOR_HANDOVER_EVERY: Duration = Duration::from_secs(2);
 
 pub(super) struct Standby {
@@ -32,6 +36,7 @@ impl Standby {
     pub async fn run(self) {
         loop {
             let silent = self.wait_for_silence().await;
+            let Some(silent) = self.find_end(silent).await else { continue };
             let Some(term) = self.seal(&silent).await else { continue };
             tracing::info!(%term, after_tide = silent.header.tide, "gathering");
             metrics::counter!("tidemark_takeovers_total").increment(1);
@@ -71,14 +76,35 @@ impl Standby {
 
     fn patience(&self, at: &Progress, luck: f64) -> Duration {
         let never_gathered = at.header.tide == 1 && at.term == at.header.term;
+        // If each gatherer is replaced before it can finish its work, the next must get longer.
+        let timeout = COMPACTOR_PATIENCE * (1 << at.fruitless_terms.min(MAX_DOUBLINGS));
+        let grace = Duration::from_millis(at.header.grace_ms.into());
+        let compactor = timeout + grace + if at.steady { Duration::ZERO } else { HEARTBEAT };
         match self.config.gatherer.role {
             Role::Compactor if never_gathered => Duration::ZERO,
-            Role::Compactor if at.steady => COMPACTOR_PATIENCE,
-            Role::Compactor => HEARTBEAT + COMPACTOR_PATIENCE,
+            Role::Compactor => compactor,
             // The nearer to the bucket, the better the gatherer.
             Role::Replica => {
                 let distance = self.bucket.round_trip().min(Duration::from_millis(500));
-                REPLICA_PATIENCE + distance + STAGGER.mul_f64(luck)
+                let least = REPLICA_PATIENCE.max(timeout + grace + COMPACTOR_HEAD_START);
+                least + distance + STAGGER.mul_f64(luck)
+            }
+        }
+    }
+
+    /// Checks that the silent term really ends where `at` says, and stores the last tides of which
+    /// its gatherer stored only the copies. Returns where it ends.
+    async fn find_end(&self, mut at: Progress) -> Option<Progress> {
+        loop {
+            match examine_free_slot(&self.bucket, &at.header, at.term).await.ok()? {
+                FreeSlot::End => return Some(at),
+                FreeSlot::Restored => {
+                    let mut progress = self.progress.clone();
+                    let moved = progress.wait_for(|now| now.header.tide > at.header.tide);
+                    let now = timeout(HEARTBEAT, moved).await.ok()?.ok()?.clone();
+                    at = (now.term == at.term).then_some(now)?;
+                }
+                FreeSlot::Filled | FreeSlot::Covered(_) | FreeSlot::Lost => return None,
             }
         }
     }
@@ -90,8 +116,9 @@ impl Standby {
         if fill(&self.bucket, key, Seal { successor: term }.encode(key)).await != Holder::Us {
             return None;
         }
-        // If we slept, the slot may have been filled, absorbed and swept, and our seal be false.
-        let manifest = self.bucket.manifest().await.ok()?.value;
-        (manifest.header.tide < next).then_some(term)
+        // If this process was paused, the slot may have been filled and then swept or lost. The
+        // seal is then false.
+        let slot = examine_free_slot(&self.bucket, &at.header, term).await.ok()?;
+        matches!(slot, FreeSlot::End).then_some(term)
     }
 }

@@ -40,7 +40,7 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// An epoch's sweeping. Dropping it stops it.
 pub(crate) struct Sweeper {
     history: watch::Sender<History>,
-    _tasks: [Task<()>; 4],
+    _tasks: [Task<()>; 5],
 }
 
 impl Sweeper {
@@ -51,7 +51,8 @@ impl Sweeper {
         let env = bucket.env();
         let tasks = [
             env.spawn_bulk(broom.clone().sweep_logs()),
-            env.spawn_bulk(broom.clone().sweep_joins()),
+            env.spawn_bulk(broom.clone().sweep_requests_and_garbage(Folder::Joins)),
+            env.spawn_bulk(broom.clone().sweep_requests_and_garbage(Folder::Copies)),
             env.spawn_bulk(broom.clone().sweep_superseded(Folder::Tides)),
             env.spawn_bulk(broom.sweep_superseded(Folder::Snapshots)),
         ];
@@ -119,10 +120,10 @@ impl Broom {
 
     /// A join whose log was retired before any manifest listed it is never covered, and would be
     /// admitted again by every new gatherer. So every request is deleted in the end.
-    async fn sweep_joins(mut self) {
+    async fn sweep_requests_and_garbage(mut self, folder: Folder) {
         let mut first_seen = BTreeMap::new();
         loop {
-            let listing = self.bucket.list(Folder::Joins, MOST_LISTED).await.unwrap_or_default();
+            let listing = self.bucket.list(folder, MOST_LISTED).await.unwrap_or_default();
             let (manifest, now) = (self.manifest(), Instant::now());
             let judge = Judge::new(&manifest, BTreeSet::new());
             let (mut due, mut waiting) = (Vec::new(), BTreeMap::new());

@@ -36,7 +36,7 @@ impl<'a> Judge<'a> {
     }
 
     pub fn verdict(&self, object: Listed) -> Verdict {
-        let Manifest { header, epoch, .. } = self.manifest;
+        let Manifest { header, epoch, generation, .. } = self.manifest;
         let may_be_seal = object.size <= Seal::SIZE;
         match object.key {
             Key::Segment(position) if !header.vector.includes(position) => Verdict::Needed,
@@ -47,6 +47,9 @@ impl<'a> Judge<'a> {
             Key::Segment(_) => Verdict::Garbage,
             Key::Tide(_, tide) if may_be_seal || tide > header.tide => Verdict::Needed,
             Key::Tide(..) => Verdict::Superseded,
+            Key::TideCopy(tide, _) if tide > header.tide => Verdict::Needed,
+            Key::ManifestCopy(copied) if copied >= *generation => Verdict::Needed,
+            Key::TideCopy(..) | Key::ManifestCopy(_) => Verdict::Garbage,
             // A later epoch's file may be about to be published, for all that we know.
             Key::File(name) if name.epoch > *epoch || self.files.contains(&name) => Verdict::Needed,
             Key::File(_) => Verdict::Superseded,
@@ -81,7 +84,7 @@ mod tests {
     /// Epoch 5, up to tide 100. Log 1 is retired, log 2 is covered up to 10, and log 3 is to come.
     fn verdict(key: Key, size: u64) -> Verdict {
         let mut manifest = Manifest::new(Nonce(0), Nonce(0), Settings::default());
-        manifest.epoch = 5;
+        (manifest.epoch, manifest.generation) = (5, 7);
         manifest.runs[0].files.push(File { name: name(4, NAMED), meta: TableMeta::default() });
         manifest.header = Arc::new(Header {
             tide: 100,
@@ -106,6 +109,14 @@ mod tests {
     fn tides_go_once_covered_and_their_seals_never() {
         let slot = |tide, size| verdict(Key::Tide(Nonce(9), tide), size);
         assert_eq!([slot(100, DATA), slot(101, DATA), slot(3, SEAL)], [Superseded, Needed, Needed]);
+    }
+
+    #[test]
+    fn a_copy_goes_once_the_snapshot_has_replaced_it() {
+        let tide = |number| verdict(Key::TideCopy(number, Nonce(9)), DATA);
+        let manifest = |generation| verdict(Key::ManifestCopy(generation), DATA);
+        assert_eq!([tide(100), manifest(6)], [Garbage; 2]);
+        assert_eq!([tide(101), manifest(7), manifest(8)], [Needed; 3]);
     }
 
     #[test]

@@ -43,6 +43,7 @@ impl History {
     pub fn new(effort: Effort) -> Self {
         let rig = Rig::new(1);
         let (link, faults) = rig.link();
+        let link = link.for_database(Bucket::PRIVATE);
         let Manifest { header, runs, .. } = Manifest::new(Nonce(0), Nonce(0), Settings::default());
         let tree = Tree::new(link.clone(), 1, header, runs, effort);
         let (writes, tides, changes) = Default::default();

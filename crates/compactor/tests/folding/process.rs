@@ -174,7 +174,7 @@ async fn a_long_backlog_is_folded_in_batches_and_swept() {
     let rig = database(PATIENT).await;
     let (bucket, _) = rig.link();
     let mut follower = Follower::new(bucket.clone(), manifest(&rig).await.header.clone());
-    let gatherer = Gatherer { role: Role::Replica, name: "stand-in".into() };
+    let gatherer = Gatherer::new(Role::Replica, "stand-in");
     let config = gather::Config { gatherer, settings: PATIENT, tide_gap: None };
     let _gathering = Gathering::start(bucket.clone(), follower.progress(), config);
     let _following = bucket.env().spawn(async move {

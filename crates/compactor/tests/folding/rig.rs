@@ -154,7 +154,8 @@ impl ObjectStore for Link {
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
         let prefix = prefix.cloned().unwrap_or_default();
-        *self.faults.lock().listings.entry(prefix.to_string()).or_default() += 1;
+        let folder = prefix.parts().next().map(|top| top.as_ref().to_string()).unwrap_or_default();
+        *self.faults.lock().listings.entry(folder).or_default() += 1;
         self.clone().travel().map(move |store| store.list(Some(&prefix))).flatten_stream().boxed()
     }
 

@@ -1,6 +1,6 @@
 //! As little of a replica as it takes to own a log and fill it.
 
-use tidemark_bucket::format::{Join, Pulse, Seal, Segment};
+use tidemark_bucket::format::{Join, Seal, Segment};
 use tidemark_bucket::log::{Follower, Holder, Progress, fill};
 use tidemark_bucket::{Bucket, Key, Nonce, Task};
 use tidemark_crdt::{Change, Op, Position, Write};
@@ -31,7 +31,7 @@ impl Scribe {
         });
         let nonce = Nonce(bucket.env().random());
         loop {
-            bucket.put(Key::Join(nonce), Join::default().encode(nonce)).await.unwrap();
+            bucket.put(Key::Join(nonce), Join::default().encode(nonce, 0)).await.unwrap();
             sleep(Duration::from_millis(500)).await;
             let admitted = progress.borrow().header.log_of(nonce);
             if let Some(log) = admitted {
@@ -44,11 +44,12 @@ impl Scribe {
     /// Saves one `change` to each of `rows`, and pauses.
     pub async fn save(&mut self, rows: impl Iterator<Item = usize>, change: fn(usize) -> Change) {
         self.position.seq += 1;
-        let seen = self.progress.borrow().header.tide;
+        let applied = self.progress.borrow().header.id();
+        let seen = applied.tide;
         let ops: Vec<_> = rows.map(|row| Op { row: key(row), change: change(row) }).collect();
         let write = (!ops.is_empty()).then(|| Write { seen, timestamp: self.position.seq, ops });
         let writes = write.into_iter().map(Into::into).collect();
-        let segment = Segment { pulse: Pulse::default(), floor: seen, wants_drain: false, writes };
+        let segment = Segment { writes, ..Segment::empty(applied) };
         let holder = fill(&self.bucket, Key::Segment(self.position), segment.encode(self.position));
         assert_eq!(holder.await, Holder::Us);
         sleep(Duration::from_millis(230)).await;

@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use tidemark_bucket::format::{File, Manifest};
+use tidemark_bucket::format::{File, Header, Manifest, Seal};
 use tidemark_bucket::table::Source;
 use tidemark_bucket::{Bucket, Error, Folder, Key, Result};
 use tidemark_compactor::tree::Tree;
@@ -57,6 +57,12 @@ impl LocalCopy {
                 && saved.files().all(whole)
                 && shared.wants_copy(saved.files().map(File::size).sum())
         });
+        let saved = match saved {
+            Some(saved) if is_in_history(&shared.bucket, &saved.header, &newest).await => {
+                Some(saved)
+            }
+            _ => None,
+        };
         // Files never change, so those that the bucket still names need no downloading.
         let known = newest.files().chain(saved.iter().flat_map(Manifest::files));
         let files =
@@ -199,6 +205,16 @@ impl LocalCopy {
 
 fn files_of(tree: &Tree) -> impl Iterator<Item = &File> {
     tree.runs().iter().flat_map(|run| &run.files)
+}
+
+/// Whether the tide with `header` is in the bucket's chain of tides. It is not, for example, after
+/// an older copy of the bucket was put back.
+async fn is_in_history(bucket: &Bucket, header: &Header, manifest: &Manifest) -> bool {
+    if header.tide <= manifest.header.tide {
+        return manifest.header.descends_from(header.id());
+    }
+    header.descends_from(manifest.header.id())
+        && matches!(bucket.head(header.id().key()).await, Ok(Some(size)) if size > Seal::SIZE)
 }
 
 async fn fetch(bucket: &Bucket, file: &File) -> Result<bytes::Bytes> {

@@ -9,6 +9,7 @@ mod staging;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidemark_bucket::Error;
 use tidemark_bucket::format::{Manifest, Tide};
 use tidemark_bucket::log::{CatchUp, Follower, Step};
 use tidemark_bucket::table::{Block, Resident};
@@ -41,7 +42,11 @@ pub(crate) fn follower(shared: &Shared) -> Follower {
 pub(crate) async fn pull_for_ever(shared: Arc<Shared>, mut follower: Follower) {
     let progress = follower.progress();
     loop {
-        match follower.next().await {
+        let step = follower.next().await;
+        if let Err(error) = check_own_log(&shared, &step) {
+            return shared.bucket.halt_if_fatal(&error);
+        }
+        match step {
             Step::Tide(tide) => apply(&shared, tide).await,
             Step::Leap(manifest) => leap(&shared, &manifest),
             Step::Current => {}
@@ -56,6 +61,20 @@ pub(crate) async fn pull_for_ever(shared: Arc<Shared>, mut follower: Follower) {
             shared.push_wanted.notify_one();
         }
         tokio::task::consume_budget().await;
+    }
+}
+
+/// After a rollback, a process of the lost history may still write under a log id that has been
+/// given out again.
+fn check_own_log(shared: &Shared, step: &Step) -> tidemark_bucket::Result<()> {
+    let header = match step {
+        Step::Tide(tide) => &tide.header,
+        Step::Leap(manifest) => &manifest.header,
+        Step::Current => return Ok(()),
+    };
+    match shared.lock().own.as_ref().filter(|own| own.is_contradicted_by(header)) {
+        Some(own) => Err(Error::Diverged(format!("another process writes to log {}", own.id()))),
+        None => Ok(()),
     }
 }
 

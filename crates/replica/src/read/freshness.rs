@@ -14,6 +14,7 @@ impl Shared {
         let required = |state: &mut State| match state.health.age() {
             // Its disk may be any age, so a replica says nothing before it has caught up once.
             None => Err(Error::NotReady),
+            Some(_) if self.bucket.check_not_halted().is_err() => Err(Error::NotReady),
             Some(_) if !state.has_reached(call.session) => Err(Error::BehindSession),
             Some(age) => Ok(age),
         };

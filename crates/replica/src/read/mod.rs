@@ -23,7 +23,7 @@ use crate::layers::{View, noting_fetches};
 use crate::memory::{Demand, Priority, charge};
 use crate::state::{Shared, State};
 use crate::write::OwnOp;
-use crate::{Answer, Call, Error, Replica, Session};
+use crate::{Answer, Call, Error, Replica};
 
 /// A replica that is cut off gives its own disk this long before it calls a row unavailable.
 const PATIENCE_WHEN_CUT_OFF: Duration = Duration::from_millis(500);
@@ -161,7 +161,7 @@ impl Shared {
     /// it is when the own log that it was shown has just been sealed.
     fn answer<T>(&self, state: &State, call: &Call, value: T) -> Option<Answer<T>> {
         let (version, age) = (state.version(), state.health.age()?);
-        let session = Session { database: self.database, tide: version.tide(), plus: version.plus };
+        let session = self.session_at(&version);
         let (stale, memory) = (age > RECENT, self.answers.empty(Priority::Request));
         let answer = Answer { value, version, stale, age, session, cold: false, memory };
         state.has_reached(call.session).then_some(answer)

@@ -30,7 +30,7 @@ use crate::health::CAUGHT_UP;
 use crate::memory::Priority;
 use crate::read::{TYPICAL_ROW_MEMORY, batch_demand, row_memory};
 use crate::state::State;
-use crate::{Answer, Call, Error, Pull, Replica, Reservation, Session};
+use crate::{Answer, Call, Error, Pull, Replica, Reservation};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
@@ -92,9 +92,8 @@ impl Replica {
             }
             state.version()
         };
-        let session =
-            Session { database: shared.database, tide: version.tide(), plus: version.plus };
-        let told = resume.unwrap_or(Bookmark { tide: session.tide, session });
+        let session = shared.session_at(&version);
+        let told = resume.unwrap_or(Bookmark { tide: version.tide(), session });
         let keys = KeyRange::with_prefix(prefix.as_bytes());
         let own = version.plus.filter(|_| resume.is_none());
         Ok(Watch {
@@ -218,8 +217,8 @@ impl Watch {
     }
 
     fn reset(&mut self) {
-        self.told.tide = self.replica.shared.lock().header.tide;
-        self.told.session.tide = self.told.tide;
+        self.told.session.tide = self.replica.shared.lock().header.id();
+        self.told.tide = self.told.session.tide.tide;
         self.told_early.clear();
         self.backlog.restart(self.told.tide);
         (self.reading_since, self.pending_tide) = (None, None);

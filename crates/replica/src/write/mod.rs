@@ -10,6 +10,7 @@
 //! have "seen" deletes made since its client sent it, and would bring their rows back.
 
 mod cadence;
+mod clock;
 mod overlay;
 mod own_log;
 mod push;
@@ -17,6 +18,7 @@ mod push;
 use tidemark_crdt::{Batch, Position, RowKey};
 use tokio::time::{Instant, timeout_at};
 
+pub(crate) use self::clock::StampClock;
 pub(crate) use self::overlay::OwnOp;
 pub(crate) use self::own_log::OwnLog;
 use self::own_log::{Fate, Receipt};
@@ -124,8 +126,7 @@ impl Shared {
             if !own.has_unsent() {
                 self.push_wanted.notify_one();
             }
-            let timestamp =
-                clock.stamp(self.bucket.env().wall_clock_ms(), header.tide, header.highest);
+            let timestamp = clock.stamp(self.bucket.env().wall_clock_ms(), header);
             Ok(own.append(batch, header, timestamp))
         };
         self.with_rows(&required, deadline, stamp).await?
@@ -133,7 +134,8 @@ impl Shared {
 
     /// Whether a write that came to light at `arrived` may be stamped now.
     pub(crate) fn may_write(&self, state: &mut State, arrived: Instant) -> Result<(), Error> {
-        if state.closing || state.health.may_have_slept_on(arrived) {
+        let is_halted = self.bucket.check_not_halted().is_err();
+        if is_halted || state.closing || state.health.may_have_slept_on(arrived) {
             return Err(Error::NotReady);
         }
         // A replica that can push but not pull would hold the tidemark back, with a log too busy

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_bucket::format::{Header, Pulse, Segment, Tide};
+use tidemark_bucket::format::{Header, Pulse, Segment, Tide, TideId};
 use tidemark_bucket::table::KeyRange;
 use tidemark_crdt::{
     Batch, Change, LogId, Op, Position, RowKey, Seq, TideNo, Timestamp, Tombstone, Write,
@@ -40,7 +40,7 @@ pub(crate) enum Fate {
 
 pub(crate) struct Receipt {
     pub position: Position,
-    pub seen: TideNo,
+    pub seen: TideId,
     pub fate: oneshot::Receiver<Fate>,
 }
 
@@ -145,7 +145,7 @@ impl OwnLog {
         self.open.size += size;
         self.open.writes.push(write);
         self.open.waiters.push(waiter);
-        Receipt { position, seen: applied.tide, fate }
+        Receipt { position, seen: applied.id(), fate }
     }
 
     /// Has the next segment ask the gatherer for a drain, and says where that will be.
@@ -165,13 +165,20 @@ impl OwnLog {
 
     /// Closes the first unsent segment. `applied` is the header of the last tide applied, which
     /// every write that is still to be stamped will have seen.
-    pub fn cut(&mut self, applied: &Arc<Header>, pulse: Pulse) -> (Position, Bytes) {
+    pub fn cut(
+        &mut self,
+        applied: &Arc<Header>,
+        pulse: Pulse,
+        wall_clock_ms: u64,
+    ) -> (Position, Bytes) {
         let position = self.next_position();
         let (mut segment, floor) = (self.full.pop_front())
             .unwrap_or_else(|| (std::mem::take(&mut self.open), applied.clone()));
-        let floor = floor.tide;
         let (writes, wants_drain) = (segment.writes.clone(), std::mem::take(&mut self.wants_drain));
-        let bytes = Segment { pulse, floor, wants_drain, writes }.encode(position);
+        let (applied, floor, acknowledged) = (applied.id(), floor.tide, self.saved);
+        let bytes =
+            Segment { pulse, wall_clock_ms, acknowledged, applied, floor, wants_drain, writes }
+                .encode(position);
         segment.sent = Some((Instant::now(), bytes.clone()));
         self.segments.push_back(segment);
         (position, bytes)
@@ -204,6 +211,11 @@ impl OwnLog {
         let position = Position { log: self.id, seq: self.covered + 1 };
         let (sent, bytes) = self.segment(position.seq)?.sent.clone()?;
         self.has_saved(position).then_some((position, sent, bytes))
+    }
+
+    /// Whether `header` includes segments under this log's id that this log never sent.
+    pub fn is_contradicted_by(&self, header: &Header) -> bool {
+        header.vector.logs.get(&self.id).is_some_and(|&seq| seq >= self.next_position().seq)
     }
 
     /// Notes what `tide` says of this log. Its rows must not have been looked at yet.

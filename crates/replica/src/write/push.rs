@@ -8,7 +8,7 @@ use futures::stream::{FuturesOrdered, FuturesUnordered};
 use futures::{FutureExt, Stream, StreamExt, stream};
 use tidemark_bucket::format::{Join, Seal};
 use tidemark_bucket::log::{Holder, fill};
-use tidemark_bucket::{Bucket, Folder, Key, Nonce, Result};
+use tidemark_bucket::{Bucket, Error, Folder, Key, Nonce, Result};
 use tidemark_crdt::{LogId, Position, TideNo};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -20,7 +20,7 @@ use crate::state::Shared;
 /// Segments being stored at once.
 const PIPELINE: usize = 32;
 const REPEAT_JOIN_EVERY: Duration = Duration::from_secs(2);
-/// A saved segment that no tide has covered after this long is checked for damage.
+/// A saved segment that no tide has covered after this long is checked for damage or loss.
 const SUSPECT_AFTER: Duration = Duration::from_secs(2);
 /// After this long, the writes of an ended log are left unknown, so that the next log can begin.
 const WIND_UP_WITHIN: Duration = Duration::from_secs(2);
@@ -54,10 +54,11 @@ pub(crate) async fn push_for_ever(shared: Arc<Shared>) {
 async fn join(shared: &Shared) -> Option<(LogId, Nonce)> {
     let nonce = Nonce(shared.bucket.env().random());
     let config = &shared.config;
-    let join = Join { name: config.name.as_str().into(), region: config.region.as_str().into() };
+    let join = Join::new(&config.name, &config.region);
     let ask = async {
         loop {
-            let asked = shared.bucket.put(Key::Join(nonce), join.encode(nonce)).await.is_ok();
+            let request = join.encode(nonce, shared.bucket.env().wall_clock_ms());
+            let asked = shared.bucket.put(Key::Join(nonce), request).await.is_ok();
             sleep(if asked { REPEAT_JOIN_EVERY } else { REPEAT_JOIN_EVERY / 10 }).await;
             // While behind, we cannot tell whether we have been admitted already.
             shared.wait(|state| state.health.age().filter(|&age| age <= CAUGHT_UP)).await;
@@ -161,7 +162,7 @@ impl<'a> Pusher<'a> {
         } else {
             self.cadence.push(seq, now, own.has_unsent(), distance)
         };
-        Some(own.cut(&applied, pulse))
+        Some(own.cut(&applied, pulse, self.shared.bucket.env().wall_clock_ms()))
     }
 }
 
@@ -246,7 +247,7 @@ async fn delete_seals(shared: &Shared, log: LogId) {
     }
 }
 
-/// A damaged segment stops its log, and until a tide covers it we have the only good copy.
+/// A damaged or lost segment stops its log. Until a tide covers it, its owner can write it again.
 async fn mend_for_ever(shared: &Shared) {
     loop {
         sleep(SUSPECT_AFTER / 2).await;
@@ -254,16 +255,27 @@ async fn mend_for_ever(shared: &Shared) {
         if let Some((position, sent, bytes)) = waiting
             && sent.elapsed() > SUSPECT_AFTER
         {
-            mend(&shared.bucket, Key::Segment(position), bytes).await.ok();
+            mend(&shared.bucket, position, bytes).await.ok();
         }
     }
 }
 
-async fn mend(bucket: &Bucket, key: Key, bytes: Bytes) -> Result<()> {
-    let Some(held) = bucket.get_versioned(key).await? else { return Ok(()) };
-    if held.value != bytes && Seal::decode(key, &held.value).is_err() {
-        tracing::warn!(%key, "writing a damaged segment again");
-        bucket.swap(key, bytes, &held.revision).await?;
+/// Makes sure that the saved segment at `position` still has its `bytes`.
+async fn mend(bucket: &Bucket, position: Position, bytes: Bytes) -> Result<()> {
+    let key = Key::Segment(position);
+    match bucket.get_versioned(key).await? {
+        Some(held) if held.value == bytes || Seal::decode(key, &held.value).is_ok() => {}
+        Some(held) => {
+            tracing::warn!(%key, "writing a damaged segment again");
+            bucket.swap(key, bytes, &held.revision).await?;
+        }
+        // This replica is behind the tides, and the segment has been swept.
+        None if bucket.manifest().await?.value.header.vector.includes(position) => {}
+        None => {
+            Error::lost(key).raise_alarm();
+            tracing::warn!(%key, "writing a lost segment again");
+            bucket.create(key, bytes).await?;
+        }
     }
     Ok(())
 }

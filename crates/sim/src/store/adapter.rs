@@ -13,7 +13,7 @@ use object_store::{
     ObjectMeta, ObjectStore, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult,
     Result,
 };
-use tidemark_bucket::Key;
+use tidemark_bucket::{Key, Nonce};
 
 use super::objects::{Object, Request, Response};
 
@@ -97,8 +97,13 @@ impl<B: Backend> ObjectStore for Adapter<B> {
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
         let backend = self.0.clone();
-        let request = Request::List(prefix.map_or(String::new(), |prefix| format!("{prefix}/")));
-        let entry = |(key, size): (Key, u64)| Ok(describe(key.to_string().into(), size));
+        let mut parts: Vec<_> = prefix.iter().flat_map(|it| it.as_ref().split('/')).collect();
+        let database = if parts.len() > 1 { parts.remove(1) } else { "0" };
+        let database =
+            Nonce(u64::from_str_radix(database, 16).expect("a folder names its database"));
+        let request = Request::List(parts.iter().map(|part| format!("{part}/")).collect());
+        let entry =
+            move |(key, size): (Key, u64)| Ok(describe(key.stored_name(database).into(), size));
         let list = async move {
             match backend.send(request).await {
                 Response::Listed(objects) => Ok(stream::iter(objects).map(entry)),
@@ -126,7 +131,7 @@ impl<B: Backend> ObjectStore for Adapter<B> {
 }
 
 fn key_at(path: &Path) -> Key {
-    Key::parse(path.as_ref()).expect("Tidemark uses only its own keys")
+    Key::parse_stored(path.as_ref()).expect("Tidemark uses only its own keys").1
 }
 
 fn describe(location: Path, size: u64) -> ObjectMeta {

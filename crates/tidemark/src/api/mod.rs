@@ -26,6 +26,8 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use http::HeaderValue;
 use http::header::{ALLOW, CONNECTION};
 use hyper::body::Body as _;
@@ -48,6 +50,19 @@ pub enum Node {
     Replica(Replica),
     /// Shutting a compactor down uses it up.
     Compactor(Mutex<Option<Compactor>>),
+}
+
+impl Node {
+    /// Waits for an error that the node cannot recover from.
+    pub fn failed(&self) -> BoxFuture<'static, tidemark_bucket::Error> {
+        match self {
+            Self::Replica(replica) => replica.failed().boxed(),
+            Self::Compactor(compactor) => match &*compactor.lock() {
+                Some(compactor) => compactor.failed().boxed(),
+                None => std::future::pending().boxed(),
+            },
+        }
+    }
 }
 
 /// How much a server takes on at once. Beyond it, clients are told 429.

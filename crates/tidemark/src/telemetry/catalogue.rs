@@ -11,6 +11,7 @@ const GAUGES: &[(&str, &str)] = &[
     ("build_info", "Always 1. Its label is the version."),
     ("ready", "Whether /readyz succeeds."),
     ("pull_age_seconds", "The time since the replica's last successful pull."),
+    ("clock_skew_seconds", "How far this machine's wall clock is ahead of the database's clock."),
     ("tide", "The last tide that the replica has applied."),
     ("tidemark_lag_tides", "How far the tidemark is behind the last tide."),
     ("live_logs", "Replicas whose logs have not been retired."),
@@ -46,7 +47,7 @@ const COUNTERS: &[(&str, &str)] = &[
 /// Counters of rare events. They are shown from zero, or an alert on their increase would miss the
 /// first event, which is the one that matters.
 const RARE_COUNTERS: &[(&str, &str)] = &[
-    ("corrupt_objects_total", "Objects that failed their checksum even when fetched again."),
+    ("corrupt_objects_total", "Objects that are lost, or damaged even when fetched again."),
     ("overruled_writes_total", "This replica's writes that a concurrent delete overruled."),
     ("http_unknown_writes_total", "Writes answered with the outcome `unknown`."),
     ("http_evicted_connections_total", "Connections closed for room before they showed a token."),

@@ -20,7 +20,7 @@ fn batch(values: usize) -> Batch {
 }
 
 fn cut(log: &mut OwnLog, applied: TideNo) -> (Seq, Segment) {
-    let (position, bytes) = log.cut(&header(applied), Pulse::default());
+    let (position, bytes) = log.cut(&header(applied), Pulse::default(), 0);
     (position.seq, Segment::decode(Key::Segment(position), bytes).unwrap())
 }
 

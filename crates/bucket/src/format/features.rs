@@ -1,0 +1,55 @@
+//! Format features, by which two versions of Tidemark run side by side.
+//!
+//! A feature is a change to the stored objects that an older program must not ignore. No process
+//! uses one until the manifest has it switched on, and every object names the features that its
+//! reader needs. A process that lacks one of them stops with [`Error::Incompatible`].
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Key, Result};
+
+/// A set of format features, one bit each.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Features(pub u64);
+
+impl Features {
+    /// The format as first released.
+    pub const NONE: Self = Self(0);
+    /// The features that this program understands.
+    pub const KNOWN: Self = Self::NONE;
+
+    /// Whether every feature of `other` is in this set.
+    pub fn contains(self, other: Self) -> bool {
+        other.without(self) == Self::NONE
+    }
+
+    /// The features of either set.
+    pub fn union(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+
+    /// The features of this set that `other` lacks.
+    pub fn without(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
+    }
+
+    /// Fails unless this program can read the object at `key`, which needs these features.
+    pub(crate) fn check_known(self, key: Key) -> Result<()> {
+        match self.without(Self::KNOWN) {
+            Self::NONE => Ok(()),
+            unknown => Err(Error::Incompatible(format!(
+                "{key} needs format features that this version lacks ({unknown}); upgrade Tidemark"
+            ))),
+        }
+    }
+}
+
+impl fmt::Display for Features {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let bits = (0..u64::BITS).filter(|bit| self.0 >> bit & 1 == 1);
+        let names: Vec<_> = bits.map(|bit| format!("feature {bit}")).collect();
+        if names.is_empty() { f.write_str("none") } else { f.write_str(&names.join(", ")) }
+    }
+}

@@ -1,0 +1,209 @@
+//! Telling the end of a log from a hole in it.
+//!
+//! A free slot normally means that nothing has been stored there yet. If the bucket has lost an
+//! object, the slot looks the same, and a seal there would drop or fork all that came after it.
+//!
+//! A later object alone proves nothing, because a log has several PUTs in flight and its owner may
+//! have died between them. So each entry says which earlier slots its owner knew to be stored.
+//! The last tide of a dead gatherer has no later entry, so every tide is also stored a second time.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidemark_crdt::Position;
+
+use super::read_slot;
+use crate::format::{Entry, Header, Manifest, Seal, Segment, Slot, Tide, TideId};
+use crate::{Bucket, Error, Folder, Key, Listed, Nonce, Result};
+
+/// More objects than any log has in flight, so that the last of them knows about the first.
+const MAX_EXAMINED: usize = 64;
+
+/// Whether the free slot at `position` once held a segment that no snapshot covers.
+///
+/// The last few segments of an owner that died before it heard that they were stored leave no
+/// evidence.
+pub async fn is_lost_segment(bucket: &Bucket, position: Position) -> Result<bool> {
+    let key = Key::Segment(position);
+    let later = bucket.list_after(Folder::Log(position.log), key, MAX_EXAMINED).await?;
+    for object in later.iter().rev() {
+        let was_stored = match read_slot::<Segment>(bucket, object.key).await {
+            Ok(Some(Slot::Filled(segment))) => segment.acknowledged >= position.seq,
+            // Whoever seals a log has read every slot before the seal.
+            Ok(Some(Slot::Sealed(_))) => true,
+            Ok(None) | Err(Error::Corrupt { .. }) => continue,
+            Err(error) => return Err(error),
+        };
+        // In this order: the segment may have been stored, or swept, since it was last asked for.
+        return Ok(was_stored
+            && bucket.head(key).await?.is_none()
+            && !bucket.manifest().await?.value.header.vector.includes(position));
+    }
+    Ok(false)
+}
+
+/// What is known about a slot of the tide log that was found free.
+#[derive(Clone, Debug)]
+pub enum FreeSlot {
+    /// The log ends here, so the slot may be sealed.
+    End,
+    /// The slot has been filled since.
+    Filled,
+    /// The slot has just been given the tide from its copy, or the seal that it had lost.
+    Restored,
+    /// This manifest covers the slot, so it may have been swept.
+    Covered(Arc<Manifest>),
+    /// A tide was stored here, and both it and its copy are lost.
+    Lost,
+}
+
+/// Examines the slot that follows the tide `last` in the log of `term`, which was found free before
+/// this call, and fills it if a copy shows what belongs there.
+///
+/// Fails with [`Error::Diverged`] if `last` is not in the bucket's chain of tides.
+pub async fn examine_free_slot(bucket: &Bucket, last: &Header, term: Nonce) -> Result<FreeSlot> {
+    let examination = Examination { bucket, last, slot: TideId { term, tide: last.tide + 1 } };
+    examination.run().await.inspect_err(|error| bucket.halt_if_fatal(error))
+}
+
+struct Examination<'a> {
+    bucket: &'a Bucket,
+    last: &'a Header,
+    slot: TideId,
+}
+
+impl Examination<'_> {
+    async fn run(&self) -> Result<FreeSlot> {
+        let Self { bucket, last, slot } = *self;
+        let before_slot = Key::TideCopy(last.tide, Nonce(u64::MAX));
+        let (copies, has_last, is_filled, manifest) = futures::try_join!(
+            bucket.list_after(Folder::Copies, before_slot, MAX_EXAMINED),
+            self.holds_tide(last.id()),
+            self.is_filled(),
+            self.manifest(),
+        )?;
+        if manifest.header.tide >= slot.tide {
+            return Ok(FreeSlot::Covered(manifest));
+        }
+        if is_filled {
+            return Ok(FreeSlot::Filled);
+        }
+        if !has_last && manifest.header.tide < last.tide {
+            self.restore_last().await?;
+        }
+        if copies.is_empty() {
+            return Ok(FreeSlot::End);
+        }
+        self.judge_by(&copies).await
+    }
+
+    async fn judge_by(&self, copies: &[Listed]) -> Result<FreeSlot> {
+        let mut missing = self.copy_of(self.slot).await?.map(|(_, bytes)| bytes);
+        let mut was_stored = false;
+        for id in newest_of_each_term(copies) {
+            let Some((header, _)) = self.copy_of(id).await? else { continue };
+            if header.conflicts_with(self.last.id()) {
+                continue;
+            }
+            was_stored |= header.acknowledged >= self.slot.tide;
+            // A tide that is stored in this slot of another term was reached through a seal here.
+            let successor = header.term_of(self.slot.tide).filter(|&term| term != self.slot.term);
+            if let Some(successor) = successor
+                && self.holds_tide(TideId { term: successor, ..self.slot }).await?
+            {
+                missing = Some(Seal { successor }.encode(self.slot.key()));
+                was_stored = true;
+                break;
+            }
+        }
+        // In this order, and after the evidence: the slot may have been filled, and then swept.
+        if self.is_filled().await? {
+            return Ok(FreeSlot::Filled);
+        }
+        let manifest = self.manifest().await?;
+        if manifest.header.tide >= self.slot.tide {
+            return Ok(FreeSlot::Covered(manifest));
+        }
+        if was_stored {
+            Error::lost(self.slot.key()).raise_alarm();
+        }
+        match missing {
+            // If the gatherer's own PUT is only slow, it will find its own bytes in the slot.
+            Some(bytes) => self.restore(self.slot.key(), bytes).await.map(|()| FreeSlot::Restored),
+            None if was_stored => Ok(FreeSlot::Lost),
+            None => Ok(FreeSlot::End),
+        }
+    }
+
+    /// Puts the tide `last` back. Without it, another process could go on from the tide before.
+    async fn restore_last(&self) -> Result<()> {
+        let (id, key) = (self.last.id(), self.last.id().key());
+        let copy = self.copy_of(id).await?;
+        if self.manifest().await?.header.tide >= id.tide {
+            return Ok(());
+        }
+        if let Some((_, bytes)) = copy {
+            Error::lost(key).raise_alarm();
+            self.restore(key, bytes).await?;
+        }
+        if self.holds_tide(id).await? || self.manifest().await?.header.tide >= id.tide {
+            return Ok(());
+        }
+        Err(Error::Diverged(format!("the tide {key} is gone, and no snapshot covers it")))
+    }
+
+    async fn restore(&self, key: Key, bytes: Bytes) -> Result<()> {
+        tracing::info!(%key, "filling a free slot from the copies of the tides");
+        self.bucket.create(key, bytes).await.map(drop)
+    }
+
+    async fn is_filled(&self) -> Result<bool> {
+        Ok(self.bucket.head(self.slot.key()).await?.is_some())
+    }
+
+    /// Whether the slot `id` holds anything but a seal.
+    async fn holds_tide(&self, id: TideId) -> Result<bool> {
+        Ok(self.bucket.head(id.key()).await?.is_some_and(|size| size != Seal::SIZE))
+    }
+
+    async fn manifest(&self) -> Result<Arc<Manifest>> {
+        let manifest = self.bucket.manifest().await?.value;
+        check_same_chain(self.last, &manifest.header).map(|()| manifest)
+    }
+
+    async fn copy_of(&self, id: TideId) -> Result<Option<(Header, Bytes)>> {
+        read_tide_copy(self.bucket, id).await
+    }
+}
+
+/// The header and bytes of the copy of the tide `id`, if there is an intact one. A copy shows what
+/// the gatherer tried to store in the slot, and not that it succeeded.
+pub async fn read_tide_copy(bucket: &Bucket, id: TideId) -> Result<Option<(Header, Bytes)>> {
+    let Some(bytes) = bucket.get(Key::TideCopy(id.tide, id.term)).await? else { return Ok(None) };
+    match Tide::decode(id.key(), bytes.clone()) {
+        Ok(tide) => Ok(Some((Header::clone(&tide.header), bytes))),
+        Err(Error::Corrupt { .. }) => Ok(None),
+        Err(error) => Err(error),
+    }
+}
+
+fn newest_of_each_term(copies: &[Listed]) -> Vec<TideId> {
+    let mut newest: Vec<TideId> = Vec::new();
+    for object in copies.iter().rev() {
+        if let Key::TideCopy(tide, term) = object.key
+            && newest.iter().all(|id| id.term != term)
+        {
+            newest.push(TideId { term, tide });
+        }
+    }
+    newest
+}
+
+/// Fails if the tide `known` and the last tide of the bucket's snapshot are in different chains.
+pub(super) fn check_same_chain(known: &Header, snapshot: &Header) -> Result<()> {
+    if !known.diverges_from(snapshot) {
+        return Ok(());
+    }
+    let (known, snapshot) = (known.id().key(), snapshot.id().key());
+    Err(Error::Diverged(format!("its snapshot ends at {snapshot}, in another chain than {known}")))
+}

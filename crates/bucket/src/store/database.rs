@@ -1,0 +1,82 @@
+//! Which database a [`Bucket`] belongs to, and stopping when the store no longer holds it.
+//!
+//! Deletes are unconditional, so a process that outlives its database must be unable to name the
+//! objects of the next one. A bucket therefore takes the database's id from the first manifest that
+//! it reads, and puts that id in every other key.
+
+use std::sync::{Arc, OnceLock};
+
+use object_store::path::Path;
+use parking_lot::Mutex;
+use tokio::sync::SetOnce;
+use tokio::time::Instant;
+
+use crate::format::Manifest;
+use crate::{Bucket, Error, Folder, Key, Nonce, Result, Versioned};
+
+/// What a process knows about its database. Clients with separate connections can share it.
+#[derive(Default)]
+pub(super) struct Database {
+    pub id: OnceLock<Nonce>,
+    /// The newest manifest known, and when the manifest was last read.
+    pub manifest: Mutex<Option<(Versioned<Arc<Manifest>>, Instant)>>,
+    halted: SetOnce<Error>,
+}
+
+impl Bucket {
+    /// The id in the keys of a store that has no manifest of the usual kind, such as a local cache.
+    pub const PRIVATE: Nonce = Nonce(0);
+
+    /// These connections, for the same database as `other`. The two halt together.
+    pub fn sharing_database_with(&self, other: &Self) -> Self {
+        Self(self.0.clone(), other.1.clone())
+    }
+
+    /// These connections, for the database `id`, whatever the manifest says.
+    pub fn for_database(&self, id: Nonce) -> Self {
+        Self(self.0.clone(), Arc::new(Database { id: id.into(), ..Database::default() }))
+    }
+
+    /// The database's id. Reads the manifest if the id is not known yet.
+    pub async fn database(&self) -> Result<Nonce> {
+        match self.1.id.get() {
+            Some(&id) => Ok(id),
+            None if self.0.is_local => Ok(Self::PRIVATE),
+            None => Ok(Box::pin(self.manifest()).await?.value.database),
+        }
+    }
+
+    /// The name of an object as the store lists it, for people.
+    pub fn name_of(&self, key: Key) -> String {
+        self.1.id.get().map_or_else(|| key.to_string(), |&id| key.stored_name(id))
+    }
+
+    /// Every request starts here or at [`Self::folder_path`], so none is sent after a halt.
+    pub(super) async fn path(&self, key: Key) -> Result<Path> {
+        self.check_not_halted()?;
+        let id = if key.is_in_database() { self.database().await? } else { Self::PRIVATE };
+        Ok(Path::parse(key.stored_name(id)).expect("keys are plain ASCII"))
+    }
+
+    pub(super) async fn folder_path(&self, folder: Folder) -> Result<Path> {
+        self.check_not_halted()?;
+        Ok(folder.stored_name(self.database().await?).into())
+    }
+
+    /// If `error` is [fatal](Error::is_fatal), makes every later request fail with it.
+    pub fn halt_if_fatal(&self, error: &Error) {
+        if error.is_fatal() && self.1.halted.set(error.clone()).is_ok() {
+            tracing::error!(%error, "this process will not use the bucket again");
+        }
+    }
+
+    /// Fails if a fatal error has occurred.
+    pub fn check_not_halted(&self) -> Result<()> {
+        self.1.halted.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// Waits for a fatal error.
+    pub async fn halted(&self) -> Error {
+        self.1.halted.wait().await.clone()
+    }
+}
