@@ -8,6 +8,7 @@ use std::cell::RefCell;
 use std::fmt::{Debug, Write};
 use std::sync::{Arc, Once};
 
+use tidemark_bucket::Key;
 use tokio::time::Instant;
 use tracing::field::Field;
 use tracing::span::{Attributes, Id, Record};
@@ -25,6 +26,7 @@ struct Trace {
     actor: Option<Arc<str>>,
     text: String,
     alarms: u64,
+    alarmed_keys: Vec<Key>,
 }
 
 /// Starts this thread's trace.
@@ -33,8 +35,15 @@ pub(crate) fn begin(level: Level) {
     INSTALL.call_once(|| {
         tracing::subscriber::set_global_default(Scribe).expect("nothing else collects the logs");
     });
-    let began = Instant::now();
-    TRACE.set(Some(Trace { level, began, actor: None, text: String::new(), alarms: 0 }));
+    let (began, alarmed_keys) = (Instant::now(), Vec::new());
+    TRACE.set(Some(Trace {
+        level,
+        began,
+        actor: None,
+        text: String::new(),
+        alarms: 0,
+        alarmed_keys,
+    }));
 }
 
 /// Ends this thread's trace, and returns it.
@@ -52,6 +61,11 @@ pub(crate) fn alarms() -> u64 {
     TRACE.with_borrow(|trace| trace.as_ref().map_or(0, |trace| trace.alarms))
 }
 
+/// The objects that those errors name.
+pub(crate) fn alarmed_keys() -> Vec<Key> {
+    TRACE.with_borrow(|trace| trace.as_ref().map_or(Vec::new(), |it| it.alarmed_keys.clone()))
+}
+
 struct Scribe;
 
 impl Subscriber for Scribe {
@@ -65,11 +79,17 @@ impl Subscriber for Scribe {
 
     fn event(&self, event: &Event<'_>) {
         TRACE.with_borrow_mut(|trace| {
-            let Some(Trace { began, actor, text, alarms, .. }) = trace else { return };
-            *alarms += u64::from(*event.metadata().level() == Level::ERROR);
+            let Some(Trace { began, actor, text, alarms, alarmed_keys, .. }) = trace else {
+                return;
+            };
+            let is_alarm = *event.metadata().level() == Level::ERROR;
+            *alarms += u64::from(is_alarm);
             let (at, actor) = (began.elapsed().as_secs_f64(), actor.as_deref().unwrap_or("·"));
             write!(text, "{at:8.3} {actor:12}").ok();
             event.record(&mut |field: &Field, value: &dyn Debug| {
+                if is_alarm && field.name() == "key" {
+                    alarmed_keys.extend(Key::parse(&format!("{value:?}")));
+                }
                 match field.name() {
                     "message" => write!(text, " {value:?}").ok(),
                     name => write!(text, " {name}={value:?}").ok(),

@@ -45,6 +45,9 @@ enum State {
 
 pub(crate) struct Process {
     pub name: Arc<str>,
+    /// Processes are numbered in the order in which they start.
+    pub number: u64,
+    pub started: Instant,
     this: Weak<Self>,
     scheduler: Arc<Scheduler>,
     clock: Arc<WallClock>,
@@ -61,9 +64,11 @@ impl Process {
         dice: Dice,
     ) -> Arc<Self> {
         let (name, state) = (name.into(), Mutex::new(State::Running));
-        let cpu = Cpu::default();
+        let (number, started, cpu) = (scheduler.number_process(), Instant::now(), Cpu::default());
         Arc::new_cyclic(|this| Self {
             name,
+            number,
+            started,
             this: this.clone(),
             scheduler,
             clock,

@@ -29,6 +29,7 @@ struct Task {
 pub(crate) struct Scheduler {
     dice: Dice,
     next_id: AtomicU64,
+    next_process: AtomicU64,
     /// All but the one that is running.
     tasks: Mutex<BTreeMap<TaskId, Task>>,
     ready: Arc<Ready>,
@@ -59,7 +60,17 @@ impl Wake for Alarm {
 
 impl Scheduler {
     pub fn new(dice: Dice) -> Self {
-        Self { dice, next_id: AtomicU64::new(0), tasks: Mutex::default(), ready: Arc::default() }
+        let (next_id, next_process, tasks, ready) = Default::default();
+        Self { dice, next_id, next_process, tasks, ready }
+    }
+
+    /// The number that the next process to start will have.
+    pub fn next_process(&self) -> u64 {
+        self.next_process.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn number_process(&self) -> u64 {
+        self.next_process.fetch_add(1, Ordering::Relaxed)
     }
 
     pub(super) fn spawn(&self, process: Arc<Process>, future: BoxFuture<'static, ()>) {

@@ -10,25 +10,38 @@ use tidemark_bucket::table::KeyRange;
 use tidemark_crdt::{LogId, Position, Seq, TideNo};
 use tokio::time::Instant;
 
+use super::losses::Replaced;
 use super::{Broken, Oracle, Promise, WriteId, ensure};
 use crate::machine::Process;
 use crate::store::Objects;
 
 /// A replica's log.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Log {
     /// The first bytes stored in each slot.
-    first: BTreeMap<Seq, Bytes>,
+    pub first: BTreeMap<Seq, Bytes>,
     /// The writes of each segment that counts: those with no gap or seal before them.
     pub segments: Vec<Vec<WriteId>>,
     /// Whether the slot after those holds a seal.
-    sealed: bool,
-    owner: Option<Arc<Process>>,
+    pub sealed: bool,
+    pub owner: Option<Arc<Process>>,
+    /// The last slot that any stored segment says was filled.
+    pub acknowledged: Seq,
+    pub replaced: Option<Replaced>,
 }
 
 impl Log {
-    fn next_slot(&self) -> Seq {
+    pub fn next_slot(&self) -> Seq {
         self.segments.len() as Seq + 1
+    }
+
+    /// The slot after the last segment that tides may include.
+    pub fn end(&self) -> Seq {
+        self.replaced.filter(|slot| slot.ended_log).map_or(self.next_slot(), |slot| slot.seq)
+    }
+
+    pub fn has_live_owner(&self) -> bool {
+        self.owner.as_ref().is_some_and(|owner| owner.is_alive())
     }
 }
 
@@ -39,6 +52,7 @@ pub(super) enum TideSlot {
     Sealed(Seal),
 }
 
+#[derive(Clone)]
 pub(super) struct TrueTide {
     pub header: Arc<Header>,
     /// When it, and all before it, had been stored.
@@ -72,7 +86,7 @@ impl Oracle {
     pub fn may_leave_seal(&self, position: Position) -> bool {
         let Some(log) = self.logs.get(&position.log) else { return false };
         let is_owed = position.seq == log.next_slot()
-            && log.owner.as_ref().is_some_and(|owner| owner.is_alive())
+            && log.has_live_owner()
             && !self.swept.contains(&Key::Segment(position));
         self.newest_tide().vector.is_retired(position.log) && !is_owed
     }
@@ -87,6 +101,9 @@ impl Oracle {
     ) -> Result<(), Broken> {
         let is_slot = matches!(key, Key::Segment(_) | Key::Tide(..));
         self.tally.ghosts += u64::from(is_slot && self.swept.contains(&key));
+        if self.losses.missing.remove(&key) {
+            self.refilled(key, bytes)?;
+        }
         match key {
             Key::Segment(position) => self.stored_segment(position, bytes, sender),
             Key::Tide(..) => self.stored_tide(key, bytes),
@@ -116,6 +133,7 @@ impl Oracle {
             match Slot::<Segment>::decode(Key::Segment(position), bytes).map_err(undecodable)? {
                 Slot::Filled(segment) => {
                     log.segments.push(Vec::new());
+                    log.acknowledged = log.acknowledged.max(segment.acknowledged);
                     segment.writes.into_iter().try_for_each(|write| self.count(position, write))?;
                 }
                 Slot::Sealed(_) => {
@@ -162,12 +180,17 @@ impl Oracle {
 
         let admitted = last.vector.next_log..header.vector.next_log;
         for id in last.vector.logs.keys().copied().chain(admitted) {
-            let log = self.logs.entry(id).or_default();
             let from = last.vector.logs.get(&id).map_or(0, |&seq| seq as usize);
-            let upto = header.vector.logs.get(&id).map_or(log.segments.len(), |&seq| seq as usize);
+            let ends_early = header.vector.is_retired(id) && self.ends_early(id, from as Seq);
+            let log = self.logs.entry(id).or_default();
+            let upto = header.vector.logs.get(&id).map_or(log.end() - 1, |&seq| seq) as usize;
             ensure!(upto <= log.segments.len(), Tides, "tide {tide} passes a gap in log {id}");
             if header.vector.is_retired(id) {
-                ensure!(log.sealed, Saved, "tide {tide} retires log {id}, which is not sealed");
+                ensure!(
+                    log.sealed || ends_early,
+                    Saved,
+                    "tide {tide} retires log {id}, which is not sealed"
+                );
                 self.tally.retired_logs += 1;
             }
             for write in log.segments[from..upto].concat() {
@@ -193,7 +216,8 @@ impl Oracle {
         let is_true = self.tide(header.tide).is_some_and(|tide| tide.header == *header);
         ensure!(is_true, Tides, "generation {generation} has another tide {}", header.tide);
         for key in new.files().map(|file| file.key()) {
-            ensure!(objects.contains(key), Manifest, "it names {key}, which is not there");
+            let was_stored = objects.contains(key) || self.losses.missing.contains(&key);
+            ensure!(was_stored, Manifest, "it names {key}, which is not there");
         }
         self.tally.epochs = *epoch;
         self.tally.partial_merges += u64::from(new.runs.iter().any(|it| it.keys != KeyRange::ALL));
@@ -204,11 +228,12 @@ impl Oracle {
     /// Takes in that `key` was deleted. Says whether it is a slot that its owner once filled.
     pub fn deleted(&mut self, key: Key) -> Result<bool, Broken> {
         self.swept.insert(key);
+        self.losses.missing.remove(&key);
         let Manifest { header, .. } = &**self.manifest();
         let (needed, was_filled) = match key {
             Key::Segment(position) => {
                 let log = self.logs.get(&position.log);
-                let counts = log.is_some_and(|log| position.seq < log.next_slot());
+                let counts = log.is_some_and(|log| position.seq < log.end());
                 let is_end = log.is_some_and(|log| log.sealed && position.seq == log.next_slot());
                 let unread = is_end && !self.newest_tide().vector.is_retired(position.log);
                 (unread || counts && !header.vector.includes(position), counts)

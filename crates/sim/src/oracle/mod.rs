@@ -8,8 +8,11 @@
 //! - `bucket` follows the logs, the tides and the manifest, and checks each as it is stored.
 //! - `writes` holds each write that counts against what its client sent and was told.
 //! - `rows` is the conflict rules, and `reads` checks answers by them.
+//! - `losses` and `history` say what it may cost when the bucket loses an object, or all of them.
 
 mod bucket;
+mod history;
+mod losses;
 mod promise;
 mod reads;
 mod rows;
@@ -25,12 +28,16 @@ use tidemark_crdt::{LogId, RowKey};
 use tokio::sync::Notify;
 
 use self::bucket::{Log, TideSlot, TrueTide};
+use self::history::History;
+pub(crate) use self::history::Token;
+use self::losses::Losses;
 pub use self::promise::{Broken, Promise};
 pub(crate) use self::promise::{bail, ensure};
 pub(crate) use self::reads::{Asked, expect_digest};
 use self::rows::Event;
 use self::writes::Sent;
 pub(crate) use self::writes::{WriteId, WriteSet};
+use crate::machine::Process;
 
 /// How much happened in a run. A simulator in which nothing does would pass, too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -59,6 +66,18 @@ pub struct Tally {
     pub ghosts: u64,
     /// Requests that were over a partition's limit.
     pub throttled: u64,
+    /// Objects that the bucket lost.
+    pub lost_objects: u64,
+    /// Those among them that `verify` had to name, and did.
+    pub named_losses: u64,
+    /// Remedies that `repair` applied.
+    pub repairs: u64,
+    /// Writes that were in a log which a loss ended early.
+    pub forfeited: u64,
+    /// Processes that stopped because the bucket's history was no longer theirs.
+    pub halts: u64,
+    /// Rollbacks under live processes after which `verify` found the database damaged.
+    pub ruined: u64,
 }
 
 impl std::ops::AddAssign for Tally {
@@ -75,10 +94,16 @@ impl std::ops::AddAssign for Tally {
         self.retired_logs += other.retired_logs;
         self.ghosts += other.ghosts;
         self.throttled += other.throttled;
+        self.lost_objects += other.lost_objects;
+        self.named_losses += other.named_losses;
+        self.repairs += other.repairs;
+        self.forfeited += other.forfeited;
+        self.halts += other.halts;
+        self.ruined += other.ruined;
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Oracle {
     /// Every write that a client has sent, by its id.
     sent: Vec<Sent>,
@@ -93,6 +118,10 @@ pub(crate) struct Oracle {
     manifest: Option<Arc<Manifest>>,
     /// The keys that have been deleted at some time.
     swept: BTreeSet<Key>,
+    losses: Losses,
+    history: History,
+    /// The writes that a loss or a rollback has taken away. No session is owed them any more.
+    forfeited: WriteSet,
     /// Whether the simulator has damaged any bytes, so that `corrupt` is a fair answer.
     pub damage_done: bool,
     pub tally: Tally,
@@ -119,6 +148,16 @@ impl Referee {
             self.whistle.notify_one();
         };
         check(&mut self.oracle()).map_err(blow).ok()
+    }
+
+    /// As [`Self::check`], for something that `process` did. Does nothing if that is not judged.
+    pub fn check_process<T>(
+        &self,
+        process: &Process,
+        check: impl FnOnce(&mut Oracle) -> Result<T, Broken>,
+    ) -> Option<T> {
+        let is_judged = self.oracle().judges(process);
+        is_judged.then(|| self.check(check)).flatten()
     }
 
     pub fn verdict(&self) -> Option<Broken> {

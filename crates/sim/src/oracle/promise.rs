@@ -33,6 +33,12 @@ pub enum Promise {
     Progress,
     /// The bucket's size follows the live data.
     Bounded,
+    /// A lost object costs no more than it must, and never silently.
+    Loss,
+    /// A process stops if, and only if, the bucket no longer holds its history.
+    History,
+    /// Of two register writes that are apart in real time, the later wins.
+    Order,
     /// A call fails only for a good reason.
     Available,
     /// No process panics or spins.

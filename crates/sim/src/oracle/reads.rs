@@ -18,6 +18,8 @@ pub(crate) struct Asked {
     pub known: WriteSet,
     /// All that had been reported saved, to anyone.
     pub saved: WriteSet,
+    /// Whether its token comes from a history that the bucket no longer holds.
+    pub has_lost_token: bool,
 }
 
 impl Oracle {
@@ -39,7 +41,7 @@ impl Oracle {
             let stored = self.logs.get(log).map_or(0, |log| log.segments.len());
             ensure!(seq <= stored as u64, Saved, "a read shows {log}/{seq}, which is not saved");
         }
-        Ok(self.writes_where(|write| vector.includes(write.position)))
+        Ok(self.writes_where(|write| self.is_in(vector, write)))
     }
 
     /// Checks that `answer` is new enough, and is what `expect` makes of the writes in its version.
@@ -51,11 +53,12 @@ impl Oracle {
         expect: impl FnOnce(&Self, &WriteSet) -> T,
     ) -> Result<WriteSet, Broken> {
         let (shown, tide) = (self.writes_at(&answer.version)?, answer.version.tide());
-        if let Some(id) = asked.known.missing_from(&shown) {
+        if let Some(id) = asked.known.without(&self.forfeited).missing_from(&shown) {
             bail!(Session, "a read at tide {tide} lacks write {id}");
         }
         if asked.call.pull == Pull::Strong {
-            let missed = asked.saved.missing_from(&shown);
+            let owed = asked.saved.without(&self.forfeited).without(&self.behind_holes(asked.at));
+            let missed = owed.missing_from(&shown);
             ensure!(missed.is_none(), Strong, "a read at tide {tide} lacks write {missed:?}");
             self.tally.strong_answers += 1;
         }
@@ -66,9 +69,10 @@ impl Oracle {
     }
 
     /// Most errors are fair while there are faults. These are not.
-    pub fn check_error(&self, error: &Error) -> Result<(), Broken> {
+    pub fn check_error(&self, asked: &Asked, error: &Error) -> Result<(), Broken> {
         let fair = match error {
-            Error::Invalid(_) | Error::TooLarge | Error::NoSuchRow(_) => false,
+            Error::Invalid(_) => asked.has_lost_token,
+            Error::TooLarge | Error::NoSuchRow(_) => false,
             Error::Corrupt(_) => self.damage_done,
             _ => true,
         };

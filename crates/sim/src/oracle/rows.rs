@@ -8,6 +8,7 @@ use tidemark_crdt::{Change, Json, LogId, RowKey, RowValue, Text, Write};
 use super::{Oracle, WriteId, WriteSet};
 
 /// One operation, with every write that it has seen.
+#[derive(Clone)]
 pub(super) struct Event {
     pub id: WriteId,
     /// Its place among the write's operations.

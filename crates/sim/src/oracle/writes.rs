@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_bucket::format::Header;
-use tidemark_crdt::{Change, Op, Position, RowKey, TideNo, Write};
+use tidemark_crdt::{Change, Op, Position, RowKey, TideNo, VersionVector, Write};
 use tidemark_replica::{Error, Outcome, Saved, WriteError};
 use tokio::time::Instant;
 
@@ -34,13 +34,22 @@ impl WriteSet {
         self.ids().find(|&id| !other.contains(id))
     }
 
-    fn with(mut self, id: WriteId) -> Self {
+    pub(super) fn insert(&mut self, id: WriteId) {
         self.0.resize(self.0.len().max(id + 1), false);
         self.0[id] = true;
+    }
+
+    fn with(mut self, id: WriteId) -> Self {
+        self.insert(id);
         self
+    }
+
+    pub(super) fn without(&self, other: &Self) -> Self {
+        Self((0..self.0.len()).map(|id| self.0[id] && !other.contains(id)).collect())
     }
 }
 
+#[derive(Clone)]
 pub(super) struct Sent {
     ops: Vec<Op>,
     if_exists: bool,
@@ -58,7 +67,9 @@ enum Told {
 }
 
 /// A write that is in a log, with no gap or seal before it. Nothing may stop it from appearing.
+#[derive(Clone)]
 pub(super) struct Counted {
+    id: WriteId,
     pub position: Position,
     write: Arc<Write>,
     past: Arc<WriteSet>,
@@ -88,7 +99,13 @@ impl Oracle {
 
     /// The writes that count.
     pub fn counted(&self) -> WriteSet {
-        self.writes_where(|_| true)
+        self.writes_where(|_| true).without(&self.forfeited)
+    }
+
+    /// Whether `vector` includes `write`. It includes no forfeited write once their log is retired.
+    pub(super) fn is_in(&self, vector: &VersionVector, write: &Counted) -> bool {
+        let is_gone = self.forfeited.contains(write.id) && vector.is_retired(write.position.log);
+        vector.includes(write.position) && !is_gone
     }
 
     /// The writes that have been reported saved.
@@ -99,7 +116,7 @@ impl Oracle {
     /// The writes in the tides up to `tide`, if there is such a tide.
     pub fn writes_up_to(&self, tide: TideNo) -> Option<WriteSet> {
         let vector = &self.tide(tide)?.header.vector;
-        Some(self.writes_where(|write| vector.includes(write.position)))
+        Some(self.writes_where(|write| self.is_in(vector, write)))
     }
 
     /// Takes in the next write of a log.
@@ -107,10 +124,11 @@ impl Oracle {
         let id = self.identify(&write)?;
         let sent = &self.sent[id];
         ensure!(sent.counted.is_none(), Saved, "write {id} is stored again, at {position:?}");
-        ensure!(sent.told != Some(Told::Refused), Refused, "write {id} is at {position:?}");
+        let may_appear = sent.told != Some(Told::Refused) || self.is_behind_lost_seal(position);
+        ensure!(may_appear, Refused, "write {id} is at {position:?}");
 
         let past = Arc::new(self.check_stamp(id, position, &write)?);
-        if let Some(unseen) = sent.asked.known.missing_from(&past) {
+        if let Some(unseen) = sent.asked.known.without(&self.forfeited).missing_from(&past) {
             bail!(Session, "write {id} has not seen {unseen}, which its session has");
         }
         for Op { row, .. } in write.ops.iter().filter(|_| sent.if_exists) {
@@ -122,9 +140,12 @@ impl Oracle {
                 Event { id, index, log: position.log, write: write.clone(), past: past.clone() };
             self.events.entry(op.row.clone()).or_default().push(event);
         }
-        let segments = &mut self.logs.entry(position.log).or_default().segments;
-        segments.last_mut().expect("its segment counts").push(id);
-        self.sent[id].counted = Some(Counted { position, write, past });
+        let log = self.logs.entry(position.log).or_default();
+        log.segments.last_mut().expect("its segment counts").push(id);
+        if position.seq >= log.end() {
+            self.forfeit(id);
+        }
+        self.sent[id].counted = Some(Counted { id, position, write, past });
         self.tally.saved_unknowingly += 1;
         Ok(())
     }
@@ -150,7 +171,7 @@ impl Oracle {
             bail!(Stamp, "write {id} has seen tide {seen}, from after it arrived");
         };
 
-        let in_tides = |other: &Counted| tide.header.vector.includes(other.position);
+        let in_tides = |other: &Counted| self.is_in(&tide.header.vector, other);
         let in_log = |other: &Counted| other.position.log == at.log;
         let outranks = self.writes_where(|other| match (in_log(other), in_tides(other)) {
             (true, _) => other.write.timestamp > write.timestamp,
@@ -189,12 +210,13 @@ impl Oracle {
                 return Ok(known);
             }
             Err(WriteError { outcome: Outcome::Refused, error }) => {
-                ensure!(at.is_none(), Refused, "write {id} is at {at:?}, and was told: {error}");
+                let is_fair = at.is_none_or(|at| self.is_behind_lost_seal(at));
+                ensure!(is_fair, Refused, "write {id} is at {at:?}, and was told: {error}");
                 self.sent[id].told = Some(Told::Refused);
                 self.tally.refused += 1;
                 self.check_refusal(id, error)?;
             }
-            Err(WriteError { error, .. }) => self.check_error(error)?,
+            Err(WriteError { error, .. }) => self.check_error(&self.sent[id].asked, error)?,
         }
         Ok(None)
     }
@@ -202,8 +224,9 @@ impl Oracle {
     /// A refused write has no stamp to judge it by. But a row must exist for it if its session has
     /// seen the row, and nothing that the session has not seen could have taken it away.
     fn check_refusal(&self, id: WriteId, error: &Error) -> Result<(), Broken> {
-        let Error::NoSuchRow(row) = error else { return self.check_error(error) };
-        let Sent { if_exists, asked: Asked { known, .. }, .. } = &self.sent[id];
+        let Sent { if_exists, asked, .. } = &self.sent[id];
+        let Error::NoSuchRow(row) = error else { return self.check_error(asked, error) };
+        let known = &asked.known.without(&self.forfeited);
         let takes_away = |op: &Op| {
             let change = &op.change;
             op.row == *row

@@ -18,7 +18,12 @@ use tidemark_bucket::{Key, Nonce};
 use super::objects::{Object, Request, Response};
 
 pub(crate) trait Backend: Send + Sync + 'static {
-    fn send(&self, request: Request) -> impl Future<Output = Response> + Send;
+    /// Sends a request for objects whose names have the id of `database`, or no id.
+    fn send(
+        &self,
+        database: Option<Nonce>,
+        request: Request,
+    ) -> impl Future<Output = Response> + Send;
 
     /// Receives `body`, whose first byte has arrived.
     fn download(self: Arc<Self>, body: Bytes) -> BoxStream<'static, Bytes> {
@@ -44,9 +49,10 @@ impl<B> fmt::Debug for Adapter<B> {
 impl<B: Backend> ObjectStore for Adapter<B> {
     async fn put_opts(&self, at: &Path, body: PutPayload, opts: PutOptions) -> Result<PutResult> {
         let creating = opts.mode == PutMode::Create;
-        let request = Request::Put { key: key_at(at), bytes: body.into(), mode: opts.mode };
+        let (database, key) = parse(at);
+        let request = Request::Put { key, bytes: body.into(), mode: opts.mode };
         let (path, source) = (at.to_string(), "the condition does not hold".into());
-        match self.0.send(request).await {
+        match self.0.send(database, request).await {
             Response::Stored { tag } => {
                 let e_tag = Some(tag.to_string());
                 Ok(PutResult { e_tag, version: None, extensions: Default::default() })
@@ -59,8 +65,9 @@ impl<B: Backend> ObjectStore for Adapter<B> {
 
     async fn get_opts(&self, at: &Path, options: GetOptions) -> Result<GetResult> {
         let GetOptions { head, range, if_none_match, .. } = options;
-        let request = Request::Get { key: key_at(at), head, range: range.clone(), if_none_match };
-        let Object { bytes, tag } = match self.0.send(request).await {
+        let (database, key) = parse(at);
+        let request = Request::Get { key, head, range: range.clone(), if_none_match };
+        let Object { bytes, tag } = match self.0.send(database, request).await {
             Response::Found(object) => object,
             Response::Missing => Err(Error::NotFound { path: at.to_string(), source: "".into() })?,
             Response::Unchanged => {
@@ -87,7 +94,8 @@ impl<B: Backend> ObjectStore for Adapter<B> {
         let backend = self.0.clone();
         let delete = async move {
             let paths: Vec<_> = paths.try_collect().await?;
-            match backend.send(Request::Delete(paths.iter().map(key_at).collect())).await {
+            let (databases, keys): (Vec<_>, _) = paths.iter().map(parse).unzip();
+            match backend.send(databases[0], Request::Delete(keys)).await {
                 Response::Deleted => Ok(stream::iter(paths).map(Ok)),
                 other => Err(failure(other)),
             }
@@ -105,7 +113,7 @@ impl<B: Backend> ObjectStore for Adapter<B> {
         let entry =
             move |(key, size): (Key, u64)| Ok(describe(key.stored_name(database).into(), size));
         let list = async move {
-            match backend.send(request).await {
+            match backend.send(Some(database), request).await {
                 Response::Listed(objects) => Ok(stream::iter(objects).map(entry)),
                 other => Err(failure(other)),
             }
@@ -130,8 +138,8 @@ impl<B: Backend> ObjectStore for Adapter<B> {
     }
 }
 
-fn key_at(path: &Path) -> Key {
-    Key::parse_stored(path.as_ref()).expect("Tidemark uses only its own keys").1
+fn parse(path: &Path) -> (Option<Nonce>, Key) {
+    Key::parse_stored(path.as_ref()).expect("Tidemark uses only its own keys")
 }
 
 fn describe(location: Path, size: u64) -> ObjectMeta {

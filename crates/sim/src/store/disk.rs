@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
+use tidemark_bucket::Nonce;
 use tokio::time::sleep;
 
 use super::adapter::Backend;
@@ -41,7 +42,7 @@ impl Disk {
 }
 
 impl Backend for Disk {
-    async fn send(&self, request: Request) -> Response {
+    async fn send(&self, _: Option<Nonce>, request: Request) -> Response {
         let slowest = if self.dice.chance(0.02) { 100 } else { 3 };
         sleep(self.dice.millis(1..=slowest)).await;
         let response = match request {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tidemark_bucket::Host;
+use tidemark_bucket::{Host, Nonce};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
@@ -85,7 +85,7 @@ pub(crate) struct Link {
 }
 
 impl Backend for Link {
-    async fn send(&self, request: Request) -> Response {
+    async fn send(&self, database: Option<Nonce>, request: Request) -> Response {
         let Self { network, line, process } = self;
         process.compute(request.body_size()).await;
         line.upload.transfer(request.body_size()).await;
@@ -104,7 +104,7 @@ impl Backend for Link {
         }
         let lag = line.lag.lock().as_ref().filter(|lag| (lag.matches)(&request)).map(|lag| lag.by);
         let (reply, answer) = oneshot::channel();
-        let carry = network.clone().carry(process.clone(), request, line.region, reply);
+        let carry = network.clone().carry(process.clone(), database, request, line.region, reply);
         network.carrier.spawn(carry.boxed());
         if let Some(lag) = lag {
             sleep(lag).await;

@@ -4,12 +4,14 @@
 //! - `network` stands between the processes and the bucket's objects. A request that has been sent
 //!   has a life of its own there: it may land late, twice, or after its sender has died.
 //! - `weather` says how often that happens, and `line` has the faults that strike one node alone.
+//! - `damage` is what can go wrong with the stored objects themselves.
 //! - `service` and `bandwidth` are the limits of a store and a line that have no fault.
 //! - `disk` is a node's own store, with its own faults.
 //! - `adapter` makes a line or a disk look like the `ObjectStore` that Tidemark's code expects.
 
 mod adapter;
 mod bandwidth;
+mod damage;
 mod disk;
 mod line;
 mod network;

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use object_store::PutMode;
 use parking_lot::Mutex;
-use tidemark_bucket::format::Seal;
+use tidemark_bucket::format::{Manifest, Seal};
 use tidemark_bucket::{Key, Nonce};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
@@ -21,16 +22,21 @@ pub(super) const RESET: Response = Response::Failed("connection reset");
 pub(crate) struct Network {
     /// Carries the requests, so that they go on when their senders do not.
     pub(super) carrier: Arc<Process>,
-    referee: Arc<Referee>,
-    dice: Dice,
+    pub(super) referee: Arc<Referee>,
+    pub(super) dice: Dice,
+    /// The id of the database whose manifest is in the bucket, and its objects.
+    database: Mutex<Option<Nonce>>,
     pub objects: Mutex<Objects>,
+    /// What processes have stored under the ids of other databases.
+    leftovers: Mutex<Objects>,
     latency: Latency,
     pub throttle: Mutex<Option<Throttle>>,
     pub weather: Mutex<Weather>,
     /// Delayed writes, each waiting for its key to change.
     ambushes: Mutex<BTreeMap<Key, Vec<oneshot::Sender<()>>>>,
     /// What the objects that are now damaged held before.
-    pristine: Mutex<BTreeMap<Key, Object>>,
+    pub(super) pristine: Mutex<BTreeMap<Key, Object>>,
+    pub(super) lost: Mutex<BTreeMap<Key, Object>>,
     healed: Notify,
 }
 
@@ -40,12 +46,15 @@ impl Network {
             carrier,
             referee,
             dice,
+            database: Mutex::default(),
             objects: Mutex::default(),
+            leftovers: Mutex::default(),
             latency,
             throttle: Mutex::default(),
             weather: Mutex::default(),
             ambushes: Mutex::default(),
             pristine: Mutex::default(),
+            lost: Mutex::default(),
             healed: Notify::new(),
         }
     }
@@ -58,33 +67,50 @@ impl Network {
         self.healed.notify_waiters();
     }
 
-    /// Damages a stored object, as a failing disk in the store would.
-    pub fn damage(&self, key: Key, damage: Damage) {
-        if let Some(object) = self.objects.lock().0.get_mut(&key) {
-            tracing::info!("FAULT: {key} suffers a {damage:?}");
-            self.pristine.lock().entry(key).or_insert_with(|| object.clone());
-            damage.inflict(&mut object.bytes, &self.dice);
-        }
+    /// Stores the first manifest of a database.
+    pub fn create_database(&self, manifest: &Manifest) {
+        *self.database.lock() = Some(manifest.database);
+        let (key, bytes) = (Key::Manifest, manifest.encode());
+        self.land(&self.carrier, &Request::Put { key, bytes, mode: PutMode::Create });
     }
 
-    /// Undoes the damage that nobody has mended or swept.
-    pub fn restore(&self) {
-        let mut objects = self.objects.lock();
-        for (key, pristine) in std::mem::take(&mut *self.pristine.lock()) {
-            if let Some(object) = objects.0.get_mut(&key).filter(|it| it.tag == pristine.tag) {
-                tracing::info!("{key} is restored");
-                *object = pristine;
-            }
+    /// Deletes every object.
+    pub fn empty(&self) {
+        *self.database.lock() = None;
+        *self.objects.lock() = Objects::default();
+    }
+
+    /// Lets `request` take effect on the objects of `database`, which the manifest's name lacks.
+    fn land_in(
+        &self,
+        database: Option<Nonce>,
+        sender: &Arc<Process>,
+        request: &Request,
+    ) -> Response {
+        if database.is_some() && database != *self.database.lock() {
+            return self.leftovers.lock().apply(request);
         }
+        self.land(sender, request)
     }
 
     /// Lets `request` take effect.
     pub fn land(&self, sender: &Arc<Process>, request: &Request) -> Response {
+        if let Request::Put { key, bytes, .. } = request {
+            self.spare_contested_slot(*key, bytes, sender);
+        }
         let response = self.objects.lock().apply(request);
         if request.is_write() {
             tracing::debug!("{}: {request} → {response}", sender.name);
         } else {
             tracing::trace!("{}: {request} → {response}", sender.name);
+        }
+        if self.referee.oracle().is_suspended() {
+            return response;
+        }
+        if let Response::Stored { .. } | Response::Deleted = response
+            && !Arc::ptr_eq(sender, &self.carrier)
+        {
+            self.referee.check(|oracle| oracle.check_writer(sender, request));
         }
         match (request, &response) {
             (Request::Put { key, bytes, .. }, Response::Stored { .. }) => {
@@ -145,6 +171,7 @@ impl Network {
     pub(super) async fn carry(
         self: Arc<Self>,
         sender: Arc<Process>,
+        database: Option<Nonce>,
         request: Request,
         region: Region,
         reply: oneshot::Sender<Response>,
@@ -159,7 +186,7 @@ impl Network {
         if let Some(mishap) = mishap {
             tracing::debug!("{}: {request} meets with a mishap: {mishap:?}", sender.name);
         }
-        let land = || self.land(&sender, &request);
+        let land = || self.land_in(database, &sender, &request);
         let mut response = match mishap {
             Some(Mishap::Unavailable) => Response::Failed("503 slow down"),
             Some(Mishap::Conflict) => Response::Conflict,

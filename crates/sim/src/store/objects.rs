@@ -142,6 +142,10 @@ impl Objects {
         self.0.get(&key).map(|object| object.bytes.len() as u64)
     }
 
+    pub fn is_seal(&self, key: Key) -> bool {
+        self.0.get(&key).is_some_and(|object| Seal::decode(key, &object.bytes).is_ok())
+    }
+
     /// Whether `request` is a GET whose answer would carry an object's bytes.
     pub(super) fn has_body_for(&self, request: &Request) -> bool {
         let Request::Get { key, head: false, if_none_match, .. } = request else { return false };

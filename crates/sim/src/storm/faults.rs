@@ -30,8 +30,16 @@ enum BucketFault {
     StraySeal,
 }
 
+/// The faults that a kind of storm leaves out, because they would excuse what it looks for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Omit {
+    Nothing,
+    DamagedObjects,
+    ClockJumps,
+}
+
 /// Inflicts faults until it is dropped.
-pub(super) async fn rage(world: World) {
+pub(super) async fn rage(world: World, omit: Omit) {
     use {BucketFault::*, NodeFault::*};
     let dice = world.dice();
     let mut of_nodes =
@@ -39,6 +47,8 @@ pub(super) async fn rage(world: World) {
     let mut of_bucket = vec![Outage, Throttling, DamagedObject, StraySeal];
     of_nodes.retain(|_| dice.chance(0.45));
     of_bucket.retain(|_| dice.chance(0.3));
+    of_nodes.retain(|fault| !matches!((fault, omit), (ClockJump, Omit::ClockJumps)));
+    of_bucket.retain(|fault| !matches!((fault, omit), (DamagedObject, Omit::DamagedObjects)));
     let (weather, longest_lull) = (Weather::any(dice), dice.pick(&[3_000, 8_000, 20_000]));
     tracing::info!(?of_nodes, ?of_bucket, longest_lull, "the storm begins");
     world.set_weather(weather);

@@ -3,7 +3,10 @@
 //! Each seed draws only a few kinds of fault. That finds more than drawing from all of them every
 //! time, since a fault that is always present hides the paths that it cuts short.
 
+mod clocks;
 mod faults;
+mod loss;
+mod restore;
 mod slow;
 mod workload;
 
@@ -29,6 +32,12 @@ pub enum Kind {
     Faults,
     /// Lognormal latency, throttling, little bandwidth, slow CPUs and large writes.
     Slow,
+    /// The bucket loses objects.
+    Loss,
+    /// The bucket is rolled back, or emptied and initialised again.
+    Restore,
+    /// A minority of the wall clocks are wrong by years.
+    Clocks,
 }
 
 impl Kind {
@@ -39,6 +48,9 @@ impl Kind {
         match self {
             Self::Faults => simulate(seed, plan, level, story),
             Self::Slow => simulate(seed, slow::plan(plan, &dice), level, slow::story),
+            Self::Loss => simulate(seed, plan, level, loss::story),
+            Self::Restore => simulate(seed, plan, level, restore::story),
+            Self::Clocks => simulate(seed, clocks::plan(plan, &dice), level, clocks::story),
         }
     }
 }
@@ -54,7 +66,7 @@ async fn story(world: &World) -> Result<(), Broken> {
     tracing::info!("{workload:?}");
     let watcher = world.watcher(workload.any_prefix(dice));
     let clients = workload.start(world);
-    let faults = world.spawn(faults::rage(world.clone()));
+    let faults = world.spawn(faults::rage(world.clone(), faults::Omit::Nothing));
     sleep(dice.millis(6_000..=24_000)).await;
     drop(faults);
 

@@ -9,7 +9,8 @@ use futures::future::join_all;
 use tidemark_crdt::{Change, Json, Op, RowKey};
 use tokio::time::sleep;
 
-use super::{Workload, faults};
+use super::Workload;
+use super::faults::{self, Omit};
 use crate::{Broken, CpuCost, Dice, Latency, Node, Partition, Plan, World};
 
 /// The time that slow machines get to make every write visible.
@@ -50,7 +51,7 @@ pub(super) async fn story(world: &World) -> Result<(), Broken> {
     tracing::info!("{workload:?}");
     let clients = workload.start(world);
     let bursts = dice.chance(0.7).then(|| world.spawn(write_bursts(world.clone())));
-    let faults = dice.chance(0.5).then(|| world.spawn(faults::rage(world.clone())));
+    let faults = dice.chance(0.5).then(|| world.spawn(faults::rage(world.clone(), Omit::Nothing)));
     sleep(dice.millis(6_000..=24_000)).await;
     drop((faults, bursts));
 

@@ -10,12 +10,12 @@ use std::time::Duration;
 use tidemark_bucket::Task;
 use tidemark_crdt::{Batch, Op, RowKey, RowValue};
 use tidemark_replica::{
-    Answer, Call, Digest, Error, Outcome, Page, Pull, Replica, Saved, Scan, Session, WriteError,
+    Answer, Call, Digest, Error, Outcome, Page, Pull, Replica, Saved, Scan, WriteError,
 };
 use tokio::time::{Instant, timeout};
 
 use super::{Node, World};
-use crate::oracle::{Asked, Oracle, Referee, WriteSet, expect_digest};
+use crate::oracle::{Asked, Oracle, Referee, Token, WriteSet, expect_digest};
 
 /// A client waits this much longer than the time that it allows the replica.
 const GRACE: Duration = Duration::from_millis(200);
@@ -23,7 +23,7 @@ const GRACE: Duration = Duration::from_millis(200);
 /// Makes one call at a time, to any replica, carrying its session token.
 pub struct Client {
     referee: Arc<Referee>,
-    token: Option<Session>,
+    token: Option<Token>,
     /// All that the session has written or been shown.
     pub(super) known: WriteSet,
     /// The time that it allows each call.
@@ -110,11 +110,15 @@ impl Client {
     }
 
     fn ask(&self, pull: Pull) -> Asked {
+        let oracle = self.referee.oracle();
+        let has_lost_token = self.token.is_some_and(|token| oracle.is_lost(&token));
+        let session = self.token.map(|token| token.session);
         Asked {
             at: Instant::now(),
-            call: Call { session: self.token, timeout: self.timeout, pull },
-            known: self.known.clone(),
-            saved: self.referee.oracle().saved(),
+            call: Call { session, timeout: self.timeout, pull },
+            known: if has_lost_token { WriteSet::default() } else { self.known.clone() },
+            saved: oracle.saved(),
+            has_lost_token,
         }
     }
 
@@ -128,18 +132,18 @@ impl Client {
         let call = asked.call.clone();
         let (id, ops) = referee.oracle().send(ops, if_exists, asked);
         let batch = Batch::new(ops).expect("stories send only good writes");
-        let serving = node.serve(|replica| async move {
+        let serving = node.serve(|replica, process| async move {
             tracing::debug!(if_exists, "write {id} arrives: {:?}", batch.ops());
             referee.oracle().arrived(id);
             let answer = replica.write(batch, if_exists, &call).await;
             tracing::debug!("write {id} is answered: {:?}", answer.as_ref().map(|it| it.position));
-            let known = referee.check(|oracle| oracle.answered(id, &answer)).flatten();
-            answer.map(|saved| (saved, known.unwrap_or_default()))
+            let known = referee.check_process(&process, |oracle| oracle.answered(id, &answer));
+            answer.map(|saved| (saved, Token::new(saved.session, &process), known.flatten()))
         });
         let down = WriteError { outcome: Outcome::Refused, error: Error::NotReady };
         let silent = WriteError { outcome: Outcome::Unknown, error: Error::Timeout };
-        let (saved, known) = self.wait(serving.ok_or(down)?).await.ok_or(silent)??;
-        (self.token, self.known) = (Some(saved.session), known);
+        let (saved, token, known) = self.wait(serving.ok_or(down)?).await.ok_or(silent)??;
+        (self.token, self.known) = (Some(token), known.unwrap_or_default());
         Ok(saved)
     }
 
@@ -155,16 +159,18 @@ impl Client {
         F: Future<Output = Result<Answer<T>, Error>> + Send,
     {
         let (asked, referee) = (self.ask(pull), self.referee.clone());
-        let serving = node.serve(|replica| async move {
+        let serving = node.serve(|replica, process| async move {
             let answer = read(replica, asked.call.clone()).await.inspect_err(|error| {
-                referee.check(|oracle| oracle.check_error(error));
+                referee.check_process(&process, |oracle| oracle.check_error(&asked, error));
             })?;
-            let shown = referee.check(|oracle| oracle.check_read(&asked, &answer, expect));
-            Ok::<_, Error>((answer, shown.unwrap_or_default()))
+            let shown = referee
+                .check_process(&process, |oracle| oracle.check_read(&asked, &answer, expect));
+            let token = Token::new(answer.session, &process);
+            Ok::<_, Error>((answer, token, shown.unwrap_or_default()))
         });
         let serving = serving.ok_or(Error::NotReady)?;
-        let (answer, shown) = self.wait(serving).await.ok_or(Error::Timeout)??;
-        (self.token, self.known) = (Some(answer.session), shown);
+        let (answer, token, shown) = self.wait(serving).await.ok_or(Error::Timeout)??;
+        (self.token, self.known) = (Some(token), shown);
         Ok(answer)
     }
 

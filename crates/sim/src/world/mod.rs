@@ -6,24 +6,29 @@
 
 mod calm;
 mod client;
+mod losses;
 mod node;
+mod operator;
+mod probes;
+mod program;
 mod watcher;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use object_store::PutMode;
 use tidemark_bucket::format::{Header, Manifest, Seal};
-use tidemark_bucket::{Key, Nonce, Task};
+use tidemark_bucket::{Bucket, Key, Nonce, Task};
 use tidemark_crdt::LogId;
 use tokio::time::{Instant, sleep};
 
 pub use self::client::Client;
 pub use self::node::Node;
+pub use self::operator::Backup;
+pub use self::probes::Probes;
 pub use self::watcher::Watcher;
 use crate::machine::{Process, Scheduler, WallClock};
 use crate::oracle::Referee;
-use crate::store::{Network, Throttle};
+use crate::store::{Adapter, Line, Link, Network, Throttle};
 use crate::{Broken, Damage, Dice, Partition, Plan, Promise, Request, Tally, Weather, trace};
 
 /// What all of a world's nodes and clients share.
@@ -35,6 +40,20 @@ struct Stage {
     network: Arc<Network>,
     /// Runs the simulator's own tasks, and never fails.
     simulator: Arc<Process>,
+}
+
+impl Stage {
+    fn create_database(&self) {
+        let (database, term) = (Nonce(self.dice.bits()), Nonce(self.dice.bits()));
+        self.network.create_database(&Manifest::new(database, term, self.plan.settings));
+    }
+
+    /// A new client of the bucket, for `process`.
+    fn connect(&self, process: &Arc<Process>, line: &Arc<Line>) -> Bucket {
+        let link =
+            Link { network: self.network.clone(), line: line.clone(), process: process.clone() };
+        Bucket::new(Arc::new(Adapter(Arc::new(link))), process.env())
+    }
 }
 
 /// A bucket, and the nodes around it. Clones share it.
@@ -58,11 +77,8 @@ impl World {
         let simulator = Process::start("·", scheduler.clone(), WallClock::new(), dice.fork());
         let network =
             Arc::new(Network::new(simulator.clone(), referee.clone(), plan.latency, dice.fork()));
-        let bytes = Manifest::new(Nonce(dice.bits()), Nonce(dice.bits()), plan.settings).encode();
-        network
-            .land(&simulator, &Request::Put { key: Key::Manifest, bytes, mode: PutMode::Create });
-
         let stage = Arc::new(Stage { plan, dice, scheduler, referee, network, simulator });
+        stage.create_database();
         let replica = |(at, &plan)| Node::new(&stage, format!("replica-{at}"), Some(plan));
         let compactor = |at| Node::new(&stage, format!("compactor-{at}"), None);
         let world = Self {
@@ -163,6 +179,11 @@ impl World {
     /// How much has happened so far.
     pub fn tally(&self) -> Tally {
         self.stage.referee.oracle().tally
+    }
+
+    /// Whether an alarm has named the object `key`.
+    pub fn has_alarm_about(&self, key: Key) -> bool {
+        trace::alarmed_keys().contains(&key)
     }
 
     /// How many alarms the nodes have raised.

@@ -4,52 +4,43 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_bucket::{Bucket, Task};
-use tidemark_compactor::Compactor;
+use tidemark_bucket::Task;
 use tidemark_replica::{Hold, Replica};
-use tokio::time::sleep;
 
 use super::Stage;
+use super::program::{Program, supervise};
 use crate::machine::{Process, WallClock};
-use crate::store::{Adapter, Disk, Lag, Line, Link, Objects};
+use crate::store::{Disk, Lag, Line, Objects};
 use crate::{CpuCost, Cut, Region, ReplicaPlan, Request};
-
-/// A program that refuses to start is started again after this long.
-const RESTART_AFTER: Duration = Duration::from_millis(500);
 
 /// A machine. Clones share it.
 #[derive(Clone)]
-pub struct Node(Arc<Machine>);
+pub struct Node(pub(super) Arc<Machine>);
 
-struct Machine {
-    stage: Arc<Stage>,
-    name: String,
+pub(super) struct Machine {
+    pub stage: Arc<Stage>,
+    pub name: String,
     /// Absent for a compactor.
-    plan: Option<ReplicaPlan>,
+    pub plan: Option<ReplicaPlan>,
     clock: Arc<WallClock>,
     cpu_cost: Mutex<CpuCost>,
-    line: Arc<Line>,
-    disk: Arc<Disk>,
+    pub line: Arc<Line>,
+    pub disk: Arc<Disk>,
     backup: Mutex<Objects>,
-    life: Mutex<Option<Life>>,
+    pub life: Mutex<Option<Life>>,
 }
 
-struct Life {
+pub(super) struct Life {
     process: Arc<Process>,
     /// Absent while it starts.
-    program: Option<Program>,
-    starting: Option<Task<()>>,
+    pub program: Option<Program>,
+    supervisor: Option<Task<()>>,
 }
 
 impl Drop for Life {
     fn drop(&mut self) {
         self.process.kill();
     }
-}
-
-enum Program {
-    Replica(Replica),
-    Compactor(Compactor),
 }
 
 impl Node {
@@ -82,8 +73,8 @@ impl Node {
             let (scheduler, dice) = (stage.scheduler.clone(), stage.dice.fork());
             let process = Process::start(name, scheduler, clock.clone(), dice);
             process.set_cpu_cost(*cpu_cost.lock());
-            let starting = process.env().spawn(boot(self.0.clone(), process.clone()));
-            Life { process, program: None, starting: Some(starting) }
+            let supervisor = process.env().spawn(supervise(self.clone(), process.clone()));
+            Life { process, program: None, supervisor: Some(supervisor) }
         });
     }
 
@@ -98,7 +89,7 @@ impl Node {
     pub async fn shut_down(&self) {
         let Some(mut life) = self.0.life.lock().take() else { return };
         tracing::info!("{} shuts down", self.name());
-        life.starting = None;
+        life.supervisor = None;
         let program = life.program.take();
         let farewell = async move {
             match program {
@@ -230,7 +221,16 @@ impl Node {
         }
     }
 
-    fn process(&self) -> Option<Arc<Process>> {
+    pub(super) fn is_starting(&self) -> bool {
+        self.0.life.lock().as_ref().is_some_and(|life| life.program.is_none())
+    }
+
+    /// Whether its process started before the bucket was last rolled back or emptied.
+    pub(super) fn is_outdated(&self) -> bool {
+        self.process().is_some_and(|process| self.0.stage.referee.oracle().is_outdated(&process))
+    }
+
+    pub(super) fn process(&self) -> Option<Arc<Process>> {
         self.0.life.lock().as_ref().map(|life| life.process.clone())
     }
 
@@ -245,55 +245,14 @@ impl Node {
 
     /// Runs a client's `call` inside the replica's process, where it is frozen or killed with the
     /// rest. `None` means that nothing is listening.
-    pub(super) fn serve<F>(&self, call: impl FnOnce(Replica) -> F) -> Option<Task<F::Output>>
+    pub(super) fn serve<F>(
+        &self,
+        call: impl FnOnce(Replica, Arc<Process>) -> F,
+    ) -> Option<Task<F::Output>>
     where
         F: Future<Output: Send + 'static> + Send + 'static,
     {
         let (process, replica) = self.replica()?;
-        Some(process.env().spawn(call(replica)))
-    }
-}
-
-/// Starts the program as a supervisor would: again and again, until it stays up.
-async fn boot(machine: Arc<Machine>, process: Arc<Process>) {
-    let program = loop {
-        match machine.launch(&process).await {
-            Ok(program) => break program,
-            Err(error) => tracing::info!(%error, "refuses to start"),
-        }
-        sleep(RESTART_AFTER).await;
-    };
-    if let Some(life) = &mut *machine.life.lock() {
-        life.program = Some(program);
-    }
-}
-
-impl Machine {
-    async fn launch(&self, process: &Arc<Process>) -> tidemark_bucket::Result<Program> {
-        let Stage { plan: cluster, network, .. } = &*self.stage;
-        let connect = || {
-            let (network, line) = (network.clone(), self.line.clone());
-            let link = Link { network, line, process: process.clone() };
-            Bucket::new(Arc::new(Adapter(Arc::new(link))), process.env())
-        };
-        let (name, tide_gap, effort) = (self.name.clone(), cluster.tide_gap, cluster.effort);
-        let Some(ReplicaPlan { region, hold, memory, disk }) = self.plan else {
-            let config = tidemark_compactor::Config { name, tide_gap, effort };
-            return Compactor::start(connect(), connect(), config).await.map(Program::Compactor);
-        };
-        let (region, push_gap) = (format!("{region:?}"), cluster.push_gap);
-        let config = tidemark_replica::Config {
-            answer_memory: 1 << 20,
-            name,
-            region,
-            hold,
-            memory,
-            disk,
-            push_gap,
-            tide_gap,
-            effort,
-        };
-        let disk = Bucket::local(Arc::new(Adapter(self.disk.clone())), process.env());
-        Replica::start(connect(), disk, config).await.map(Program::Replica)
+        Some(process.env().spawn(call(replica, process.clone())))
     }
 }

@@ -66,7 +66,7 @@ async fn roam(world: World, mirror: Arc<Mutex<Mirror>>) {
     loop {
         let node: Node = world.dice().pick(&world.replicas);
         let (mirror, referee) = (mirror.clone(), world.stage.referee.clone());
-        if let Some(listening) = node.serve(|replica| listen(replica, mirror, referee)) {
+        if let Some(listening) = node.serve(|replica, _| listen(replica, mirror, referee)) {
             timeout(world.dice().millis(200..=6_000), listening).await.ok();
         }
         sleep(RECONNECT_AFTER).await;

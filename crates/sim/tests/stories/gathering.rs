@@ -6,7 +6,7 @@ use tidemark_replica::{Hold, Pull};
 use tidemark_sim::{Node, Plan, Region, ReplicaPlan, Request, Workload};
 use tokio::time::sleep;
 
-use crate::{all_ready, expect, gatherer, key, regions, secs, set, tell};
+use crate::{all_ready, brisk, expect, gatherer, key, regions, secs, set, tell};
 
 /// The tides of an idle database come only once a second, so their silence takes longer to notice.
 fn changes_flow_within_three_seconds_of(fault: fn(&Node)) {
@@ -65,6 +65,22 @@ fn with_every_compactor_dead_sydney_alone_converges_and_later_hands_the_job_back
         world.flows_within(secs(3)).await?;
         assert!(world.replicas.iter().all(|it| !it.replica_status().unwrap().gathering));
         drop(clients);
+        world.converge().await
+    });
+}
+
+#[test]
+fn a_join_that_nobody_sweeps_is_not_admitted_again_after_each_retirement() {
+    tell(Plan { compactors: 0, ..brisk() }, async |world| {
+        let [.., sydney] = regions(world);
+        let is_join = |request: &Request| matches!(request, Request::Put { key: Key::Join(_), .. });
+        sydney.freeze_at(true, is_join).await;
+        sydney.kill();
+
+        sleep(12 * world.plan().settings.retire_after).await;
+        assert_eq!(world.tally().retired_logs, 1);
+        assert_eq!(world.newest_tide().owners.len(), 2);
+        world.heal();
         world.converge().await
     });
 }

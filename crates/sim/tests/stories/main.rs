@@ -2,10 +2,12 @@
 //!
 //! The oracle checks every answer in every story, so a story asserts only what is particular to it.
 
+mod clocks;
 mod compactors;
 mod damage;
 mod disk;
 mod gathering;
+mod histories;
 mod large_tides;
 mod outages;
 mod paused_replica;
@@ -93,6 +95,12 @@ async fn expect(
 ) -> Result<(), Broken> {
     let holds = || if holds() { Ok(()) } else { Err(format!("it is still not so that {what}")) };
     world.within(limit, Promise::Available, holds).await
+}
+
+/// Starts `node` in a new process, which has read nothing yet.
+fn restart(node: &Node) {
+    node.kill();
+    node.start();
 }
 
 async fn all_ready(world: &World) -> Result<(), Broken> {

@@ -1,0 +1,241 @@
+//! What it may cost when the bucket loses an object.
+//!
+//! | Lost | May cost |
+//! |---|---|
+//! | A join, a second copy, or a segment that a tide includes | Nothing. |
+//! | A tide or a term's seal, even with its copy | Nothing. The same history goes on. |
+//! | The manifest | Every process stops until `repair` has put it back. No write is lost. |
+//! | A snapshot file | Reads of its rows fail until it is put back. |
+//! | A segment that no tide includes | Strong reads may miss the writes from there on while it is missing. Its log may end there, and lose them. |
+//! | A log's seal | The writes that its owner stores from there on may be lost although they were reported saved, or appear although they were refused. |
+//!
+//! The writes that a log loses by ending early are *forfeited*. Each one that was reported saved
+//! must be in a report of `repair`, which may not end a log whose owner could write the segment
+//! again. There is one exception: a log may end without `repair` if nothing in the bucket showed
+//! that the slot had been filled. Its owner must then raise an alarm, if it is still alive.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use tidemark_bucket::Key;
+use tidemark_bucket::format::{Seal, Slot, Tide};
+use tidemark_crdt::{LogId, Position, Seq};
+use tokio::time::Instant;
+
+use super::bucket::TideSlot;
+use super::writes::Counted;
+use super::{Broken, Oracle, WriteId, WriteSet, ensure};
+use crate::machine::Process;
+use crate::store::Objects;
+
+#[derive(Clone, Default)]
+pub(super) struct Losses {
+    /// Lost, and not stored again since.
+    pub missing: BTreeSet<Key>,
+    /// Every lost slot of a log, and when it was filled again.
+    holes: BTreeMap<Position, Option<Instant>>,
+    /// Whether the manifest has ever been lost.
+    pub manifest_was_lost: bool,
+    /// The slots that `repair` has said it gave up.
+    reported: BTreeMap<LogId, RangeInclusive<Seq>>,
+}
+
+/// A slot that has held both a segment and a seal, because the first of the two was lost.
+#[derive(Clone, Copy)]
+pub(super) struct Replaced {
+    pub seq: Seq,
+    /// Whether the seal came second.
+    by_seal: bool,
+    /// Whether a later segment showed, before the seal came, that the slot had been filled.
+    was_attested: bool,
+    /// Whether the log was retired at the seal.
+    pub ended_log: bool,
+}
+
+impl Oracle {
+    /// Takes in that the bucket has lost `key`.
+    pub fn lost(&mut self, key: Key) {
+        self.losses.missing.insert(key);
+        if let Key::Segment(at) = key
+            && !self.newest_tide().vector.includes(at)
+        {
+            self.losses.holes.insert(at, None);
+        }
+        self.losses.manifest_was_lost |= key == Key::Manifest;
+        self.damage_done = true;
+        self.tally.lost_objects += 1;
+    }
+
+    /// Takes in that an operator has put `key` back as it was.
+    pub fn found(&mut self, key: Key) {
+        self.losses.missing.remove(&key);
+    }
+
+    /// The lost objects that a process might still have to read.
+    pub fn needed_losses(&self) -> Vec<Key> {
+        let manifest = self.manifest();
+        let is_needed = |key: &Key| match *key {
+            Key::Manifest => true,
+            Key::File(_) => manifest.files().any(|file| file.key() == *key),
+            Key::Tide(_, tide) => tide > manifest.header.tide,
+            Key::Segment(at) => self.holds_segment(at) && !manifest.header.vector.includes(at),
+            _ => false,
+        };
+        self.losses.missing.iter().copied().filter(is_needed).collect()
+    }
+
+    fn holds_segment(&self, at: Position) -> bool {
+        self.logs.get(&at.log).is_some_and(|log| at.seq < log.end())
+    }
+
+    /// Whether the rest of the bucket shows that `key` was stored.
+    pub fn is_attested(&self, key: Key, objects: &Objects) -> bool {
+        let has_copy = |term, tide| objects.contains(Key::TideCopy(tide, term));
+        match (key, self.tide_slots.get(&key)) {
+            (Key::Segment(at), _) => {
+                let log = self.logs.get(&at.log);
+                self.newest_tide().vector.includes(at)
+                    || log.is_some_and(|log| log.acknowledged >= at.seq)
+            }
+            (Key::Tide(_, tide), _) if tide <= self.manifest().header.tide => true,
+            (Key::Tide(_, tide), Some(TideSlot::Sealed(_))) => {
+                self.tide(tide).is_some_and(|next| has_copy(next.header.term, tide))
+            }
+            (Key::Tide(term, tide), _) => {
+                self.tide(tide).is_some_and(|it| it.header.term == term) && has_copy(term, tide)
+            }
+            _ => true,
+        }
+    }
+
+    /// Whether a later tide's copy says that the tide `key` was stored.
+    pub fn is_attested_by_later_copy(&self, key: Key, objects: &Objects) -> bool {
+        let (Key::Tide(term, tide), newest) = (key, self.newest_tide()) else { return false };
+        self.tide(tide).is_some_and(|it| it.header.term == term)
+            && newest.acknowledged >= tide
+            && objects.contains(Key::TideCopy(newest.tide, newest.term))
+    }
+
+    /// Whether the log has an owner who is alive and has not been stopped by a seal.
+    pub fn can_rewrite(&self, log: LogId) -> bool {
+        self.logs
+            .get(&log)
+            .is_some_and(|log| log.has_live_owner() && !log.sealed && log.replaced.is_none())
+    }
+
+    /// Whether `sender` is about to fork the tides at the lost slot `key`, and was already running
+    /// when that slot was free.
+    pub fn is_contested_loss(&self, key: Key, bytes: &Bytes, sender: &Process) -> bool {
+        let Key::Tide(_, tide) = key else { return false };
+        self.losses.missing.contains(&key)
+            && self.tide(tide).is_some_and(|tide| sender.started <= tide.stored)
+            && self.would_fork(key, bytes)
+    }
+
+    /// Whether `bytes` would put something else in a lost slot of the tides that is still needed.
+    fn would_fork(&self, key: Key, bytes: &Bytes) -> bool {
+        let Some(first) = self.tide_slots.get(&key) else { return false };
+        let is_needed = matches!(key, Key::Tide(_, tide) if tide > self.manifest().header.tide);
+        is_needed
+            && match (first, Slot::<Tide>::decode(key, bytes.clone())) {
+                (TideSlot::Filled(first), Ok(Slot::Filled(new))) => {
+                    first.vector != new.header.vector
+                }
+                (TideSlot::Sealed(first), Ok(Slot::Sealed(new))) => *first != new,
+                _ => true,
+            }
+    }
+
+    /// Takes in that `bytes` were stored in place of the lost object `key`.
+    pub(super) fn refilled(&mut self, key: Key, bytes: &Bytes) -> Result<(), Broken> {
+        ensure!(!self.would_fork(key, bytes), Loss, "{key} was lost, and now holds something else");
+        if let Key::Segment(at) = key {
+            self.losses.holes.entry(at).and_modify(|filled| *filled = Some(Instant::now()));
+            self.refilled_segment(at, bytes);
+        }
+        Ok(())
+    }
+
+    fn refilled_segment(&mut self, at: Position, bytes: &Bytes) {
+        let vector = self.newest_tide().vector.clone();
+        let log = self.logs.entry(at.log).or_default();
+        let (seq, by_seal) = (at.seq, bytes.len() as u64 == Seal::SIZE);
+        if by_seal && seq < log.next_slot() && !vector.includes(at) {
+            let was_attested = log.acknowledged >= seq;
+            log.replaced = Some(Replaced { seq, by_seal, was_attested, ended_log: false });
+        } else if !by_seal && log.sealed && seq == log.next_slot() {
+            let ended_log = vector.is_retired(at.log);
+            log.replaced = Some(Replaced { seq, by_seal, was_attested: false, ended_log });
+            log.sealed = false;
+            log.first.remove(&seq);
+        }
+    }
+
+    /// Takes in that a tide retires `id`, after an earlier one had included `included` segments.
+    /// Says whether the log ends at a replaced slot.
+    pub(super) fn ends_early(&mut self, id: LogId, included: Seq) -> bool {
+        let log = self.logs.entry(id).or_default();
+        let ends_log = |slot: &&mut Replaced| slot.seq > included && (slot.by_seal || !log.sealed);
+        let Some(slot) = log.replaced.as_mut().filter(ends_log) else { return false };
+        slot.ended_log = true;
+        for write in log.segments[slot.seq as usize - 1..].concat() {
+            self.forfeit(write);
+        }
+        true
+    }
+
+    pub(super) fn forfeit(&mut self, write: WriteId) {
+        self.forfeited.insert(write);
+        self.tally.forfeited += 1;
+    }
+
+    /// The writes at or behind a slot that has been a hole at some time `since` then.
+    pub(super) fn behind_holes(&self, since: Instant) -> WriteSet {
+        let holes =
+            self.losses.holes.iter().filter(|(_, filled)| filled.is_none_or(|at| at >= since));
+        let hides = |write: &Counted, hole: &Position| {
+            hole.log == write.position.log && *hole <= write.position
+        };
+        self.writes_where(|write| holes.clone().any(|(hole, _)| hides(write, hole)))
+    }
+
+    /// Whether a write that was refused may appear at `at`, because the seal before it was lost.
+    pub(super) fn is_behind_lost_seal(&self, at: Position) -> bool {
+        let replaced = self.logs.get(&at.log).and_then(|log| log.replaced);
+        replaced.is_some_and(|slot| slot.seq <= at.seq)
+    }
+
+    /// Takes in that `repair` has given up the `slots` of `log`.
+    pub fn repaired(&mut self, log: LogId, slots: RangeInclusive<Seq>) {
+        self.losses.reported.insert(log, slots);
+    }
+
+    /// Checks that no saved write was lost silently. `alarms` are the objects named in alarms.
+    pub fn check_losses(&self, alarms: &[Key]) -> Result<(), Broken> {
+        let saved = self.saved();
+        for (&id, log) in &self.logs {
+            let Some(slot) = log.replaced.filter(|slot| slot.ended_log) else { continue };
+            let is_reported =
+                |seq| self.losses.reported.get(&id).is_some_and(|it| it.contains(&seq));
+            let unreported = (slot.seq..log.next_slot())
+                .filter(|&seq| !is_reported(seq))
+                .flat_map(|seq| &log.segments[seq as usize - 1])
+                .find(|&&write| saved.contains(write));
+            let Some(write) = unreported else { continue };
+            let seq = slot.seq;
+            ensure!(
+                !slot.was_attested,
+                Loss,
+                "log {id} was sealed at a hole, {seq}, losing {write}"
+            );
+            let alarmed = alarms.iter().any(|key| matches!(key, Key::Segment(at) if at.log == id));
+            ensure!(
+                alarmed || !log.has_live_owner(),
+                Loss,
+                "log {id} lost write {write}, and its owner raised no alarm"
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,55 @@
+//! One machine's wall clock is wrong by years.
+
+use tidemark_replica::Pull;
+use tidemark_sim::{Broken, Node, Plan, World};
+use tokio::time::sleep;
+
+use crate::{all_ready, key, regions, restart, secs, set, tell};
+
+const TEN_YEARS_MS: i64 = 10 * 365 * 86_400_000;
+
+/// Sydney writes just after US-East has, and so before it can have seen that write.
+async fn later_write_wins(world: &World) -> Result<(), Broken> {
+    let [us_east, _, sydney] = regions(world);
+    for number in 0..10 {
+        let name = format!("S{number}");
+        world.client().write(us_east, set(&name, "earlier")).await.unwrap();
+        world.client().write(sydney, set(&name, "later")).await.unwrap();
+        let answer = world.client().read(us_east, vec![key(&name)], Pull::Strong).await.unwrap();
+        assert_eq!(answer.value[0].as_ref().unwrap().registers["status"].as_str(), r#""later""#);
+    }
+    Ok(())
+}
+
+#[test]
+fn one_write_from_a_clock_years_ahead_does_not_spoil_the_order_of_later_ones() {
+    tell(Plan::default(), async |world| {
+        let [_, london, _] = regions(world);
+        all_ready(world).await?;
+        london.skew_clock(TEN_YEARS_MS);
+        restart(london);
+        all_ready(world).await?;
+        world.client().write(london, set("other", "booked")).await.unwrap();
+        london.shut_down().await;
+
+        later_write_wins(world).await?;
+        world.settle().await
+    });
+}
+
+#[test]
+fn a_replica_with_a_clock_years_ahead_does_not_spoil_it_by_being_the_only_one_left() {
+    tell(crate::brisk(), async |world| {
+        let [us_east, london, sydney] = regions(world);
+        all_ready(world).await?;
+        london.skew_clock(TEN_YEARS_MS);
+        [us_east, sydney].into_iter().for_each(Node::kill);
+        sleep(secs(20)).await;
+        world.client().write(london, set("other", "booked")).await.unwrap();
+
+        world.heal();
+        all_ready(world).await?;
+        later_write_wins(world).await?;
+        world.settle().await
+    });
+}

@@ -1,0 +1,115 @@
+//! The bucket is restored from a backup, or emptied and initialised again.
+
+use tidemark_bucket::Key;
+use tidemark_replica::{Error, Pull};
+use tidemark_sim::{Broken, Cut, Node, Promise, Request, Workload, World};
+use tokio::time::sleep;
+
+use crate::{all_ready, brisk, key, millis, regions, secs, set, shows, tell};
+
+async fn outdated_processes_stop(world: &World) -> Result<(), Broken> {
+    world.within(secs(10), Promise::History, || world.outdated_have_stopped()).await
+}
+
+#[test]
+fn replicas_that_keep_their_disks_follow_a_restored_bucket() {
+    // The restored history may or may not have passed the disk's tide when the replica starts.
+    for head_start in [secs(0), secs(60)] {
+        tell(brisk(), async |world| {
+            let [us_east, _, sydney] = regions(world);
+            all_ready(world).await?;
+            world.client().write(us_east, set("before", "booked")).await.unwrap();
+            sleep(secs(2)).await;
+            let backup = world.back_up();
+            let clients = Workload::default().start(world);
+            let mut old_session = world.client();
+            old_session.write(us_east, set("undone", "booked")).await.unwrap();
+            sleep(secs(5)).await;
+            old_session.read(us_east, vec![key("undone")], Pull::Recent).await.unwrap();
+            drop(clients);
+
+            world.restore(&backup).await;
+            world.compactors.iter().for_each(Node::start);
+            sleep(head_start).await;
+            world.replicas.iter().for_each(Node::start);
+            all_ready(world).await?;
+            assert!(shows(world, sydney, "before").await && !shows(world, sydney, "undone").await);
+            let clients = Workload::default().start(world);
+            sleep(secs(10)).await;
+            let answer = old_session.read(sydney, vec![key("undone")], Pull::Recent).await;
+            assert!(matches!(answer, Err(Error::Invalid(_))), "{answer:?}");
+            drop(clients);
+            world.settle().await?;
+            world.is_sound().await
+        });
+    }
+}
+
+#[test]
+fn processes_that_run_while_the_bucket_is_rolled_back_stop() {
+    tell(brisk(), async |world| {
+        let clients = Workload::default().start(world);
+        sleep(secs(4)).await;
+        let backup = world.back_up();
+        sleep(secs(8)).await;
+        world.restore_carelessly(&backup);
+        outdated_processes_stop(world).await?;
+
+        world.restore(&backup).await;
+        drop(clients);
+        world.settle().await
+    });
+}
+
+#[test]
+fn a_compactor_of_the_old_database_deletes_nothing_of_the_new_one() {
+    tell(brisk(), async |world| {
+        let [old, new] = &world.compactors[..] else { unreachable!() };
+        new.kill();
+        let clients = Workload::default().start(world);
+        sleep(secs(8)).await;
+        // It has decided what to delete, and the new database will have segments of those numbers.
+        let deletes_segments = |request: &Request| matches!(request, Request::Delete(keys) if keys.iter().any(|key| matches!(key, Key::Segment(_))));
+        old.freeze_at(false, deletes_segments).await;
+        world.replicas.iter().for_each(Node::kill);
+        world.empty_bucket();
+        world.init();
+
+        // Only replicas gather, so every segment stays needed.
+        world.replicas.iter().for_each(Node::start);
+        sleep(secs(20)).await;
+        old.thaw();
+        outdated_processes_stop(world).await?;
+        drop(clients);
+        world.settle().await?;
+        world.is_sound().await
+    });
+}
+
+#[test]
+fn a_replica_of_the_old_database_stores_nothing_in_the_new_one() {
+    tell(brisk(), async |world| {
+        let [old, london, _] = regions(world);
+        all_ready(world).await?;
+        world.client().write(old, set("S1", "booked")).await.unwrap();
+        old.cut_off(Cut { reads: false, writes: true, silent: false });
+        let mut client = world.client();
+        client.timeout = millis(300);
+        client.write(old, set("in hand", "booked")).await.unwrap_err();
+        old.freeze();
+        old.reconnect();
+        world.nodes().filter(|node| node.name() != old.name()).for_each(Node::kill);
+        world.empty_bucket();
+        world.init();
+
+        world.nodes().for_each(Node::start);
+        sleep(secs(3)).await;
+        old.thaw();
+        outdated_processes_stop(world).await?;
+        let clients = Workload::default().start(world);
+        sleep(secs(5)).await;
+        assert!(!shows(world, london, "in hand").await);
+        drop(clients);
+        world.settle().await
+    });
+}
