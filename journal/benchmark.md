@@ -71,3 +71,42 @@ requests a second. The lateness is reported, and is part of every latency.
 A row is a function of the seed and its index, so the checker computes any row again and nothing is
 stored. Eight threads made 6.4 million rows a second. They come in scrambled order, because sorted
 input would flatter the import. Four million rows took 40 bytes each in the bucket.
+
+## Measuring a cluster that is in trouble
+
+The first benchmark could pass a cluster that refused most of its requests, and it counted an answer as
+throughput however late it came, if its request had been due in time. A cluster that answers at half the
+offered rate would have been reported at the full rate. Now only answers inside the measured time count,
+and a failure on a healthy replica fails the run unless `--allow-failures` is given.
+
+The scenarios of `scripts/scenarios` needed few new mechanisms:
+
+- **A CPU limit and extra requests are kinds of fault**, so they share the timetable, the targets and
+  the report of what happened during and after. Unlike other faults they leave their target counted as
+  healthy. Otherwise limiting every replica would leave nothing to measure.
+- **The CPU limit is an affinity mask**, since a cgroup needs privileges. It comes in whole cores, so
+  the report gives the cores used before and during it: 30 replicas that wanted 2.9 were given 2, and
+  used 1.8. Small fleets need `cpu=N` or a higher rate for the share to mean anything.
+- **An idle fleet is probed only around its writes**, which come after the measured time. Probes are
+  reads, and a fleet that is read is not idle.
+- **A watch's lag goes by the row.** An event has the version at which its row was read, which is
+  recent even when the stream is a minute behind. So the lag ends at the first event for the written
+  row whose version includes the write.
+- **A start's GETs for each tide** come from the store, which remembers each client's recent hits. The
+  replica's own counters would differ between the builds that are compared.
+- **The partition's limits are lifted before the rows are read back.** At first they were not, and the
+  checker's own digest timed out.
+- **The store comes from the build beside the benchmark**, whichever build is under test.
+
+Each scenario was tried on `d10981a` with 4 million rows and at most 30 replicas, on a machine at a load
+average of 50 to 85. The runs show that the instruments find the known faults, and are no other result.
+
+| Scenario | Seen |
+|---|---|
+| `gatherer-killed` | visible at worst 4.4, 2.3 and 2.0 s; 3 takeovers |
+| `partition` | no write saved; 8,560 of 9,100 GETs a second throttled |
+| `cpu`, with 24,000 reads a second | visible p99 5.1 s; no 429, and other failures after 7 s; normal 2 s after relief |
+| `cold-reads` | 35% of the reads served |
+| `watch` | 323 changes a second, and 46 s behind; at 300 writes a second every change came |
+| `start` | 1,220 GETs, 5.3 for each of 190 tides, over 321 connections |
+| `idle`, 30 replicas | $32 a day; the first write visible in 683 ms at worst |

@@ -12,7 +12,9 @@ const REPORT_KEYS: &str = "writes_per_s reads_per_s refused unknown failed_reads
     saved_ms/us-east/p99 saved_ms/london/p99 saved_ms/sydney/p99 warm_read_ms/p99 cold_read_ms/p99 \
     converged_after_s store_requests_per_s/put store_requests_per_s/get store_requests_per_s/list \
     store_requests_per_s/delete dollars_per_million_writes compactions bucket_bytes bucket_objects \
-    replica_cores replica_rss_mib replica_download_bytes_per_s";
+    replica_cores replica_rss_mib replica_download_bytes_per_s dollars_per_day \
+    failed_on_healthy_replicas/refused failed_on_healthy_replicas/unknown \
+    failed_on_healthy_replicas/failed_reads";
 
 /// Runs the benchmark in `dir`, expects this verdict, and returns the report.
 fn bench(dir: &Path, flags: &str, passes: bool) -> Value {
@@ -22,7 +24,9 @@ fn bench(dir: &Path, flags: &str, passes: bool) -> Value {
     let [summary, progress] =
         [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
     assert_eq!(output.status.success(), passes, "{progress}{summary}");
-    assert!(summary.len() < 1_800);
+    let (summary, last_line) = summary.trim_end().rsplit_once('\n').unwrap();
+    assert!(summary.len() < 2_000, "{summary}");
+    assert!(last_line.starts_with("RESULT") && last_line.len() < 600, "{last_line}");
     let left_behind = fs::read_dir(dir.join("work")).map_or(0, Iterator::count);
     assert_eq!(left_behind, 0);
     serde_json::from_slice(&fs::read(dir.join("bench.json")).unwrap()).unwrap()
@@ -47,6 +51,7 @@ fn a_run_with_faults_passes_and_reports_every_key() {
     assert!(number(&report, "checking/written_rows_read_back") > 0.0);
     assert!(number(&report, "visible_ms/p50") >= 190.0, "nothing reaches Sydney faster than light");
     assert_eq!(report["faults"].as_array().unwrap().len(), 3);
+    assert!(number(&report, "takeovers") >= 1.0);
     assert!(fs::read_to_string(dir.path().join("bench.html")).unwrap().contains("<svg"));
 }
 
@@ -97,4 +102,66 @@ async fn a_fleet_that_lacks_the_preloaded_rows_fails() {
     let report = bench(cluster.dir(), "--fleet fleet --rows 1000 --rate 100 --seconds 2", false);
     assert!(number(&report, "wrong_answers") > 0.0);
     assert!(number(&report, "lost_writes") > 0.0);
+    assert_eq!(report.get("dollars_per_day"), Some(&Value::Null), "no --store-url was given");
+}
+
+#[test]
+fn a_failure_on_a_healthy_replica_fails_the_run_unless_it_is_allowed() {
+    let dir = tempfile::tempdir().unwrap();
+    let write = |at_ms: u64, table: &str| {
+        let ops = json!([{"op": "incr", "table": table, "key": "k", "field": "n", "by": 1}]);
+        format!("{}\n", json!({"at_ms": at_ms, "session": at_ms, "replica": 0, "write": ops}))
+    };
+    fs::write(dir.path().join("rows.jsonl"), "").unwrap();
+    fs::write(dir.path().join("trace.jsonl"), write(0, "t") + &write(1, "not a name")).unwrap();
+
+    for (flag, passes) in [("", false), ("--allow-failures", true)] {
+        let report = bench(dir.path(), &format!("--trace . {flag}"), passes);
+        let expected = json!({"refused": 1, "unknown": 0, "failed_reads": 0});
+        assert_eq!(report["failed_on_healthy_replicas"], expected);
+        assert_eq!(number(&report, "writes_per_s"), 0.0, "the one write was saved after the end");
+    }
+}
+
+#[test]
+fn an_idle_fleet_is_priced_and_its_extra_requests_are_timed_and_watched() {
+    let dir = tempfile::tempdir().unwrap();
+    let flags = "--rows 1000 --rate 0 --warm-up 1s --seconds 2 --latency cloud --hold hot --watch 2 \
+        --partition 3500,5500 --reuse kept --fault writes=5:region:london@2s+1s \
+        --fault reads=20:replica:2@2s+1s";
+    for preloaded_by in ["import", "reuse"] {
+        let report = bench(dir.path(), flags, true);
+        assert_eq!(report["setup"]["preloaded"]["by"], preloaded_by);
+        assert!(number(&report, "dollars_per_day") > 0.0);
+        assert_eq!(number(&report, "visible_ms/count"), 5.0);
+        assert_eq!(number(&report, "watch/lag_ms/count"), 5.0);
+        assert_eq!(
+            number(&report, "warm_read_ms/count") + number(&report, "cold_read_ms/count"),
+            20.0
+        );
+    }
+    let kept = fs::read_dir(dir.path().join("kept")).unwrap().next().unwrap().unwrap();
+    assert!(kept.file_name().to_string_lossy().starts_with("format-"));
+}
+
+#[tokio::test]
+#[cfg(target_os = "linux")]
+async fn a_limit_on_cores_holds_for_every_thread_until_it_is_lifted() {
+    let config = ClusterConfig { latency: "none".into(), replicas: 1, ..ClusterConfig::default() };
+    let (cluster, node) =
+        (Cluster::start(config).await.unwrap(), tidemark_lab::cluster::Node::Replica(0));
+    let cores_of_threads = || {
+        let threads = fs::read_dir(format!("/proc/{}/task", cluster.pid(node).unwrap())).unwrap();
+        let statuses =
+            threads.filter_map(|it| fs::read_to_string(it.ok()?.path().join("status")).ok());
+        let cores = |status: String| {
+            Some(status.split_once("Cpus_allowed_list:")?.1.lines().next()?.trim().to_owned())
+        };
+        statuses.filter_map(cores).collect::<std::collections::BTreeSet<_>>()
+    };
+    let before = cores_of_threads();
+    cluster.limit_cores(&[node], Some(1)).unwrap();
+    assert!(cores_of_threads().iter().all(|cores| cores.parse::<usize>().is_ok()));
+    cluster.limit_cores(&[node], None).unwrap();
+    assert_eq!(cores_of_threads(), before);
 }

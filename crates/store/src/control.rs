@@ -36,7 +36,16 @@ pub async fn answer(request: Request<Incoming>, network: &Network, disk: &Disk) 
             network.faults.clear_all();
             Ok(())
         }
-        _ => return text(StatusCode::NOT_FOUND, "the calls are healthz, stats and faults"),
+        (Method::DELETE, ["partition"]) => {
+            *network.buckets.write() = None;
+            Ok(())
+        }
+        _ => {
+            return text(
+                StatusCode::NOT_FOUND,
+                "the calls are healthz, stats, faults and partition",
+            );
+        }
     };
     match outcome {
         Ok(()) => text(StatusCode::OK, "ok"),

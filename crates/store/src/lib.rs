@@ -22,6 +22,7 @@
 //! | `PUT /_store/faults/{target}` | Sets the [`Faults`] of a [`Target`]. |
 //! | `DELETE /_store/faults/{target}` | Clears them. |
 //! | `DELETE /_store/faults` | Clears every target's. |
+//! | `DELETE /_store/partition` | Lifts the limits of `--partition`. |
 //!
 //! ```
 //! use tidemark_store::{Config, Latency, Server};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use futures::FutureExt;
-use futures::future::{LocalBoxFuture, try_join_all};
+use futures::future::{LocalBoxFuture, OptionFuture, try_join_all};
 use nix::sys::resource::{Resource, getrlimit};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
@@ -13,10 +13,12 @@ use super::Options;
 use super::clock::{Clock, Micros, SECOND, micros};
 use super::faults::{self, Fault, Injected};
 use super::fleet::Fleet;
+use super::load::subscriber::{self, Received};
 use super::load::watch::{self, Observations, SpotCheck};
 use super::load::{Counters, Load, Sampling, Tally, dispatch, on_thread};
 use super::measure::monitor::{self, Sample};
 use super::workload::Forecast;
+use super::workload::extra::{ExtraLoad, Requests};
 use super::workload::standard::Generator;
 use super::workload::trace::Trace;
 use crate::cluster::Cluster;
@@ -26,6 +28,9 @@ const REQUESTS_PER_THREAD: f64 = 8_000.0;
 const MOST_THREADS: usize = 16;
 const DEFAULT_SECONDS: u64 = 30;
 
+/// An otherwise idle fleet is probed until this long after each fault.
+const PROBE_AFTER_FAULT: Micros = 4 * SECOND;
+
 /// All that happened while the load ran.
 pub struct Run {
     pub load: Arc<Load>,
@@ -33,7 +38,11 @@ pub struct Run {
     pub measured: Range<Micros>,
     pub tally: Tally,
     pub observations: Observations,
+    /// What the stream of `--watch` brought.
+    pub received: Option<Received>,
     pub faults: Vec<Injected>,
+    /// How often a replica took over gathering.
+    pub takeovers_by_replicas: u64,
     pub samples: Vec<Sample>,
     /// When the watch ended.
     pub end: Micros,
@@ -46,23 +55,35 @@ pub async fn drive(
     fleet: Arc<Fleet>,
     cluster: Option<&Cluster>,
 ) -> Result<Run> {
+    let takeovers_before = monitor::replica_takeovers(&fleet).await;
     let (load, spot_checks) = plan(options, trace, fleet)?;
     let (fault_sender, fault_receiver) = mpsc::unbounded_channel();
     let timetable = timetable(options, trace, &load);
-    let traffic = &options.traffic;
-    let is_idle = trace.is_none() && traffic.rate + traffic.reads() == 0 && timetable.is_empty();
+    let probing = probing(options, &timetable);
+    let regions = load.fleet.regions();
+    let extra_loads = timetable.iter().filter_map(|fault| fault.extra_load(&regions).transpose());
+    let extra_loads = extra_loads.collect::<Result<Vec<_>>>()?;
+    ensure!(trace.is_none() || extra_loads.is_empty(), "extra load cannot be added to a trace");
+    ensure!(options.watch < Some(regions.len()), "--watch names no replica of this cluster");
     timetable.into_iter().try_for_each(|fault| fault_sender.send(fault))?;
 
     let (last_saved_sender, last_saved) = oneshot::channel();
     let watch = on_thread("watch", {
         let load = load.clone();
-        async move || watch::run(load, !is_idle, spot_checks, last_saved).await
+        async move || watch::run(load, probing, spot_checks, last_saved).await
+    });
+    let (stop_subscriber, subscriber_stopped) = oneshot::channel();
+    let subscriber = options.watch.map(|replica| {
+        let load = load.clone();
+        on_thread("subscriber", async move || {
+            subscriber::run(load, replica, subscriber_stopped).await
+        })
     });
     let clients = match trace {
         Some(trace) => replay(&load, trace.clone(), fault_sender),
         None => {
             drop(fault_sender);
-            generate(&load, options)
+            generate(&load, options, &extra_loads)
         }
     };
     let (done, when_done) = oneshot::channel::<()>();
@@ -74,13 +95,37 @@ pub async fn drive(
     eprintln!("waiting for every replica to show every saved write");
     let _ = last_saved_sender.send(tally.last_saved.values().map(|write| write.dot).collect());
     let observations = watch.await?;
+    let end = load.clock.now();
+    drop(stop_subscriber);
+    let received = OptionFuture::from(subscriber).await.transpose()?.transpose()?;
+    let takeovers = monitor::replica_takeovers(&load.fleet).await.into_iter().zip(takeovers_before);
+    let takeovers_by_replicas = takeovers.map(|(after, before)| after.saturating_sub(before)).sum();
 
     let mut measured = load.measured.clone();
     if trace.is_some() {
         measured.end = measured.end.min(tally.last_due + 1);
         ensure!(!measured.is_empty(), "the trace ended during the warm-up");
     }
-    Ok(Run { end: load.clock.now(), load, measured, tally, observations, faults, samples })
+    Ok(Run {
+        end,
+        load,
+        measured,
+        tally,
+        observations,
+        received,
+        faults,
+        takeovers_by_replicas,
+        samples,
+    })
+}
+
+/// When the replicas may be probed. An idle fleet is left alone, so that its cost is its own.
+fn probing(options: &Options, faults: &[Fault]) -> Vec<Range<Micros>> {
+    if options.trace.is_some() || options.traffic.requests() > 0 {
+        let always = 0..Micros::MAX;
+        return vec![always];
+    }
+    faults.iter().map(|fault| fault.during.start..fault.during.end + PROBE_AFTER_FAULT).collect()
 }
 
 fn plan(
@@ -118,6 +163,7 @@ fn plan(
         fleet,
         measured,
         sampling,
+        is_watched: options.watch.is_some(),
         threads: options.effort.threads.map_or(enough_threads, usize::from),
         connections,
         gates: (0..replicas).map(|_| Semaphore::new(per_replica)).collect(),
@@ -153,13 +199,23 @@ fn timetable(options: &Options, trace: Option<&Trace>, load: &Load) -> Vec<Fault
     faults
 }
 
-fn generate<'a>(load: &'a Arc<Load>, options: &Options) -> LocalBoxFuture<'a, Result<Tally>> {
+fn generate<'a>(
+    load: &'a Arc<Load>,
+    options: &Options,
+    extra_loads: &[ExtraLoad],
+) -> LocalBoxFuture<'a, Result<Tally>> {
     let regions = load.fleet.regions();
     let start_thread = |thread| {
         let (load, part) = (load.clone(), (thread, load.threads));
         let Options { shipments, traffic, .. } = options;
         let generator = Generator::new(shipments, traffic, &regions, part, load.measured.clone());
-        on_thread("load", async move || dispatch::generated(load, generator).await)
+        let (shipments, extra_loads) = (shipments.clone(), extra_loads.to_vec());
+        on_thread("load", async move || {
+            let sessions = generator.sessions().collect();
+            let add = |requests, extra: ExtraLoad| extra.add_to(requests, &shipments, part);
+            let requests = extra_loads.into_iter().fold(Box::new(generator) as Requests, add);
+            dispatch::generated(load, sessions, requests).await
+        })
     };
     let threads = try_join_all((0..load.threads).map(start_thread));
     Box::pin(async move {

@@ -7,6 +7,7 @@
 //!    the `fleet` shows every saved write.
 //! 3. `check` the answers against the writes in their version vectors.
 //! 4. Write the `report`. A run with one wrong answer or lost write fails, whatever its speed.
+//!    So does one in which a request to a healthy replica failed, unless that is allowed.
 
 mod check;
 mod clock;
@@ -73,15 +74,23 @@ async fn run_on(options: &Options, trace: Option<&Trace>, cluster: Option<&Clust
         None => (Fleet::remote(&options.cluster)?, Startup::default()),
     };
     let mut run = drive::drive(options, trace, Arc::new(fleet), cluster).await?;
+    if let (Some(cluster), Some(_)) = (cluster, &options.cluster.partition) {
+        // The measurement is over, and the checker's own reads should not be throttled.
+        cluster.store()?.lift_partition().await?;
+    }
 
     let mut checked = check::run(&mut run, preload, options.effort.read_back_one_in).await?;
     for (node, status) in cluster.map(Cluster::crashes_so_far).unwrap_or_default() {
         checked.failures.push(format!("{node} crashed with {status}"));
     }
+    let failed = run.tally.failures_on_healthy.total();
+    if failed > 0 && !options.allow_failures {
+        checked.failures.push(format!("{failed} requests to healthy replicas failed"));
+    }
     let report = Report::new(options, startup, run, checked);
     report.save(&options.json)?;
     report.wrong_answer_examples.iter().take(5).for_each(|example| eprintln!("WRONG: {example}"));
-    println!("{report}");
+    println!("{report}\n{}", report.brief());
     ensure!(report.passed, "the run failed; see {}", options.json.display());
     Ok(())
 }

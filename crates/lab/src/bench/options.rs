@@ -33,11 +33,19 @@ pub struct Options {
     pub(super) faults: bool,
     /// One more fault, timed from the end of the warm-up, such as pause:replica:2@10s+10m.
     ///
-    /// Kinds: kill, wipe, pause, cut, and declare for one that you inject yourself. Targets:
-    /// replica:I, replica:I-J, compactor:I, compactor:active, region:R, bucket. The report says how
-    /// long the target then took to be ready and current.
+    /// Kinds: kill, wipe, pause, cut, and declare for one that you inject yourself. Three more leave
+    /// their target counted as healthy: cpu=N confines it to N cores, or as cpu=N% to that share of
+    /// what it used before; reads=N and writes=N send it N more a second, of any rows, and may
+    /// come after the measured time. Targets: replica:I, replica:I-J, replica:all, compactor:I,
+    /// compactor:active, region:R, bucket. The report says how the fleet did during and after it.
     #[arg(long, value_name = "KIND:TARGET@AT+FOR")]
     pub(super) fault: Vec<Fault>,
+    /// Watch the shipments on this replica, and report how far the stream lags behind the writes.
+    #[arg(long, value_name = "REPLICA", conflicts_with = "trace")]
+    pub(super) watch: Option<usize>,
+    /// Pass even if requests to healthy replicas failed.
+    #[arg(long)]
+    pub(super) allow_failures: bool,
     /// Where to write the report. A page of plots goes beside it, ending in .html.
     #[arg(long, value_name = "FILE", default_value = "bench.json")]
     pub(super) json: PathBuf,
@@ -112,7 +120,8 @@ pub struct ClusterOptions {
     #[arg(long, value_name = "DIR")]
     pub temp: Option<PathBuf>,
     /// Keep a copy of the freshly imported store under DIR, and start from that copy whenever the
-    /// rows and settings are the same. On the same disk as --work, it is made of hard links.
+    /// rows, settings and stored format are the same. On the same disk as --work, it is made of
+    /// hard links.
     #[arg(long, value_name = "DIR", conflicts_with = "trace")]
     pub reuse: Option<PathBuf>,
     /// Start even if the rows do not seem to fit on the disk.

@@ -18,6 +18,7 @@
 //! # Ok(()) }
 //! ```
 
+mod affinity;
 mod config;
 mod faults;
 mod launch;
@@ -42,7 +43,7 @@ pub use config::{ClusterConfig, ExternalBucket, Extras, Node, Region, find_binar
 pub use ports::Port;
 pub use process::Usage;
 use process::{Life, Warden};
-pub use store::{ClientStats, Requests, StoreControl, StoreStats};
+pub use store::{ClientStats, Gets, Requests, StoreControl, StoreStats};
 
 const LOCAL_BUCKET: &str = "s3://lab/db";
 const LOG_TAIL_LINES: usize = 30;

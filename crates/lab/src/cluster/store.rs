@@ -20,12 +20,41 @@ pub struct Requests {
     pub delete: u64,
 }
 
+/// The GETs in one folder of the database.
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(default)]
+pub struct Gets {
+    /// All of them.
+    pub requests: u64,
+    /// Those that found their object.
+    pub hits: u64,
+    /// The hits on bytes that the client had fetched shortly before.
+    pub repeats: u64,
+    /// Those that got a 404.
+    pub not_found: u64,
+}
+
 /// One client's running totals.
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(default)]
 pub struct ClientStats {
     /// What the store sent to it.
     pub bytes_down: u64,
+    /// Its requests.
+    pub requests: Requests,
+    /// The connections that it has used.
+    pub connections: u64,
+    /// Its requests that were over a limit of the store.
+    pub throttled: u64,
+    /// Its GETs by folder, such as `tides`.
+    pub gets: BTreeMap<String, Gets>,
+}
+
+impl ClientStats {
+    /// Its GETs in one folder.
+    pub fn gets_in(&self, folder: &str) -> Gets {
+        self.gets.get(folder).copied().unwrap_or_default()
+    }
 }
 
 /// The store's running totals, and its size now.
@@ -68,6 +97,11 @@ impl StoreControl {
     /// Sets a fault, such as `{"cut":"drop"}`, on a node's name, on `region:R`, or on `all`.
     pub async fn set_fault(&self, target: &str, fault: &serde_json::Value) -> Result<()> {
         send(self.http.put(format!("{}/faults/{target}", self.url)).json(fault)).await.map(drop)
+    }
+
+    /// Lifts the limits that the store was given with `--partition`.
+    pub async fn lift_partition(&self) -> Result<()> {
+        send(self.http.delete(format!("{}/partition", self.url))).await.map(drop)
     }
 
     /// Clears the fault on one target.

@@ -24,6 +24,7 @@ use std::time::Duration;
 use http::request::Parts;
 use http::{HeaderValue, Method, Request, Response, StatusCode, header};
 use hyper::body::{Body as _, Incoming};
+use parking_lot::RwLock;
 use percent_encoding::percent_decode_str;
 use s3s::Body;
 use s3s::service::S3Service;
@@ -50,7 +51,7 @@ pub struct Network {
     pub faults: FaultTable,
     pub latency: Latency,
     /// The limits of `--partition`, for each bucket.
-    buckets: Option<Throttle>,
+    pub buckets: RwLock<Option<Throttle>>,
     /// The limits of the `tail` profile, for each prefix.
     prefixes: Throttle,
     disk: Arc<Disk>,
@@ -71,7 +72,8 @@ struct Plan {
 impl Network {
     pub fn new(latency: Latency, partition: Option<Partition>, disk: Arc<Disk>) -> Self {
         let (clients, faults) = Default::default();
-        let (buckets, prefixes) = (partition.map(Throttle::new), Throttle::new(Partition::S3));
+        let (buckets, prefixes) =
+            (RwLock::new(partition.map(Throttle::new)), Throttle::new(Partition::S3));
         Self { clients, faults, latency, buckets, prefixes, s3: s3::service(disk.clone()), disk }
     }
 
@@ -166,7 +168,7 @@ impl Network {
             buckets.admits(bucket, access, cost)
         };
         (latency != Latency::Tail || self.prefixes.admits(tail::prefix(path), access, 1))
-            && self.buckets.as_ref().is_none_or(bucket_admits)
+            && self.buckets.read().as_ref().is_none_or(bucket_admits)
     }
 
     /// A GET's service time depends on its outcome, but the outcome is decided within that time. So

@@ -52,4 +52,8 @@ async fn each_deleted_key_counts_as_a_write() {
     let answer = store.request("replica", Method::PUT, "bkt/key").body("bytes").send().await;
     assert_eq!(answer.unwrap().status(), 503);
     assert_eq!(store.peek("key").await, None);
+
+    store.request("", Method::DELETE, "_store/partition").send().await.unwrap();
+    let answer = store.request("replica", Method::PUT, "bkt/key").body("bytes").send().await;
+    assert_eq!(answer.unwrap().status(), 200, "the limits are lifted");
 }

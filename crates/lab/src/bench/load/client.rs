@@ -20,6 +20,7 @@ use crate::bench::check::scans::Scan;
 use crate::bench::clock::{MILLISECOND, Micros};
 use crate::bench::measure::latency::Measure;
 use crate::bench::measure::visibility::SavedWrite;
+use crate::bench::workload::shipments::Shipments;
 use crate::bench::workload::{Action, Request};
 
 const SPOT_CHECK_EVERY: Micros = 200 * MILLISECOND;
@@ -65,6 +66,7 @@ impl Client {
         let tally = &mut *self.tally.borrow_mut();
         tally.last_due = tally.last_due.max(request.due);
         tally.failovers += u64::from(session.fails_over_to(request.replica));
+        self.count(tally, &call, result.as_ref().ok().map(|response| response.status));
         let recorded = match (&request.action, result) {
             (Action::Write(ops), result) => self.wrote(tally, session, &call, ops, result),
             (_, Ok(response)) if response.status == 200 => {
@@ -96,6 +98,20 @@ impl Client {
             }
         };
         self.pool.exchange(request.replica, &wire::request(&request.action, token), send_by).await
+    }
+
+    /// Counts the call as offered and as answered, and times it if it failed.
+    fn count(&self, tally: &mut Tally, call: &Call, status: Option<u16>) {
+        let is_write = matches!(call.request.action, Action::Write(_));
+        let throughput = if is_write { &mut tally.writes } else { &mut tally.reads };
+        if call.healthy {
+            throughput.count_offered(call.request.due, status == Some(200));
+        }
+        match status {
+            Some(200) => throughput.count_answered(call.answered),
+            Some(429) => drop(self.time(tally, call, Measure::Overloaded)),
+            _ => drop(self.time(tally, call, Measure::OtherFailure)),
+        }
     }
 
     fn wrote(
@@ -145,6 +161,9 @@ impl Client {
             return;
         }
         tally.visible_samples.push(write);
+        if self.load.is_watched && healthy && row.table == Shipments::id(0).table {
+            tally.watched.push((write, row.fingerprint()));
+        }
         if healthy && answered >= self.next_spot_check.get() {
             self.next_spot_check.set(answered + SPOT_CHECK_EVERY * self.load.threads as u64);
             let _ = self.load.spot_checks.send(SpotCheck { write, row });
@@ -182,16 +201,16 @@ impl Client {
         session.read(replica, answer.session, answer.version, tally)
     }
 
-    /// Records the call's latency if it was due in the measured time, and says whether it was.
+    /// Records the call's latency if it was due after the warm-up, and says whether it was.
     fn time(&self, tally: &mut Tally, call: &Call, measure: Measure) -> bool {
         let Call { request, start, answered, healthy, .. } = *call;
         let latency = answered.saturating_sub(start);
+        let region = self.load.fleet.replicas[request.replica].region;
         if healthy {
-            tally.latencies.plot(measure, start, latency);
+            tally.latencies.plot(measure, region, start, latency);
         }
-        let is_measured = self.load.measured.contains(&request.due);
+        let is_measured = request.due >= self.load.measured.start;
         if is_measured {
-            let region = self.load.fleet.replicas[request.replica].region;
             tally.latencies.record(measure, healthy.then_some((region, request.kind)), latency);
         }
         is_measured

@@ -14,7 +14,7 @@ use super::session::Session;
 use super::{Load, Tally};
 use crate::bench::clock::{MILLISECOND, Micros};
 use crate::bench::workload::Request;
-use crate::bench::workload::standard::Generator;
+use crate::bench::workload::extra::Requests;
 
 /// A trace that leaves less than this between a session's requests means them to follow each other.
 const BACK_TO_BACK: Micros = 100 * MILLISECOND;
@@ -23,15 +23,20 @@ const BACK_TO_BACK: Micros = 100 * MILLISECOND;
 const STARTS_PER_TURN: u32 = 12;
 
 /// Offers generated traffic. Each request takes the session that has rested longest at its
-/// replica, or a new one, so a slow answer never holds a later request back.
-pub async fn generated(load: Arc<Load>, generator: Generator) -> Tally {
+/// replica, or a new one, so a slow answer never holds a later request back. `sessions` says how
+/// many each replica starts with.
+pub async fn generated(
+    load: Arc<Load>,
+    sessions: Vec<(usize, usize)>,
+    requests: Requests,
+) -> Tally {
     let mut resting: Vec<_> = load.fleet.replicas.iter().map(|_| VecDeque::new()).collect();
-    for (replica, sessions) in generator.sessions() {
+    for (replica, sessions) in sessions {
         resting[replica].resize_with(sessions, Session::default);
     }
     let resting = Rc::new(RefCell::new(resting));
     let client = Rc::new(Client::new(load));
-    for (request, previous) in generator {
+    for (request, previous) in requests {
         wait_until_due(&client, &request).await;
         let session = {
             let pool = &mut resting.borrow_mut()[previous];

@@ -5,12 +5,13 @@
 //! an answer than it needs ([`wire`]). A request leaves when it is due, whether or not earlier ones
 //! have been answered ([`dispatch`]). A [`client`] sends it on a [`session`], times it and writes
 //! down what came back. One more thread, the [`watch`], keeps an eye on the tides that each replica
-//! shows.
+//! shows, and another may be the [`subscriber`] to a stream of changes.
 
 pub mod client;
 pub mod dispatch;
 pub mod http;
 pub mod session;
+pub mod subscriber;
 pub mod watch;
 pub mod wire;
 
@@ -30,6 +31,7 @@ use super::check::scans::Scan;
 use super::clock::{Clock, Micros, SECOND};
 use super::fleet::Fleet;
 use super::measure::latency::Latencies;
+use super::measure::throughput::Throughput;
 use super::measure::visibility::SavedWrite;
 use super::workload::Forecast;
 
@@ -40,9 +42,11 @@ const SEND_WITHIN: Micros = 2 * SECOND;
 pub struct Load {
     pub clock: Clock,
     pub fleet: Arc<Fleet>,
-    /// Requests due in this time are timed. The others are only checked.
+    /// Requests due before this time are checked, but not timed. Only extra load is due after it.
     pub measured: Range<Micros>,
     pub sampling: Sampling,
+    /// Whether a client follows the stream of changes.
+    pub is_watched: bool,
     pub threads: usize,
     /// How many connections the threads may have open, in all.
     pub connections: usize,
@@ -89,6 +93,10 @@ pub struct Failures {
 }
 
 impl Failures {
+    pub fn total(self) -> u64 {
+        self.refused + self.unknown + self.failed_reads
+    }
+
     fn add(&mut self, other: Failures) {
         self.refused += other.refused;
         self.unknown += other.unknown;
@@ -102,6 +110,8 @@ pub struct Tally {
     pub journal: Journal,
     pub scans: Vec<Scan>,
     pub latencies: Latencies,
+    pub writes: Throughput,
+    pub reads: Throughput,
     pub failures: Failures,
     pub failures_on_healthy: Failures,
     /// Failures by error code.
@@ -111,6 +121,8 @@ pub struct Tally {
     /// Segments that a session knew of, each with the earliest tide that it was then served from.
     pub must_include: BTreeMap<Dot, u64>,
     pub visible_samples: Vec<SavedWrite>,
+    /// With `--watch`, those of them that change a shipment, each with that row's fingerprint.
+    pub watched: Vec<(SavedWrite, u64)>,
     /// The last saved write of each log.
     pub last_saved: BTreeMap<u64, SavedWrite>,
     pub last_due: Micros,
@@ -138,6 +150,8 @@ impl Tally {
         self.journal.merge(other.journal);
         self.scans.extend(other.scans);
         self.latencies.merge(other.latencies);
+        self.writes.merge(other.writes);
+        self.reads.merge(other.reads);
         self.failures.add(other.failures);
         self.failures_on_healthy.add(other.failures_on_healthy);
         for (code, count) in other.errors {
@@ -146,6 +160,7 @@ impl Tally {
         self.wrong.merge(other.wrong);
         other.must_include.into_iter().for_each(|(dot, tide)| self.note_must_include(dot, tide));
         self.visible_samples.extend(other.visible_samples);
+        self.watched.extend(other.watched);
         other.last_saved.into_values().for_each(|write| self.note_saved(write));
         self.last_due = self.last_due.max(other.last_due);
         self.last_write_sent = self.last_write_sent.max(other.last_write_sent);

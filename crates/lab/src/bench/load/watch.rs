@@ -6,6 +6,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -75,10 +76,10 @@ pub fn connections(replicas: usize) -> usize {
 }
 
 /// Watches until it is given each log's last saved write, and then until all replicas show those.
-/// An idle fleet is left unprobed, so that its cost is its own.
+/// It probes only in the given periods.
 pub async fn run(
     load: Arc<Load>,
-    probing: bool,
+    probing: Vec<Range<Micros>>,
     spot_checks: mpsc::UnboundedReceiver<SpotCheck>,
     last_saved: oneshot::Receiver<Vec<Dot>>,
 ) -> Observations {
@@ -90,9 +91,7 @@ pub async fn run(
         next_probe: vec![Cell::new(0); replicas],
         seen: RefCell::default(),
     });
-    if probing {
-        spawn_local(watch.clone().patrol(spot_checks));
-    }
+    spawn_local(watch.clone().patrol(probing, spot_checks));
     let last_saved = last_saved.await.unwrap_or_default();
     let catch_up = |replica| watch.catch_up(replica, &last_saved);
     let caught_up = join_all((0..replicas).map(catch_up)).await.into_iter().flatten().collect();
@@ -100,18 +99,23 @@ pub async fn run(
 }
 
 impl Watch {
-    async fn patrol(self: Rc<Self>, mut spot_checks: mpsc::UnboundedReceiver<SpotCheck>) {
+    async fn patrol(
+        self: Rc<Self>,
+        probing: Vec<Range<Micros>>,
+        mut spot_checks: mpsc::UnboundedReceiver<SpotCheck>,
+    ) {
         let replicas = &self.load.fleet.replicas;
         let mut noticed = vec![0; replicas.len()];
         let mut sightings_of_tide = BTreeMap::<u64, u8>::new();
         loop {
             let now = self.load.clock.now();
+            let may_probe = probing.iter().any(|period| period.contains(&now));
             for (index, replica) in replicas.iter().enumerate() {
                 let (tide, last_heard) = {
                     let record = replica.record.lock();
                     (record.newest_tide(), record.last_heard)
                 };
-                if now >= (last_heard + QUIET).max(self.next_probe[index].get()) {
+                if may_probe && now >= (last_heard + QUIET).max(self.next_probe[index].get()) {
                     self.next_probe[index].set(Micros::MAX);
                     spawn_local(self.clone().probe(index));
                 }

@@ -83,6 +83,21 @@ pub struct ReadAnswer<'a> {
     pub session: String,
 }
 
+/// The data of a `change` event, from a watch that asked for short vectors.
+#[derive(Deserialize)]
+pub struct ChangeEvent {
+    table: Name,
+    key: Name,
+    #[serde(with = "ShortVector")]
+    pub version: Version,
+}
+
+impl ChangeEvent {
+    pub fn row(&self) -> RowId {
+        RowId { table: self.table.clone(), key: self.key.clone() }
+    }
+}
+
 #[derive(Deserialize)]
 #[serde(remote = "Version", deny_unknown_fields)]
 struct ShortVector {

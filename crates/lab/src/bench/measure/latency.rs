@@ -20,6 +20,10 @@ pub enum Measure {
     Saved,
     WarmRead,
     ColdRead,
+    /// An answer with status 429.
+    Overloaded,
+    /// Any other failure, including a request that got no answer.
+    OtherFailure,
 }
 
 /// Durations, to within one percent. Percentiles are rounded up.
@@ -88,13 +92,13 @@ pub struct Window {
 /// Where a request went and what it was. Requests to unhealthy replicas are kept apart, as `None`.
 pub type Class = Option<(Region, Kind)>;
 
-/// The latencies of successful requests.
+/// The latencies of all requests.
 #[derive(Debug, Default)]
 pub struct Latencies {
     /// In the measured time.
     by_class: BTreeMap<(Measure, Class), Durations>,
     /// On healthy replicas, warm-up included.
-    by_second: BTreeMap<(Measure, u64), Durations>,
+    by_second: BTreeMap<(Measure, Region, u64), Durations>,
     /// How late the load itself was in starting requests.
     pub lag: Durations,
 }
@@ -104,8 +108,8 @@ impl Latencies {
         self.by_class.entry((measure, class)).or_default().record(latency);
     }
 
-    pub fn plot(&mut self, measure: Measure, start: Micros, latency: Micros) {
-        self.by_second.entry((measure, start / SECOND)).or_default().record(latency);
+    pub fn plot(&mut self, measure: Measure, region: Region, start: Micros, latency: Micros) {
+        self.by_second.entry((measure, region, start / SECOND)).or_default().record(latency);
     }
 
     pub fn merge(&mut self, other: Latencies) {
@@ -136,8 +140,22 @@ impl Latencies {
     }
 
     pub fn during(&self, measure: Measure, seconds: Range<u64>) -> Percentiles {
-        let seconds = self.by_second.range((measure, seconds.start)..(measure, seconds.end));
-        Percentiles::merged(seconds.map(|(_, durations)| durations))
+        let regions = Region::ALL.into_iter();
+        Percentiles::merged(regions.flat_map(|region| self.seconds(measure, &seconds, region)))
+    }
+
+    pub fn during_in(&self, measure: Measure, seconds: Range<u64>, region: Region) -> Percentiles {
+        Percentiles::merged(self.seconds(measure, &seconds, region))
+    }
+
+    fn seconds(
+        &self,
+        measure: Measure,
+        seconds: &Range<u64>,
+        region: Region,
+    ) -> impl Iterator<Item = &Durations> {
+        let keys = (measure, region, seconds.start)..(measure, region, seconds.end);
+        self.by_second.range(keys).map(|(_, durations)| durations)
     }
 
     pub fn worst_window(&self, measure: Measure, measured: &Range<Micros>) -> Window {

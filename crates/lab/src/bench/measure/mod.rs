@@ -1,10 +1,11 @@
-//! The numbers: how long requests took ([`latency`]), when writes showed everywhere
-//! ([`visibility`]), and what the cluster used meanwhile ([`monitor`]).
+//! The numbers: how long requests took ([`latency`]), how many succeeded ([`throughput`]), when
+//! writes showed everywhere ([`visibility`]), and what the cluster used meanwhile ([`monitor`]).
 //!
 //! Where a latency cannot be exact, it errs against Tidemark.
 
 pub mod latency;
 pub mod monitor;
+pub mod throughput;
 pub mod visibility;
 
 /// The middle value, or the higher of the middle two.

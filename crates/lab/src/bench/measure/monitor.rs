@@ -1,15 +1,18 @@
 //! Once a second: what the processes, the bucket and the machine have used.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
+use futures::{StreamExt, stream};
 use serde::Deserialize;
 use tokio::time::timeout;
 
 use crate::bench::clock::{Micros, SECOND};
+use crate::bench::fleet::Fleet;
 use crate::bench::load::Load;
-use crate::cluster::{Cluster, Node, StoreStats, Usage};
+use crate::cluster::{ClientStats, Cluster, Node, StoreStats, Usage};
 
 /// A frozen process must not hold up the next sample.
 const PATIENCE: Duration = Duration::from_millis(800);
@@ -34,12 +37,13 @@ impl Odometer {
     }
 }
 
-/// What a compactor's status says that it has done.
+/// What a compactor says that it has done.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Compaction {
     pub compactions: Odometer,
     pub bytes_folded: Odometer,
     pub bytes_written: Odometer,
+    pub takeovers: Odometer,
 }
 
 #[derive(Default, Deserialize)]
@@ -60,6 +64,10 @@ pub struct Bucket {
     pub list: Odometer,
     pub delete: Odometer,
     pub cross_region_bytes: Odometer,
+    pub connections: Odometer,
+    pub throttled: Odometer,
+    /// The hits and the 404s in each folder.
+    pub gets: BTreeMap<String, [Odometer; 2]>,
     pub downloads: Vec<Odometer>,
     pub objects: u64,
     pub bytes: u64,
@@ -73,6 +81,15 @@ impl Bucket {
         self.list.read(stats.requests.list);
         self.delete.read(stats.requests.delete);
         self.cross_region_bytes.read(stats.cross_region_bytes);
+        let sum = |count: &dyn Fn(&ClientStats) -> u64| stats.clients.values().map(count).sum();
+        self.connections.read(sum(&|client| client.connections));
+        self.throttled.read(sum(&|client| client.throttled));
+        let folders: BTreeSet<_> = stats.clients.values().flat_map(|it| it.gets.keys()).collect();
+        for folder in folders {
+            let [hits, not_found] = self.gets.entry(folder.clone()).or_default();
+            hits.read(sum(&|client| client.gets_in(folder).hits));
+            not_found.read(sum(&|client| client.gets_in(folder).not_found));
+        }
         self.downloads.resize(replicas, Odometer::default());
         for (index, downloads) in self.downloads.iter_mut().enumerate() {
             let client = stats.clients.get(&Node::Replica(index).to_string());
@@ -152,7 +169,9 @@ async fn sample(load: &Load, cluster: Option<&Cluster>, previous: Sample) -> Sam
             fleet.http.get(format!("{url}/v1/status")).timeout(PATIENCE).send().await.ok()?;
         answer.error_for_status().ok()?.json::<CompactorStatus>().await.ok()
     };
-    let (stats, statuses) = tokio::join!(stats, join_all(fleet.compactor_urls.iter().map(status)));
+    let statuses = join_all(fleet.compactor_urls.iter().map(status));
+    let takeovers = join_all(fleet.compactor_urls.iter().map(|url| takeovers(fleet, url)));
+    let (stats, statuses, takeovers) = tokio::join!(stats, statuses, takeovers);
     if let Some(stats) = stats {
         sample.bucket.read(sample.at, &stats, fleet.replicas.len());
     }
@@ -163,7 +182,24 @@ async fn sample(load: &Load, cluster: Option<&Cluster>, previous: Sample) -> Sam
         totals.bytes_folded.read(status.bytes_folded);
         totals.bytes_written.read(status.bytes_written);
     }
+    for (totals, takeovers) in sample.compaction.iter_mut().zip(takeovers) {
+        takeovers.into_iter().for_each(|count| totals.takeovers.read(count));
+    }
     sample
+}
+
+/// Each replica's count of takeovers. It is read only before and after the load, because reading the
+/// metrics of hundreds of replicas every second would be a load of its own.
+pub async fn replica_takeovers(fleet: &Fleet) -> Vec<u64> {
+    let count = async |address| takeovers(fleet, &format!("http://{address}")).await.unwrap_or(0);
+    stream::iter(fleet.addresses()).map(count).buffered(16).collect().await
+}
+
+/// How often the process at `url` has taken over gathering.
+async fn takeovers(fleet: &Fleet, url: &str) -> Option<u64> {
+    let answer = fleet.http.get(format!("{url}/metrics")).timeout(PATIENCE).send().await.ok()?;
+    let metrics = answer.text().await.ok()?;
+    metrics.lines().find_map(|line| line.strip_prefix("tidemark_takeovers_total ")?.parse().ok())
 }
 
 fn print_progress(load: &Load, recent: &[Sample]) {

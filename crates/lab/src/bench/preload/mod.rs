@@ -75,7 +75,9 @@ impl Preload {
         options: &ClusterOptions,
     ) -> Result<Option<Preloaded>> {
         let started = Instant::now();
-        let pristine = reuse::pristine_dir(self, options);
+        cluster.start_store().await?;
+        cluster.init().await?;
+        let pristine = reuse::pristine_dir(self, cluster, options).await?;
         if let Some(pristine) = pristine.as_ref().filter(|dir| dir.exists()) {
             eprintln!("starting from {}", pristine.display());
             reuse::start_from(cluster, pristine).await?;
@@ -87,8 +89,6 @@ impl Preload {
         if !options.skip_disk_check {
             check_disk(self.rows()? * STORED_BYTES_PER_ROW, cluster.dir(), temp)?;
         }
-        cluster.start_store().await?;
-        cluster.init().await?;
         if cluster.run_tool("import", &["--help"]).await.is_err() {
             return Ok(None);
         }

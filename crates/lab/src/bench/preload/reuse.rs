@@ -10,20 +10,37 @@ use super::Preload;
 use crate::bench::options::ClusterOptions;
 use crate::bench::workload::shipments::Shipments;
 use crate::cluster::{Cluster, Node};
+use crate::torture::Bucket;
 
-/// Where the copy is kept, if one is wanted. It is named by all that shapes the imported store,
-/// except the version of the program.
-pub fn pristine_dir(preload: &Preload, options: &ClusterOptions) -> Option<PathBuf> {
-    let Preload::Generated(Shipments { rows, seed, big_set, .. }) = preload else { return None };
+/// The manifest begins with four magic bytes and its kind, and then has the version of the format.
+const FORMAT_OFFSET: usize = 5;
+
+/// Where the copy is kept, if one is wanted. It is named by all that shapes the imported store.
+/// Builds that write the same format share a copy. The cluster's new database shows which they write.
+pub async fn pristine_dir(
+    preload: &Preload,
+    cluster: &Cluster,
+    options: &ClusterOptions,
+) -> Result<Option<PathBuf>> {
+    let (Preload::Generated(Shipments { rows, seed, big_set, .. }), Some(dir)) =
+        (preload, &options.reuse)
+    else {
+        return Ok(None);
+    };
+    let manifest = Bucket::of(cluster)?.get("manifest").await?;
+    let format = manifest.get(FORMAT_OFFSET).context("the new database's manifest is too short")?;
     let settings = format!("{big_set} {:?} {:?}", options.init_args(), options.import_args);
     let settings = xxh3_64(settings.as_bytes()) as u32;
-    Some(options.reuse.as_ref()?.join(format!("rows-{rows}-seed-{seed}-{settings:08x}")))
+    Ok(Some(dir.join(format!("format-{format}-rows-{rows}-seed-{seed}-{settings:08x}"))))
 }
 
-/// Starts the cluster's store with what was kept.
+/// Replaces the contents of the cluster's store with what was kept.
 pub async fn start_from(cluster: &Cluster, pristine: &Path) -> Result<()> {
+    cluster.wipe(Node::Store).await?;
     copy_store(pristine, &cluster.data_dir(Node::Store))?;
-    cluster.start_store().await
+    cluster.start_store().await?;
+    let status = cluster.run_tool("status", &[]).await.map(drop);
+    status.with_context(|| format!("this build cannot read {}; delete it", pristine.display()))
 }
 
 /// Stops the cluster's store, copies it, and starts it again.

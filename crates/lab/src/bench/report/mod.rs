@@ -3,11 +3,14 @@
 //! Latencies and rates cover the measured time. Counts of failures cover the warm-up too.
 //! Latencies are those of successful requests to healthy replicas, unless their name says otherwise.
 
+mod brief;
+mod faults;
 mod page;
 mod resources;
 mod summary;
 mod timeline;
 mod visible;
+mod watch;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -15,14 +18,17 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use serde::Serialize;
 
+use self::faults::FaultReport;
 use self::resources::Resources;
-use self::timeline::{FaultReport, Second};
+use self::timeline::Second;
 use self::visible::Visible;
+use self::watch::WatchReport;
 use super::check::Checked;
 use super::clock::{micros, seconds};
 use super::drive::Run;
 use super::load::Failures;
 use super::measure::latency::{Measure, Percentiles, Window};
+use super::measure::monitor::Sample;
 use super::measure::rounded;
 use super::measure::visibility::Visibility;
 use super::preload::Preloaded;
@@ -39,8 +45,12 @@ pub struct Report {
     /// Why the run failed, apart from wrong answers and lost writes.
     failures: Vec<String>,
     setup: Setup,
+    /// Only answers that came within the measured time count.
     writes_per_s: f64,
     reads_per_s: f64,
+    /// The share of the requests to healthy replicas that succeeded, however late.
+    writes_served: Option<f64>,
+    reads_served: Option<f64>,
     #[serde(flatten)]
     failed: Failures,
     failed_on_healthy_replicas: Failures,
@@ -61,7 +71,13 @@ pub struct Report {
     warm_read_ms_by_kind: BTreeMap<Kind, Percentiles>,
     cold_read_ms_by_kind: BTreeMap<Kind, Percentiles>,
     saved_ms_on_unhealthy_replicas: Percentiles,
+    /// How soon the answers with status 429 came, and how soon all other failures.
+    overloaded_ms: Percentiles,
+    other_failure_ms: Percentiles,
     worst_10s: BTreeMap<Measure, Window>,
+    watch: Option<WatchReport>,
+    /// How often a process took over gathering while the load ran, warm-up included.
+    takeovers: u64,
     /// From starting all replicas at once, with empty disks.
     replica_ready_ms: BTreeMap<Region, Percentiles>,
     #[serde(flatten)]
@@ -116,19 +132,27 @@ impl Report {
         let visibility = Visibility::new(&run.load.fleet, &tides, run.end);
         let (visible, spreads) = Visible::new(&run, &visibility);
         for spread in &spreads {
-            run.tally.latencies.plot(Measure::Visible, spread.write.start, spread.everywhere);
+            let region = run.load.fleet.replicas[spread.write.replica].region;
+            run.tally.latencies.plot(
+                Measure::Visible,
+                region,
+                spread.write.start,
+                spread.everywhere,
+            );
         }
 
         let latencies = &run.tally.latencies;
         let length = seconds(run.measured.end - run.measured.start).max(1e-3);
-        let per_second = |measure| latencies.of(measure, |_| true).count as f64 / length;
-        let writes_per_s = per_second(Measure::Saved);
+        let writes_per_s = run.tally.writes.per_second(&run.measured);
+        let fault_report = |injected| FaultReport::new(&run, &visibility, &spreads, injected);
         let measures = [Measure::Visible, Measure::Saved, Measure::WarmRead, Measure::ColdRead];
         Report {
             passed: failures.is_empty() && verdict.wrong.count == 0 && verdict.lost_writes == 0,
             failures,
             writes_per_s: rounded(writes_per_s),
-            reads_per_s: rounded(per_second(Measure::WarmRead) + per_second(Measure::ColdRead)),
+            reads_per_s: rounded(run.tally.reads.per_second(&run.measured)),
+            writes_served: run.tally.writes.served_share(&run.measured).map(rounded),
+            reads_served: run.tally.reads.served_share(&run.measured).map(rounded),
             failed: run.tally.failures,
             failed_on_healthy_replicas: run.tally.failures_on_healthy,
             errors: run.tally.errors.clone(),
@@ -152,11 +176,15 @@ impl Report {
             warm_read_ms_by_kind: latencies.by_kind(Measure::WarmRead),
             cold_read_ms_by_kind: latencies.by_kind(Measure::ColdRead),
             saved_ms_on_unhealthy_replicas: latencies.of(Measure::Saved, |class| class.is_none()),
+            overloaded_ms: latencies.of(Measure::Overloaded, |class| class.is_some()),
+            other_failure_ms: latencies.of(Measure::OtherFailure, |class| class.is_some()),
+            watch: WatchReport::new(&run, &tides),
+            takeovers: takeovers(&run),
             worst_10s: measures.map(|it| (it, latencies.worst_window(it, &run.measured))).into(),
             replica_ready_ms: ready_by_region(&startup, &run),
             resources: Resources::new(&run.samples, &run.measured, writes_per_s),
             load: LoadReport::new(&run),
-            faults: timeline::faults(&run, &visibility, &spreads),
+            faults: run.faults.iter().map(fault_report).collect(),
             timeline: timeline::seconds_of(&run),
             setup: Setup {
                 command: std::env::args().collect::<Vec<_>>().join(" "),
@@ -199,6 +227,13 @@ impl LoadReport {
             probes_per_s: rounded(run.observations.probes as f64 / seconds(run.end).max(1e-3)),
         }
     }
+}
+
+fn takeovers(run: &Run) -> u64 {
+    let total =
+        |sample: &Sample| sample.compaction.iter().map(|it| it.takeovers.total).sum::<u64>();
+    let [first, last] = [run.samples.first(), run.samples.last()].map(|it| it.map_or(0, total));
+    last - first + run.takeovers_by_replicas
 }
 
 fn ready_by_region(startup: &Startup, run: &Run) -> BTreeMap<Region, Percentiles> {

@@ -138,7 +138,7 @@ fn plot(report: &Report, title: &str, lines: &[Line]) -> String {
     let mut svg = format!(r#"<text x="{LEFT}" y="18" font-weight="bold">{title}</text>"#);
     svg += &frame.band(0.0, report.setup.warm_up_s, "gray", "warm-up");
     for together in report.faults.chunk_by(|a, b| (a.at_s, a.for_s) == (b.at_s, b.for_s)) {
-        let each = together.iter().map(|it| format!("{:?} {}", it.fault, it.nodes.join(", ")));
+        let each = together.iter().map(|it| format!("{} {}", it.fault, it.nodes.join(", ")));
         let (from, names) = (together[0].at_s, each.collect::<Vec<_>>().join("; "));
         svg += &frame.band(from, from + together[0].for_s, "orangered", &names);
     }

@@ -1,5 +1,6 @@
 //! The report's part on what the cluster used: requests, dollars, bytes, cores and memory.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::Serialize;
@@ -12,25 +13,32 @@ use crate::cluster::Usage;
 /// A sample is taken a little after the second that it stands for.
 const SAMPLING_SLACK: Micros = 200 * MILLISECOND;
 
+/// The store's figures are absent if it gave no statistics, as with `--fleet` and no `--store-url`.
 #[derive(Debug, Serialize)]
 pub struct Resources {
-    pub store_requests_per_s: RequestRates,
-    pub cross_region_bytes_per_s: f64,
-    /// Absent if nothing was saved.
+    pub store_requests_per_s: Option<RequestRates>,
+    /// By folder, such as `tides`. Cold reads are served from `snapshots`.
+    pub store_gets_per_s: BTreeMap<String, GetRates>,
+    pub store_connections_per_s: Option<f64>,
+    pub store_throttled_per_s: Option<f64>,
+    pub cross_region_bytes_per_s: Option<f64>,
+    /// Also absent if nothing was saved.
     pub dollars_per_million_writes: Option<f64>,
-    pub dollars_per_day: f64,
+    pub dollars_per_day: Option<f64>,
     /// In the whole run, warm-up included.
     pub compactions: u64,
     /// Bytes of snapshot written for each byte of tides folded, in the whole run.
     pub write_amplification: Option<f64>,
-    pub bucket_bytes: u64,
-    pub bucket_objects: u64,
-    pub bucket_bytes_at_start: u64,
+    pub bucket_bytes: Option<u64>,
+    pub bucket_objects: Option<u64>,
+    /// The highest count in each third of the measured time.
+    pub bucket_objects_by_third: Option<[u64; 3]>,
+    pub bucket_bytes_at_start: Option<u64>,
     pub replica_cores: f64,
     /// The median of each replica's peak.
     pub replica_rss_mib: f64,
     pub replica_rss_mib_max: f64,
-    pub replica_download_bytes_per_s: f64,
+    pub replica_download_bytes_per_s: Option<f64>,
     /// The peak of the larger compactor.
     pub compactor_rss_mib: f64,
     pub store_rss_mib: f64,
@@ -45,6 +53,12 @@ pub struct RequestRates {
     pub get: f64,
     pub list: f64,
     pub delete: f64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct GetRates {
+    pub hits: f64,
+    pub not_found: f64,
 }
 
 /// The cores kept busy, on average.
@@ -92,6 +106,17 @@ impl Interval<'_> {
         }
     }
 
+    fn gets(&self) -> BTreeMap<String, GetRates> {
+        let rates = |folder: &String| {
+            let total =
+                |it: &Bucket, index: usize| it.gets.get(folder).map_or(0, |it| it[index].total);
+            let [hits, not_found] =
+                [0, 1].map(|index| self.store_per_second(|it| total(it, index) as f64));
+            (folder.clone(), GetRates { hits, not_found })
+        };
+        self.to.bucket.gets.keys().map(rates).collect()
+    }
+
     pub fn cores(&self) -> Cores {
         let sum = |usages: &[Usage]| usages.iter().map(|usage| usage.cpu_seconds).sum::<f64>();
         Cores {
@@ -129,7 +154,16 @@ impl Resources {
             total(last) - total(&samples[0])
         };
         let (folded, written) = (compacted(|it| it.bytes_folded), compacted(|it| it.bytes_written));
-        let dollars_per_s = interval.store_per_second(Bucket::dollars);
+        let has_store = last.bucket.at > interval.from.bucket.at;
+        let store_rate =
+            |total: fn(&Bucket) -> f64| has_store.then(|| interval.store_per_second(total));
+        let dollars_per_s = store_rate(Bucket::dollars);
+        let most_objects_in = |third: u64| {
+            let boundary = |third| measured.start + (measured.end - measured.start) * third / 3;
+            let period = boundary(third)..=boundary(third + 1) + SAMPLING_SLACK;
+            let within = samples.iter().filter(|it| period.contains(&it.at));
+            within.map(|it| it.bucket.objects).max().unwrap_or(0)
+        };
 
         let replicas = || 0..last.replicas.len();
         let replica_cores = |index: usize| interval.per_second(|it| it.replicas[index].cpu_seconds);
@@ -138,21 +172,26 @@ impl Resources {
             interval.store_per_second(|it| it.downloads.get(index).map_or(0, |it| it.total) as f64)
         };
         Resources {
-            store_requests_per_s: interval.requests(),
-            cross_region_bytes_per_s: interval
-                .store_per_second(|bucket| bucket.cross_region_bytes.total as f64),
-            dollars_per_million_writes: (writes_per_s > 0.0)
-                .then(|| rounded(dollars_per_s / writes_per_s * 1e6)),
-            dollars_per_day: rounded(dollars_per_s * 86_400.0),
+            store_requests_per_s: has_store.then(|| interval.requests()),
+            store_gets_per_s: interval.gets(),
+            store_connections_per_s: store_rate(|bucket| bucket.connections.total as f64),
+            store_throttled_per_s: store_rate(|bucket| bucket.throttled.total as f64),
+            cross_region_bytes_per_s: store_rate(|bucket| bucket.cross_region_bytes.total as f64),
+            dollars_per_million_writes: dollars_per_s
+                .filter(|_| writes_per_s > 0.0)
+                .map(|dollars| rounded(dollars / writes_per_s * 1e6)),
+            dollars_per_day: dollars_per_s.map(|dollars| rounded(dollars * 86_400.0)),
             compactions: compacted(|it| it.compactions),
             write_amplification: (folded > 0).then(|| rounded(written as f64 / folded as f64)),
-            bucket_bytes: last.bucket.bytes,
-            bucket_objects: last.bucket.objects,
-            bucket_bytes_at_start: samples[0].bucket.bytes,
+            bucket_bytes: has_store.then_some(last.bucket.bytes),
+            bucket_objects: has_store.then_some(last.bucket.objects),
+            bucket_objects_by_third: has_store.then(|| [0, 1, 2].map(most_objects_in)),
+            bucket_bytes_at_start: has_store.then_some(samples[0].bucket.bytes),
             replica_cores: median(replicas().map(replica_cores)),
             replica_rss_mib: median(replicas().map(replica_peak)),
             replica_rss_mib_max: highest(replicas().map(replica_peak)),
-            replica_download_bytes_per_s: median((0..last.bucket.downloads.len()).map(downloads)),
+            replica_download_bytes_per_s: has_store
+                .then(|| median((0..last.bucket.downloads.len()).map(downloads))),
             compactor_rss_mib: peak(&|sample| highest(sample.compactors.iter().map(mib))),
             store_rss_mib: peak(&|sample| mib(&sample.store)),
             lab_rss_mib: peak(&|sample| mib(&sample.lab)),
@@ -183,7 +222,7 @@ mod tests {
             samples.push(sample);
         }
         let resources = Resources::new(&samples, &(0..4 * SECOND), 1_000.0);
-        assert_eq!(resources.store_requests_per_s.put, 1_000.0);
+        assert_eq!(resources.store_requests_per_s.unwrap().put, 1_000.0);
         assert_eq!(resources.dollars_per_million_writes, Some(5.0));
     }
 }

@@ -6,7 +6,7 @@ use std::fmt::{self, Display, Formatter};
 use bytesize::ByteSize;
 
 use super::Report;
-use super::timeline::FaultReport;
+use super::faults::{FaultReport, Period};
 use crate::bench::measure::latency::{Measure, Percentiles};
 use crate::cluster::Region;
 
@@ -16,7 +16,8 @@ impl Display for Report {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
         self.traffic(out)?;
         self.latency(out)?;
-        self.cost(out)?;
+        self.store(out)?;
+        self.processes(out)?;
         self.faults(out)?;
         self.verdict(out)
     }
@@ -41,7 +42,18 @@ impl Report {
             healthy.refused,
             healthy.unknown,
             healthy.failed_reads
-        )
+        )?;
+        if healthy.total() == 0 {
+            return Ok(());
+        }
+        let errors: Vec<_> =
+            self.errors.iter().map(|(code, count)| format!("{count} {code}")).collect();
+        let served = served(
+            [self.writes_served, self.reads_served],
+            self.overloaded_ms,
+            self.other_failure_ms,
+        );
+        writeln!(out, "         {served}; {:.120}", errors.join(", "))
     }
 
     fn latency(&self, out: &mut Formatter<'_>) -> fmt::Result {
@@ -62,39 +74,67 @@ impl Report {
             warm.p99,
             100.0 * cold.count as f64 / (warm.count + cold.count).max(1) as f64,
             by_region(&self.cold_read_ms_by_region)
+        )?;
+        let Some(watch) = &self.watch else { return Ok(()) };
+        let Percentiles { p50, p99, max, .. } = watch.lag_ms;
+        writeln!(
+            out,
+            "watch    lag p50 {p50:.0}, p99 {p99:.0}, max {max:.0} ms; {:.0} changes/s, {} never came, \
+             {} resets, {} streams",
+            watch.changes_per_s, watch.never, watch.resets, watch.streams
         )
     }
 
-    fn cost(&self, out: &mut Formatter<'_>) -> fmt::Result {
+    fn store(&self, out: &mut Formatter<'_>) -> fmt::Result {
         let used = &self.resources;
-        let (requests, cores) = (&used.store_requests_per_s, &used.cores);
+        let Some(requests) = &used.store_requests_per_s else {
+            return writeln!(
+                out,
+                "cost     unknown without the store's statistics; see --store-url"
+            );
+        };
         writeln!(
             out,
-            "cost     ${} per million writes, ${:.2} a day; a second: {:.0} PUT, {:.0} GET, {:.1} \
+            "cost     ${} per million writes, ${} a day; a second: {:.0} PUT, {:.0} GET, {:.1} \
              LIST, {:.0} DELETE",
             or_dash(used.dollars_per_million_writes),
-            used.dollars_per_day,
+            or_dash(used.dollars_per_day),
             requests.put,
             requests.get,
             requests.list,
             requests.delete
         )?;
+        let busy = used.store_gets_per_s.iter().filter(|(_, it)| it.hits + it.not_found >= 10.0);
+        let gets: Vec<_> =
+            busy.map(|(name, it)| format!("{name} {:.0}/{:.0}", it.hits, it.not_found)).collect();
         writeln!(
             out,
-            "bucket   {} in {} objects; {} compactions, write amplification {}, compactor {:.0} MiB",
-            ByteSize(used.bucket_bytes),
-            used.bucket_objects,
+            "store    a second: hits/404s {}; {:.0} throttled, {:.0} new connections",
+            gets.join(", "),
+            used.store_throttled_per_s.unwrap_or_default(),
+            used.store_connections_per_s.unwrap_or_default()
+        )?;
+        writeln!(
+            out,
+            "bucket   {}, objects by third {:?}; {} compactions, write amplification {}, compactor \
+             {:.0} MiB",
+            ByteSize(used.bucket_bytes.unwrap_or_default()),
+            used.bucket_objects_by_third.unwrap_or_default(),
             used.compactions,
             or_dash(used.write_amplification),
             used.compactor_rss_mib
-        )?;
+        )
+    }
+
+    fn processes(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let (used, cores) = (&self.resources, &self.resources.cores);
         writeln!(
             out,
             "replica  {:.3} cores, {:.0} MiB (max {:.0}), downloads {}/s; slowest ready in {:.1} s",
             used.replica_cores,
             used.replica_rss_mib,
             used.replica_rss_mib_max,
-            ByteSize(used.replica_download_bytes_per_s as u64),
+            ByteSize(used.replica_download_bytes_per_s.unwrap_or_default() as u64),
             self.replica_ready_ms.values().fold(0.0, |slowest, it| it.max.max(slowest)) / 1e3
         )?;
         writeln!(
@@ -113,23 +153,33 @@ impl Report {
 
     /// Faults that struck together share a line.
     fn faults(&self, out: &mut Formatter<'_>) -> fmt::Result {
-        for together in self.faults.chunk_by(|a, b| a.at_s == b.at_s).take(FAULT_LINES) {
+        for together in
+            self.faults.chunk_by(|a, b| (a.at_s, a.for_s) == (b.at_s, b.for_s)).take(FAULT_LINES)
+        {
             let what = match together {
-                [only] => format!("{:?} {}", only.fault, only.target).to_lowercase(),
+                [only] => format!("{} {}", only.fault, only.target),
                 several => format!("{} faults", several.len()),
             };
             let worst = |of: fn(&FaultReport) -> Option<f64>| {
                 let all: Option<Vec<f64>> = together.iter().map(of).collect();
                 or_dash(all.and_then(|all| all.into_iter().reduce(f64::max)))
             };
-            let FaultReport { at_s, visible_ms: Percentiles { p99, max, .. }, .. } = together[0];
+            let FaultReport { at_s, during, after, .. } = &together[0];
+            let Period { visible_ms: Percentiles { p99, max, .. }, saved_ms_by_region, .. } =
+                during;
+            let saved: Vec<_> =
+                saved_ms_by_region.values().map(|it| format!("{:.0}", it.p99)).collect();
             writeln!(
                 out,
-                "fault    {what} at {at_s:.0} s: visible p99 {p99:.0}, max {max:.0} ms; then ready \
-                 in {} s, current in {} s",
+                "fault    {what} at {at_s:.0} s: visible p99 {p99:.0}, max {max:.0}, saved p99 {}; then \
+                 visible p99 {:.0}, ready in {} s, current {}, normal {}",
+                saved.join("/"),
+                after.visible_ms.p99,
                 worst(|fault| fault.ready_after_s),
-                worst(|fault| fault.current_after_s)
+                worst(|fault| fault.current_after_s),
+                worst(|fault| fault.normal_after_s)
             )?;
+            together[0].details(out)?;
         }
         Ok(())
     }
@@ -158,7 +208,39 @@ impl Report {
     }
 }
 
-fn or_dash(value: Option<f64>) -> String {
+impl FaultReport {
+    fn details(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        if let Some(cpu) = self.cpu {
+            let Period { writes_served, reads_served, overloaded_ms, other_failure_ms, .. } =
+                self.during;
+            writeln!(
+                out,
+                "         used {:.1} of {} cores, and {:.1} before; {}",
+                cpu.cores_used,
+                cpu.cores_allowed,
+                cpu.cores_used_before,
+                served([writes_served, reads_served], overloaded_ms, other_failure_ms)
+            )?;
+        }
+        let Some(start) = self.start else { return Ok(()) };
+        writeln!(
+            out,
+            "         start: {} GETs, {:.2} for each of {} tides, {} connections",
+            start.gets, start.gets_per_tide, start.tides, start.connections
+        )
+    }
+}
+
+fn served(shares: [Option<f64>; 2], overloaded: Percentiles, other: Percentiles) -> String {
+    let [writes, reads] = shares.map(|share| or_dash(share.map(|share| 100.0 * share)));
+    format!(
+        "served {writes}% of writes, {reads}% of reads; {} 429s in p99 {:.0} ms, {} other failures \
+         in p99 {:.0} ms",
+        overloaded.count, overloaded.p99, other.count, other.p99
+    )
+}
+
+pub fn or_dash(value: Option<f64>) -> String {
     value.map_or("-".into(), |value| format!("{value:.2}"))
 }
 

@@ -3,14 +3,11 @@
 use serde::Serialize;
 
 use super::resources::{Cores, Interval, RequestRates, highest, mib};
-use crate::bench::clock::{SECOND, seconds};
+use crate::bench::clock::SECOND;
 use crate::bench::drive::Run;
-use crate::bench::faults::{Harm, Injected};
-use crate::bench::measure::latency::{Measure, Percentiles};
+use crate::bench::measure::latency::Measure;
 use crate::bench::measure::median;
 use crate::bench::measure::monitor::Sample;
-use crate::bench::measure::visibility::{Spread, Visibility};
-use crate::cluster::Node;
 
 /// One second of the run. A latency is absent if no such request was due in it.
 #[derive(Debug, Serialize)]
@@ -30,26 +27,6 @@ pub struct Second {
     pub cores: Cores,
     pub replica_rss_mib: f64,
     pub compactor_rss_mib: f64,
-}
-
-/// A fault, and what came of it.
-#[derive(Debug, Serialize)]
-pub struct FaultReport {
-    pub fault: Harm,
-    pub target: String,
-    pub nodes: Vec<String>,
-    pub at_s: f64,
-    pub for_s: f64,
-    /// From the fault's end until its nodes were ready.
-    pub ready_after_s: Option<f64>,
-    /// From the fault's end until its replicas were within a second of the newest tide.
-    pub current_after_s: Option<f64>,
-    /// Of the writes due from a second before the fault until its end.
-    pub visible_ms: Percentiles,
-    /// On the healthy replicas of all regions, during the fault.
-    pub saved_ms: Percentiles,
-    pub warm_read_ms: Percentiles,
-    pub trouble: Option<String>,
 }
 
 pub fn seconds_of(run: &Run) -> Vec<Second> {
@@ -79,31 +56,4 @@ pub fn seconds_of(run: &Run) -> Vec<Second> {
     };
     let under_load = |pair: &&[Sample; 2]| pair[0].at < run.measured.end;
     run.samples.array_windows().filter(under_load).map(second).collect()
-}
-
-pub fn faults(run: &Run, visibility: &Visibility, spreads: &[Spread]) -> Vec<FaultReport> {
-    let report = |Injected { fault, nodes, ready_after, trouble }: &Injected| {
-        let catch_ups = nodes.iter().filter_map(|node| match node {
-            Node::Replica(replica) => Some(visibility.current_after(*replica, fault.during.end)),
-            _ => None,
-        });
-        let catch_ups: Option<Vec<_>> = catch_ups.collect();
-        let affected = fault.during.start.saturating_sub(SECOND)..fault.during.end;
-        let affected = spreads.iter().filter(|spread| affected.contains(&spread.write.start));
-        let its_seconds = fault.during.start / SECOND..fault.during.end.div_ceil(SECOND);
-        FaultReport {
-            fault: fault.kind,
-            target: fault.target.to_string(),
-            nodes: nodes.iter().map(Node::to_string).collect(),
-            at_s: seconds(fault.during.start),
-            for_s: seconds(fault.during.end - fault.during.start),
-            ready_after_s: ready_after.map(seconds),
-            current_after_s: catch_ups.and_then(|all| all.into_iter().max()).map(seconds),
-            visible_ms: Percentiles::of(affected.map(|spread| spread.everywhere)),
-            saved_ms: run.tally.latencies.during(Measure::Saved, its_seconds.clone()),
-            warm_read_ms: run.tally.latencies.during(Measure::WarmRead, its_seconds),
-            trouble: trouble.clone(),
-        }
-    };
-    run.faults.iter().map(report).collect()
 }

@@ -2,9 +2,10 @@
 //!
 //! [`shipments`] is the data: each preloaded row is a pure function of the seed and its index, so
 //! 400 million of them need no file and the checker can compute any one again. [`standard`] is the
-//! load on top of it, in the shape that [`traffic`] gives. [`trace`] streams somebody else's load
-//! from a file instead.
+//! load on top of it, in the shape that [`traffic`] gives, and [`extra`] adds to it for a while.
+//! [`trace`] streams somebody else's load from a file instead.
 
+pub mod extra;
 pub mod shipments;
 pub mod standard;
 pub mod trace;
@@ -47,6 +48,8 @@ pub enum Kind {
     HotCounter,
     BigSet,
     Scan,
+    /// A request of an [`extra`] load.
+    Extra,
 }
 
 /// About how much traffic there will be. It decides how much of it is sampled.

@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{Action, Forecast, Kind, Request};
 use crate::bench::check::row::{Name, RowId};
 use crate::bench::clock::{Clock, MILLISECOND, Micros, SECOND};
-use crate::bench::faults::Fault;
+use crate::bench::faults::{Fault, Harm};
 
 /// How far the reader runs ahead of the clock. It bounds the memory that a trace takes.
 const READ_AHEAD: Micros = SECOND;
@@ -136,8 +136,10 @@ fn parse(line: &str) -> Result<Event> {
     let line: Line = serde_json::from_str(line)?;
     let due = (line.at_ms * MILLISECOND as f64) as Micros;
     if let Some(kind) = line.fault {
+        let kind: Harm = kind.parse()?;
+        ensure!(!kind.is_load(), "a trace lists its requests one by one");
         return Ok(Event::Fault(Fault {
-            kind: kind.parse()?,
+            kind,
             target: line.target.context("a fault needs a target")?.parse()?,
             during: due..due + line.for_ms.context("a fault needs for_ms")? * MILLISECOND,
         }));

@@ -1,0 +1,213 @@
+//! Injects faults when they are due, undoes them, and notes what that took.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::Serialize;
+use tokio::sync::mpsc::UnboundedReceiver;
+
+use super::{CpuLimit, Fault, Harm, Target};
+use crate::bench::clock::{Micros, SECOND, seconds};
+use crate::bench::load::Load;
+use crate::bench::measure::rounded;
+use crate::cluster::{ClientStats, Cluster, Node, StoreStats};
+
+/// How long before a CPU limit the nodes' demand is measured.
+const DEMAND_PERIOD: Micros = 5 * SECOND;
+
+/// A replica's start is taken to last this long beyond its being ready.
+const START_MARGIN: Duration = Duration::from_secs(1);
+
+/// A fault that has come and gone.
+#[derive(Debug)]
+pub struct Injected {
+    pub fault: Fault,
+    pub nodes: Vec<Node>,
+    /// From the end of the fault until all of its nodes were ready.
+    pub ready_after: Option<Micros>,
+    pub cpu: Option<CpuUse>,
+    pub start: Option<StartCost>,
+    /// Why it could not be injected or undone in full, as when two faults overlap.
+    pub trouble: Option<String>,
+}
+
+/// The cores of nodes whose CPU was limited.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct CpuUse {
+    pub cores_used_before: f64,
+    pub cores_allowed: usize,
+    /// Other processes may run on the same cores, so this can be well below what was allowed.
+    pub cores_used: f64,
+}
+
+/// What a replica asked of the store while it started.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct StartCost {
+    pub gets: u64,
+    pub tides: u64,
+    /// It leaves out the GETs for tides that did not exist yet.
+    pub gets_per_tide: f64,
+    pub connections: u64,
+}
+
+/// Injects each fault when it is due, and returns when the last has been undone.
+pub async fn run(
+    load: &Load,
+    cluster: Option<&Cluster>,
+    mut faults: UnboundedReceiver<Fault>,
+) -> Result<Vec<Injected>> {
+    let faults = stream::poll_fn(|context| faults.poll_recv(context));
+    let injections = faults.map(|fault| inject(load, cluster, fault)).buffer_unordered(usize::MAX);
+    let mut injected: Vec<Injected> = injections.try_collect().await?;
+    injected.sort_by_key(|it| it.fault.during.start);
+    Ok(injected)
+}
+
+async fn inject(load: &Load, cluster: Option<&Cluster>, fault: Fault) -> Result<Injected> {
+    let Fault { kind, target, during } = fault.clone();
+    ensure!(
+        cluster.is_some() || kind == Harm::Declare || kind.is_load(),
+        "faults on other machines can only be declared"
+    );
+    ensure!((kind, &target) != (Harm::Wipe, &Target::Bucket), "nothing survives that");
+    let lead = if let Harm::Cpu(_) = kind { DEMAND_PERIOD } else { 0 };
+    load.clock.sleep_until(during.start.saturating_sub(lead)).await;
+    let nodes = nodes_of(&target, load, cluster).await?;
+    for (index, replica) in load.fleet.replicas.iter().enumerate() {
+        let is_hit = nodes.contains(&Node::Replica(index)) || nodes.contains(&Node::Store);
+        if is_hit && kind.makes_unhealthy() {
+            replica.falls_ill(&during);
+        }
+    }
+    eprintln!("{:>5} s fault: {kind} {target}", during.start / SECOND);
+
+    let mut injected =
+        Injected { fault, nodes, ready_after: None, cpu: None, start: None, trouble: None };
+    let outcome = match (cluster, kind) {
+        (Some(cluster), Harm::Cpu(limit)) => injected.limit_cpu(load, cluster, limit).await,
+        (Some(cluster), _) if !kind.is_load() => injected.break_and_mend(load, cluster).await,
+        _ => {
+            load.clock.sleep_until(during.end).await;
+            Ok(())
+        }
+    };
+    if let Err(error) = outcome {
+        eprintln!("the fault on {target} did not go as planned: {error:#}");
+        injected.trouble = Some(format!("{error:#}"));
+    }
+    Ok(injected)
+}
+
+async fn nodes_of(target: &Target, load: &Load, cluster: Option<&Cluster>) -> Result<Vec<Node>> {
+    let compactors = load.fleet.compactor_urls.len();
+    let replicas = target.replicas(&load.fleet.regions())?.into_iter().map(Node::Replica);
+    Ok(match target {
+        Target::Bucket => vec![Node::Store],
+        Target::Replicas(_) | Target::AllReplicas => replicas.collect(),
+        Target::Compactor(index) if *index < compactors => vec![Node::Compactor(*index)],
+        Target::ActiveCompactor
+            if let Some(cluster) = cluster
+                && compactors > 0 =>
+        {
+            let mut active = cluster.compactor_that_is("gathering").await;
+            if active.is_none() {
+                active = cluster.compactor_that_is("compacting").await;
+            }
+            vec![active.unwrap_or(Node::Compactor(0))]
+        }
+        Target::Region(region) => {
+            let compactors = (0..compactors).map(Node::Compactor);
+            replicas.chain(compactors.filter(|it| it.region() == *region)).collect()
+        }
+        _ => bail!("this cluster has no {target}"),
+    })
+}
+
+impl Injected {
+    async fn break_and_mend(&mut self, load: &Load, cluster: &Cluster) -> Result<()> {
+        let Fault { kind, during, .. } = &self.fault;
+        let harm = async |&node: &Node| match kind {
+            Harm::Kill => cluster.kill(node).await,
+            Harm::Wipe => cluster.wipe(node).await,
+            Harm::Pause => cluster.pause(node),
+            Harm::Cut => cluster.cut(node).await,
+            _ => Ok(()),
+        };
+        try_join_all(self.nodes.iter().map(harm)).await?;
+        load.clock.sleep_until(during.end).await;
+
+        let restarts_replicas = matches!(kind, Harm::Kill | Harm::Wipe)
+            && self.nodes.iter().any(|node| matches!(node, Node::Replica(_)));
+        // Another fault may have stopped the store. The start's cost is then unknown.
+        let stats = async || cluster.store().ok().filter(|_| restarts_replicas)?.stats().await.ok();
+        let before = stats().await;
+        let mend = async |&node: &Node| {
+            match kind {
+                Harm::Kill | Harm::Wipe => cluster.restart(node).await?,
+                Harm::Pause => cluster.resume(node)?,
+                Harm::Cut => cluster.heal(node).await?,
+                _ => {}
+            }
+            cluster.wait_ready(node).await
+        };
+        try_join_all(self.nodes.iter().map(mend)).await?;
+        self.ready_after = Some(load.clock.now().saturating_sub(during.end));
+
+        if let Some(before) = before {
+            tokio::time::sleep(START_MARGIN).await;
+            self.start =
+                stats().await.map(|after| StartCost::highest(&self.nodes, &before, &after));
+        }
+        Ok(())
+    }
+
+    async fn limit_cpu(&mut self, load: &Load, cluster: &Cluster, limit: CpuLimit) -> Result<()> {
+        let cpu_seconds =
+            || self.nodes.iter().map(|&it| cluster.usage(it).cpu_seconds).sum::<f64>();
+        let cores_used_until = async |end: Micros| {
+            let (start, used) = (load.clock.now(), cpu_seconds());
+            load.clock.sleep_until(end).await;
+            rounded((cpu_seconds() - used) / seconds(load.clock.now() - start).max(1e-3))
+        };
+        let cores_used_before = cores_used_until(self.fault.during.start).await;
+        let cores_allowed = match limit {
+            CpuLimit::Cores(cores) => cores as usize,
+            CpuLimit::Percent(share) => {
+                (cores_used_before * f64::from(share) / 100.0).round() as usize
+            }
+        };
+        let cores_allowed = cores_allowed.max(1);
+        cluster.limit_cores(&self.nodes, Some(cores_allowed))?;
+        let cores_used = cores_used_until(self.fault.during.end).await;
+        cluster.limit_cores(&self.nodes, None)?;
+        self.cpu = Some(CpuUse { cores_used_before, cores_allowed, cores_used });
+        Ok(())
+    }
+}
+
+impl StartCost {
+    /// The highest of each figure among the replicas.
+    fn highest(nodes: &[Node], before: &StoreStats, after: &StoreStats) -> StartCost {
+        let mut highest = StartCost::default();
+        for node in nodes.iter().filter(|node| matches!(node, Node::Replica(_))) {
+            let added = |count: fn(&ClientStats) -> u64| {
+                let total =
+                    |stats: &StoreStats| stats.clients.get(&node.to_string()).map_or(0, count);
+                total(after).saturating_sub(total(before))
+            };
+            let tides = added(|it| it.gets_in("tides").hits - it.gets_in("tides").repeats);
+            let tide_gets =
+                added(|it| it.gets_in("tides").requests - it.gets_in("tides").not_found);
+            let gets_per_tide = rounded(tide_gets as f64 / tides.max(1) as f64);
+            highest = StartCost {
+                gets: highest.gets.max(added(|it| it.requests.get)),
+                tides: highest.tides.max(tides),
+                gets_per_tide: highest.gets_per_tide.max(gets_per_tide),
+                connections: highest.connections.max(added(|it| it.connections)),
+            };
+        }
+        highest
+    }
+}
