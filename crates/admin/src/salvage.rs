@@ -1,14 +1,14 @@
 //! What is left of a damaged snapshot file.
 //!
 //! Each block has a checksum of its own, so while the index can be read, damage costs only the keys
-//! of the blocks that it hit.
+//! of the blocks that it hit. A damaged part of a large row costs that row.
 
 use std::fmt;
 use std::ops::Range;
-use std::sync::Arc;
 
 use tidemark_bucket::format::File;
-use tidemark_bucket::table::{Block, KeyRange};
+use tidemark_bucket::table::KeyRange;
+use tidemark_crdt::{ElementRange, Row};
 
 /// Keys whose rows cannot be known, because a part of their history is damaged.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,8 +28,16 @@ impl fmt::Display for LostRange {
     }
 }
 
-/// Passes the good blocks in the damaged `bytes` of `file` to `keep`. Returns the other keys.
-pub(crate) fn salvage(file: &File, bytes: &[u8], mut keep: impl FnMut(&Block)) -> Vec<KeyRange> {
+/// Passes the good rows in the damaged `bytes` of `file` to `keep`, each with its stored value.
+/// Returns the other keys.
+pub(crate) fn salvage(
+    file: &File,
+    bytes: &[u8],
+    mut keep: impl FnMut(&[u8], &[u8], Row),
+) -> Vec<KeyRange> {
+    if file.meta.continuation.is_some() {
+        return vec![KeyRange::of_key(&file.meta.first)];
+    }
     let table = file.table();
     let part = |at: Range<u64>| bytes.get(at.start as usize..at.end as usize);
     let end = [&file.meta.last[..], &[0]].concat();
@@ -37,17 +45,23 @@ pub(crate) fn salvage(file: &File, bytes: &[u8], mut keep: impl FnMut(&Block)) -
         return vec![KeyRange { from: file.meta.first.clone(), until: Some(end) }];
     };
     let mut lost: Vec<KeyRange> = Vec::new();
+    let mut lose = |keys: KeyRange| match lost.last_mut() {
+        Some(last) if last.until.as_ref() == Some(&keys.from) => last.until = keys.until,
+        _ => lost.push(keys),
+    };
     for block in 0..index.blocks() {
         let (from, next) = (index.divider(block), block + 1);
         let stored = part(table.blocks_range(&index, block..next)).unwrap_or_default();
-        if let Ok(good) = table.decode_blocks(&index, block..next, stored) {
-            good.iter().map(Arc::as_ref).for_each(&mut keep);
+        let Ok(good) = table.decode_blocks(&index, block..next, stored) else {
+            let until = if next < index.blocks() { index.divider(next) } else { end.clone() };
+            lose(KeyRange { from, until: Some(until) });
             continue;
-        }
-        let until = Some(if next < index.blocks() { index.divider(next) } else { end.clone() });
-        match lost.last_mut() {
-            Some(last) if last.until.as_ref() == Some(&from) => last.until = until,
-            _ => lost.push(KeyRange { from, until }),
+        };
+        for (key, value) in good[0].entries() {
+            match table.row_in(bytes, value, &ElementRange::ALL) {
+                Ok(row) => keep(key, value, row),
+                Err(_) => lose(KeyRange::of_key(key)),
+            }
         }
     }
     lost

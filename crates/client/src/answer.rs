@@ -81,7 +81,21 @@ impl<T> Answer<T> {
 pub struct Page {
     /// Rows, in key order.
     pub rows: Vec<Row>,
+    /// The keys of the page's other rows, which have more than 64 MiB. Read those with
+    /// [`Client::fields`](crate::Client::fields).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub too_large: Vec<String>,
     /// The [`Scan::after`](crate::Scan::after) of the next page, if there may be one.
+    pub next: Option<String>,
+}
+
+/// One page of a row.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fields {
+    /// A row with only this page's registers, counters and set members, unless there are none. A
+    /// set may go on in the next page.
+    pub row: Option<Row>,
+    /// The `after` of the next page, if there is one.
     pub next: Option<String>,
 }
 

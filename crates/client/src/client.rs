@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::fleet::{Attempt, Failure, Fleet, Kind, check_token};
 use crate::{
-    Answer, Digest, Error, Op, Options, Page, Row, RowId, Saved, Version, Watch, WriteError,
+    Answer, Digest, Error, Fields, Op, Options, Page, Row, RowId, Saved, Version, Watch, WriteError,
 };
 
 /// One session with a database, on whichever of its replicas answers.
@@ -114,6 +114,21 @@ impl Client {
         Ok(answer.map(|found| found.rows))
     }
 
+    /// One page of a row of any size, at one version: up to `limit` registers, counters and set
+    /// members, in that order. `after` is the [`Fields::next`] of the page before.
+    pub async fn fields(
+        &mut self,
+        row: &RowId,
+        after: Option<&str>,
+        limit: usize,
+        pull: Pull,
+    ) -> Result<Answer<Fields>, Error> {
+        let query =
+            (("key", &row.key), ("after", after.unwrap_or("")), ("limit", limit), ("pull", pull));
+        self.ask(Method::GET, &table_path(&row.table, "fields")?, |request| request.query(&query))
+            .await
+    }
+
     /// One page of a table's rows, at one version.
     pub async fn page(&mut self, table: &str, scan: &Scan) -> Result<Answer<Page>, Error> {
         self.ask(Method::GET, &table_path(table, "rows")?, |request| request.query(scan)).await
@@ -121,6 +136,8 @@ impl Client {
 
     /// Every row that `scan` selects, in key order, fetched a page at a time. A later page is never
     /// older than an earlier one, but it may be newer.
+    ///
+    /// A row of more than 64 MiB comes as [`Error::RowTooLarge`], after which the stream goes on.
     pub fn scan(
         &mut self,
         table: &str,
@@ -128,11 +145,12 @@ impl Client {
     ) -> impl Stream<Item = Result<Row, Error>> + Send + Unpin {
         let pages = stream::try_unfold((self, Some(scan)), move |(client, scan)| async move {
             let Some(scan) = scan else { return Ok(None) };
-            let Page { rows, next } = client.page(table, &scan).await?.value;
+            let Page { rows, too_large, next } = client.page(table, &scan).await?.value;
+            let rows = in_key_order(rows, too_large);
             // The session now carries whatever a strong first page saw to all the others.
             let pull = if scan.pull == Pull::Strong { Pull::Recent } else { scan.pull };
             let rest = next.map(|after| Scan { after: Some(after), pull, ..scan });
-            Ok::<_, Error>(Some((stream::iter(rows.into_iter().map(Ok)), (client, rest))))
+            Ok::<_, Error>(Some((stream::iter(rows), (client, rest))))
         });
         Box::pin(pages.try_flatten())
     }
@@ -228,6 +246,17 @@ impl Client {
         };
         self.fleet.persist(kind, attempt).await
     }
+}
+
+/// Puts an error for each of the keys `too_large` in its place among `rows`.
+fn in_key_order(rows: Vec<Row>, too_large: Vec<String>) -> Vec<Result<Row, Error>> {
+    let (mut rows, mut all) = (rows.into_iter().peekable(), Vec::new());
+    for key in too_large {
+        all.extend(std::iter::from_fn(|| rows.next_if(|row| row.key < key)).map(Ok));
+        all.push(Err(Error::RowTooLarge { key }));
+    }
+    all.extend(rows.map(Ok));
+    all
 }
 
 /// Encodes a body once, for any number of attempts.

@@ -45,6 +45,13 @@ pub enum Error {
         /// What happened instead.
         why: String,
     },
+    /// A scan met a row of more than 64 MiB. The scan can go on, and the row can be read with
+    /// [`Client::fields`](crate::Client::fields).
+    #[error("the row {key:?} is too large to be read whole; read it in pages")]
+    RowTooLarge {
+        /// Its key.
+        key: String,
+    },
     /// An option or an argument is wrong. Nothing was sent.
     #[error("{0}")]
     Usage(String),
@@ -57,7 +64,7 @@ pub enum Error {
 pub enum Code {
     /// The request or its session token is malformed.
     Invalid,
-    /// The request is over a limit.
+    /// The request, or a row that it reads, is over a limit.
     TooLarge,
     /// The bearer token is missing or unknown.
     Unauthenticated,
@@ -101,7 +108,7 @@ impl Error {
                 !matches!(code, Invalid | TooLarge | Unauthenticated | Forbidden | NoSuchRow)
             }
             Self::Unreachable { .. } | Self::Unanswered { .. } => true,
-            Self::Usage(_) => false,
+            Self::RowTooLarge { .. } | Self::Usage(_) => false,
         }
     }
 }

@@ -36,9 +36,9 @@ mod watch;
 
 pub use tidemark_crdt::Json;
 
-pub use self::answer::{Answer, Digest, Page, Row, Saved, Version};
+pub use self::answer::{Answer, Digest, Fields, Page, Row, Saved, Version};
 pub use self::client::{Client, Pull, Scan};
 pub use self::error::{Code, Error, WriteError};
 pub use self::op::{Op, RowId};
 pub use self::options::Options;
-pub use self::watch::{Change, Event, Watch};
+pub use self::watch::{Change, Event, TooLarge, Watch};

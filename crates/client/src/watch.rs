@@ -25,6 +25,9 @@ const RECONNECT_GAP: Duration = Duration::from_millis(250);
 pub enum Event {
     /// A row was written to. Quick changes may come as one, and one may come twice.
     Change(Change),
+    /// A row of more than 64 MiB was written to. Read it with
+    /// [`Client::fields`](crate::Client::fields).
+    TooLarge(TooLarge),
     /// Changes were missed. Read the rows again with [`Pull::Strong`](crate::Pull::Strong); the
     /// watch goes on from here.
     Reset,
@@ -40,6 +43,17 @@ pub struct Change {
     /// What it is now, or `None` if it is gone.
     pub row: Option<Row>,
     /// The version at which it is that.
+    pub version: Version,
+}
+
+/// Names a row that has changed, and is too large to be sent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TooLarge {
+    /// Its table.
+    pub table: String,
+    /// Its key.
+    pub key: String,
+    /// The version at which it is too large.
     pub version: Version,
 }
 
@@ -131,6 +145,9 @@ impl Watch {
             // A change that cannot be read is a change missed.
             "change" => {
                 Some(serde_json::from_str(&message.data).map_or(Event::Reset, Event::Change))
+            }
+            "too_large" => {
+                Some(serde_json::from_str(&message.data).map_or(Event::Reset, Event::TooLarge))
             }
             "reset" => Some(Event::Reset),
             _ => None,

@@ -75,6 +75,11 @@ impl<F: Field> Fields<F> {
         self.0.iter().filter_map(move |(name, field)| Some((name.clone(), show(field)?)))
     }
 
+    /// The fields in order of name.
+    pub fn into_sorted(self) -> impl Iterator<Item = (Text, F)> {
+        self.0.into_vec().into_iter()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

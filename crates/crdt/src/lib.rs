@@ -28,6 +28,7 @@ mod adds;
 mod causality;
 mod clock;
 mod counter;
+mod element;
 mod fields;
 mod json;
 mod key;
@@ -41,6 +42,7 @@ mod version;
 
 pub use causality::{Span, Tombstone};
 pub use clock::HybridClock;
+pub use element::{Element, ElementKey, ElementRange, FieldKind};
 pub use json::Json;
 pub use key::{RowKey, Text, check_name};
 pub use op::{Batch, Change, JsonOp, Op, OpKind, Write};
@@ -71,6 +73,10 @@ pub mod limits {
     pub const WRITE: usize = 4 << 20;
     /// Rows in one batch read, or in one page of a scan.
     pub const ROWS: usize = 1000;
+    /// Bytes in a row that one read returns whole, as JSON. A larger row is read in pages.
+    pub const ROW: usize = 64 << 20;
+    /// Registers, counters and set members in one page of a row.
+    pub const ELEMENTS: usize = 10_000;
     /// Bytes of rows after which a batch read, or a page, takes no further row.
     pub const ANSWER: usize = 128 << 20;
 }

@@ -18,10 +18,10 @@ pub struct Undecodable;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Row {
     /// First, so that [`Row::decode_tombstone`] can stop after it.
-    tombstone: Option<Tombstone>,
-    registers: Fields<Register>,
-    counters: Fields<Counter>,
-    sets: Fields<Set>,
+    pub(crate) tombstone: Option<Tombstone>,
+    pub(crate) registers: Fields<Register>,
+    pub(crate) counters: Fields<Counter>,
+    pub(crate) sets: Fields<Set>,
 }
 
 impl Row {

@@ -17,7 +17,46 @@ pub(crate) struct Set {
     removes: SortedList<((Text, Option<Guard>), ())>,
 }
 
+/// All that a set knows about one member.
+#[derive(Clone, Debug, Serialize)]
+pub(crate) struct Member {
+    adds: Adds,
+    removes: Vec<Option<Guard>>,
+}
+
+impl Member {
+    pub fn exists(&self) -> bool {
+        !self.adds.is_empty()
+    }
+
+    pub fn has_removes(&self) -> bool {
+        !self.removes.is_empty()
+    }
+}
+
 impl Set {
+    /// Each member that was added or removed, in order.
+    pub fn into_members(self) -> impl Iterator<Item = (Text, Member)> {
+        let mut members = self.members.into_vec().into_iter().peekable();
+        let mut removes = self.removes.into_vec().into_iter().map(|(key, ())| key).peekable();
+        std::iter::from_fn(move || {
+            let removed = removes.peek().map(|(name, _)| name);
+            let added = members.next_if(|(name, _)| removed.is_none_or(|removed| name <= removed));
+            let (name, adds) = added.or_else(|| Some((removed?.clone(), Adds::default())))?;
+            let guards = std::iter::from_fn(|| removes.next_if(|(other, _)| *other == name));
+            let removes = guards.map(|(_, guard)| guard).collect();
+            Some((name, Member { adds, removes }))
+        })
+    }
+
+    /// Adds a member that the set knows nothing about yet.
+    pub fn insert_member(&mut self, name: Text, member: Member) {
+        member.removes.iter().for_each(|&guard| self.removes.insert(((name.clone(), guard), ())));
+        if member.exists() {
+            self.members.insert((name, member.adds));
+        }
+    }
+
     pub fn bare(mut members: Vec<Text>) -> Self {
         members.sort_unstable();
         members.dedup();

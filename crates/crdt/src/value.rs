@@ -7,6 +7,13 @@ use serde::{Deserialize, Serialize};
 use crate::key::check_length;
 use crate::{Invalid, Json, RowKey, Text, check_name};
 
+/// The quotes, colon and comma around a field in JSON.
+pub(crate) const FIELD_OVERHEAD: usize = 4;
+/// The quotes and comma around a set member.
+pub(crate) const MEMBER_OVERHEAD: usize = 3;
+/// What the digits of any counter are taken to be.
+pub(crate) const COUNTER_SIZE: usize = 1;
+
 /// A row with no metadata: what a read returns, and a line of an export or an import.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -27,6 +34,12 @@ pub struct RowValue {
 }
 
 impl RowValue {
+    /// The row `key` with no field yet.
+    pub fn empty(key: &RowKey) -> Self {
+        let (registers, counters, sets) = Default::default();
+        Self { table: key.table().into(), key: key.key().into(), registers, counters, sets }
+    }
+
     /// Checks a row that came from outside against every limit, and names it.
     pub fn check(&self) -> Result<RowKey, Invalid> {
         let mut names = self.registers.keys().chain(self.counters.keys()).chain(self.sets.keys());
@@ -34,6 +47,29 @@ impl RowValue {
         self.registers.values().try_for_each(Json::check)?;
         self.sets.values().flatten().try_for_each(|member| check_length("member", member))?;
         RowKey::new(&self.table, &self.key)
+    }
+
+    /// The bytes of its fields as JSON, without escapes and with one digit for each counter. This
+    /// is what [`crate::limits::ROW`] limits.
+    pub fn json_size(&self) -> usize {
+        let names = self.registers.keys().chain(self.counters.keys()).chain(self.sets.keys());
+        let names = names.map(|name| name.len() + FIELD_OVERHEAD);
+        let values = self.registers.values().map(|value| value.as_str().len());
+        let members = self.sets.values().flatten().map(|member| member.len() + MEMBER_OVERHEAD);
+        names.chain(values).chain(members).sum::<usize>() + self.counters.len() * COUNTER_SIZE
+    }
+
+    /// Adds `next`, the elements of the same row that follow these. Returns by how much that has
+    /// raised [`Self::json_size`].
+    pub fn append(&mut self, next: Self) -> usize {
+        let continued = next.sets.keys().next().filter(|name| self.sets.contains_key(*name));
+        let added = next.json_size() - continued.map_or(0, |name| name.len() + FIELD_OVERHEAD);
+        self.registers.extend(next.registers);
+        self.counters.extend(next.counters);
+        for (name, members) in next.sets {
+            self.sets.entry(name).or_default().extend(members);
+        }
+        added
     }
 
     /// Roughly the memory that its fields take.

@@ -32,7 +32,7 @@ impl FromStr for Hold {
     }
 }
 
-/// A replica's settings. None of them affects what a read returns.
+/// A replica's settings. Only `max_row_size` affects what a read returns.
 #[derive(Clone, Debug)]
 pub struct Config {
     /// Its name, for people.
@@ -45,6 +45,8 @@ pub struct Config {
     pub memory: u64,
     /// Bytes of memory for answers in progress, in addition to the caches.
     pub answer_memory: u64,
+    /// The [size](tidemark_crdt::RowValue::json_size) beyond which a row must be read in pages.
+    pub max_row_size: usize,
     /// Bytes of disk that it may use. [`Hold::All`] keeps every row even if that takes more.
     pub disk: u64,
     /// The least time between two pushes, if not the default. Shorter is quicker and dearer.
@@ -63,6 +65,7 @@ impl Default for Config {
             hold: Hold::Auto,
             memory: 256 << 20,
             answer_memory: 64 << 20,
+            max_row_size: tidemark_crdt::limits::ROW,
             disk: 20 << 30,
             push_gap: None,
             tide_gap: None,

@@ -12,6 +12,9 @@ pub enum Error {
     /// The rows asked for are too much for one answer.
     #[error("these rows come to more than {} MiB; read fewer at once", limits::ANSWER >> 20)]
     TooLarge,
+    /// The row is too large to be read whole.
+    #[error("the row {0:?} is too large to be read whole; read it in pages")]
+    RowTooLarge(RowKey),
     /// `if_exists` named a row that is not there.
     #[error("the row {0:?} does not exist; leave out `if_exists` to create it")]
     NoSuchRow(RowKey),

@@ -51,7 +51,7 @@ pub use self::call::{Answer, Call, Pull, Version};
 pub use self::config::{Config, Hold};
 pub use self::error::{Error, Outcome, WriteError};
 pub use self::memory::{AnswerBudget, Reservation};
-pub use self::read::{Digest, Page, Scan};
+pub use self::read::{Digest, Page, RowPage, Scan};
 pub use self::session::Session;
 use self::state::Shared;
 pub use self::status::{LogStatus, SnapshotStatus, Status};

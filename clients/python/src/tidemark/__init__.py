@@ -16,8 +16,23 @@ only carry out what those ask for.
 """
 
 from ._async import AsyncClient, AsyncWatch
-from ._errors import NoSuchRow, ReadFailed, TidemarkError, WriteRefused, WriteUnknown
-from ._model import Answer, Change, Digest, Event, Op, Page, Pull, Reset, Row, RowId, Saved, Version
+from ._errors import NoSuchRow, ReadFailed, RowTooLarge, TidemarkError, WriteRefused, WriteUnknown
+from ._model import (
+    Answer,
+    Change,
+    Digest,
+    Event,
+    Fields,
+    Op,
+    Page,
+    Pull,
+    Reset,
+    Row,
+    RowId,
+    Saved,
+    TooLarge,
+    Version,
+)
 from ._sync import Client, Watch
 
 __all__ = [
@@ -28,6 +43,7 @@ __all__ = [
     "Client",
     "Digest",
     "Event",
+    "Fields",
     "NoSuchRow",
     "Op",
     "Page",
@@ -36,8 +52,10 @@ __all__ = [
     "Reset",
     "Row",
     "RowId",
+    "RowTooLarge",
     "Saved",
     "TidemarkError",
+    "TooLarge",
     "Version",
     "Watch",
     "WriteRefused",

@@ -2,7 +2,7 @@
 
 import asyncio
 import copy
-from collections.abc import AsyncIterator, Iterable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from contextlib import asynccontextmanager
 from typing import Any, Self, TypeVar
 
@@ -11,7 +11,7 @@ import httpx
 from . import _calls
 from ._calls import Call
 from ._fleet import Fleet, Plan, Reply, Session, Trust, connection_settings
-from ._model import Answer, Digest, Event, Op, Page, Pull, Row, RowId, Saved
+from ._model import Answer, Digest, Event, Fields, Op, Page, Pull, Row, RowId, Saved
 from ._watch import Follower
 
 T = TypeVar("T")
@@ -67,6 +67,12 @@ class AsyncClient:
         """Up to 1,000 rows at one version, in the order asked for."""
         return await self._call(_calls.read(rows, pull))
 
+    async def fields(
+        self, row: RowId, *, after: str | None = None, limit: int = 1000, pull: Pull = "recent"
+    ) -> Answer[Fields]:
+        """One page of a row of any size: up to `limit` registers, counters and set members."""
+        return await self._call(_calls.fields(row, after, limit, pull))
+
     async def page(
         self,
         table: str,
@@ -87,12 +93,13 @@ class AsyncClient:
         after: str | None = None,
         page_size: int = 500,
         pull: Pull = "recent",
+        on_too_large: Callable[[RowId], object] | None = None,
     ) -> AsyncIterator[Row]:
         """Every row whose key starts with `prefix`. A later page may be newer, but never older."""
         call: Call[Answer[Page]] | None = _calls.page(table, prefix, after, page_size, pull)
         while call is not None:
             page = (await self._call(call)).value
-            for row in page.rows:
+            for row in _calls.rows_of(page, on_too_large):
                 yield row
             call = _calls.next_page(call, page)
 

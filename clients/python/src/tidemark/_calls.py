@@ -2,14 +2,28 @@
 
 import json
 import re
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import Any, Generic, TypeVar
 
 import httpx
 
 from . import _json
-from ._model import Answer, Change, Digest, Op, Page, Pull, Row, RowId, Saved, Version
+from ._errors import RowTooLarge
+from ._model import (
+    Answer,
+    Change,
+    Digest,
+    Fields,
+    Op,
+    Page,
+    Pull,
+    Row,
+    RowId,
+    Saved,
+    TooLarge,
+    Version,
+)
 
 T = TypeVar("T")
 
@@ -50,12 +64,36 @@ def read(rows: Iterable[RowId], pull: Pull) -> Call[Answer[list[Row | None]]]:
     return _fetch(rows, pull, lambda body: [_row_or_none(row) for row in body["rows"]])
 
 
+def fields(row: RowId, after: str | None, limit: int, pull: Pull) -> Call[Answer[Fields]]:
+    decode = _answer(lambda body: Fields(_row_or_none(body["row"]), body["next"]))
+    params: dict[str, str | int] = {"key": row.key, "limit": limit, "pull": pull}
+    if after is not None:
+        params["after"] = after
+    return Call(_table_path(row.table, "fields"), decode, params)
+
+
 def page(table: str, prefix: str, after: str | None, limit: int, pull: Pull) -> Call[Answer[Page]]:
     params: dict[str, str | int] = {"prefix": prefix, "limit": limit, "pull": pull}
     if after is not None:
         params["after"] = after
-    decode = _answer(lambda body: Page([_row(row) for row in body["rows"]], body["next"]))
-    return Call(_table_path(table, "rows"), decode, params)
+
+    def value(body: Any) -> Page:
+        too_large = [RowId(table, key) for key in body.get("too_large", [])]
+        return Page([_row(row) for row in body["rows"]], body["next"], too_large)
+
+    return Call(_table_path(table, "rows"), _answer(value), params)
+
+
+def rows_of(page: Page, on_too_large: Callable[[RowId], object] | None) -> Iterator[Row]:
+    """The rows of a page. Each that is too large is reported at its place in key order."""
+    rows: list[Row | RowId] = [*page.rows, *page.too_large]
+    for row in sorted(rows, key=lambda row: row.key):
+        if isinstance(row, Row):
+            yield row
+        elif on_too_large is None:
+            raise RowTooLarge(row)
+        else:
+            on_too_large(row)
 
 
 def next_page(call: Call[Answer[Page]], page: Page) -> Call[Answer[Page]] | None:
@@ -92,6 +130,12 @@ def change(data: bytes) -> Change:
     """Reads the data of a `change` event."""
     body = _json.decode(data)
     return Change(body["table"], body["key"], _row_or_none(body["row"]), _version(body["version"]))
+
+
+def too_large(data: bytes) -> TooLarge:
+    """Reads the data of a `too_large` event."""
+    body = _json.decode(data)
+    return TooLarge(body["table"], body["key"], _version(body["version"]))
 
 
 def _fetch(rows: Iterable[RowId], pull: Pull, value: Callable[[Any], T]) -> Call[Answer[T]]:

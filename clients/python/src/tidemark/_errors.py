@@ -1,5 +1,7 @@
 """Failures, sorted by what the caller does next."""
 
+from ._model import RowId
+
 
 class TidemarkError(Exception):
     """A call failed. After several attempts, this is why the last one did.
@@ -24,6 +26,18 @@ class ReadFailed(TidemarkError):
     """No replica answered a read or took a watch. Trying again is always safe."""
 
     _meaning = "the read failed"
+
+
+class RowTooLarge(TidemarkError):
+    """A scan met a row of more than 64 MiB. Read it with `fields`, and scan on after its key."""
+
+    def __init__(self, row: RowId) -> None:
+        super().__init__("too_large", f"the row {row.key!r} must be read in pages", "")
+        self.args = (row,)
+        self.row = row
+
+    def __str__(self) -> str:
+        return self.detail
 
 
 class WriteRefused(TidemarkError):

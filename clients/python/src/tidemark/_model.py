@@ -1,5 +1,6 @@
 """Rows, the operations that change them, and what reads return."""
 
+import dataclasses
 from dataclasses import dataclass
 from typing import Any, Generic, Literal, TypeAlias, TypeVar
 
@@ -111,6 +112,17 @@ class Page:
 
     rows: list[Row]
     next: str | None
+    too_large: list[RowId] = dataclasses.field(default_factory=list)
+    """The page's other rows, which have more than 64 MiB. Read those with `fields`."""
+
+
+@dataclass(frozen=True, slots=True)
+class Fields:
+    """One page of a row. `next` is the following page's `after`, if there is one."""
+
+    row: Row | None
+    """Has only this page's registers, counters and set members. A set may go on in the next."""
+    next: str | None
 
 
 @dataclass(frozen=True, slots=True)
@@ -139,4 +151,13 @@ class Reset:
     """Changes were missed. Read the rows again with `pull="strong"`; the watch goes on."""
 
 
-Event: TypeAlias = Change | Reset
+@dataclass(frozen=True, slots=True)
+class TooLarge:
+    """A row of more than 64 MiB has changed. Read it with `fields`."""
+
+    table: str
+    key: str
+    version: Version
+
+
+Event: TypeAlias = Change | TooLarge | Reset

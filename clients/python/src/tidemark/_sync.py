@@ -3,7 +3,7 @@
 import copy
 import threading
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any, Self, TypeVar
 
@@ -12,7 +12,7 @@ import httpx
 from . import _calls
 from ._calls import Call
 from ._fleet import Fleet, Plan, Reply, Session, Trust, connection_settings
-from ._model import Answer, Digest, Event, Op, Page, Pull, Row, RowId, Saved
+from ._model import Answer, Digest, Event, Fields, Op, Page, Pull, Row, RowId, Saved
 from ._watch import Follower
 
 T = TypeVar("T")
@@ -82,6 +82,12 @@ class Client:
         """Up to 1,000 rows at one version, in the order asked for."""
         return self._call(_calls.read(rows, pull))
 
+    def fields(
+        self, row: RowId, *, after: str | None = None, limit: int = 1000, pull: Pull = "recent"
+    ) -> Answer[Fields]:
+        """One page of a row of any size: up to `limit` registers, counters and set members."""
+        return self._call(_calls.fields(row, after, limit, pull))
+
     def page(
         self,
         table: str,
@@ -102,12 +108,16 @@ class Client:
         after: str | None = None,
         page_size: int = 500,
         pull: Pull = "recent",
+        on_too_large: Callable[[RowId], object] | None = None,
     ) -> Iterator[Row]:
-        """Every row whose key starts with `prefix`. A later page may be newer, but never older."""
+        """Every row whose key starts with `prefix`. A later page may be newer, but never older.
+
+        A row of more than 64 MiB is passed to `on_too_large`, or else raises `RowTooLarge`.
+        """
         call: Call[Answer[Page]] | None = _calls.page(table, prefix, after, page_size, pull)
         while call is not None:
             page = self._call(call).value
-            yield from page.rows
+            yield from _calls.rows_of(page, on_too_large)
             call = _calls.next_page(call, page)
 
     def digest(self, *, pull: Pull = "recent") -> Answer[Digest]:

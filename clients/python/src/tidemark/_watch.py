@@ -2,6 +2,7 @@
 
 import time
 from collections import deque
+from collections.abc import Callable
 
 import httpx
 
@@ -12,6 +13,11 @@ from ._model import Event, Reset
 
 # Keeps a replica that accepts a watch and drops it at once from being asked in a tight loop.
 RECONNECT_GAP = 0.25
+
+DECODERS: dict[bytes, Callable[[bytes], Event]] = {
+    b"change": _calls.change,
+    b"too_large": _calls.too_large,
+}
 
 
 class Follower:
@@ -82,9 +88,9 @@ class Follower:
     def _end_message(self) -> Event | None:
         fields, self._fields = self._fields, {}
         event: Event | None = None
-        if fields.get(b"event") == b"change":
+        if decode := DECODERS.get(fields.get(b"event", b"")):
             try:
-                event = _calls.change(fields[b"data"])
+                event = decode(fields[b"data"])
             except _calls.MALFORMED:
                 # A change that cannot be read is a change missed.
                 event = Reset()

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use tidemark_bucket::format::{File, Manifest};
-use tidemark_bucket::table::{KeyRange, TableOptions, TableWriter};
+use tidemark_bucket::table::{KeyRange, TableOptions, TableWriter, Value};
 use tidemark_bucket::{Bucket, Error as BucketError, Key, Nonce};
-use tidemark_crdt::{Row, TideNo, VersionVector};
+use tidemark_crdt::{TideNo, VersionVector};
 
 use super::Options;
 use super::fold::Folding;
@@ -118,15 +118,9 @@ async fn fetch(
 
 fn copy_good_blocks(file: &File, bytes: &[u8], scratch: Arc<Scratch>) -> Result<Fetched> {
     let mut writer = TableWriter::new(file.key(), TableOptions::BOTTOM);
-    let mut decoded = Ok(());
-    let lost = salvage(file, bytes, |block| {
-        for (key, row) in block.entries() {
-            match Row::decode(row) {
-                Ok(row) => writer.push(key, &row),
-                Err(why) => decoded = Err(why),
-            }
-        }
+    let lost = salvage(file, bytes, |key, value, row| {
+        // A row stays split however little of it is here, since later files may continue it.
+        if Value::is_split(value) { writer.push_split(key, row) } else { writer.push(key, &row) }
     });
-    decoded.map_err(|why| BucketError::corrupt(file.key(), why))?;
     Ok(Fetched { table: Held::finish(file.name, writer, scratch)?, lost })
 }

@@ -60,7 +60,11 @@ impl Folding {
         let mut merge = Merge::open(&self.env, tides, &KeyRange::ALL, ONE_BY_ONE).await?;
         let mut writer = self.writer();
         while let Some(versions) = merge.next().await? {
-            writer.push(versions.key(), &versions.join(self.after)?);
+            let mut joined = versions.join(self.after)?;
+            match joined.take_whole() {
+                Some(row) => writer.push(versions.key(), &row),
+                None => writer.push_joined(versions.key(), joined).await?,
+            }
         }
         self.keep(writer)
     }

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use tidemark_bucket::format::File;
-use tidemark_bucket::table::{Block, Index, KeyRange, Layer, Source, Stored, Table, TableWriter};
+use tidemark_bucket::table::{
+    Block, Index, KeyRange, Layer, Source, Stored, StoredPart, Table, TableWriter,
+};
 use tidemark_bucket::{Bucket, Error as BucketError, FileName};
 
 use crate::Result;
@@ -83,12 +85,28 @@ impl Source for Held {
             Place::Bucket(stored) => return stored.blocks(index, blocks).await,
             Place::Copy(scratch, at) => (scratch, at.start),
         };
-        // The bytes were good when they were copied, so the bucket must not get the blame.
-        let blame = |why: String| BucketError::Misconfigured(format!("in the local copy: {why}"));
         let Range { start, end } = self.table.blocks_range(index, blocks.clone());
-        let bytes = scratch.read(at + start..at + end).map_err(|why| blame(why.to_string()))?;
-        self.table.decode_blocks(index, blocks, &bytes).map_err(|why| blame(why.to_string()))
+        let bytes = scratch.read(at + start..at + end).map_err(local_failure)?;
+        self.table.decode_blocks(index, blocks, &bytes).map_err(local_failure)
     }
+
+    async fn parts(
+        &self,
+        range: Range<u64>,
+        readahead: u64,
+    ) -> Result<Vec<StoredPart>, BucketError> {
+        let (scratch, at) = match &self.place {
+            Place::Bucket(stored) => return stored.parts(range, readahead).await,
+            Place::Copy(scratch, at) => (scratch, at.start),
+        };
+        let bytes = scratch.read(at + range.start..at + range.end).map_err(local_failure)?;
+        self.table.check_parts(range, &bytes).map_err(local_failure)
+    }
+}
+
+/// The bytes were good when they were copied, so the bucket must not get the blame.
+fn local_failure(why: impl std::fmt::Display) -> BucketError {
+    BucketError::Misconfigured(format!("in the local copy: {why}"))
 }
 
 impl Drop for Held {

@@ -8,10 +8,12 @@
 //!   and `fold` makes a few of them out of many tides. `ungathered` adds the saved writes that
 //!   are in no tide yet.
 //! - `print` merges the copies by key range on every core, and writes the ranges out in order.
+//!   `line` prints a large row without holding it whole.
 
 mod capture;
 mod fold;
 mod held;
+mod line;
 mod print;
 mod ungathered;
 

@@ -1,21 +1,25 @@
 //! From a captured version to lines of JSON.
 
+use std::collections::VecDeque;
 use std::io::{self, Write};
 
-use futures::StreamExt;
 use tidemark_bucket::Env;
 use tidemark_bucket::table::{KeyRange, Layer, Merge, Readahead, Source};
+use tidemark_crdt::{ElementKey, Row};
 use tokio::sync::mpsc;
 
 use super::Options;
 use super::capture::Version;
 use super::held::HeldLayer;
+use super::line::LineWriter;
 use crate::salvage::overlap;
 use crate::{Error, Progress, Result};
 
 /// The key space is cut into pieces of about this many blocks. A piece waits in memory for its
 /// turn, as some 3 MB of text.
 const PIECE: usize = 64;
+/// A piece with more text than this passes it on in several steps, and waits for its turn.
+const MAX_TEXT: usize = 4 << 20;
 /// Only one block in so many is considered as a place to cut.
 const STRIDE: usize = 8;
 /// Pieces that wait for the thread that writes.
@@ -35,20 +39,22 @@ pub(super) async fn print(
     let layers: Vec<_> = version.layers.iter().map(HeldLayer::readable).collect();
     let start = |(keys, size): (KeyRange, u64)| {
         let lost = version.lost.iter().filter_map(|lost| overlap(&lost.0, &keys)).collect();
-        let text = render(env.clone(), layers.clone(), keys, lost);
-        env.spawn(async move { (text.await, size) })
+        let (sender, texts) = mpsc::channel(1);
+        (env.spawn(render(env.clone(), layers.clone(), keys, lost, sender)), texts, size)
     };
-    let mut rendered =
-        futures::stream::iter(pieces).map(start).buffered(2 * options.threads.max(1));
+    let mut waiting = pieces.into_iter().map(start);
     let (sender, receiver) = mpsc::channel(WRITE_QUEUE);
     let produce = async move {
+        let mut running: VecDeque<_> = waiting.by_ref().take(2 * options.threads.max(1)).collect();
         let mut total = 0;
-        while let Some((piece, size)) = rendered.next().await {
-            let (text, rows) = piece?;
-            if sender.send(text).await.is_err() {
-                break;
+        while let Some((rows, mut texts, size)) = running.pop_front() {
+            while let Some(text) = texts.recv().await {
+                if sender.send(text).await.is_err() {
+                    return Ok(total);
+                }
             }
-            total += rows;
+            total += rows.await?;
+            running.extend(waiting.next());
             progress.advance(size);
         }
         Ok(total)
@@ -85,13 +91,21 @@ fn divide(layers: &[HeldLayer]) -> Vec<(KeyRange, u64)> {
     pieces
 }
 
-/// The lines of the rows within `keys` that are not `lost`, and how many they are.
+/// Sends the lines of the rows within `keys` that are not `lost`, and says how many they are.
 async fn render(
     env: Env,
     layers: Vec<Layer>,
     keys: KeyRange,
     lost: Vec<KeyRange>,
-) -> Result<(Vec<u8>, u64)> {
+    texts: mpsc::Sender<Vec<u8>>,
+) -> Result<u64> {
+    let unprintable = |why: serde_json::Error| Error::Output(why.into());
+    let send = async |text: &mut Vec<u8>, min_size: usize| {
+        if text.len() >= min_size {
+            // The receiver is only dropped together with this task.
+            texts.send(std::mem::take(text)).await.ok();
+        }
+    };
     let mut merge = Merge::open(&env, layers, &keys, WHOLE_PIECE).await?;
     let (mut text, mut rows) = (Vec::new(), 0);
     while let Some(versions) = merge.next().await? {
@@ -99,11 +113,23 @@ async fn render(
         if lost.iter().any(|lost| lost.contains(versions.key())) {
             continue;
         }
-        if let Some(row) = versions.join(0)?.value(&versions.row_key()?) {
-            serde_json::to_writer(&mut text, &row).map_err(|why| Error::Output(why.into()))?;
-            text.push(b'\n');
-            rows += 1;
+        let (key, mut joined, mut line) =
+            (versions.row_key()?, versions.join(0)?, LineWriter::default());
+        let mut push = |chunk: Row, text: &mut Vec<u8>| {
+            chunk.value(&key).map_or(Ok(()), |value| line.push(&value, text)).map_err(unprintable)
+        };
+        if let Some(row) = joined.take_whole() {
+            push(row, &mut text)?;
+        } else {
+            let mut reader = joined.read_from(ElementKey::MIN);
+            while let Some(chunk) = reader.next().await? {
+                push(chunk.row, &mut text)?;
+                send(&mut text, MAX_TEXT).await;
+            }
         }
+        rows += u64::from(line.finish(&mut text));
+        send(&mut text, MAX_TEXT).await;
     }
-    Ok((text, rows))
+    send(&mut text, 1).await;
+    Ok(rows)
 }

@@ -12,9 +12,10 @@ use tidemark_bucket::format::File;
 use tidemark_bucket::table::{KeyRange, TableOptions, TableWriter};
 use tidemark_bucket::{Bucket, FileName, Key, Nonce};
 use tidemark_crdt::RowKey;
+use tokio::sync::mpsc;
 
-use super::Options;
 use super::spill::{BLOCK, Disk, Entry, Spill, SpillReader, SpillWriter};
+use super::{Options, long_line};
 use crate::scratch::Scratch;
 use crate::{Error, Progress, Result};
 
@@ -31,8 +32,7 @@ pub(super) fn thin_out(
         let mut writer = SpillWriter::new(scratch);
         merge(&group, &KeyRange::ALL, scratch, |entry| writer.push(entry))?;
         spills.push(writer.finish()?);
-        let extents = group.iter().flat_map(|spill| &spill.extents);
-        extents.for_each(|extent| scratch.release(&extent.place));
+        group.iter().for_each(|spill| spill.release(scratch));
     }
     Ok(spills)
 }
@@ -107,34 +107,44 @@ struct Job {
 
 impl Job {
     async fn store(self: Arc<Self>, keys: KeyRange) -> Result<Vec<File>> {
-        let job = self.clone();
-        let mut files = Vec::new();
-        for (file, bytes) in crate::compute(move || job.build(&keys)).await? {
-            self.bucket.put(file.key(), bytes).await?;
-            files.push(file);
-        }
-        Ok(files)
+        let (job, (sender, mut receiver)) = (self.clone(), mpsc::channel::<(File, Bytes)>(1));
+        let upload = async move {
+            let mut files = Vec::new();
+            while let Some((file, bytes)) = receiver.recv().await {
+                self.bucket.put(file.key(), bytes).await?;
+                files.push(file);
+            }
+            Ok(files)
+        };
+        let build = crate::compute(move || job.build(&keys, &sender));
+        let (files, built): (Result<_>, _) = futures::join!(upload, build);
+        files.and_then(|files| built.map(|()| files))
     }
 
-    /// The files for one range: just one, unless the spills misjudged it badly.
-    fn build(&self, keys: &KeyRange) -> Result<Vec<(File, Bytes)>> {
+    /// Makes the files for one range: just one, unless it has a very large row or the spills
+    /// misjudged it badly.
+    fn build(&self, keys: &KeyRange, files: &mpsc::Sender<(File, Bytes)>) -> Result<()> {
         let start = || {
             let name = FileName { epoch: self.epoch, id: Nonce(self.bucket.env().random()) };
             (name, TableWriter::new(Key::File(name), TableOptions::BOTTOM))
         };
-        let (mut files, mut open) = (Vec::new(), start());
+        let finish = |(name, writer)| match File::encode(name, writer) {
+            Some(file) => files.blocking_send(file).map_err(|_| Error::Outrun("an upload failed")),
+            None => Ok(()),
+        };
+        let mut open = start();
         merge(&self.spills, keys, &self.scratch, |entry| {
-            if !entry.row.is_empty() {
+            if let Some(part) = long_line::decode_part(entry.row) {
+                open.1.push_part(entry.key, part);
+            } else if !entry.row.is_empty() {
                 open.1.push_bare(entry.key, entry.row);
             }
-            if open.1.size() >= self.largest_file {
-                let (name, writer) = std::mem::replace(&mut open, start());
-                files.extend(File::encode(name, writer));
+            if open.1.is_full(self.largest_file) {
+                finish(std::mem::replace(&mut open, start()))?;
             }
             Ok(())
         })?;
-        files.extend(File::encode(open.0, open.1));
-        Ok(files)
+        finish(open)
     }
 
     /// Frees the extents that no range after `keys` needs. `freed` counts them for each spill.
@@ -150,8 +160,28 @@ impl Job {
     }
 }
 
-/// Passes on the rows of `spills` within `keys`, in order. A key that comes twice is an error.
+/// Passes on the rows of `spills` within `keys`, in order. A key on two lines is an error.
 fn merge(
+    spills: &[Spill],
+    keys: &KeyRange,
+    scratch: &Scratch,
+    mut take: impl FnMut(Entry) -> Result<()>,
+) -> Result<()> {
+    let (mut last_key, mut last_line) = (Vec::new(), 0);
+    merge_entries(spills, keys, scratch, |entry| {
+        if entry.key == last_key && entry.line != last_line {
+            let row = RowKey::from_bytes(entry.key).expect("it was a key when it was spilled");
+            let why = format!("the row {row:?} is already on line {last_line}");
+            return Err(Error::BadLine { line: entry.line, why });
+        }
+        entry.key.clone_into(&mut last_key);
+        last_line = entry.line;
+        take(entry)
+    })
+}
+
+/// Passes on the entries of `spills` within `keys`, in order of key and then of line.
+pub(super) fn merge_entries(
     spills: &[Spill],
     keys: &KeyRange,
     scratch: &Scratch,
@@ -161,17 +191,8 @@ fn merge(
     for spill in spills {
         heap.extend(SpillReader::open(spill, keys, &mut disk)?.map(|r| LowestFirst(Box::new(r))));
     }
-    let (mut last_key, mut last_line) = (Vec::new(), 0);
     while let Some(mut lowest) = heap.peek_mut() {
-        let entry = lowest.0.entry();
-        if entry.key == last_key {
-            let row = RowKey::from_bytes(entry.key).expect("it was a key when it was spilled");
-            let why = format!("the row {row:?} is already on line {last_line}");
-            return Err(Error::BadLine { line: entry.line, why });
-        }
-        take(entry)?;
-        entry.key.clone_into(&mut last_key);
-        last_line = entry.line;
+        take(lowest.0.entry())?;
         if !lowest.0.advance(&mut disk)? {
             PeekMut::pop(lowest);
         }

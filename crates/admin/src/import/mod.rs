@@ -5,13 +5,16 @@
 //!          one thread         every core        on disk   every core            in the bucket
 //! ```
 //!
-//! - `parse` turns lines into rows, and sorts as many as its share of the memory holds.
+//! - `parse` turns lines into rows, and `batch` sorts as many as its share of the memory holds.
+//! - `long_line` reads a row that is too large for that, and sorts its elements on disk.
 //! - `spill` keeps such a sorted batch on disk, compressed about as well as the snapshot will be.
 //! - `merge` cuts the key space into ranges, makes a file of each, and frees the spills behind it.
 //! - `claim` makes it all or nothing. No reader knows of a file until one swap of the manifest
 //!   names them all, and that swap fails if anyone has opened the database meanwhile.
 
+mod batch;
 mod claim;
+mod long_line;
 mod merge;
 mod parse;
 mod spill;

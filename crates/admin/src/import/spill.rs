@@ -42,7 +42,7 @@ struct Lengths {
 pub(super) struct Entry<'a> {
     pub key: &'a [u8],
     pub line: u64,
-    /// Encoded, or empty if it has no fields.
+    /// Encoded, or empty if it has no fields. A row from a long line has an entry for each part.
     pub row: &'a [u8],
 }
 
@@ -50,6 +50,13 @@ pub(super) struct Entry<'a> {
 pub(super) struct Spill {
     pub blocks: Vec<Block>,
     pub extents: Vec<Extent>,
+}
+
+impl Spill {
+    /// Gives its disk space back.
+    pub fn release(&self, scratch: &Scratch) {
+        self.extents.iter().for_each(|extent| scratch.release(&extent.place));
+    }
 }
 
 pub(super) struct Block {

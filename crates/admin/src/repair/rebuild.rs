@@ -13,7 +13,7 @@ use bytes::Bytes;
 use tidemark_bucket::format::{Header, Pulse, Segment, Slot, Tide, Timing};
 use tidemark_bucket::log::read_slot;
 use tidemark_bucket::{Bucket, Error as BucketError, Key};
-use tidemark_crdt::{LogId, Position, Row, RowKey, TideNo, Write, gather};
+use tidemark_crdt::{ElementRange, LogId, Position, Row, RowKey, TideNo, Write, gather};
 
 use crate::Result;
 use crate::walk::Walk;
@@ -127,10 +127,15 @@ async fn next_tide(bucket: &Bucket, walk: &Walk) -> Result<Option<Tide>> {
 
 fn decode_rows(tide: &Tide) -> Result<BTreeMap<RowKey, Row>> {
     let corrupt = |why| BucketError::corrupt(Key::Tide(tide.header.term, tide.header.tide), why);
-    let blocks = tide.rows.as_ref().map(|rows| rows.decode_all()).transpose()?.unwrap_or_default();
-    let decode = |(key, row)| Ok((RowKey::from_bytes(key)?, Row::decode(row)?));
-    let rows = blocks.iter().flat_map(|block| block.entries()).map(decode);
-    Ok(rows.collect::<Result<_, _>>().map_err(|why: tidemark_crdt::Undecodable| corrupt(why))?)
+    let mut rows = BTreeMap::new();
+    let Some(table) = &tide.rows else { return Ok(rows) };
+    for block in table.decode_all()? {
+        for (key, value) in block.entries() {
+            let row = table.row(value, &ElementRange::ALL)?;
+            rows.insert(RowKey::from_bytes(key).map_err(corrupt)?, row);
+        }
+    }
+    Ok(rows)
 }
 
 /// Deduces the lost tide from `logs`, the segments in it and in `next`, which holds `rows`.

@@ -4,9 +4,11 @@
 //! made sense.
 
 use tidemark_bucket::format::{Header, Manifest};
-use tidemark_bucket::table::{KeyHash, Resident, Source, TableMeta};
+use tidemark_bucket::table::{
+    Continuation, Directory, KeyHash, Resident, RowSize, Source, TableMeta, Value,
+};
 use tidemark_bucket::{Error, Result};
-use tidemark_crdt::{Row, RowKey};
+use tidemark_crdt::{ElementKey, RowKey};
 
 fn require(holds: bool, otherwise: &str) -> Result<(), String> {
     if holds { Ok(()) } else { Err(otherwise.into()) }
@@ -16,7 +18,8 @@ fn require(holds: bool, otherwise: &str) -> Result<(), String> {
 pub(super) fn manifest(manifest: &Manifest) -> Result<(), String> {
     header(&manifest.header)?;
     for run in &manifest.runs {
-        let in_order = run.files.is_sorted_by(|a, b| a.meta.last < b.meta.first);
+        let in_order = run.files.is_sorted_by(|a, b| follows(&a.meta, &b.meta))
+            && run.files.first().is_none_or(|first| first.meta.continuation.is_none());
         require(in_order, "the files of a run overlap, or are out of order")?;
         require(run.tidemark <= run.span.upto, "a run's tidemark is above its newest tide")?;
     }
@@ -36,6 +39,17 @@ pub(super) fn manifest(manifest: &Manifest) -> Result<(), String> {
         }
     }
     Ok(())
+}
+
+/// Whether `next` may come after `table` in a run.
+fn follows(table: &TableMeta, next: &TableMeta) -> bool {
+    match &next.continuation {
+        None => table.last < next.first,
+        Some(rest) => {
+            let is_later = table.continuation.as_ref().is_none_or(|it| it.from < rest.from);
+            is_later && next.continues(&table.last)
+        }
+    }
 }
 
 fn header(header: &Header) -> Result<(), String> {
@@ -59,11 +73,16 @@ pub(super) fn table(table: &Resident) -> Result<()> {
     let (index, filter) = (table.resident_index(), table.filter()?);
     let (object, meta) = (table.table().key, &table.table().meta);
     let corrupt = |why: String| Error::corrupt(object, why);
-    let mut found = TableMeta { rows: 0, tombstones: 0, unsettled: 0, ..meta.clone() };
+    let mut found = TableMeta {
+        blocks_size: meta.blocks_size,
+        index_size: meta.index_size,
+        filter_size: meta.filter_size,
+        ..TableMeta::default()
+    };
     for number in 0..index.blocks() {
         let block = table.decode(number..number + 1)?.remove(0);
         for (key, encoded) in block.entries() {
-            count(&mut found, key, encoded).map_err(corrupt)?;
+            count(&mut found, table, key, encoded).map_err(corrupt)?;
             let admitted = filter.as_ref().is_none_or(|it| it.may_contain(KeyHash::of(key)));
             require(admitted, "its filter denies a key that it has").map_err(corrupt)?;
         }
@@ -73,9 +92,14 @@ pub(super) fn table(table: &Resident) -> Result<()> {
     require(found == *meta, "its rows are not as they are described").map_err(corrupt)
 }
 
-/// Adds one row to the description `found`.
-fn count(found: &mut TableMeta, key: &[u8], encoded: &[u8]) -> Result<(), String> {
-    if found.rows == 0 {
+/// Adds one entry of `table` to the description `found`.
+fn count(
+    found: &mut TableMeta,
+    table: &Resident,
+    key: &[u8],
+    encoded: &[u8],
+) -> Result<(), String> {
+    if found.first.is_empty() {
         found.first = key.to_vec();
     } else {
         require(*found.last < *key, "its keys are out of order")?;
@@ -84,9 +108,49 @@ fn count(found: &mut TableMeta, key: &[u8], encoded: &[u8]) -> Result<(), String
     let valid =
         RowKey::from_bytes(key).is_ok_and(|key| RowKey::new(key.table(), key.key()).is_ok());
     require(valid, "it holds a key that is not valid")?;
-    let row = Row::decode(encoded).map_err(|why| why.to_string())?;
-    found.rows += 1;
-    found.tombstones += u32::from(row.tombstone().is_some());
-    found.unsettled += u32::from(!row.is_bare());
-    Ok(())
+    let (tombstone, is_bare) = match Value::decode(encoded).map_err(|why| why.to_string())? {
+        Value::Whole(row) => (row.tombstone(), row.is_bare()),
+        Value::Split(directory) => {
+            let is_bare = parts(table, &directory, found)?;
+            if let Some(from) = directory.lowest_key(0).filter(|from| **from != ElementKey::MIN) {
+                found.continuation =
+                    Some(Continuation { from: from.clone(), size: directory.size });
+            }
+            (directory.tombstone, is_bare)
+        }
+    };
+    found.unsettled += u32::from(!is_bare);
+    if found.continuation.is_none() {
+        found.rows += 1;
+        found.tombstones += u32::from(tombstone.is_some());
+    }
+    require(found.continuation.is_none() || found.first == key, "it continues a row among others")
+}
+
+/// The parts of `directory` must be as it says. Adds their bytes to `found`, and says whether they
+/// are bare.
+fn parts(table: &Resident, directory: &Directory, found: &mut TableMeta) -> Result<bool, String> {
+    let (object, table) = (table.object(), table.table());
+    let range = table.parts_range(directory, 0..directory.count());
+    found.parts_size = found.parts_size.saturating_add((range.end - range.start) as u32);
+    let (mut size, mut is_bare) = (RowSize::default(), true);
+    for number in 0..directory.count() {
+        let stored = table.parts_in(object, table.parts_range(directory, number..number + 1));
+        let row = match stored.as_deref() {
+            Ok([part]) => table.decode_part(part).ok(),
+            _ => None,
+        };
+        let row = row.ok_or("it lists a part that cannot be read")?;
+        require(row.tombstone() == directory.tombstone, "the parts of a row differ in tombstone")?;
+        is_bare &= row.is_bare();
+        let (from, until) = (directory.lowest_key(number), directory.lowest_key(number + 1));
+        for element in row.into_elements() {
+            let key = element.key();
+            let in_place = from <= Some(key) && until.is_none_or(|until| key < until);
+            require(in_place, "it has an element in the wrong part")?;
+            size = size + RowSize::of(&element);
+        }
+    }
+    require(size == directory.size, "the parts of a row do not have the sizes listed")?;
+    Ok(is_bare)
 }

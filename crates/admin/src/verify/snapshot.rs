@@ -58,7 +58,7 @@ async fn check_file(
         let table = checked.and_then(|()| Resident::new(file.table(), bytes.clone()));
         match table.and_then(|table| rules::table(&table)) {
             Ok(()) => Ok(None),
-            Err(error) => Ok(Some((Problem::of(error)?, salvage(&file, &bytes, |_| {})))),
+            Err(error) => Ok(Some((Problem::of(error)?, salvage(&file, &bytes, |_, _, _| {})))),
         }
     })
     .await

@@ -67,7 +67,7 @@ pub struct Run {
     /// key space: then the output holds the keys so far and the inputs hold the rest. Rows in its
     /// files that lie outside this range must be ignored.
     pub keys: KeyRange,
-    /// In key order, not overlapping.
+    /// In key order. They do not overlap, except that a large row may go on in continuations.
     pub files: Vec<File>,
 }
 

@@ -2,12 +2,13 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
 
-use super::{Block, Index, KeyRange, Source, Stored};
+use super::prefetch::PartBuffer;
+use super::{Block, Delta, Index, KeyRange, Source, Stored};
 use crate::format::Run;
 use crate::{Bucket, Env, Result};
 
@@ -51,8 +52,8 @@ impl Readahead {
     pub const BULK: Self = Self { first: 256, most: 256, depth: 3 };
 }
 
-/// Some blocks of one table.
-type Stretch = (Arc<dyn Source>, Arc<Index>, Range<usize>);
+/// Some blocks of one table, which is named by its number in the layer.
+type Stretch = (usize, Arc<Index>, Range<usize>);
 
 pub(super) struct Cursor {
     env: Env,
@@ -67,9 +68,11 @@ pub(super) struct Cursor {
     blocks: VecDeque<Arc<Block>>,
     at: usize,
     /// The table that each of `requests` is for.
-    sources: VecDeque<Arc<dyn Source>>,
+    sources: VecDeque<usize>,
     /// The table that `blocks` are from.
-    source: Option<Arc<dyn Source>>,
+    source: usize,
+    /// Shared by the split rows that it meets.
+    parts: OnceLock<PartBuffer>,
 }
 
 impl Cursor {
@@ -95,7 +98,8 @@ impl Cursor {
             blocks: VecDeque::new(),
             at: 0,
             sources: VecDeque::new(),
-            source: None,
+            source: 0,
+            parts: OnceLock::new(),
         };
         cursor.fill().await?;
         cursor.at = cursor.blocks.front().map_or(0, |block| block.seek(&cursor.layer.keys.from));
@@ -111,7 +115,13 @@ impl Cursor {
     }
 
     pub fn source(&self) -> &dyn Source {
-        self.source.as_deref().expect("the cursor stands on a row")
+        &*self.layer.sources[self.source]
+    }
+
+    pub fn delta(&self) -> Result<Delta> {
+        let tables = &self.layer.sources[self.source..];
+        let buffer = || self.parts.get_or_init(|| PartBuffer::new(true)).clone();
+        Delta::decode_with(self.key(), self.value(), tables, buffer)
     }
 
     /// Moves to the next row, and says whether there is one.
@@ -137,13 +147,14 @@ impl Cursor {
         while self.requests.len() < depth
             && let Some((source, index, blocks)) = self.next_request().await?
         {
-            self.sources.push_back(source.clone());
+            self.sources.push_back(source);
+            let source = self.layer.sources[source].clone();
             let request = async move { source.blocks(&index, blocks).await };
             let request = if depth > 1 { self.env.spawn(request).boxed() } else { request.boxed() };
             self.requests.push_back(request);
         }
-        if let Some(request) = self.requests.pop_front() {
-            self.source = self.sources.pop_front();
+        if let Some((request, source)) = self.requests.pop_front().zip(self.sources.pop_front()) {
+            self.source = source;
             self.blocks = request.await?.into();
         }
         self.readahead.first = most.min(first * 4);
@@ -157,17 +168,20 @@ impl Cursor {
             {
                 let blocks = left.start..left.end.min(left.start + self.readahead.first);
                 left.start = blocks.end;
-                return Ok(Some((source.clone(), index.clone(), blocks)));
+                return Ok(Some((*source, index.clone(), blocks)));
             }
             let keys = &self.layer.keys;
             let next = self.layer.sources.get(self.next_source);
             let Some(source) = next.filter(|s| !keys.ends_before(&s.table().meta.first)) else {
                 return Ok(None);
             };
-            let index = source.index().await?;
-            let end = keys.until.as_ref().map_or(index.blocks(), |until| index.find(until) + 1);
-            let blocks = index.find(&keys.from)..end;
-            self.open = Some((source.clone(), index, blocks));
+            // No row starts in a continuation.
+            if source.table().meta.continuation.is_none() {
+                let index = source.index().await?;
+                let end = keys.until.as_ref().map_or(index.blocks(), |until| index.find(until) + 1);
+                let blocks = index.find(&keys.from)..end;
+                self.open = Some((self.next_source, index, blocks));
+            }
             self.next_source += 1;
         }
     }

@@ -4,7 +4,7 @@ use futures::future::try_join_all;
 use tidemark_crdt::{Row, RowKey, TideNo};
 
 use super::cursor::Cursor;
-use super::{KeyRange, Layer, Readahead};
+use super::{Delta, Joined, KeyRange, Layer, Readahead, Value};
 use crate::{Env, Error, Result};
 
 /// A long merge lets other tasks run after this many rows.
@@ -88,23 +88,28 @@ impl Versions<'_> {
         RowKey::from_bytes(self.key()).map_err(|why| Error::corrupt(object, why))
     }
 
-    /// The encoded row, if only one layer has the key, in a table whose rows are all bare. It can
-    /// then be copied without being decoded.
+    /// The encoded row, if only one layer has the key, whole, in a table whose rows are all bare.
+    /// It can then be copied without being decoded.
     pub fn only_bare(&self) -> Option<&[u8]> {
         let bare = self.0.current.len() == 1 && self.oldest().source().table().meta.unsettled == 0;
-        bare.then(|| self.oldest().value())
+        bare.then(|| self.oldest().value()).filter(|value| !Value::is_split(value))
+    }
+
+    /// The bytes of the layers' entries, without the parts that they list.
+    pub fn size(&self) -> usize {
+        self.cursors().map(|cursor| cursor.value().len()).sum()
     }
 
     /// The layers' rows joined, as part of a layer that starts after tide `after`.
-    pub fn join(&self, after: TideNo) -> Result<Row> {
-        let mut joined = Row::default();
-        for cursor in self.cursors() {
-            let corrupt = |why| Error::corrupt(cursor.source().table().key, why);
-            let row = Row::decode(cursor.value()).map_err(corrupt)?;
-            if joined.is_empty() && cursor.source().table().meta.unsettled == 0 {
-                joined = row;
-            } else {
-                joined.join(row, after);
+    pub fn join(&self, after: TideNo) -> Result<Joined> {
+        let mut joined = Joined::new(Row::default(), after);
+        for (number, cursor) in self.cursors().enumerate() {
+            match cursor.delta()? {
+                // Joining would only copy a bare row.
+                Delta::Whole(row) if number == 0 && cursor.source().table().meta.unsettled == 0 => {
+                    joined = Joined::new(row, after);
+                }
+                delta => joined.push(delta),
             }
         }
         Ok(joined)

@@ -1,22 +1,29 @@
 //! Sorted rows, as tides and snapshot files both hold them.
 //!
 //! ```text
-//! block  block  block  …  index  filter
+//! block  block  block  …  index  filter  part  part  …
 //! ```
 //!
-//! Each part is checksummed on its own, so any of them can be fetched alone with a ranged GET. The
+//! Each section is checksummed on its own, so any of them can be fetched alone with a ranged GET. The
 //! [`TableMeta`] that says where they lie is kept outside, in the manifest or at the front of the
 //! tide, so there is no footer to fetch first: with the index in memory, a row is one round trip.
 //!
 //! A [`Source`] is a table that can be read, from wherever its bytes are. A [`Merge`] reads many
 //! layers of them in key order.
+//!
+//! A row may have any size, but its share of a block is limited: a larger row is stored as parts
+//! (see `part`), and read in chunks by a [`RowReader`].
 
 mod block;
 mod cursor;
+mod elements;
 mod filter;
 mod index;
 mod interval;
+mod join;
 mod merge;
+mod part;
+mod prefetch;
 mod source;
 mod writer;
 
@@ -32,7 +39,9 @@ pub use self::cursor::{Layer, Readahead};
 pub use self::filter::{Filter, KeyHash};
 pub use self::index::Index;
 pub use self::interval::TideInterval;
+pub use self::join::{Chunk, Delta, Joined, RowReader, SplitRow};
 pub use self::merge::{Merge, Versions};
+pub use self::part::{Continuation, Directory, Part, RowSize, Splitter, StoredPart, Value};
 pub use self::source::{Resident, Source, Stored};
 pub use self::writer::{TableOptions, TableWriter};
 use crate::error::twice_if_corrupt;
@@ -56,6 +65,11 @@ impl KeyRange {
     pub fn with_prefix(prefix: &[u8]) -> Self {
         // No UTF-8 text has the byte 0xff.
         Self { from: prefix.to_vec(), until: Some([prefix, &[0xff]].concat()) }
+    }
+
+    /// Only `key`.
+    pub fn of_key(key: &[u8]) -> Self {
+        Self { from: key.to_vec(), until: Some([key, &[0]].concat()) }
     }
 
     /// Whether `key` is in the range.
@@ -82,11 +96,11 @@ pub struct TableMeta {
     pub first: Vec<u8>,
     /// Its highest key.
     pub last: Vec<u8>,
-    /// How many rows it has.
+    /// How many rows start in it.
     pub rows: u32,
     /// How many of them have a tombstone.
     pub tombstones: u32,
-    /// How many of them hold any metadata at all.
+    /// How many of its entries hold any metadata at all.
     pub unsettled: u32,
     /// The stored bytes of its blocks.
     pub blocks_size: u32,
@@ -94,12 +108,22 @@ pub struct TableMeta {
     pub index_size: u32,
     /// The stored bytes of its filter, or 0 if it has none.
     pub filter_size: u32,
+    /// The stored bytes of the parts of its large rows.
+    pub parts_size: u32,
+    /// Present if it only continues the last row of the table before it.
+    pub continuation: Option<Continuation>,
 }
 
 impl TableMeta {
     /// The stored bytes of the whole table.
     pub fn size(&self) -> u64 {
-        [self.blocks_size, self.index_size, self.filter_size].map(u64::from).iter().sum()
+        let sections = [self.blocks_size, self.index_size, self.filter_size, self.parts_size];
+        sections.map(u64::from).iter().sum()
+    }
+
+    /// Whether it is a continuation of the row `key`.
+    pub fn continues(&self, key: &[u8]) -> bool {
+        self.continuation.is_some() && self.first == key
     }
 
     /// Whether `key` lies between its first and last.
@@ -108,7 +132,7 @@ impl TableMeta {
     }
 }
 
-/// A table at a known place: says which bytes to fetch for each part, and decodes them.
+/// A table at a known place: says which bytes to fetch for each section, and decodes them.
 #[derive(Clone, Debug)]
 pub struct Table {
     /// The object that holds it.
@@ -132,7 +156,8 @@ impl Table {
 
     /// Where the filter lies: straight after the index.
     pub fn filter_range(&self) -> Range<u64> {
-        self.index_range().end..self.offset + self.meta.size()
+        let start = self.index_range().end;
+        start..start + u64::from(self.meta.filter_size)
     }
 
     /// Where `blocks` lie.
@@ -142,13 +167,13 @@ impl Table {
 
     /// Decodes the bytes at [`Self::index_range`].
     pub fn decode_index(&self, bytes: &[u8]) -> Result<Index> {
-        let block = self.decode_part(self.index_range().start, bytes, Block::decode)?;
+        let block = self.decode_section(self.index_range().start, bytes, Block::decode)?;
         Index::new(&block, &self.meta).map_err(|why| Error::corrupt(self.key, why))
     }
 
     /// Decodes the bytes at [`Self::filter_range`].
     pub fn decode_filter(&self, bytes: &[u8]) -> Result<Filter> {
-        self.decode_part(self.filter_range().start, bytes, Filter::decode)
+        self.decode_section(self.filter_range().start, bytes, Filter::decode)
     }
 
     /// Decodes the bytes at [`Self::blocks_range`].
@@ -162,7 +187,7 @@ impl Table {
         let decode = |block: usize| {
             let at = self.blocks_range(index, block..block + 1);
             let bytes = self.slice(bytes, at.start - base..at.end - base)?;
-            self.decode_part(at.start, bytes, Block::decode).map(Arc::new)
+            self.decode_section(at.start, bytes, Block::decode).map(Arc::new)
         };
         blocks.map(decode).collect()
     }
@@ -190,33 +215,34 @@ impl Table {
 
     /// Checks every checksum, given the whole `object`, without decompressing the rows.
     pub fn check(&self, object: &[u8]) -> Result<()> {
-        if object.len() as u64 != self.filter_range().end {
+        if object.len() as u64 != self.all_parts_range().end {
             return Err(Error::corrupt(self.key, "it has the wrong size"));
         }
         let index = self.decode_index(self.slice(object, self.index_range())?)?;
         let blocks = (0..index.blocks()).map(|block| self.blocks_range(&index, block..block + 1));
-        (blocks.chain([self.filter_range()]).filter(|part| !part.is_empty())).try_for_each(|part| {
-            self.decode_part(part.start, self.slice(object, part)?, |_| Ok(()))
-        })
+        for section in blocks.chain([self.filter_range()]).filter(|section| !section.is_empty()) {
+            self.decode_section(section.start, self.slice(object, section)?, |_| Ok(()))?;
+        }
+        self.parts_in(object, self.all_parts_range()).map(drop)
     }
 
     fn slice<'a>(&self, bytes: &'a [u8], range: Range<u64>) -> Result<&'a [u8]> {
-        let part = bytes.get(range.start as usize..range.end as usize);
-        part.ok_or_else(|| Error::corrupt(self.key, "it is truncated"))
+        let section = bytes.get(range.start as usize..range.end as usize);
+        section.ok_or_else(|| Error::corrupt(self.key, "it is truncated"))
     }
 
-    fn decode_part<T>(
+    fn decode_section<T>(
         &self,
         start: u64,
         bytes: &[u8],
         decode: fn(&[u8]) -> Result<T, &'static str>,
     ) -> Result<T> {
-        let checked = frame::strip_checksum(bytes, part_salt(self.salt, start - self.offset));
+        let checked = frame::strip_checksum(bytes, section_salt(self.salt, start - self.offset));
         checked.and_then(decode).map_err(|why| Error::corrupt(self.key, why))
     }
 }
 
-/// A part's checksum also vouches for its place, so that no cache can pass off one block as another.
-fn part_salt(table_salt: u32, offset: u64) -> u32 {
+/// A section's checksum also vouches for its place, so that no cache can pass off one block as another.
+fn section_salt(table_salt: u32, offset: u64) -> u32 {
     table_salt ^ offset as u32
 }

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use tidemark_crdt::{ElementRange, Row};
 
-use super::{Block, Filter, Index, Table};
+use super::{Block, Filter, Index, StoredPart, Table};
 use crate::{Bucket, Result};
 
 /// A table, and a way to get at its bytes.
@@ -18,6 +19,9 @@ pub trait Source: Send + Sync {
     async fn index(&self) -> Result<Arc<Index>>;
     /// Its `blocks`, all of them and in order.
     async fn blocks(&self, index: &Index, blocks: Range<usize>) -> Result<Vec<Arc<Block>>>;
+    /// Its parts at `range`, which comes from [`Table::parts_range`]. It may add those in the next
+    /// `readahead` bytes.
+    async fn parts(&self, range: Range<u64>, readahead: u64) -> Result<Vec<StoredPart>>;
 }
 
 /// A table read from its bucket with ranged GETs, caching nothing.
@@ -43,6 +47,11 @@ impl Source for Stored {
         let range = self.table.blocks_range(index, blocks.clone());
         let decode = |bytes: Bytes| self.table.decode_blocks(index, blocks.clone(), &bytes);
         self.table.fetch(&self.bucket, range, decode).await
+    }
+
+    async fn parts(&self, range: Range<u64>, readahead: u64) -> Result<Vec<StoredPart>> {
+        let check = |bytes: Bytes| self.table.check_parts(range.clone(), &bytes);
+        self.table.fetch(&self.bucket, range.start..range.end + readahead, check).await
     }
 }
 
@@ -82,6 +91,11 @@ impl Resident {
         self.table.decode_blocks(&self.index, blocks, self.table.slice(&self.object, range)?)
     }
 
+    /// The elements within `range` of the row whose entry in one of its blocks has `value`.
+    pub fn row(&self, value: &[u8], range: &ElementRange) -> Result<Row> {
+        self.table.row_in(&self.object, value, range)
+    }
+
     /// Decompresses every block.
     pub fn decode_all(&self) -> Result<Vec<Arc<Block>>> {
         self.decode(0..self.index.blocks())
@@ -100,5 +114,9 @@ impl Source for Resident {
 
     async fn blocks(&self, _: &Index, blocks: Range<usize>) -> Result<Vec<Arc<Block>>> {
         self.decode(blocks)
+    }
+
+    async fn parts(&self, range: Range<u64>, _: u64) -> Result<Vec<StoredPart>> {
+        self.table.parts_in(&self.object, range)
     }
 }

@@ -1,17 +1,20 @@
 //! Writing a table.
 
-use tidemark_crdt::Row;
+use tidemark_crdt::{ElementKey, Row};
 
 use super::block::{BlockWriter, shared_length};
-use super::{Filter, KeyHash, TableMeta, part_salt};
-use crate::Key;
+use super::part::{self, Continuation, Directory, Part, RowSize, Splitter};
+use super::{Filter, Joined, KeyHash, TableMeta, section_salt};
 use crate::format::frame;
+use crate::{Key, Result};
 
 /// How to lay a table out. A reader needs none of this.
 #[derive(Clone, Copy, Debug)]
 pub struct TableOptions {
     /// The bytes in a block before compression.
     pub block_size: usize,
+    /// A row of more bytes than this is stored as parts of about this size.
+    pub part_size: usize,
     /// The zstd level.
     pub level: i32,
     /// Whether to add a filter.
@@ -20,11 +23,12 @@ pub struct TableOptions {
 
 impl TableOptions {
     /// A tide is on the path of every write, so it is compressed lightly.
-    pub const TIDE: Self = Self { block_size: 32 << 10, level: 1, filter: true };
+    pub const TIDE: Self = Self { level: 1, filter: true, ..Self::BOTTOM };
     /// A file with other runs beneath it.
-    pub const UPPER: Self = Self { block_size: 24 << 10, level: 1, filter: true };
+    pub const UPPER: Self = Self { block_size: 24 << 10, ..Self::TIDE };
     /// The bottom run has nearly every key, so a filter would rarely say no.
-    pub const BOTTOM: Self = Self { block_size: 32 << 10, level: 3, filter: false };
+    pub const BOTTOM: Self =
+        Self { block_size: 32 << 10, part_size: 128 << 10, level: 3, filter: false };
 }
 
 /// Builds a table in memory from rows in rising key order.
@@ -39,6 +43,17 @@ pub struct TableWriter {
     hashes: Vec<KeyHash>,
     meta: TableMeta,
     encoded: Vec<u8>,
+    parts: Vec<u8>,
+    /// The bytes in `parts` before compression.
+    parts_plain_size: usize,
+    split: Option<OpenRow>,
+}
+
+/// A split row whose last part has yet to come.
+struct OpenRow {
+    key: Vec<u8>,
+    directory: Directory,
+    is_bare: bool,
 }
 
 impl TableWriter {
@@ -54,6 +69,9 @@ impl TableWriter {
             hashes: Vec::new(),
             meta: TableMeta::default(),
             encoded: Vec::new(),
+            parts: Vec::new(),
+            parts_plain_size: 0,
+            split: None,
         }
     }
 
@@ -62,19 +80,128 @@ impl TableWriter {
         if row.is_empty() {
             return;
         }
-        self.meta.tombstones += u32::from(row.tombstone().is_some());
-        self.meta.unsettled += u32::from(!row.is_bare());
         let mut encoded = std::mem::take(&mut self.encoded);
         encoded.clear();
         row.encode(&mut encoded);
-        self.push_bare(key, &encoded);
+        if encoded.len() > self.options.part_size {
+            self.push_split(key, row.clone());
+        } else {
+            self.meta.tombstones += u32::from(row.tombstone().is_some());
+            self.meta.unsettled += u32::from(!row.is_bare());
+            self.push_entry(key, &encoded);
+        }
         self.encoded = encoded;
     }
 
     /// Adds a row that is already encoded, and known to be [bare](Row::is_bare).
     pub fn push_bare(&mut self, key: &[u8], encoded: &[u8]) {
+        if encoded.len() > self.options.part_size
+            && let Ok(row) = Row::decode(encoded)
+        {
+            return self.push_split(key, row);
+        }
+        self.push_entry(key, encoded);
+    }
+
+    /// Adds the next part of the row `key`. A table may be finished after any part. If it starts
+    /// with a part other than a row's first, it is a continuation and takes no other row.
+    pub fn push_part(&mut self, key: &[u8], part: Part) {
+        if part.is_first() && part.is_last {
+            return self.push(key, &part.row);
+        }
+        self.append_part(key, part);
+    }
+
+    /// Adds all of `joined` to this table, without holding it decoded.
+    pub async fn push_joined(&mut self, key: &[u8], joined: Joined) -> Result<()> {
+        let mut splitter = Splitter::new(joined.tombstone(), self.options.part_size);
+        let mut reader = joined.read_from(ElementKey::MIN);
+        while let Some(chunk) = reader.next().await? {
+            let parts = chunk.row.into_elements().filter_map(|element| splitter.push(element));
+            parts.for_each(|part| self.push_part(key, part));
+        }
+        self.push_part(key, splitter.finish());
+        Ok(())
+    }
+
+    /// Its size so far. Parts count before compression, which limits the size of a directory.
+    pub fn size(&self) -> usize {
+        self.out.len() + self.parts_plain_size
+    }
+
+    /// Whether it should be finished now, given that tables should have `target_size`.
+    pub fn is_full(&self, target_size: usize) -> bool {
+        self.size() >= target_size || self.meta.continuation.is_some()
+    }
+
+    /// The table and its description, unless it has no rows.
+    pub(crate) fn finish(mut self) -> Option<(TableMeta, Vec<u8>)> {
+        self.finish_split();
+        if self.block.last_key.is_empty() {
+            return None;
+        }
+        self.finish_block();
+        let Self { salt, mut out, mut index, hashes, mut meta, parts, .. } = self;
+        meta.last = self.block.last_key;
+        meta.blocks_size = offset_of_end(&out);
+        meta.index_size = append_section(&mut out, salt, |out| index.finish(1, out));
+        if self.options.filter {
+            meta.filter_size = append_section(&mut out, salt, |out| Filter::encode(hashes, out));
+        }
+        meta.parts_size = offset_of_end(&parts);
+        out.extend(parts);
+        Some((meta, out))
+    }
+
+    /// Adds `row` in parts, whatever its size.
+    pub fn push_split(&mut self, key: &[u8], row: Row) {
+        let mut splitter = Splitter::new(row.tombstone(), self.options.part_size);
+        for element in row.into_elements() {
+            if let Some(part) = splitter.push(element) {
+                self.append_part(key, part);
+            }
+        }
+        self.append_part(key, splitter.finish());
+    }
+
+    fn append_part(&mut self, key: &[u8], Part { from, row, size, is_last }: Part) {
+        let open = self.split.get_or_insert_with(|| {
+            let (tombstone, start) = (row.tombstone(), offset_of_end(&self.parts));
+            let directory = Directory { tombstone, size: RowSize::default(), start, parts: vec![] };
+            OpenRow { key: key.to_vec(), directory, is_bare: true }
+        });
+        assert!(open.key == key, "a row must end before the next starts");
+        let mut encoded = Vec::new();
+        row.encode(&mut encoded);
+        part::append(&mut self.parts, self.salt, &encoded, self.options.level);
+        self.parts_plain_size += size.encoded as usize;
+        open.directory.parts.push((from, offset_of_end(&self.parts)));
+        open.directory.size = open.directory.size + size;
+        open.is_bare &= row.is_bare();
+        if is_last {
+            self.finish_split();
+        }
+    }
+
+    fn finish_split(&mut self) {
+        let Some(OpenRow { key, directory, is_bare }) = self.split.take() else { return };
+        self.push_entry(&key, &directory.encode());
+        self.meta.unsettled += u32::from(!is_bare);
+        let (from, _) = &directory.parts[0];
+        if *from == ElementKey::MIN {
+            self.meta.tombstones += u32::from(directory.tombstone.is_some());
+        } else {
+            assert!(self.meta.rows == 1, "a continuation starts a table");
+            self.meta.rows = 0;
+            self.meta.continuation =
+                Some(Continuation { from: from.clone(), size: directory.size });
+        }
+    }
+
+    fn push_entry(&mut self, key: &[u8], value: &[u8]) {
         let last = &self.block.last_key[..];
         assert!(key > last, "keys must rise");
+        assert!(self.meta.continuation.is_none(), "a continuation has one row");
         if self.meta.rows == 0 {
             self.meta.first = key.to_vec();
             self.divider = key.to_vec();
@@ -85,48 +212,31 @@ impl TableWriter {
         if self.options.filter {
             self.hashes.push(KeyHash::of(key));
         }
-        self.block.push(key, encoded);
+        self.block.push(key, value);
         if self.block.size() >= self.options.block_size {
             self.finish_block();
         }
     }
 
-    /// The stored bytes so far.
-    pub fn size(&self) -> usize {
-        self.out.len()
-    }
-
-    /// The table and its description, unless it has no rows.
-    pub(crate) fn finish(mut self) -> Option<(TableMeta, Vec<u8>)> {
-        if self.meta.rows == 0 {
-            return None;
-        }
-        self.finish_block();
-        let Self { salt, mut out, mut index, hashes, mut meta, .. } = self;
-        meta.last = self.block.last_key;
-        meta.blocks_size = u32::try_from(out.len()).expect("a table is far smaller than 4 GiB");
-        meta.index_size = append_part(&mut out, salt, |out| index.finish(1, out));
-        if self.options.filter {
-            meta.filter_size = append_part(&mut out, salt, |out| Filter::encode(hashes, out));
-        }
-        Some((meta, out))
-    }
-
     fn finish_block(&mut self) {
         if !self.block.is_empty() {
-            let level = self.options.level;
-            let size = append_part(&mut self.out, self.salt, |out| self.block.finish(level, out));
+            let (out, level) = (&mut self.out, self.options.level);
+            let size = append_section(out, self.salt, |out| self.block.finish(level, out));
             self.index.push(&self.divider, &size.to_le_bytes());
         }
     }
 }
 
-/// Checksums whatever `write` appends, and returns the size of the part.
-fn append_part(out: &mut Vec<u8>, salt: u32, write: impl FnOnce(&mut Vec<u8>)) -> u32 {
+fn offset_of_end(bytes: &[u8]) -> u32 {
+    u32::try_from(bytes.len()).expect("a table is far smaller than 4 GiB")
+}
+
+/// Checksums whatever `write` appends, and returns the size of the section.
+fn append_section(out: &mut Vec<u8>, salt: u32, write: impl FnOnce(&mut Vec<u8>)) -> u32 {
     let start = out.len();
     write(out);
     if out.len() > start {
-        frame::append_checksum(out, start, part_salt(salt, start as u64));
+        frame::append_checksum(out, start, section_salt(salt, start as u64));
     }
     (out.len() - start) as u32
 }

@@ -4,9 +4,9 @@ use std::fmt::Write;
 
 use bytes::Bytes;
 use tidemark_bucket::format::{File, Join, Manifest, Segment, Slot, Tide, Timing};
-use tidemark_bucket::table::{KeyHash, Resident, Source};
+use tidemark_bucket::table::{KeyHash, Resident, Source, Value};
 use tidemark_bucket::{Error, Key, Result};
-use tidemark_crdt::{Row, RowKey, gather};
+use tidemark_crdt::{ElementRange, RowKey, gather};
 
 /// The key of an object, and its bytes.
 pub type Fixture = (&'static str, &'static [u8]);
@@ -60,7 +60,7 @@ pub fn read_with(manifest: &[u8], key: Key, bytes: &[u8]) -> Result<String> {
             let mut manifest = Manifest::decode(&bytes)?;
             // These depend on the version of zstd. Reading the files shows that they are right.
             for file in manifest.runs.iter_mut().flat_map(|run| &mut run.files) {
-                (file.meta.blocks_size, file.meta.index_size) = (0, 0);
+                (file.meta.blocks_size, file.meta.index_size, file.meta.parts_size) = (0, 0, 0);
             }
             format!("{manifest:?}")
         }
@@ -88,8 +88,8 @@ fn read_table(table: &Resident) -> Result<String> {
                 && block.get(key).is_some()
                 && filter.as_ref().is_none_or(|filter| filter.may_contain(KeyHash::of(key)));
             let key = RowKey::from_bytes(key).map_err(corrupt)?;
-            let row = Row::decode(encoded).map_err(corrupt)?;
-            assert_eq!(Row::decode_tombstone(encoded), Ok(row.tombstone()));
+            let row = table.row(encoded, &ElementRange::ALL)?;
+            assert_eq!(Value::decode_tombstone(encoded), Ok(row.tombstone()));
             let mut joined = row.clone();
             joined.join(row.clone(), 0);
             joined.trim(u64::MAX, true);

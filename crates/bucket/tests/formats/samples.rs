@@ -32,7 +32,8 @@ pub fn encoded() -> [Bytes; 9] {
         writes: shared,
     };
 
-    let small_blocks = TableOptions { block_size: 100, ..TableOptions::BOTTOM };
+    // The last of these rows is stored in parts.
+    let small_blocks = TableOptions { block_size: 100, part_size: 80, ..TableOptions::BOTTOM };
     let (bottom, bottom_bytes) = file(0xf0, small_blocks, (0..6).map(bare_row));
     let (upper, upper_bytes) =
         file(0xf1, TableOptions::UPPER, rows(40).map(|(key, row)| (key.clone(), row)));
@@ -112,12 +113,14 @@ fn file(
 }
 
 fn bare_row(number: i128) -> (RowKey, Row) {
+    let mut tags = vec!["fragile".into(), "größer".into()];
+    tags.extend((0..12).filter(|_| number == 5).map(|n| format!("pallet-{n}").into()));
     let row = RowValue {
         table: "shipments".into(),
         key: format!("S{number}").into(),
         registers: [("route".into(), Json::of(&["LON", "SYD"]).unwrap())].into(),
         counters: [("scans".into(), -(number << 70))].into(),
-        sets: [("tags".into(), vec!["fragile".into(), "größer".into()])].into(),
+        sets: [("tags".into(), tags)].into(),
     };
     (row.check().unwrap(), row.into())
 }

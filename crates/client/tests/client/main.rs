@@ -5,6 +5,7 @@
 
 mod calls;
 mod failover;
+mod large_rows;
 mod security;
 mod watch;
 

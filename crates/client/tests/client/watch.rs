@@ -12,7 +12,7 @@ use crate::{FIRST, SECOND, THIRD, client, shipment, start};
 async fn next_change(watch: &mut Watch) -> Result<Change> {
     match timeout(Duration::from_secs(60), watch.next()).await?? {
         Event::Change(change) => Ok(change),
-        Event::Reset => bail!("the watch was reset"),
+        other => bail!("expected a change, and got {other:?}"),
     }
 }
 

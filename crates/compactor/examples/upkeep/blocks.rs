@@ -29,7 +29,7 @@ pub fn measure() -> Result<()> {
     let sizes = [4, 8, 16, 32, 64, 128].map(|kib| (kib, 3));
     for (kib, level) in sizes.into_iter().chain([-1, 1, 6, 9].map(|level| (32, level))) {
         let name = FileName { epoch: 0, id: Nonce(0) };
-        let options = TableOptions { block_size: kib << 10, level, filter: false };
+        let options = TableOptions { block_size: kib << 10, level, ..TableOptions::BOTTOM };
         let (mut writer, began) = (TableWriter::new(Key::File(name), options), Instant::now());
         rows.iter().for_each(|(key, row)| writer.push_bare(key.as_bytes(), row));
         let (file, bytes) = File::encode(name, writer).expect("there are rows");

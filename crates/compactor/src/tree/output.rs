@@ -1,9 +1,11 @@
 //! Writing the files of a run.
 
 use tidemark_bucket::format::{File, Run};
-use tidemark_bucket::table::{KeyRange, Layer, Merge, Readahead, TableOptions, TableWriter};
+use tidemark_bucket::table::{
+    Joined, KeyRange, Layer, Merge, Readahead, Splitter, TableOptions, TableWriter,
+};
 use tidemark_bucket::{Bucket, FileName, Key, Nonce, Result};
-use tidemark_crdt::{Span, TideNo};
+use tidemark_crdt::{ElementKey, Row, Span, TideNo};
 
 use super::holdings::Drafts;
 use super::{Effort, Holdings};
@@ -65,21 +67,49 @@ impl Output {
             if let Some(bare) = versions.only_bare() {
                 self.writer().push_bare(versions.key(), bare);
             } else {
-                let mut row = versions.join(self.span.after)?;
-                row.trim(self.tidemark, self.span.is_bottom());
-                self.writer().push(versions.key(), &row);
+                let mut joined = versions.join(self.span.after)?;
+                let size = versions.size() as u64 + joined.parts_size();
+                let fills_a_file = size >= self.shop.effort.file_size as u64;
+                if fills_a_file {
+                    // In files of its own, it is carried over when only its neighbours change.
+                    self.store().await?;
+                }
+                if !fills_a_file && let Some(mut row) = joined.take_whole() {
+                    row.trim(self.tidemark, self.span.is_bottom());
+                    self.writer().push(versions.key(), &row);
+                } else {
+                    Box::pin(self.rewrite_in_parts(versions.key(), joined)).await?;
+                }
             }
-            if self.open_size().is_some_and(|size| size >= self.shop.effort.file_size) {
-                self.store().await?;
-            }
+            self.store_if_full().await?;
         }
         Ok(())
     }
 
-    /// Adds a file that is already in the bucket.
-    pub async fn carry(&mut self, file: &File) -> Result<()> {
+    /// Adds a large row one part at a time, in as many files as it needs.
+    async fn rewrite_in_parts(&mut self, key: &[u8], joined: Joined) -> Result<()> {
+        let (tidemark, is_bottom) = (self.tidemark, self.span.is_bottom());
+        let mut empty = Row::of_tombstone(joined.tombstone());
+        empty.trim(tidemark, is_bottom);
+        let mut splitter = Splitter::new(empty.tombstone(), self.options().part_size);
+        let mut reader = joined.read_from(ElementKey::MIN);
+        while let Some(mut chunk) = reader.next().await? {
+            chunk.row.trim(tidemark, is_bottom);
+            for element in chunk.row.into_elements() {
+                if let Some(part) = splitter.push(element) {
+                    self.writer().push_part(key, part);
+                    self.store_if_full().await?;
+                }
+            }
+        }
+        self.writer().push_part(key, splitter.finish());
+        Ok(())
+    }
+
+    /// Adds files that are already in the bucket.
+    pub async fn carry(&mut self, files: &[File]) -> Result<()> {
         self.store().await?;
-        self.files.push(file.clone());
+        self.files.extend_from_slice(files);
         Ok(())
     }
 
@@ -106,16 +136,30 @@ impl Output {
         self.open.as_ref().map(|(_, writer)| writer.size())
     }
 
+    fn options(&self) -> TableOptions {
+        let mut options =
+            if self.span.is_bottom() { TableOptions::BOTTOM } else { TableOptions::UPPER };
+        options.block_size = options.block_size.min(self.shop.effort.dust());
+        options.part_size = options.part_size.min(self.shop.effort.dust());
+        options
+    }
+
     fn writer(&mut self) -> &mut TableWriter {
+        let options = self.options();
         let start = || {
-            let Workshop { bucket, epoch, effort, .. } = &self.shop;
+            let Workshop { bucket, epoch, .. } = &self.shop;
             let name = FileName { epoch: *epoch, id: Nonce(bucket.env().random()) };
-            let mut options =
-                if self.span.is_bottom() { TableOptions::BOTTOM } else { TableOptions::UPPER };
-            options.block_size = options.block_size.min(effort.dust());
             (name, TableWriter::new(Key::File(name), options))
         };
         &mut self.open.get_or_insert_with(start).1
+    }
+
+    async fn store_if_full(&mut self) -> Result<()> {
+        let file_size = self.shop.effort.file_size;
+        if self.open.as_ref().is_some_and(|(_, writer)| writer.is_full(file_size)) {
+            self.store().await?;
+        }
+        Ok(())
     }
 
     async fn store(&mut self) -> Result<()> {

@@ -70,46 +70,50 @@ impl Slice {
     async fn write_stretch(&self, keys: &KeyRange, output: &mut Output) -> Result<()> {
         let readahead = self.shop.effort.readahead;
         let mut rest = keys.clone();
-        for file in self.untouched(keys).await? {
-            let KeyRange { from, until } = keys_of(file);
+        for files in self.untouched(keys).await? {
+            let KeyRange { from, until } = keys_of(&files[0]);
             let before = KeyRange { from: rest.from, until: Some(from) };
             output.rewrite(&self.layers, &before, readahead).await?;
-            output.carry(file).await?;
+            output.carry(files).await?;
             rest.from = until.expect("a file has a last key");
         }
         output.rewrite(&self.layers, &rest, readahead).await
     }
 
-    /// The files within `keys` that can go into the output as they are, in key order.
-    async fn untouched(&self, keys: &KeyRange) -> Result<Vec<&File>> {
+    /// The files within `keys` that can go into the output as they are, in key order. Each comes
+    /// with its continuations.
+    async fn untouched(&self, keys: &KeyRange) -> Result<Vec<&[File]>> {
         let mut checks = Vec::new();
+        let within =
+            |file: &File| keys.contains(&file.meta.first) && keys.contains(&file.meta.last);
         for (input, run) in self.inputs.iter().enumerate() {
-            let within =
-                |file: &&File| keys.contains(&file.meta.first) && keys.contains(&file.meta.last);
-            for file in run.files.iter().filter(within).filter(|file| self.is_fit(run, file)) {
-                checks.push(self.if_alone(input, file));
+            let groups = run.files.chunk_by(|_, next| next.meta.continuation.is_some());
+            for files in groups.filter(|files| within(&files[0]) && self.is_fit(run, files)) {
+                checks.push(self.if_alone(input, files));
             }
         }
-        let mut files: Vec<_> = try_join_all(checks).await?.into_iter().flatten().collect();
-        files.sort_by_key(|file| &file.meta.first);
-        Ok(files)
+        let mut groups: Vec<_> = try_join_all(checks).await?.into_iter().flatten().collect();
+        groups.sort_by_key(|files| &files[0].meta.first);
+        Ok(groups)
     }
 
-    /// Whether there is nothing to gain from rewriting `file` for its own sake.
-    fn is_fit(&self, run: &Run, file: &File) -> bool {
+    /// Whether there is nothing to gain from rewriting a file and its continuations for their own
+    /// sake.
+    fn is_fit(&self, run: &Run, files: &[File]) -> bool {
         // Above the bottom there is little that a trim may drop.
         let trimmed = !self.target.span.is_bottom()
-            || file.meta.unsettled == 0
+            || files.iter().all(|file| file.meta.unsettled == 0)
             || run.span.is_bottom() && run.tidemark == self.target.tidemark;
-        trimmed && file.size() >= self.shop.effort.dust() as u64
+        trimmed && (files.len() > 1 || files[0].size() >= self.shop.effort.dust() as u64)
     }
 
-    /// `file`, unless another input has a key between its first and last.
-    async fn if_alone<'a>(&self, input: usize, file: &'a File) -> Result<Option<&'a File>> {
+    /// `files`, unless another input has a key between their first and last.
+    async fn if_alone<'a>(&self, input: usize, files: &'a [File]) -> Result<Option<&'a [File]>> {
         let mut others = self.layers.clone();
         others.remove(input);
-        let mut merge = Merge::open(self.shop.bucket.env(), others, &keys_of(file), GLANCE).await?;
-        Ok(merge.next().await?.is_none().then_some(file))
+        let keys = keys_of(&files[0]);
+        let mut merge = Merge::open(self.shop.bucket.env(), others, &keys, GLANCE).await?;
+        Ok(merge.next().await?.is_none().then_some(files))
     }
 }
 

@@ -108,6 +108,18 @@ impl History {
         self.rest().await;
     }
 
+    /// Raises the tidemark until all trimming is done, and checks the tree. It waits longer than
+    /// [`Self::rest`], because a slice that holds a large row stores many files.
+    pub async fn settle(&mut self) {
+        for _ in 0..3 {
+            self.raise_tidemark().await;
+            while let Ok(change) = timeout(secs(60), self.tree.changed()).await {
+                change.unwrap();
+            }
+        }
+        self.check().await;
+    }
+
     /// Drives the tree until it has had nothing to do for a second.
     pub async fn rest(&mut self) {
         while let Ok(change) = timeout(secs(1), self.tree.changed()).await {
@@ -164,7 +176,10 @@ fn check_shape(runs: &[Run], upto: TideNo) {
         assert_eq!(reached, upto);
     }
     for run in runs {
-        assert!(run.files.is_sorted_by(|a, b| a.meta.last < b.meta.first));
+        assert!(
+            run.files
+                .is_sorted_by(|a, b| a.meta.last < b.meta.first || b.meta.continues(&a.meta.last))
+        );
         assert!(run.files.iter().all(|file| run.keys.contains(&file.meta.last)));
     }
 }

@@ -2,6 +2,7 @@
 
 mod exactly_once;
 mod history;
+mod large_rows;
 mod oracle;
 mod process;
 mod rig;

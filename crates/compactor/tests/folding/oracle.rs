@@ -1,5 +1,7 @@
 //! Whatever is folded, merged, interrupted or resumed, a tree reads as its tides do.
 
+use std::ops::Range;
+
 use proptest::prelude::*;
 use tidemark_compactor::Effort;
 use tidemark_crdt::Change;
@@ -15,6 +17,13 @@ enum Step {
         log: usize,
         first: usize,
         rows: usize,
+        change: Change,
+    },
+    /// One log makes the same kind of change to some neighbouring elements of one row.
+    Widen {
+        log: usize,
+        row: usize,
+        elements: Range<usize>,
         change: Change,
     },
     Pull {
@@ -53,10 +62,42 @@ fn step() -> impl Strategy<Value = Step> {
     ]
 }
 
+/// As [`step`], but a few rows grow until they span parts and files.
+fn step_with_large_rows() -> impl Strategy<Value = Step> {
+    let widen = (0..3usize, 0..3usize, 0..120usize, 1..60usize, change()).prop_map(
+        |(log, row, first, count, change)| Step::Widen {
+            log,
+            row: 70 * row,
+            elements: first..first + count,
+            change,
+        },
+    );
+    prop_oneof![3 => step(), 1 => widen]
+}
+
+/// `change`, for element number `n` of its kind.
+fn numbered(change: &Change, n: usize) -> Change {
+    let mut change = change.clone();
+    match &mut change {
+        Change::Set { field, .. } | Change::Unset { field } | Change::Incr { field, .. } => {
+            field.push_str(&n.to_string());
+        }
+        Change::Add { field, member } | Change::Remove { field, member } => {
+            field.push_str(member);
+            *member = format!("{}é{n}", n % 7).into();
+        }
+        Change::Delete => {}
+    }
+    change
+}
+
 async fn take(history: &mut History, step: Step) {
     match step {
         Step::Write { log, first, rows, change } => {
             (first..first + rows).for_each(|row| history.write(log, row, change.clone()));
+        }
+        Step::Widen { log, row, elements, change } => {
+            elements.for_each(|n| history.write(log, row, numbered(&change, n)));
         }
         Step::Pull { log } => history.seen[log] = history.newest(),
         Step::Tide => history.cut_tide(),
@@ -93,6 +134,18 @@ async fn run(steps: Vec<Step>, effort: Effort) {
     assert!(history.files().all(|file| file.meta.unsettled == 0));
 }
 
+#[tokio::main(flavor = "current_thread", start_paused = true)]
+async fn run_with_large_rows(steps: Vec<Step>, effort: Effort) {
+    let mut history = History::new(effort);
+    for step in steps.into_iter().chain([Step::LoseAnswers(false), Step::Work(60_000)]) {
+        take(&mut history, step).await;
+    }
+    history.fold().await;
+    history.settle().await;
+    assert!(history.tree.runs()[1..].iter().all(|run| run.files.is_empty()));
+    assert!(history.files().all(|file| file.meta.unsettled == 0));
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(128))]
 
@@ -105,5 +158,15 @@ proptest! {
         let mut effort = Effort { file_size, jobs, ..TINY };
         effort.policy.tidy_rate = 64 << 10;
         run(steps, effort);
+    }
+
+    #[test]
+    fn rows_in_parts_read_as_whole_rows_do(
+        steps in prop::collection::vec(step_with_large_rows(), 0..200),
+        file_size in 200..2000usize,
+    ) {
+        let mut effort = Effort { file_size, ..TINY };
+        effort.policy.tidy_rate = 1 << 20;
+        run_with_large_rows(steps, effort);
     }
 }

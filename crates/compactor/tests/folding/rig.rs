@@ -19,10 +19,10 @@ use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tidemark_bucket::format::Run;
-use tidemark_bucket::table::{KeyRange, Layer, Merge, Readahead};
+use tidemark_bucket::table::{Joined, KeyRange, Layer, Merge, Readahead};
 use tidemark_bucket::{Bucket, Env, Folder, Host, Listed};
 use tidemark_compactor::Effort;
-use tidemark_crdt::{RowKey, RowValue};
+use tidemark_crdt::{Row, RowKey, RowValue};
 use tokio::time::{Instant, sleep, sleep_until};
 
 /// Files of a few dozen rows, so that a few hundred make a tree of many files and slices.
@@ -90,10 +90,26 @@ impl Rig {
         let (mut merge, mut rows) = (merge.unwrap(), BTreeMap::new());
         while let Some(versions) = merge.next().await.unwrap() {
             let key = versions.row_key().unwrap();
-            rows.extend(versions.join(0).unwrap().value(&key).map(|value| (key, value)));
+            let joined = versions.join(0).unwrap();
+            let row = joined.clone().read_whole().await.unwrap();
+            if joined.whole().is_none() {
+                check_chunks(&key, joined, &row).await;
+            }
+            rows.extend(row.value(&key).map(|value| (key, value)));
         }
         rows
     }
+}
+
+/// Checks what `joined` says about its `row` without reading it whole.
+async fn check_chunks(key: &RowKey, joined: Joined, row: &Row) {
+    let size = row.value(key).map_or(0, |value| value.json_size());
+    assert!(joined.min_visible_size() <= size as u64);
+    let elements: Vec<_> = row.clone().into_elements().collect();
+    let Some(middle) = elements.get(elements.len() / 2) else { return };
+    let chunk = joined.read_from(middle.key().clone()).next().await.unwrap().unwrap();
+    assert!(chunk.range.contains(middle.key()));
+    assert_eq!(chunk.row, row.clone().restricted_to(&chunk.range));
 }
 
 #[derive(Debug, Default)]

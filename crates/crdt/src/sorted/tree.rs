@@ -194,6 +194,13 @@ impl<T: Keyed> SortedList<T> {
         }
     }
 
+    /// The items, in order.
+    pub fn into_vec(self) -> Vec<T> {
+        let mut items = Vec::with_capacity(self.len());
+        self.consume(&mut |item| items.push(item));
+        items
+    }
+
     /// As [`Self::from_sorted`], for items that come from stored bytes.
     pub(super) fn from_stored<E: de::Error>(items: Vec<T>) -> Result<Self, E> {
         if !items.is_sorted_by(|a, b| a.key().borrow() < b.key().borrow()) {

@@ -9,9 +9,11 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tidemark_bucket::format::File;
-use tidemark_bucket::table::{Block, Filter, Index, KeyHash, Resident, Source, Table};
+use tidemark_bucket::table::{
+    Block, Delta, Filter, Index, KeyHash, Resident, Source, StoredPart, Table,
+};
 use tidemark_bucket::{Error, Result};
-use tidemark_crdt::{Row, RowKey};
+use tidemark_crdt::{ElementRange, Row, RowKey};
 
 use super::Caches;
 use crate::memory::charge_or_stop;
@@ -126,11 +128,13 @@ impl Handle {
             && self.table.meta.spans(key.as_bytes())
     }
 
-    /// What the table has for `key`, if the whole object is in memory.
-    pub fn resident_row(&self, key: &RowKey) -> Option<Result<Option<Row>>> {
+    /// What the table has for `key` within `range`, if the whole object is in memory.
+    pub fn resident_row(&self, key: &RowKey, range: &ElementRange) -> Option<Result<Option<Row>>> {
         let rows = self.held.lock().resident.clone()?;
         let block = self.resident_block(&rows, rows.resident_index().find(key.as_bytes()));
-        Some(block.and_then(|block| self.row_in(&block, key)))
+        Some(block.and_then(|block| {
+            block.get(key.as_bytes()).map(|value| rows.row(value, range)).transpose()
+        }))
     }
 
     /// Every block, if the whole object is in memory.
@@ -148,27 +152,29 @@ impl Handle {
         Ok(block)
     }
 
-    fn row_in(&self, block: &Block, key: &RowKey) -> Result<Option<Row>> {
-        let row = block.get(key.as_bytes()).map(Row::decode).transpose();
-        row.map_err(|why| Error::corrupt(self.table.key, why))
-    }
-
-    /// What the table has for the `wanted` keys, each under the number that it came with.
-    pub async fn rows(&self, wanted: Vec<(usize, &RowKey)>) -> Result<Vec<(usize, Row)>> {
+    /// What the table has for the `wanted` keys, each under the number that it came with. `tables`
+    /// are this table and those that follow it in its layer.
+    pub async fn deltas<'a>(
+        &self,
+        wanted: Vec<(usize, &'a RowKey)>,
+        tables: &[Arc<dyn Source>],
+    ) -> Result<Vec<(usize, Delta)>> {
         let index = &self.index().await?;
         let mut by_block: BTreeMap<usize, Vec<_>> = BTreeMap::new();
         for (at, key) in wanted {
             by_block.entry(index.find(key.as_bytes())).or_default().push((at, key));
         }
         // Each block is dropped as soon as its rows are decoded.
-        let fetch = |(block, wanted): (usize, Vec<(usize, _)>)| async move {
+        let fetch = |(block, wanted): (usize, Vec<(usize, &'a RowKey)>)| async move {
             let blocks = self.blocks(index, block..block + 1).await?;
             let mut rows = Vec::new();
             for (at, key) in wanted {
-                rows.extend(self.row_in(&blocks[0], key)?.map(|row| (at, row)));
+                if let Some(value) = blocks[0].get(key.as_bytes()) {
+                    rows.push((at, Delta::decode(key.as_bytes(), value, tables)?));
+                }
             }
             drop(blocks);
-            charge_or_stop(rows.iter().map(|(_, row)| row.memory()).sum()).await;
+            charge_or_stop(rows.iter().map(|(_, delta)| delta.memory()).sum()).await;
             Ok::<_, Error>(rows)
         };
         let fetches: Vec<_> = by_block.into_iter().map(fetch).collect();
@@ -245,5 +251,17 @@ impl Source for Handle {
         let decompressed: usize = blocks.iter().map(|block| block.memory()).sum();
         charge_or_stop(decompressed.saturating_sub(stored.max(usual))).await;
         Ok(blocks)
+    }
+
+    /// Parts are not cached: one large row would displace the blocks of all others.
+    async fn parts(&self, range: Range<u64>, readahead: u64) -> Result<Vec<StoredPart>> {
+        let resident = self.held.lock().resident.clone();
+        if let Some(rows) = resident {
+            return rows.parts(range, readahead).await;
+        }
+        let check = |bytes: Bytes| self.table.check_parts(range.clone(), &bytes);
+        self.caches
+            .fetch(&self.table, self.on_disk, range.start..range.end + readahead, check)
+            .await
     }
 }

@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use tidemark_bucket::Key;
 use tidemark_bucket::table::{KeyHash, Source, TideInterval};
-use tidemark_crdt::{Row, RowKey, Span, TideNo};
+use tidemark_crdt::{ElementRange, Row, RowKey, Span, TideNo};
 use tokio::time::Instant;
 
 pub(crate) use self::barrens::Barrens;
@@ -174,11 +174,18 @@ impl Layers {
         }
     }
 
-    /// Brings `row` from the end of tide `from` to the present, if that needs no fetching.
-    pub fn catch_up(&self, key: &RowKey, mut row: Arc<Row>, from: TideNo) -> Option<Arc<Row>> {
+    /// Brings `row`, which has the elements within `range`, from the end of tide `from` to the
+    /// present, if that needs no fetching.
+    pub fn catch_up(
+        &self,
+        key: &RowKey,
+        mut row: Arc<Row>,
+        range: &ElementRange,
+        from: TideNo,
+    ) -> Option<Arc<Row>> {
         let hash = KeyHash::of(key.as_bytes());
         for (_, tide) in self.tides_after(from)?.filter(|(_, tide)| tide.may_contain(key, hash)) {
-            if let Some(delta) = tide.resident_row(key)?.ok()? {
+            if let Some(delta) = tide.resident_row(key, range)?.ok()? {
                 Arc::make_mut(&mut row).join(delta, 0);
             }
         }

@@ -10,12 +10,15 @@
 use std::sync::Arc;
 
 use hashlink::LinkedHashMap;
+use tidemark_bucket::table::Value;
 use tidemark_crdt::{Row, RowKey, TideNo, Undecodable};
 
 /// The map's own memory for each row.
 const ENTRY_OVERHEAD: usize = 152;
 /// The most bytes of deltas that a read may find waiting, which is some tens of microseconds' work.
 const MOST_WAITING: usize = 2048;
+/// One row may take this fraction of the cache, so that it cannot displace all others.
+const MAX_ROW_DIVISOR: usize = 2;
 
 pub(crate) struct RowCache {
     /// Least recently read first.
@@ -66,7 +69,7 @@ impl RowCache {
             return;
         }
         let weight = weigh(key.as_bytes(), &row);
-        if weight > self.budget {
+        if weight > self.budget / MAX_ROW_DIVISOR {
             return;
         }
         let entry = CachedRow { row, waiting: Vec::new(), weight, growth: 0 };
@@ -81,6 +84,11 @@ impl RowCache {
         self.tidemark = tidemark;
         let Some(entry) = self.rows.get_mut(key) else { return };
         self.size -= entry.size();
+        // Joining so large a delta is left to a reader, which does not hold the lock for it.
+        if Value::is_split(delta) {
+            self.rows.remove(key);
+            return;
+        }
         entry.waiting.extend_from_slice(delta);
         self.size += entry.size();
         if entry.waiting.len() > MOST_WAITING {
@@ -124,8 +132,12 @@ impl RowCache {
             self.rows.remove(key);
             return None;
         }
-        self.size += entry.size();
         let row = entry.row.clone();
+        if entry.weight > self.budget / MAX_ROW_DIVISOR {
+            self.rows.remove(key);
+        } else {
+            self.size += entry.size();
+        }
         self.evict();
         Some(row)
     }
@@ -144,8 +156,12 @@ impl CachedRow {
         self.weight + self.waiting.capacity()
     }
 
-    /// The row `key` with the next tide's encoded `delta` on top, unless that cannot be decoded.
+    /// The row `key` with the next tide's encoded `delta` on top, unless that is split or cannot
+    /// be decoded.
     pub fn joined_with(mut self, key: &[u8], delta: &[u8], tidemark: TideNo) -> Option<Self> {
+        if Value::is_split(delta) {
+            return None;
+        }
         self.waiting.extend_from_slice(delta);
         self.settle(key, tidemark).ok().map(|()| self)
     }

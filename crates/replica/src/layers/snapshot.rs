@@ -1,12 +1,13 @@
 //! A snapshot that can be read, and a view of it with its tides.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::join_all;
 use tidemark_bucket::Result;
 use tidemark_bucket::format::{Manifest, Run};
-use tidemark_bucket::table::{KeyHash, Layer, Source};
+use tidemark_bucket::table::{Joined, KeyHash, Layer, Source};
 use tidemark_crdt::{Row, RowKey, TideNo};
 
 use super::{Caches, Handle};
@@ -68,10 +69,10 @@ impl View {
         runs.chain(self.tides.iter().map(|tide| Layer::of_table(tide.clone()))).collect()
     }
 
-    /// The state of each of `keys`. Every table that may have one is asked at the same time.
+    /// The layers of each of `keys`, joined. Every table that may have one is asked at the same time.
     ///
     /// If a table fails, the rows that did not need it are still returned, beside its error.
-    pub async fn rows(&self, keys: &[&RowKey]) -> (Vec<Option<Row>>, Result<()>) {
+    pub async fn joined(&self, keys: &[&RowKey]) -> (Vec<Option<Joined>>, Result<()>) {
         let hashes: Vec<_> = keys.iter().map(|key| KeyHash::of(key.as_bytes())).collect();
         let numbered = || keys.iter().copied().enumerate();
         let mut lookups = Vec::new();
@@ -83,20 +84,25 @@ impl View {
                     by_file.entry(file).or_default().push((at, key));
                 }
             }
-            lookups.extend(by_file.into_iter().map(|(file, wanted)| (&files[file], wanted)));
+            for (file, wanted) in by_file {
+                lookups.push((&files[file], Cow::Borrowed(&layer.sources[file..]), wanted));
+            }
         }
         for tide in &self.tides {
             let wanted: Vec<_> =
                 numbered().filter(|&(at, key)| tide.may_contain(key, hashes[at])).collect();
             if !wanted.is_empty() {
-                lookups.push((tide, wanted));
+                lookups.push((tide, vec![tide.clone() as Arc<dyn Source>].into(), wanted));
             }
         }
 
-        let fetches: Vec<_> =
-            lookups.iter().map(|(table, wanted)| table.rows(wanted.clone())).collect();
-        let (mut rows, mut outcome) = (vec![Some(Row::default()); keys.len()], Ok(()));
-        for (fetched, (_, wanted)) in join_all(fetches).await.into_iter().zip(&lookups) {
+        let fetches: Vec<_> = lookups
+            .iter()
+            .map(|(table, rest, wanted)| table.deltas(wanted.clone(), rest))
+            .collect();
+        let (mut rows, mut outcome) =
+            (vec![Some(Joined::new(Row::default(), 0)); keys.len()], Ok(()));
+        for (fetched, (.., wanted)) in join_all(fetches).await.into_iter().zip(&lookups) {
             if fetched.is_err() {
                 wanted.iter().for_each(|&(at, _)| rows[at] = None);
             }
@@ -106,10 +112,16 @@ impl View {
             });
             for (at, delta) in deltas {
                 if let Some(row) = &mut rows[at] {
-                    row.join(delta, 0);
+                    row.push(delta);
                 }
             }
         }
         (rows, outcome)
+    }
+
+    /// As [`Self::joined`], but all or nothing.
+    pub async fn all_joined(&self, keys: &[&RowKey]) -> Result<Vec<Joined>> {
+        let (rows, outcome) = self.joined(keys).await;
+        outcome.map(|()| rows.into_iter().flatten().collect())
     }
 }

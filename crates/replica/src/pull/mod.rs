@@ -12,8 +12,8 @@ use std::time::Duration;
 use tidemark_bucket::Error;
 use tidemark_bucket::format::{Manifest, Tide};
 use tidemark_bucket::log::{CatchUp, Follower, Step};
-use tidemark_bucket::table::{Block, Resident};
-use tidemark_crdt::{Row, Tombstone};
+use tidemark_bucket::table::{Block, Resident, Value};
+use tidemark_crdt::Tombstone;
 
 use self::staging::Staged;
 use crate::Hold;
@@ -134,7 +134,7 @@ fn apply_block(state: &mut State, block: &Block) {
 
 /// The rows that a tide's `block` deletes.
 fn tombstones(block: &Block) -> impl Iterator<Item = (&[u8], Tombstone)> {
-    block.entries().filter_map(|(key, delta)| Some((key, Row::decode_tombstone(delta).ok()??)))
+    block.entries().filter_map(|(key, delta)| Some((key, Value::decode_tombstone(delta).ok()??)))
 }
 
 fn leap(shared: &Shared, manifest: &Manifest) {

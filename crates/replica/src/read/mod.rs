@@ -4,20 +4,33 @@
 //! and its version under one hold of the lock, which is why the two always agree.
 //!
 //! A row that is not cached is fetched as of some tide, with the lock released. By then newer tides
-//! have come, so it is joined with those too before it is cached and shown.
+//! have come, so it is joined with those too before it is cached and shown (`fetch`).
+//!
+//! A row that is too large for the cache is streamed instead (`large`, and `exists` for writes).
 
+mod digest;
+mod exists;
+mod fetch;
 mod freshness;
+mod large;
 mod scan;
+mod walk;
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_crdt::{Row, RowKey, RowValue, TideNo, limits};
+use tidemark_crdt::{RowKey, RowValue, limits};
 use tokio::time::{Instant, timeout_at};
 
-pub(crate) use self::scan::wade_for_ever;
-pub use self::scan::{Digest, Page, Scan};
+pub use self::digest::Digest;
+use self::fetch::Fetched;
+pub(crate) use self::large::Found;
+use self::large::LargeRows;
+pub use self::large::RowPage;
+pub use self::scan::{Page, Scan};
+pub(crate) use self::walk::wade_for_ever;
 use crate::health::RECENT;
 use crate::layers::{View, noting_fetches};
 use crate::memory::{Demand, Priority, charge};
@@ -40,12 +53,6 @@ const LOOKUP_MEMORY: usize = 1024;
 /// charged more than this is therefore certain to be too large, and fetches no further row.
 const MAX_BATCH_MEMORY: usize = 5 * limits::ANSWER;
 
-/// Some of a read's rows, as they were at the end of `tide`.
-struct InHand {
-    tide: TideNo,
-    rows: Vec<Option<Arc<Row>>>,
-}
-
 impl Replica {
     /// The rows `keys`, all at one version.
     pub async fn read(
@@ -57,7 +64,13 @@ impl Replica {
             return Err(Error::Invalid(format!("a read takes up to {} rows", limits::ROWS)));
         }
         let demand = batch_demand(keys.len(), MAX_BATCH_MEMORY, Priority::Request);
-        self.shared.read_rows(keys, call, demand).await
+        let mut answer = self.shared.read_rows(keys, call, demand).await?;
+        let row = |(found, key): (Found, &RowKey)| match found {
+            Found::Row(row) => Ok(row),
+            Found::TooLarge => Err(Error::RowTooLarge(key.clone())),
+        };
+        let rows: Result<_, _> = answer.value.drain(..).zip(keys).map(row).collect();
+        rows.map(|rows| answer.map(|_| rows))
     }
 }
 
@@ -83,24 +96,30 @@ fn sorted_once_each(keys: &[RowKey]) -> Cow<'_, [RowKey]> {
     keys.into()
 }
 
-/// Collects `rows`, unless they are too much. Nothing limits the size of a row, so a request of a
-/// few kilobytes could otherwise ask for more memory than there is.
+/// Arranges what was `found` for the sorted `keys` as the rows were `asked` for, unless that is too
+/// much. A request of a few kilobytes could otherwise ask for more memory than there is.
 fn one_answer(
-    rows: impl Iterator<Item = Option<RowValue>>,
-) -> Result<Vec<Option<RowValue>>, Error> {
-    let (mut answer, mut size) = (Vec::<Option<RowValue>>::new(), 0);
-    for row in rows {
+    asked: &[RowKey],
+    keys: &[RowKey],
+    mut found: impl FnMut(usize) -> Result<Found, Error>,
+) -> Result<Vec<Found>, Error> {
+    let (mut answer, mut size) = (Vec::<Found>::with_capacity(asked.len()), 0);
+    let mut first_places = vec![None; keys.len()];
+    for key in asked {
         // The row before, so that a read of one row is neither weighed nor turned down.
-        size += answer.last().and_then(Option::as_ref).map_or(0, RowValue::size);
+        size += answer.last().and_then(Found::row).map_or(0, RowValue::size);
         if size > limits::ANSWER {
             return Err(Error::TooLarge);
         }
-        if !charge(row.as_ref().map_or(0, row_memory)) {
-            return Err(Error::Overloaded);
-        }
-        answer.push(row);
+        let at = keys.partition_point(|other| other < key);
+        let first = *first_places[at].get_or_insert(answer.len());
+        answer.push(answer.get(first).map_or_else(|| found(at), |it| charged(it.clone()))?);
     }
     Ok(answer)
+}
+
+fn charged(found: Found) -> Result<Found, Error> {
+    charge(found.row().map_or(0, row_memory)).then_some(found).ok_or(Error::Overloaded)
 }
 
 impl Shared {
@@ -110,20 +129,32 @@ impl Shared {
         asked: &[RowKey],
         call: &Call,
         demand: Demand,
-    ) -> Result<Answer<Vec<Option<RowValue>>>, Error> {
+    ) -> Result<Answer<Vec<Found>>, Error> {
         let (keys, deadline) = (&*sorted_once_each(asked), call.deadline());
-        let attempt = || async {
-            let answer = self.with_rows(keys, deadline, |state, mut rows| {
-                if let Some(own) = &state.own {
-                    let overlaid =
-                        |(row, key)| OwnOp::apply_all(row, own.shown_ops(key), state.header.tide);
-                    rows = rows.into_iter().zip(keys).map(overlaid).collect();
-                }
-                self.answer(state, call, rows)
+        let max_size = self.config.max_row_size;
+        let with_own = |state: &mut State, rows: Vec<Fetched>| {
+            let large = keys.iter().zip(&rows).filter(|(_, row)| !row.is_whole());
+            let large: Vec<_> = large.map(|(key, _)| key).collect();
+            let large = (!large.is_empty()).then(|| Box::new(LargeRows::new(state, large)));
+            let whole = rows.into_iter().zip(keys).map(|(fetched, key)| {
+                let ops = state.own.iter().flat_map(|own| own.shown_ops(key));
+                fetched.is_whole().then(|| OwnOp::apply_all(fetched.row, ops, state.header.tide))
             });
-            let Some(answer) = answer.await? else { return Ok(None) };
-            let value = |key| answer.value[keys.partition_point(|other| other < key)].value(key);
-            let values = one_answer(asked.iter().map(value))?;
+            self.answer(state, call, (whole.collect::<Vec<_>>(), large))
+        };
+        let attempt = || async {
+            let answer = self.with_rows(keys, deadline, with_own).await?;
+            let Some(answer) = answer else { return Ok(None) };
+            let ((whole, large), mut streamed) = (&answer.value, BTreeMap::new());
+            if let Some(large) = large {
+                let read = Box::pin(self.read_view(&large.view, deadline, large.read(max_size)));
+                let Some(found) = read.await? else { return Ok(None) };
+                streamed = found.ok_or(Error::TooLarge)?;
+            }
+            let values = one_answer(asked, keys, |at| match &whole[at] {
+                Some(row) => charged(Found::of(&keys[at], row, max_size)),
+                None => Ok(streamed.remove(&keys[at]).expect("each large row was read")),
+            })?;
             Ok(Some(answer.map(|_| values)))
         };
         self.read_when_fresh(call, deadline, Some(demand), attempt).await
@@ -167,46 +198,6 @@ impl Shared {
         state.has_reached(call.session).then_some(answer)
     }
 
-    /// Calls `finish` under the lock, with the rows `keys` as the tides applied leave them.
-    pub(crate) async fn with_rows<T>(
-        &self,
-        keys: &[RowKey],
-        deadline: Instant,
-        finish: impl FnOnce(&mut State, Vec<Arc<Row>>) -> T,
-    ) -> Result<T, Error> {
-        let mut in_hand = InHand { tide: 0, rows: vec![None; keys.len()] };
-        loop {
-            let view = {
-                let mut state = self.lock();
-                in_hand.refresh(&mut state, keys);
-                if in_hand.rows.iter().all(Option::is_some) {
-                    return Ok(finish(&mut state, in_hand.rows.into_iter().flatten().collect()));
-                }
-                state.layers.view()
-            };
-            // Boxed, so that the warm path does not carry the cold path's state around.
-            Box::pin(self.fetch_missing(&view, keys, &mut in_hand, deadline)).await?;
-        }
-    }
-
-    async fn fetch_missing(
-        &self,
-        view: &View,
-        keys: &[RowKey],
-        in_hand: &mut InHand,
-        deadline: Instant,
-    ) -> Result<(), Error> {
-        let (missing, slots): (Vec<_>, Vec<_>) =
-            keys.iter().zip(&mut in_hand.rows).filter(|(_, row)| row.is_none()).unzip();
-        // A large batch might never finish if each file swept under it cost all of its rows.
-        let fetch = async {
-            let (rows, outcome) = view.rows(&missing).await;
-            slots.into_iter().zip(rows).for_each(|(slot, row)| *slot = row.map(Arc::new));
-            outcome
-        };
-        self.read_view(view, deadline, fetch).await.map(drop)
-    }
-
     /// Runs `read`, which reads from `view`. `None` means that it should be tried with a new view.
     async fn read_view<T>(
         &self,
@@ -240,20 +231,5 @@ impl Shared {
             return Err(Error::Unavailable(error.to_string()));
         }
         Ok(None)
-    }
-}
-
-impl InHand {
-    /// Moves to the present: from the cache where it has the row, and otherwise through the tides.
-    fn refresh(&mut self, state: &mut State, keys: &[RowKey]) {
-        for (slot, key) in self.rows.iter_mut().zip(keys) {
-            let older = slot.take();
-            *slot = state.rows.get(key).or_else(|| {
-                let row = state.layers.catch_up(key, older?, self.tide)?;
-                state.rows.insert(key.clone(), row.clone());
-                Some(row)
-            });
-        }
-        self.tide = state.header.tide;
     }
 }

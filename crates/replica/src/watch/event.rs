@@ -58,6 +58,16 @@ pub enum Event {
         /// Where to resume after this event.
         bookmark: Bookmark,
     },
+    /// A row was written to, and is too large to be sent. Read it with
+    /// [`Replica::read_page`](crate::Replica::read_page).
+    TooLarge {
+        /// Which.
+        key: RowKey,
+        /// The version at which it is too large.
+        version: Version,
+        /// Where to resume after this event.
+        bookmark: Bookmark,
+    },
     /// Changes were missed. Read the rows again; changes go on from here.
     Reset {
         /// Where to resume after this event.

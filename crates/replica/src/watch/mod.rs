@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use futures::future::select;
 use tidemark_bucket::table::KeyRange;
-use tidemark_crdt::{RowKey, RowValue, TideNo};
+use tidemark_crdt::{RowKey, TideNo};
 use tokio::time::{Instant, sleep, timeout};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -28,7 +28,7 @@ use self::backlog::{Backlog, TidesLost};
 pub use self::event::{Bookmark, Event};
 use crate::health::CAUGHT_UP;
 use crate::memory::Priority;
-use crate::read::{TYPICAL_ROW_MEMORY, batch_demand, row_memory};
+use crate::read::{Found, TYPICAL_ROW_MEMORY, batch_demand, row_memory};
 use crate::state::State;
 use crate::{Answer, Call, Error, Pull, Replica, Reservation};
 
@@ -253,10 +253,11 @@ impl Watch {
     }
 
     /// Makes events of the rows in `answer`, which are the first of the first batch.
-    fn tell(&mut self, answer: Answer<Vec<Option<RowValue>>>) {
+    fn tell(&mut self, answer: Answer<Vec<Found>>) {
         let Some(batch) = self.backlog.front() else { return };
         let rows = answer.value;
-        let average = rows.iter().flatten().map(row_memory).sum::<usize>() / rows.len();
+        let average =
+            rows.iter().filter_map(Found::row).map(row_memory).sum::<usize>() / rows.len();
         self.row_memory = self.row_memory.midpoint(average.max(TYPICAL_ROW_MEMORY));
         (self.told.session, self.memory) = (answer.session, answer.memory);
         for (key, row) in batch.keys.drain(..rows.len()).zip(rows) {
@@ -266,9 +267,13 @@ impl Watch {
             } else {
                 self.told_early.remove(&key)
             };
-            if told_before.is_none_or(|told| told != hash()) {
+            // The hash of a row that is too large does not show whether it has changed.
+            if matches!(row, Found::TooLarge) || told_before.is_none_or(|told| told != hash()) {
                 let (version, bookmark) = (answer.version.clone(), self.told);
-                self.events.push_back(Event::Change { key, row, version, bookmark });
+                self.events.push_back(match row {
+                    Found::Row(row) => Event::Change { key, row, version, bookmark },
+                    Found::TooLarge => Event::TooLarge { key, version, bookmark },
+                });
             }
         }
     }
@@ -279,7 +284,9 @@ impl Watch {
     /// is too slow for one large round would resume before it for ever.
     fn complete(&mut self, tide: TideNo) {
         self.told.tide = tide;
-        if let Some(Event::Change { bookmark, .. }) = self.events.back_mut() {
+        if let Some(Event::Change { bookmark, .. } | Event::TooLarge { bookmark, .. }) =
+            self.events.back_mut()
+        {
             *bookmark = self.told;
         }
         self.pending_tide.take_if(|(pending, _)| *pending <= tide);

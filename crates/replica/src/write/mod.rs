@@ -106,15 +106,13 @@ impl Shared {
             required.dedup();
         }
         // The check and the stamp share one hold of the lock, so they see exactly the same past.
-        let stamp = |state: &mut State, rows: Vec<_>| {
+        let stamp = |state: &mut State, missing: Option<&RowKey>| {
             can_stamp(state)?;
             let State { own: Some(own), header, clock, .. } = state else {
                 return Err(Error::NotReady);
             };
-            for (key, row) in required.iter().zip(rows) {
-                if !OwnOp::apply_all(row, own.stamped_ops(key), header.tide).exists() {
-                    return Err(Error::NoSuchRow(key.clone()));
-                }
+            if let Some(key) = missing {
+                return Err(Error::NoSuchRow(key.clone()));
             }
             if !own.has_room_for(&batch, self.budget.own_writes) {
                 return Err(Error::Overloaded);
@@ -129,7 +127,7 @@ impl Shared {
             let timestamp = clock.stamp(self.bucket.env().wall_clock_ms(), header);
             Ok(own.append(batch, header, timestamp))
         };
-        self.with_rows(&required, deadline, stamp).await?
+        self.check_existence(&required, deadline, stamp).await?
     }
 
     /// Whether a write that came to light at `arrived` may be stamped now.

@@ -33,6 +33,15 @@ impl OwnOp {
         }
         row
     }
+
+    /// `ops` alone, as a layer that goes on top of `tide`.
+    pub fn layer<'a>(ops: impl IntoIterator<Item = &'a Self>, tide: TideNo) -> Row {
+        let mut row = Row::default();
+        for op in ops {
+            row.apply(op.change(), &op.write, op.position.log, tide + 1, tide);
+        }
+        row
+    }
 }
 
 /// Each row's operations, in the order of the log.

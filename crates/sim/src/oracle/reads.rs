@@ -87,7 +87,7 @@ impl Oracle {
         let mut found = self.row_keys().filter(wanted).filter_map(|key| self.row(key, writes));
         let rows: Vec<_> = found.by_ref().take(scan.limit).collect();
         let next = found.next().and(rows.last()).map(|last| last.key.clone());
-        Page { rows, next }
+        Page { rows, too_large: Vec::new(), next }
     }
 }
 

@@ -67,6 +67,7 @@ impl Machine {
         let (region, push_gap) = (format!("{region:?}"), cluster.push_gap);
         let config = tidemark_replica::Config {
             answer_memory: 1 << 20,
+            max_row_size: tidemark_crdt::limits::ROW,
             name,
             region,
             hold,

@@ -103,6 +103,7 @@ impl Mirror {
                 self.shown = shown;
                 bookmark
             }
+            Event::TooLarge { key, .. } => panic!("no workload makes {key:?} too large to read"),
             Event::Progress { bookmark } if self.bookmark.is_some() => bookmark,
             Event::Progress { bookmark } | Event::Reset { bookmark } => {
                 tracing::debug!("a watch starts afresh, from {bookmark}");

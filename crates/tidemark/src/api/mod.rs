@@ -146,6 +146,7 @@ impl Api {
         match route.endpoint {
             Endpoint::Write => write::write(self.replica()?, &mut input).await,
             Endpoint::Get => read::get(self.replica()?, route, &input).await,
+            Endpoint::Fields => read::fields(self.replica()?, route, &input).await,
             Endpoint::Read => read::read(self.replica()?, &mut input).await,
             Endpoint::Scan => read::scan(self.replica()?, route, &input).await,
             Endpoint::Digest => read::digest(self.replica()?, &input).await,
@@ -227,6 +228,7 @@ fn failure(endpoint: Endpoint, mut problem: Problem) -> Response {
 impl From<Error> for Problem {
     fn from(error: Error) -> Self {
         let code = match error {
+            Error::RowTooLarge(key) => return read::row_too_large(&key),
             Error::Invalid(_) => Code::Invalid,
             Error::TooLarge => Code::TooLarge,
             Error::NoSuchRow(_) => Code::NoSuchRow,

@@ -20,6 +20,7 @@ use crate::http::{Response, respond};
     paths(
         write::write,
         read::get,
+        read::fields,
         read::read,
         read::scan,
         watch::watch,
@@ -29,7 +30,7 @@ use crate::http::{Response, respond};
         health::readyz,
         health::metrics,
     ),
-    components(schemas(watch::Change)),
+    components(schemas(watch::Change, watch::TooLarge)),
     tags(
         (name = "rows", description = "What applications call"),
         (name = "operations", description = "What operators call"),

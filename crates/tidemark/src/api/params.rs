@@ -7,7 +7,6 @@ use std::borrow::Cow;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tidemark_crdt::limits;
 use tidemark_replica::Pull;
 
 use crate::http::Problem;
@@ -29,9 +28,10 @@ pub struct Params<'a> {
     pub timeout: Duration,
     pub pull: Pull,
     pub vector: Vector,
+    pub key: Cow<'a, str>,
     pub prefix: Cow<'a, str>,
     pub after: Option<Cow<'a, str>>,
-    pub limit: usize,
+    limit: Option<Cow<'a, str>>,
 }
 
 impl<'a> Params<'a> {
@@ -41,9 +41,10 @@ impl<'a> Params<'a> {
             timeout: Duration::from_secs(5),
             pull: Pull::Recent,
             vector: Vector::Full,
+            key: Cow::Borrowed(""),
             prefix: Cow::Borrowed(""),
             after: None,
-            limit: 100,
+            limit: None,
         };
         for pair in query.split('&') {
             let (name, value) = pair.split_once('=').unwrap_or((pair, ""));
@@ -54,12 +55,18 @@ impl<'a> Params<'a> {
         Ok(params)
     }
 
+    /// The `limit`, which must be from 1 to `max`. The default is a tenth of that.
+    pub fn limit(&self, max: usize) -> Result<usize, Problem> {
+        let Some(text) = &self.limit else { return Ok(max / 10) };
+        Ok(number("limit", text, 1..=max as u64)? as usize)
+    }
+
     fn set(&mut self, name: &str, value: Cow<'a, str>) -> Result<(), Problem> {
         match (name, &*value) {
             ("timeout_ms", text) => {
                 self.timeout = Duration::from_millis(number(name, text, 1..=LONGEST_TIMEOUT_MS)?);
             }
-            ("limit", text) => self.limit = number(name, text, 1..=limits::ROWS as u64)? as usize,
+            ("limit", _) => self.limit = Some(value),
             ("pull", "recent") => self.pull = Pull::Recent,
             ("pull", "strong") => self.pull = Pull::Strong,
             ("pull", "none") => self.pull = Pull::None,
@@ -67,12 +74,13 @@ impl<'a> Params<'a> {
             ("vector", "full") => self.vector = Vector::Full,
             ("vector", "short") => self.vector = Vector::Short,
             ("vector", _) => return Err(Problem::invalid("`vector` must be full or short")),
+            ("key", _) => self.key = value,
             ("prefix", _) => self.prefix = value,
             ("after", _) => self.after = Some(value),
             _ => {
                 return Err(Problem::invalid(format!(
-                    "there is no parameter `{name}`; there are timeout_ms, pull, vector, prefix, \
-                     after and limit"
+                    "there is no parameter `{name}`; there are timeout_ms, pull, vector, key, \
+                     prefix, after and limit"
                 )));
             }
         }
@@ -114,7 +122,7 @@ mod tests {
     #[test]
     fn empty_values_keep_their_defaults() {
         let params = Params::parse("prefix=&after=&limit=").unwrap();
-        assert_eq!((&*params.prefix, params.after, params.limit), ("", None, 100));
+        assert_eq!((&*params.prefix, params.limit(1000).unwrap(), params.after), ("", 100, None));
     }
 
     #[test]
@@ -134,7 +142,7 @@ mod tests {
             "after=%FF",
             "prefix=100%",
         ] {
-            assert!(Params::parse(query).is_err(), "{query}");
+            assert!(Params::parse(query).and_then(|params| params.limit(1000)).is_err(), "{query}");
         }
     }
 }

@@ -1,8 +1,9 @@
-//! The reads: one row, many rows, a page of a table, and the digest of everything.
+//! The reads: one row or a page of it, many rows, a page of a table, and the digest of everything.
 
 use http::{HeaderName, HeaderValue};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Deserialize, Serialize, Serializer};
-use tidemark_crdt::{RowKey, RowValue, Text, limits};
+use tidemark_crdt::{ElementKey, RowKey, RowValue, Text, limits};
 use tidemark_replica::{Answer, Error, Replica, Scan, Session, Version};
 use utoipa::ToSchema;
 
@@ -10,7 +11,7 @@ use super::input::{Input, Object};
 use super::params::Vector;
 use super::route::Route;
 use super::schema;
-use crate::http::{Problem, Response, json};
+use crate::http::{Code, Problem, Response, json};
 
 const CACHE: HeaderName = HeaderName::from_static("tidemark-cache");
 
@@ -77,6 +78,7 @@ struct RowAnswer<'a> {
 /// Read one row
 ///
 /// A row that does not exist is `null`, with status 200: that too is an answer at a version.
+/// A row of more than 64 MiB gets `too_large`: read it in pages.
 #[utoipa::path(
     get,
     path = "/v1/tables/{table}/rows/{key}",
@@ -92,6 +94,61 @@ pub async fn get(
     let params = input.params()?;
     let answer = replica.read(&[route.row()?], &input.call(&params)?).await?;
     reply(answer, params.vector, |rows, facts| json(&RowAnswer { row: &rows[0], facts }))
+}
+
+/// Says how to read the row `key`, which is too large to be read whole.
+pub fn row_too_large(key: &RowKey) -> Problem {
+    let (table, limit) = (key.table(), limits::ROW >> 20);
+    let encoded = utf8_percent_encode(key.key(), NON_ALPHANUMERIC);
+    let detail = format!(
+        "the row {key:?} has more than {limit} MiB; read it in pages with \
+         GET /v1/tables/{table}/fields?key={encoded}, passing each `next` as `after`"
+    );
+    Problem::new(Code::TooLarge, detail)
+}
+
+/// Some of the registers, counters and set members of one row.
+#[derive(Serialize, ToSchema)]
+struct FieldsAnswer<'a> {
+    /// A row that has only those, or null if there are none. A set may go on in the next page.
+    #[schema(value_type = Option<schema::Row>, required)]
+    row: &'a Option<RowValue>,
+    /// The `after` of the next page, or null if this is the last.
+    #[schema(required)]
+    next: Option<String>,
+    #[serde(flatten)]
+    facts: ReadFacts<'a>,
+}
+
+/// Read a page of one row
+///
+/// This reads a row of any size: its registers, then its counters, then the members of its sets,
+/// each in order. A page ends after `limit` of them, or after 4 MiB. Each page is at a version of
+/// its own.
+#[utoipa::path(
+    get,
+    path = "/v1/tables/{table}/fields",
+    tag = "rows",
+    params(
+        schema::TablePath, schema::FieldPaging,
+        schema::SessionHeader, schema::Freshness, schema::Timeout,
+    ),
+    responses((status = 200, description = "A page", body = FieldsAnswer), schema::Failures),
+)]
+pub async fn fields(
+    replica: &Replica,
+    route: Route<'_>,
+    input: &Input<'_>,
+) -> Result<Response, Problem> {
+    let params = input.params()?;
+    let after = params.after.as_deref().map(str::parse::<ElementKey>).transpose();
+    let after = after.map_err(|why| Problem::invalid(format!("`after`: {why}")))?;
+    let (key, limit) = (route.row_with_key(&params.key)?, params.limit(limits::ELEMENTS)?);
+    let answer = replica.read_page(&key, after.as_ref(), limit, &input.call(&params)?).await?;
+    reply(answer, params.vector, |page, facts| {
+        let next = page.next.as_ref().map(ElementKey::to_string);
+        json(&FieldsAnswer { row: &page.row, next, facts })
+    })
 }
 
 /// The rows to read.
@@ -154,6 +211,11 @@ fn keys(ReadRequest { rows }: ReadRequest) -> Result<Vec<RowKey>, Problem> {
 struct PageAnswer<'a> {
     #[schema(value_type = Vec<schema::Row>)]
     rows: &'a [RowValue],
+    /// The keys of the page's other rows, which have more than 64 MiB and must be read in pages.
+    /// They count towards `limit`. Left out if there are none.
+    #[schema(value_type = Vec<schema::Key>, required = false)]
+    #[serde(skip_serializing_if = "<[_]>::is_empty")]
+    too_large: &'a [Text],
     /// The `after` of the next page, or null if this is the last.
     #[schema(value_type = Option<String>, required)]
     next: &'a Option<Text>,
@@ -183,11 +245,11 @@ pub async fn scan(
     let scan = Scan {
         prefix: route.prefix(&params.prefix)?,
         after: params.after.as_deref().map(|key| route.prefix(key)).transpose()?,
-        limit: params.limit,
+        limit: params.limit(limits::ROWS)?,
     };
     let answer = replica.scan(&scan, &input.call(&params)?).await?;
     reply(answer, params.vector, |page, facts| {
-        json(&PageAnswer { rows: &page.rows, next: &page.next, facts })
+        json(&PageAnswer { rows: &page.rows, too_large: &page.too_large, next: &page.next, facts })
     })
 }
 

@@ -12,6 +12,7 @@ use crate::http::{Code, Problem, Role};
 pub enum Endpoint {
     Write,
     Get,
+    Fields,
     Read,
     Scan,
     Watch,
@@ -84,7 +85,12 @@ impl<'a> Route<'a> {
 
     /// The row that the path names.
     pub fn row(&self) -> Result<RowKey, Problem> {
-        Ok(RowKey::new(&percent_decode("table", self.table)?, &percent_decode("key", self.key)?)?)
+        self.row_with_key(&percent_decode("key", self.key)?)
+    }
+
+    /// The row `key` in the table that the path names.
+    pub fn row_with_key(&self, key: &str) -> Result<RowKey, Problem> {
+        Ok(RowKey::new(&percent_decode("table", self.table)?, key)?)
     }
 
     /// The keys that start with `prefix`, in the table that the path names.
@@ -110,6 +116,7 @@ fn in_table(call: &str) -> Option<(Endpoint, &str, &str)> {
     match rest {
         "rows" => Some((Endpoint::Scan, table, "")),
         "watch" => Some((Endpoint::Watch, table, "")),
+        "fields" => Some((Endpoint::Fields, table, "")),
         _ => Some((Endpoint::Get, table, rest.strip_prefix("rows/")?)),
     }
 }

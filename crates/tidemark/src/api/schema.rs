@@ -169,6 +169,20 @@ pub struct Paging {
     limit: Option<u32>,
 }
 
+#[derive(IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct FieldPaging {
+    /// The row to read.
+    #[param(inline)]
+    key: Key,
+    /// Only what comes after this: the `next` of the page before.
+    #[param(pattern = "^((registers|counters)/[A-Za-z0-9_-]{1,64}$|sets/[A-Za-z0-9_-]{1,64}/)")]
+    after: Option<String>,
+    /// The most registers, counters and set members to return.
+    #[param(default = 1000, minimum = 1, maximum = 10_000)]
+    limit: Option<u32>,
+}
+
 #[derive(IntoResponses)]
 pub enum Failures {
     /// `invalid`: malformed input, or a session token of another database

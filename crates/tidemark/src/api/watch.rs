@@ -34,13 +34,23 @@ pub struct Change<'a> {
     version: Spelt<'a>,
 }
 
+/// The `data` of a `too_large` event: the row has changed, and must be read in pages.
+#[derive(Serialize, ToSchema)]
+pub struct TooLarge<'a> {
+    table: &'a str,
+    key: &'a str,
+    #[schema(value_type = schema::Version)]
+    version: Spelt<'a>,
+}
+
 /// Follow the changes to a table
 ///
 /// Server-sent events, starting now. A `change` event has a `Change` as its data; quick changes to
 /// one row may come as one. To resume, on any replica, send the last `id` as `Last-Event-ID`. An
 /// `id` may also come with no event, to move that place on. A `reset` event means that changes
 /// were missed: read the rows again. A stream that cannot stay current ends: resume it on another
-/// replica.
+/// replica. For a row of more than 64 MiB, a `too_large` event with a `TooLarge` as its data comes
+/// in place of `change`.
 #[utoipa::path(
     get,
     path = "/v1/tables/{table}/watch",
@@ -94,6 +104,13 @@ fn encode(event: &Event, vector: Vector, out: &mut Vec<u8>) -> std::io::Result<(
             write!(out, "event: change\nid: {bookmark}\ndata: ")?;
             let change = Change { table: key.table(), key: key.key(), row, version };
             serde_json::to_writer(&mut *out, &change)?;
+            write!(out, "\n\n")
+        }
+        Event::TooLarge { key, version, bookmark } => {
+            let version = Spelt(version, vector);
+            write!(out, "event: too_large\nid: {bookmark}\ndata: ")?;
+            let row = TooLarge { table: key.table(), key: key.key(), version };
+            serde_json::to_writer(&mut *out, &row)?;
             write!(out, "\n\n")
         }
         // Browsers drop an event that has no data.

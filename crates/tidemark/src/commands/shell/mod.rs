@@ -25,6 +25,7 @@ pub enum Verb {
     /// Print a row
     #[command(after_help = "Examples:
   tidemark get shipments S1
+  tidemark get hubs SYD --pages
   tidemark get shipments S1 --pull strong --url http://127.0.0.1:7402 | jq .row")]
     Get(read::Get),
 

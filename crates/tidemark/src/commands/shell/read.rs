@@ -1,9 +1,10 @@
 //! `tidemark get`, `scan` and `watch`
 
-use anyhow::Result;
-use futures::TryStreamExt;
+use anyhow::{Result, anyhow};
+use futures::StreamExt;
 use serde::Serialize;
-use tidemark_client::{Answer, Client, Event, Row, Version};
+use tidemark_client::{Answer, Client, Code, Error, Event, Row, RowId, Version};
+use tidemark_crdt::limits;
 
 use super::target::{Target, advise};
 use super::{RowArgs, print};
@@ -13,6 +14,10 @@ use crate::process;
 pub struct Get {
     #[command(flatten)]
     row: RowArgs,
+
+    /// Read a row of any size in pages, and print one page of it on each line
+    #[arg(long, env = "TIDEMARK_PAGES")]
+    pages: bool,
 
     /// How current the answer must be
     #[arg(long, env = "TIDEMARK_PULL", default_value = "recent")]
@@ -29,9 +34,32 @@ impl Get {
             row: &'a Option<Row>,
         }
         let mut client = self.target.client()?;
-        let answer = client.get(&self.row.id(), self.pull.into()).await.map_err(advise)?;
+        if self.pages {
+            return print_pages(&mut client, &self.row.id(), self.pull.into()).await;
+        }
+        let answer = client.get(&self.row.id(), self.pull.into()).await;
+        let answer = answer.map_err(|error| match error.code() {
+            Some(Code::TooLarge) => anyhow!("the row is too large to be read whole; add --pages"),
+            _ => advise(error),
+        })?;
         print_answer(Found { row: &answer.value }, &answer, &client)
     }
+}
+
+async fn print_pages(client: &mut Client, row: &RowId, pull: tidemark_client::Pull) -> Result<()> {
+    let mut after = None;
+    loop {
+        let page = client.fields(row, after.as_deref(), limits::ELEMENTS, pull).await;
+        let page = page.map_err(advise)?.value;
+        page.row.iter().try_for_each(print)?;
+        let Some(next) = page.next else { return Ok(()) };
+        after = Some(next);
+    }
+}
+
+/// What is printed in place of a row that must be read in pages.
+fn print_too_large(table: &str, key: &str) -> Result<()> {
+    print(&serde_json::json!({"table": table, "key": key, "too_large": true}))
 }
 
 #[derive(Debug, clap::Args)]
@@ -74,8 +102,11 @@ impl Scan {
             return print_answer(&answer.value, &answer, &client);
         }
         let mut rows = client.scan(&table, scan);
-        while let Some(row) = rows.try_next().await.map_err(advise)? {
-            print(&row)?;
+        while let Some(row) = rows.next().await {
+            match row {
+                Err(Error::RowTooLarge { key }) => print_too_large(&table, &key)?,
+                row => print(&row.map_err(advise)?)?,
+            }
         }
         Ok(())
     }
@@ -106,6 +137,7 @@ impl Watch {
         loop {
             match watch.next().await {
                 Ok(Event::Change(change)) => print(&change)?,
+                Ok(Event::TooLarge(row)) => print_too_large(&row.table, &row.key)?,
                 Ok(Event::Reset) => print(&serde_json::json!({"reset": true}))?,
                 Err(error) if error.is_transient() => tracing::warn!(%error, "still trying"),
                 Err(error) => return Err(error.into()),

@@ -1,0 +1,129 @@
+//! Walking through the elements that one layer has of one row.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use tidemark_crdt::{Element, ElementKey, ElementRange, Row, Tombstone};
+
+use super::join::SplitRow;
+use super::prefetch::PartBuffer;
+use super::{Delta, Directory, Source, Value};
+use crate::{Error, Result};
+
+pub(super) struct Elements {
+    tombstone: Option<Tombstone>,
+    /// Those of the current part that have not been taken.
+    loaded: VecDeque<Element>,
+    /// Where the next part starts, and how to get it, if there is one.
+    rest: Option<(ElementKey, Parts)>,
+}
+
+/// The parts of a split row that have yet to be decoded.
+struct Parts {
+    /// The current table, and those after it.
+    tables: VecDeque<Arc<dyn Source>>,
+    /// That of the current table and the number of its next part, once the table is open.
+    open: Option<(Directory, usize)>,
+    buffer: PartBuffer,
+}
+
+impl Elements {
+    /// Prepares to read `delta` from the element `from` on.
+    pub fn new(delta: Delta, from: &ElementKey) -> Self {
+        let tombstone = delta.tombstone();
+        match delta {
+            Delta::Whole(row) => {
+                Self { tombstone, loaded: row.into_elements().collect(), rest: None }
+            }
+            Delta::Split(split) => {
+                let rest = Some((ElementKey::MIN, Parts::new(*split, from)));
+                Self { tombstone, loaded: VecDeque::new(), rest }
+            }
+        }
+    }
+
+    /// Where the loaded elements end, unless they reach the end of the row.
+    pub fn loaded_until(&self) -> Option<&ElementKey> {
+        self.rest.as_ref().map(|(from, _)| from)
+    }
+
+    pub fn has_loaded(&self, key: &ElementKey) -> bool {
+        self.loaded_until().is_none_or(|until| key < until)
+    }
+
+    /// Loads the part that holds `key`. All elements before it must have been taken.
+    pub async fn load(&mut self, key: &ElementKey) -> Result<()> {
+        while let Some((_, mut parts)) = self.rest.take_if(|(from, _)| *from <= *key) {
+            self.loaded = parts.next(key).await?.into_elements().collect();
+            self.rest = parts.next_key().cloned().map(|from| (from, parts));
+        }
+        Ok(())
+    }
+
+    /// The layer's row within `range`, which must be loaded. Earlier elements are dropped.
+    pub fn take(&mut self, range: &ElementRange) -> Row {
+        let mut row = Row::of_tombstone(self.tombstone);
+        while let Some(element) = self.loaded.pop_front_if(|it| !range.ends_before(it.key())) {
+            if *element.key() >= range.from {
+                row.push(element);
+            }
+        }
+        row
+    }
+}
+
+impl Parts {
+    fn new(SplitRow { directory, tables, buffer }: SplitRow, from: &ElementKey) -> Self {
+        let first = tables.partition_point(|it| start_of(&**it).is_none_or(|start| start <= from));
+        let skipped = first.saturating_sub(1);
+        Self {
+            tables: tables.into_iter().skip(skipped).collect(),
+            open: (skipped == 0).then(|| seek(directory, from)),
+            buffer,
+        }
+    }
+
+    /// The lowest key that the next part may hold, if there is one.
+    fn next_key(&self) -> Option<&ElementKey> {
+        match &self.open {
+            Some((directory, part)) => directory.lowest_key(*part),
+            None => start_of(&**self.tables.front()?),
+        }
+    }
+
+    /// Decodes the next part. A table that is not open yet is entered at `key`.
+    async fn next(&mut self, key: &ElementKey) -> Result<Row> {
+        let source = self.tables[0].clone();
+        let (directory, part) = match self.open.take() {
+            Some(open) => open,
+            None => seek(directory_of(&*source).await?, key),
+        };
+        let row =
+            source.table().decode_part(&self.buffer.get(&*source, &directory, part).await?)?;
+        if part + 1 < directory.count() {
+            self.open = Some((directory, part + 1));
+        } else {
+            self.tables.pop_front();
+        }
+        Ok(row)
+    }
+}
+
+/// Where the parts of `source` start, if it is a continuation.
+fn start_of(source: &dyn Source) -> Option<&ElementKey> {
+    source.table().meta.continuation.as_ref().map(|continuation| &continuation.from)
+}
+
+fn seek(directory: Directory, key: &ElementKey) -> (Directory, usize) {
+    let part = directory.find(&ElementRange { from: key.clone(), until: None }).start;
+    (directory, part)
+}
+
+/// Fetches the only entry of a continuation.
+async fn directory_of(source: &dyn Source) -> Result<Directory> {
+    let blocks = source.blocks(&*source.index().await?, 0..1).await?;
+    match Value::decode(blocks[0].value(0)) {
+        Ok(Value::Split(directory)) => Ok(directory),
+        _ => Err(Error::corrupt(source.table().key, "it does not continue a row, as it claims")),
+    }
+}

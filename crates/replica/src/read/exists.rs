@@ -1,0 +1,115 @@
+//! The check behind `if_exists`, which must hold at the moment when its write is stamped.
+//!
+//! A large row cannot be held whole for that, and need not be: any one visible element shows that
+//! it exists. So a range that has one is fetched, and brought up to date as a whole row would be.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use tidemark_bucket::table::{Chunk, Delta, Joined};
+use tidemark_crdt::{ElementKey, Row, RowKey};
+use tokio::time::Instant;
+
+use super::Fetched;
+use crate::Error;
+use crate::state::{Shared, State};
+use crate::write::OwnOp;
+
+impl Shared {
+    /// Calls `finish` under the lock, with one of `keys` that does not exist, if there is one. The
+    /// own writes count whether they are saved or not.
+    pub(crate) async fn check_existence<T>(
+        &self,
+        keys: &[RowKey],
+        deadline: Instant,
+        finish: impl FnOnce(&mut State, Option<&RowKey>) -> T,
+    ) -> Result<T, Error> {
+        let (mut finish, mut rows) = (finish, vec![None; keys.len()]);
+        loop {
+            let check = |state: &mut State, rows: Vec<Fetched>| {
+                let is_absent = |&at: &usize| !exists(state, &keys[at], &rows[at]);
+                let absent: Vec<_> = (0..keys.len()).filter(is_absent).collect();
+                match absent.iter().find(|&&at| rows[at].is_whole()) {
+                    None if !absent.is_empty() => Err((finish, rows, absent)),
+                    missing => Ok(finish(state, missing.map(|&at| &keys[at]))),
+                }
+            };
+            let (held, unknown);
+            (finish, held, unknown) = match self.with_rows_from(rows, keys, deadline, check).await?
+            {
+                Ok(finished) => return Ok(finished),
+                Err(unfinished) => unfinished,
+            };
+            rows = held.into_iter().map(Some).collect();
+            let search = self.find_visible(keys, &unknown, &mut rows, deadline);
+            if let Some(missing) = Box::pin(search).await? {
+                return Ok(finish(&mut self.lock(), Some(missing)));
+            }
+        }
+    }
+
+    /// Fetches a range with a visible element into each of the `unknown` among `rows`, or returns a
+    /// key that has none. It may also do neither, and should then be called again.
+    async fn find_visible<'a>(
+        &self,
+        keys: &'a [RowKey],
+        unknown: &[usize],
+        rows: &mut [Option<Fetched>],
+        deadline: Instant,
+    ) -> Result<Option<&'a RowKey>, Error> {
+        let keys: Vec<_> = unknown.iter().map(|&at| &keys[at]).collect();
+        let own_log = |state: &State| state.own.as_ref().map(|own| own.id());
+        let (view, tide, log, own) = {
+            let state = self.lock();
+            let stamped = |key: &&RowKey| {
+                let ops = state.own.iter().flat_map(|own| own.stamped_ops(key));
+                OwnOp::layer(ops, state.header.tide)
+            };
+            let own: Vec<_> = keys.iter().map(stamped).collect();
+            (state.layers.view(), state.header.tide, own_log(&state), own)
+        };
+        let search = async {
+            let stored = view.all_joined(&keys).await?.into_iter().zip(own);
+            let searches: Vec<_> = stored.map(|(stored, own)| visible_chunk(stored, own)).collect();
+            try_join_all(searches).await
+        };
+        let chunks = self.read_view(&view, deadline, search).await?.unwrap_or_default();
+        for ((chunk, &at), key) in chunks.into_iter().zip(unknown).zip(keys) {
+            // A refused write is never stamped, so it may be judged a moment earlier.
+            let Some(Chunk { row, range }) = chunk else {
+                return Ok((own_log(&self.lock()) == log).then_some(key));
+            };
+            rows[at] = Some(Fetched { row: Arc::new(row), range: Some(Box::new(range)), tide });
+        }
+        Ok(None)
+    }
+}
+
+/// Whether the part of the row that is in `fetched` has a visible element.
+fn exists(state: &State, key: &RowKey, fetched: &Fetched) -> bool {
+    let ops = state.own.iter().flat_map(|own| own.stamped_ops(key));
+    let row = OwnOp::apply_all(fetched.row.clone(), ops, state.header.tide);
+    match &fetched.range {
+        None => row.exists(),
+        Some(range) => Arc::unwrap_or_clone(row).restricted_to(range).exists(),
+    }
+}
+
+/// A chunk of `stored` that has a visible element once `own` is on top of it, if there is one.
+async fn visible_chunk(stored: Joined, own: Row) -> tidemark_bucket::Result<Option<Chunk>> {
+    // Nearly always, the first chunk will do.
+    let first = stored.clone().read_from(ElementKey::MIN).next().await?;
+    if let Some(chunk) = first {
+        let mut row = chunk.row.clone();
+        row.join(own.clone().restricted_to(&chunk.range), 0);
+        if row.exists() {
+            return Ok(Some(chunk));
+        }
+    }
+    let mut with_own = stored.clone();
+    with_own.push(Delta::Whole(own));
+    match with_own.first_visible().await? {
+        Some(element) => stored.read_from(element).next().await,
+        None => Ok(None),
+    }
+}

@@ -1,0 +1,130 @@
+//! Getting rows as they are now: from the row cache, or fetched and then brought up to date.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use tidemark_bucket::table::Joined;
+use tidemark_crdt::{ElementRange, Row, RowKey, TideNo};
+use tokio::time::Instant;
+
+use crate::Error;
+use crate::layers::View;
+use crate::memory::charge_or_stop;
+use crate::state::{Shared, State};
+
+/// One read fetches split rows whole, to be cached, up to this fraction of the row cache.
+const SPLIT_ROWS_DIVISOR: usize = 4;
+
+/// A row as it was at the end of `tide`.
+#[derive(Clone)]
+pub(crate) struct Fetched {
+    pub(super) row: Arc<Row>,
+    /// Present if the row is too large to be cached. `row` then has only these elements.
+    pub(super) range: Option<Box<ElementRange>>,
+    pub(super) tide: TideNo,
+}
+
+impl Fetched {
+    pub(super) fn is_whole(&self) -> bool {
+        self.range.is_none()
+    }
+
+    /// The row `key` as it is now: from the cache if that has it, or else from `older`.
+    fn current(state: &mut State, key: &RowKey, older: Option<Self>) -> Option<Self> {
+        let tide = state.header.tide;
+        if let Some(row) = state.rows.get(key) {
+            return Some(Self { row, range: None, tide });
+        }
+        let Self { mut row, range, tide: from } = older?;
+        match range.as_deref() {
+            None => {
+                row = state.layers.catch_up(key, row, &ElementRange::ALL, from)?;
+                state.rows.insert(key.clone(), row.clone());
+            }
+            Some(range) if *range == ElementRange::EMPTY => {}
+            Some(range) => row = state.layers.catch_up(key, row, range, from)?,
+        }
+        Some(Self { row, range, tide })
+    }
+}
+
+impl Shared {
+    /// Calls `finish` under the lock, with the rows `keys` as the tides applied leave them. A row
+    /// that is too large to be cached comes without any of its elements.
+    pub(crate) async fn with_rows<T>(
+        &self,
+        keys: &[RowKey],
+        deadline: Instant,
+        finish: impl FnOnce(&mut State, Vec<Fetched>) -> T,
+    ) -> Result<T, Error> {
+        self.with_rows_from(vec![None; keys.len()], keys, deadline, finish).await
+    }
+
+    /// As [`Self::with_rows`], given those of the `rows` that were fetched before.
+    pub(super) async fn with_rows_from<T>(
+        &self,
+        mut rows: Vec<Option<Fetched>>,
+        keys: &[RowKey],
+        deadline: Instant,
+        finish: impl FnOnce(&mut State, Vec<Fetched>) -> T,
+    ) -> Result<T, Error> {
+        loop {
+            let (view, tide) = {
+                let mut state = self.lock();
+                for (row, key) in rows.iter_mut().zip(keys) {
+                    *row = Fetched::current(&mut state, key, row.take());
+                }
+                if rows.iter().all(Option::is_some) {
+                    return Ok(finish(&mut state, rows.into_iter().flatten().collect()));
+                }
+                (state.layers.view(), state.header.tide)
+            };
+            // Boxed, so that the warm path does not carry the cold path's state around.
+            Box::pin(self.read_view(&view, deadline, self.fetch(&view, tide, keys, &mut rows)))
+                .await?;
+        }
+    }
+
+    /// Fills the gaps in `rows` from `view`, which ends with `tide`.
+    ///
+    /// After a failure it keeps what it has. A large batch might never finish if each file swept
+    /// under it cost all of its rows.
+    async fn fetch(
+        &self,
+        view: &View,
+        tide: TideNo,
+        keys: &[RowKey],
+        rows: &mut [Option<Fetched>],
+    ) -> tidemark_bucket::Result<()> {
+        let (missing, slots): (Vec<_>, Vec<_>) =
+            keys.iter().zip(rows).filter(|(_, row)| row.is_none()).unzip();
+        let (joined, outcome) = view.joined(&missing).await;
+        let mut allowance = (self.budget.rows / SPLIT_ROWS_DIVISOR) as u64;
+        let mut split = Vec::new();
+        for (slot, mut joined) in slots.into_iter().zip(joined).filter_map(|(a, b)| Some((a, b?))) {
+            if let Some(row) = joined.take_whole() {
+                *slot = Some(Fetched { row: Arc::new(row), range: None, tide });
+            } else if let Some(left) = allowance.checked_sub(joined.parts_size()) {
+                allowance = left;
+                split.push(fetch_split(joined, tide, slot));
+            } else {
+                let range = Some(Box::new(ElementRange::EMPTY));
+                *slot = Some(Fetched { row: Arc::default(), range, tide });
+            }
+        }
+        join_all(split).await.into_iter().fold(outcome, Result::and)
+    }
+}
+
+async fn fetch_split(
+    joined: Joined,
+    tide: TideNo,
+    slot: &mut Option<Fetched>,
+) -> tidemark_bucket::Result<()> {
+    let size = joined.parts_size() as usize;
+    charge_or_stop(size).await;
+    let row = joined.read_whole().await?;
+    charge_or_stop(row.memory().saturating_sub(size)).await;
+    *slot = Some(Fetched { row: Arc::new(row), range: None, tide });
+    Ok(())
+}

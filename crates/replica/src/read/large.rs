@@ -1,0 +1,187 @@
+//! Reading rows that are too large for the row cache.
+//!
+//! Such a row is streamed from a view of the layers, with the own writes as one more layer on top.
+//! The answer has the version of that view, so nothing needs to be brought up to date afterwards.
+
+use std::collections::BTreeMap;
+
+use futures::{StreamExt, stream};
+use serde::Serialize;
+use tidemark_bucket::table::{Delta, Joined};
+use tidemark_crdt::{ElementKey, Row, RowKey, RowValue, limits};
+
+use super::row_memory;
+use crate::layers::View;
+use crate::memory::{Demand, Priority, charge_or_stop};
+use crate::state::State;
+use crate::write::OwnOp;
+use crate::{Answer, Call, Error, Replica};
+
+/// How many large rows of one batch are read at once.
+const CONCURRENT_ROWS: usize = 16;
+/// A page of a row takes no further element once it has this many bytes.
+const MAX_PAGE_SIZE: usize = 4 << 20;
+/// About the memory for the parts that a reader of one row holds: a few in each of a few layers.
+const READER_MEMORY: usize = 1 << 20;
+
+/// What a read finds for one key.
+#[derive(Clone, Debug, Serialize)]
+pub(crate) enum Found {
+    /// The row, if it exists.
+    Row(Option<RowValue>),
+    /// The row exists, and must be read in pages.
+    TooLarge,
+}
+
+impl Found {
+    /// What a read finds for the row `key` in the state `row`.
+    pub fn of(key: &RowKey, row: &Row, max_size: usize) -> Self {
+        match row.value(key) {
+            Some(value) if value.json_size() > max_size => Self::TooLarge,
+            value => Self::Row(value),
+        }
+    }
+
+    /// As [`Self::of`], charging the memory of the value. It stops as soon as the row is known to
+    /// be too large, which is often before any part is fetched.
+    pub async fn read(
+        key: &RowKey,
+        joined: Joined,
+        max_size: usize,
+    ) -> tidemark_bucket::Result<Self> {
+        if joined.min_visible_size() > max_size as u64 {
+            return Ok(Self::TooLarge);
+        }
+        let (mut row, mut size) = (None, 0);
+        let mut reader = joined.read_from(ElementKey::MIN);
+        while let Some(chunk) = reader.next().await? {
+            let Some(value) = chunk.row.value(key) else { continue };
+            charge_or_stop(row_memory(&value)).await;
+            size += row.get_or_insert_with(|| RowValue::empty(key)).append(value);
+            if size > max_size {
+                return Ok(Self::TooLarge);
+            }
+        }
+        Ok(Self::Row(row))
+    }
+
+    pub fn row(&self) -> Option<&RowValue> {
+        if let Self::Row(row) = self { row.as_ref() } else { None }
+    }
+}
+
+/// Some large rows at one version, ready to be read without the lock.
+pub(super) struct LargeRows<'a> {
+    pub view: View,
+    keys: Vec<&'a RowKey>,
+    /// For each key, the own writes that are shown on top of the view.
+    own: Vec<Row>,
+}
+
+impl<'a> LargeRows<'a> {
+    pub fn new(state: &State, keys: Vec<&'a RowKey>) -> Self {
+        let shown = |key: &&RowKey| {
+            let ops = state.own.iter().flat_map(|own| own.shown_ops(key));
+            OwnOp::layer(ops, state.header.tide)
+        };
+        Self { view: state.layers.view(), own: keys.iter().map(shown).collect(), keys }
+    }
+
+    async fn joined(&self) -> tidemark_bucket::Result<Vec<Joined>> {
+        let mut rows = self.view.all_joined(&self.keys).await?;
+        for (row, own) in rows.iter_mut().zip(&self.own) {
+            row.push(Delta::Whole(own.clone()));
+        }
+        Ok(rows)
+    }
+
+    /// What a read finds for each key, unless that is too much for one answer.
+    pub async fn read(
+        &self,
+        max_size: usize,
+    ) -> tidemark_bucket::Result<Option<BTreeMap<&'a RowKey, Found>>> {
+        let (rows, max_total) = (self.joined().await?, limits::ANSWER + max_size);
+        let sizes = rows.iter().map(|row| row.min_visible_size() as usize);
+        if sizes.filter(|&size| size <= max_size).sum::<usize>() > max_total {
+            return Ok(None);
+        }
+        let reads: Vec<_> =
+            self.keys.iter().zip(rows).map(|(key, row)| Found::read(key, row, max_size)).collect();
+        let mut reads = stream::iter(reads).buffered(CONCURRENT_ROWS);
+        let (mut all, mut total) = (Vec::new(), 0);
+        while let Some(found) = reads.next().await.transpose()? {
+            total += found.row().map_or(0, RowValue::json_size);
+            if total > max_total {
+                return Ok(None);
+            }
+            all.push(found);
+        }
+        Ok(Some(self.keys.iter().copied().zip(all).collect()))
+    }
+}
+
+/// Some of the registers, counters and set members of one row.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RowPage {
+    /// A row that has only those, unless there are none.
+    pub row: Option<RowValue>,
+    /// What to read after for the next page, if there is one.
+    pub next: Option<ElementKey>,
+}
+
+impl Replica {
+    /// Up to `limit` elements of the row `key` that come after `after`, at one version. This reads
+    /// a row of any size: registers first, then counters, then the members of sets.
+    pub async fn read_page(
+        &self,
+        key: &RowKey,
+        after: Option<&ElementKey>,
+        limit: usize,
+        call: &Call,
+    ) -> Result<Answer<RowPage>, Error> {
+        if !(1..=limits::ELEMENTS).contains(&limit) {
+            return Err(Error::Invalid(format!("`limit` must be from 1 to {}", limits::ELEMENTS)));
+        }
+        let (shared, deadline) = (&*self.shared, call.deadline());
+        let from = after.cloned().map_or(ElementKey::MIN, ElementKey::successor);
+        let attempt = || async {
+            let (rows, answer) = {
+                let state = shared.lock();
+                (LargeRows::new(&state, vec![key]), shared.answer(&state, call, ()))
+            };
+            let Some(answer) = answer else { return Ok(None) };
+            let read = async { page(key, rows.joined().await?.remove(0), &from, limit).await };
+            let page = shared.read_view(&rows.view, deadline, read).await?;
+            Ok(page.map(|page| answer.map(|()| page)))
+        };
+        let priority = Priority::Request;
+        let demand = Demand { buffers: READER_MEMORY, expected: 0, max: usize::MAX, priority };
+        shared.read_when_fresh(call, deadline, Some(demand), attempt).await
+    }
+}
+
+async fn page(
+    key: &RowKey,
+    joined: Joined,
+    from: &ElementKey,
+    limit: usize,
+) -> tidemark_bucket::Result<RowPage> {
+    let (mut row, mut count, mut size, mut last, mut next) = (Row::default(), 0, 0, None, None);
+    let mut reader = joined.read_from(from.clone());
+    while next.is_none()
+        && let Some(chunk) = reader.next().await?
+    {
+        for element in chunk.row.into_elements().filter(|element| element.exists()) {
+            if count == limit || size >= MAX_PAGE_SIZE {
+                next = last.take();
+                break;
+            }
+            (count, size) = (count + 1, size + element.visible_size());
+            last = Some(element.key().clone());
+            row.push(element);
+        }
+    }
+    let row = row.value(key);
+    charge_or_stop(row.as_ref().map_or(0, row_memory)).await;
+    Ok(RowPage { row, next })
+}

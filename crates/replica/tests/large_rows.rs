@@ -1,0 +1,294 @@
+//! Rows that are stored in parts, beside a compactor, on an in-memory bucket and a virtual clock.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
+use tidemark_bucket::format::Settings;
+use tidemark_bucket::{Bucket, Env, Host};
+use tidemark_compactor::{Compactor, Effort};
+use tidemark_crdt::{Batch, Change, Json, Op, RowKey, RowValue, Text};
+use tidemark_replica::{Call, Config, Error, Event, Hold, Pull, Replica, Scan};
+use tokio::time::{Instant, sleep};
+
+const MEMBER_SIZE: usize = 1000;
+/// A row of this many members is the largest that is read whole.
+const MAX_MEMBERS: usize = 1000;
+const ROUND_TRIP: Duration = Duration::from_millis(100);
+const STRONG: Call = Call { session: None, pull: Pull::Strong, timeout: Duration::from_secs(20) };
+
+/// Keeps all work on the test's thread, so that the virtual clock waits for it.
+struct OneThread(AtomicU64);
+
+#[allow(clippy::disallowed_methods, reason = "this is the tests' machine")]
+impl Host for OneThread {
+    fn wall_clock_ms(&self) -> u64 {
+        0
+    }
+
+    fn random(&self) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(&self.0.fetch_add(1, Ordering::Relaxed).to_le_bytes())
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
+    }
+
+    fn spawn_bulk(&self, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
+    }
+}
+
+struct Database {
+    bucket: Bucket,
+    _compactor: Compactor,
+}
+
+impl Database {
+    async fn start() -> Self {
+        Self::with_files_of(512 << 10).await
+    }
+
+    async fn with_files_of(file_size: usize) -> Self {
+        let delays = ThrottleConfig {
+            wait_get_per_call: ROUND_TRIP,
+            wait_put_per_call: ROUND_TRIP,
+            ..Default::default()
+        };
+        let env = Env::new(Arc::new(OneThread(AtomicU64::new(0))));
+        let bucket = Bucket::new(Arc::new(ThrottledStore::new(InMemory::new(), delays)), env);
+        let settings = Settings { snapshot_every: Duration::from_secs(1), ..Settings::default() };
+        tidemark_bucket::init(&bucket, settings).await.unwrap();
+        let effort = Effort { file_size, ..Effort::COMPACTOR };
+        let config = tidemark_compactor::Config { name: "c".into(), tide_gap: None, effort };
+        let compactor = Compactor::start(bucket.clone(), bucket.clone(), config).await.unwrap();
+        Self { bucket, _compactor: compactor }
+    }
+
+    /// A replica whose row cache has room for about 200 members.
+    async fn replica(&self, hold: Hold) -> Replica {
+        let disk = Bucket::local(Arc::new(InMemory::new()), self.bucket.env().clone());
+        let max_row_size = MAX_MEMBERS * (MEMBER_SIZE + 3) + "s".len() + 4;
+        let config = Config { hold, memory: 8 << 20, max_row_size, ..Config::default() };
+        let replica = Replica::start(self.bucket.clone(), disk, config).await.unwrap();
+        replica.ready().await;
+        replica
+    }
+}
+
+fn key(name: &str) -> RowKey {
+    RowKey::new("t", name).unwrap()
+}
+
+fn member(n: usize) -> Text {
+    format!("{n:05}{}", "x".repeat(MEMBER_SIZE - 5)).into()
+}
+
+fn add(n: usize) -> Change {
+    Change::Add { field: "s".into(), member: member(n) }
+}
+
+fn remove(n: usize) -> Change {
+    Change::Remove { field: "s".into(), member: member(n) }
+}
+
+fn batch(name: &str, changes: impl Iterator<Item = Change>) -> Batch {
+    Batch::new(changes.map(|change| Op { row: key(name), change }).collect()).unwrap()
+}
+
+/// Makes `change` to each of the `members` of the row `name`.
+async fn save(replica: &Replica, name: &str, members: Range<usize>, change: fn(usize) -> Change) {
+    for members in members.collect::<Vec<_>>().chunks(500) {
+        let batch = batch(name, members.iter().map(|&n| change(n)));
+        replica.write(batch, false, &Call::default()).await.unwrap();
+    }
+}
+
+async fn compaction() {
+    sleep(Duration::from_secs(30)).await;
+}
+
+fn row_of(name: &str, members: impl IntoIterator<Item = usize>) -> Option<RowValue> {
+    let members: Vec<_> = members.into_iter().map(member).collect();
+    let sets = (!members.is_empty()).then(|| [("s".into(), members)].into())?;
+    Some(RowValue { sets, ..RowValue::empty(&key(name)) })
+}
+
+async fn read_in_pages(replica: &Replica, name: &str, call: &Call) -> Option<RowValue> {
+    let (mut row, mut after) = (None, None);
+    loop {
+        let page = replica.read_page(&key(name), after.as_ref(), 333, call).await.unwrap().value;
+        if let Some(part) = page.row {
+            row.get_or_insert_with(|| RowValue::empty(&key(name))).append(part);
+        }
+        let Some(next) = page.next else { return row };
+        after = Some(next.to_string().parse().unwrap());
+    }
+}
+
+/// Checks each kind of read, given that the row `m` has `members` and lies between `a` and `z`.
+async fn check(replica: &Replica, members: &BTreeSet<usize>, call: &Call) {
+    let (expected, fits) = (row_of("m", members.iter().copied()), members.len() <= MAX_MEMBERS);
+    let (a, z) = (row_of("a", [0]), row_of("z", [0]));
+    let read = replica.read(&["z", "m", "a", "m"].map(key), call).await.map(|it| it.value);
+    let whole = vec![z.clone(), expected.clone(), a.clone(), expected.clone()];
+    assert!(read == if fits { Ok(whole) } else { Err(Error::RowTooLarge(key("m"))) });
+    assert!(read_in_pages(replica, "m", call).await == expected);
+
+    let mut scan = Scan { prefix: RowKey::prefix("t", "").unwrap(), after: None, limit: 3 };
+    let page = replica.scan(&scan, call).await.unwrap().value;
+    let rows: Vec<_> = [a, expected.filter(|_| fits), z].into_iter().flatten().collect();
+    assert!(page.rows == rows && page.next.is_none());
+    assert_eq!(page.too_large, if fits { vec![] } else { vec!["m"] });
+    (scan.after, scan.limit) = (Some(key("a")), 1);
+    let next = replica.scan(&scan, call).await.unwrap().value.next;
+    assert_eq!(next, (!members.is_empty()).then(|| "m".into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_read_is_right_while_a_row_grows_past_the_limit_and_shrinks() {
+    let database = Database::start().await;
+    let replicas = [database.replica(Hold::Hot).await, database.replica(Hold::All).await];
+    save(&replicas[0], "a", 0..1, add).await;
+    save(&replicas[0], "z", 0..1, add).await;
+    let mut members = BTreeSet::new();
+    let steps = [
+        (true, 0..150),
+        (true, 150..1000),
+        (true, 1000..1001),
+        (true, 1001..3000),
+        (false, 0..1999),
+        (false, 2999..3000),
+        (false, 1999..2999),
+    ];
+    for (step, (is_add, range)) in steps.into_iter().enumerate() {
+        let writer = &replicas[step % 2];
+        save(writer, "m", range.clone(), if is_add { add } else { remove }).await;
+        for n in range {
+            if is_add {
+                members.insert(n)
+            } else {
+                members.remove(&n)
+            };
+        }
+        // The writer first shows its own segments, then the tides, and then the snapshot.
+        check(writer, &members, &Call::default()).await;
+        for _ in 0..2 {
+            let mut digests = BTreeSet::new();
+            for replica in &replicas {
+                check(replica, &members, &STRONG).await;
+                digests.insert(replica.digest(&STRONG).await.unwrap().value.digest);
+            }
+            assert_eq!(digests.len(), 1);
+            compaction().await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_digest_of_a_row_in_parts_is_that_of_its_whole_value() {
+    let database = Database::start().await;
+    let replica = database.replica(Hold::Hot).await;
+    let changes: [fn(usize) -> Change; 4] = [
+        add,
+        |n| Change::Add { field: format!("t{}", n % 3).into(), member: member(n) },
+        |n| Change::Set { field: format!("r{n}").into(), value: Json::of(&member(n)).unwrap() },
+        |n| Change::Incr { field: format!("c{n}").into(), by: -1 },
+    ];
+    for change in changes {
+        save(&replica, "m", 0..700, change).await;
+        compaction().await;
+        let row = read_in_pages(&replica, "m", &STRONG).await.unwrap();
+        let hash = xxhash_rust::xxh3::xxh3_128(&postcard::to_stdvec(&row).unwrap());
+        let digest = replica.digest(&STRONG).await.unwrap().value;
+        assert_eq!((digest.digest, digest.rows), (format!("{hash:032x}"), 1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn if_exists_finds_the_last_member_of_a_large_row_wherever_that_is() {
+    let database = Database::start().await;
+    let replica = database.replica(Hold::Hot).await;
+    let guarded = async |changes: Vec<Change>| {
+        let written = replica.write(batch("m", changes.into_iter()), true, &Call::default()).await;
+        written.map(drop).map_err(|failure| failure.error)
+    };
+    let refused = Err(Error::NoSuchRow(key("m")));
+    save(&replica, "m", 0..2000, add).await;
+    compaction().await;
+    for first in [0, 500, 1000, 1499] {
+        assert_eq!(guarded((first..first + 500).map(remove).collect()).await, Ok(()));
+    }
+
+    assert_eq!(guarded(vec![remove(1999)]).await, Ok(()));
+    assert_eq!(guarded(vec![add(0)]).await, refused);
+
+    save(&replica, "m", 0..2000, add).await;
+    compaction().await;
+    assert_eq!(guarded(vec![Change::Delete]).await, Ok(()));
+    assert_eq!(guarded(vec![add(0)]).await, refused);
+    save(&replica, "m", 5000..5001, add).await;
+    assert_eq!(guarded(vec![add(1)]).await, Ok(()));
+    assert!(replica.read(&[key("m")], &STRONG).await.unwrap().value == [row_of("m", [1, 5000])]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_names_a_row_that_is_too_large_and_goes_on() {
+    let database = Database::start().await;
+    let replica = database.replica(Hold::Hot).await;
+    save(&replica, "m", 0..2000, add).await;
+    compaction().await;
+    let prefix = RowKey::prefix("t", "").unwrap();
+    let mut watch = replica.watch(prefix, None, &Call::default()).await.unwrap();
+    save(&replica, "m", 0..1, remove).await;
+    save(&replica, "z", 0..1, add).await;
+    let mut named = BTreeSet::new();
+    loop {
+        match watch.next().await.unwrap() {
+            Event::TooLarge { key, .. } => drop(named.insert(key)),
+            Event::Change { row, .. } => break assert!(row == row_of("z", [0])),
+            _ => {}
+        }
+    }
+    assert_eq!(named, [key("m")].into());
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_a_neighbour_nor_a_refusal_waits_for_the_parts_of_a_large_row() {
+    let database = Database::start().await;
+    let writer = database.replica(Hold::Hot).await;
+    for (name, members) in [("a", 1), ("m", 4000), ("z", 1)] {
+        save(&writer, name, 0..members, add).await;
+    }
+    compaction().await;
+    let reader = database.replica(Hold::Hot).await;
+    compaction().await;
+    // The directory is read twice: for the row cache, and then for streaming.
+    for (name, is_read, round_trips) in [("a", true, 1), ("m", false, 2), ("z", true, 1)] {
+        let began = Instant::now();
+        assert_eq!(reader.read(&[key(name)], &Call::default()).await.is_ok(), is_read);
+        assert!(began.elapsed() <= round_trips * ROUND_TRIP, "{name} took {:?}", began.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_split_rows_are_not_fetched_one_after_another() {
+    let database = Database::with_files_of(Effort::COMPACTOR.file_size).await;
+    let writer = database.replica(Hold::Hot).await;
+    let names: Vec<_> = (10..50).map(|n| n.to_string()).collect();
+    for name in &names {
+        save(&writer, name, 0..150, add).await;
+    }
+    compaction().await;
+    let reader = database.replica(Hold::Hot).await;
+    let call = Call { timeout: 10 * ROUND_TRIP, ..Call::default() };
+    let keys: Vec<_> = names.iter().map(|name| key(name)).collect();
+    assert_eq!(reader.read(&keys, &call).await.unwrap().value.iter().flatten().count(), 40);
+    let scan = Scan { prefix: RowKey::prefix("t", "").unwrap(), after: None, limit: 100 };
+    assert_eq!(reader.scan(&scan, &call).await.unwrap().value.rows.len(), 40);
+}
