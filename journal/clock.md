@@ -1,0 +1,35 @@
+# One wrong wall clock
+
+## The problem
+
+A write is stamped above every timestamp that its replica has seen. After one write from a replica
+whose clock was ten years ahead, all stamps were just above that one, and rose by one with each tide.
+Causal order still held. But of two writes that had not seen each other, the one made 300 ms later no
+longer won, and that would have lasted ten years.
+
+## Options
+
+- *Refuse to start with a wrong clock.* There is nothing to compare with at the start, and clocks also
+  jump while a process runs.
+- *Use the store's clock*, from `Last-Modified`. It is one clock for everyone, but on a self-hosted
+  store it is again one machine, and expiry will delete rows by this clock.
+- *Have the gatherer lower bad timestamps.* The writer has already shown its write with the original
+  timestamp, so one version would have two meanings.
+- **A majority clock in each tide.** A replica whose wall clock is more than 3 s from it stamps with
+  the database's clock instead. This was built.
+
+Limiting a wrong clock to "the database's clock and 3 s" was the first version on paper. It would keep
+the highest timestamp 3 s ahead for as long as that replica writes, with the same effect on everyone.
+The database's clock as a replica sees it is a little *behind* real time, so it harms nobody else.
+
+The clock has to run between reports, because an idle replica reports only every 10 s. It runs 1% slow
+on the gatherer's timer, and reports move it forward. At full rate, the fastest timer among all
+gatherers would carry it ahead for good, since it never falls.
+
+With one replica ten years ahead, the later of two writes now wins 20 times in 20.
+
+## Limits
+
+If most voters are ahead at one moment, the clock jumps and stays there. All replicas then stamp by it,
+and concurrent writes are ordered to within the time that a tide takes to arrive. A lone replica with
+no compactor is such a majority.
