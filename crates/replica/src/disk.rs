@@ -18,23 +18,26 @@ use object_store::{
     CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
     ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
+use tidemark_bucket::Key;
 use tokio::sync::{Mutex, oneshot};
 
 /// Opens `folder` as a store, and creates it if needed.
 pub(crate) fn open(folder: &std::path::Path) -> io::Result<LocalFileSystem> {
     fs::create_dir_all(folder)?;
-    remove_partial_files(folder)?;
+    remove_unknown_files(folder, "")?;
     Ok(LocalFileSystem::new_with_prefix(folder)?.with_automatic_cleanup(false))
 }
 
-/// The store writes each file as `name#number` and then renames it. A process that is killed
-/// between the two steps leaves a file that no listing shows, and so nothing else would delete.
-fn remove_partial_files(folder: &std::path::Path) -> io::Result<()> {
+/// Deletes the files that no listing would show, and so nothing else would delete: those of an older
+/// format, and those that a killed process left under a temporary name. `prefix` is the name of
+/// `folder` in the store.
+fn remove_unknown_files(folder: &std::path::Path, prefix: &str) -> io::Result<()> {
     for entry in fs::read_dir(folder)? {
         let entry = entry?;
+        let name = format!("{prefix}{}", entry.file_name().display());
         if entry.file_type()?.is_dir() {
-            remove_partial_files(&entry.path())?;
-        } else if entry.file_name().as_encoded_bytes().contains(&b'#') {
+            remove_unknown_files(&entry.path(), &format!("{name}/"))?;
+        } else if Key::parse_stored(&name).is_none() {
             fs::remove_file(entry.path())?;
         }
     }
@@ -191,6 +194,7 @@ mod tests {
 
     use object_store::memory::InMemory;
     use object_store::throttle::{ThrottleConfig, ThrottledStore};
+    use tidemark_bucket::{FileName, Nonce};
 
     use super::*;
 
@@ -223,12 +227,16 @@ mod tests {
     }
 
     #[test]
-    fn files_that_a_crash_left_half_written_are_removed() {
+    fn half_written_files_and_those_of_an_older_format_are_removed() {
         let folder = tempfile::tempdir().unwrap();
-        let [whole, partial] = ["scratch/1", "scratch/2#1"].map(|name| folder.path().join(name));
-        fs::create_dir(folder.path().join("scratch")).unwrap();
-        [&whole, &partial].into_iter().for_each(|file| fs::write(file, "bytes").unwrap());
+        let file = Key::File(FileName { epoch: 1, id: Nonce(2) });
+        let names = [&file.stored_name(Nonce(3)), "scratch/1", "scratch/2#1", &file.to_string()];
+        let paths = names.map(|name| folder.path().join(name));
+        for path in &paths {
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, "bytes").unwrap();
+        }
         open(folder.path()).unwrap();
-        assert_eq!([whole.exists(), partial.exists()], [true, false]);
+        assert_eq!(paths.map(|path| path.exists()), [true, true, false, false]);
     }
 }

@@ -1,5 +1,9 @@
 //! Reading many layers as one.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
+
 use futures::future::try_join_all;
 use tidemark_crdt::{Row, RowKey, TideNo};
 
@@ -7,8 +11,10 @@ use super::cursor::Cursor;
 use super::{Delta, Joined, KeyRange, Layer, Readahead, Value};
 use crate::{Env, Error, Result};
 
-/// A long merge lets other tasks run after this many rows.
-const ROWS_PER_TURN: u64 = 512;
+/// A long merge lets other tasks run after this many bytes of rows.
+const BYTES_PER_TURN: usize = 256 << 10;
+/// Each layer's entry for a key counts as this many bytes more than it has.
+const ENTRY_OVERHEAD: usize = 256;
 
 /// Yields each key of some layers once, in order, with what each layer has for it.
 ///
@@ -16,11 +22,13 @@ const ROWS_PER_TURN: u64 = 512;
 pub struct Merge {
     /// Oldest layer first.
     cursors: Vec<Cursor>,
-    /// The cursors that have rows left, sorted so that the last has the lowest key and layer.
-    waiting: Vec<usize>,
+    /// The cursors that have rows left, each with its key. The lowest key and layer is on top.
+    waiting: BinaryHeap<Reverse<(Vec<u8>, usize)>>,
+    /// Buffers for those keys, so that a row costs no allocation.
+    spare_keys: Vec<Vec<u8>>,
     /// The cursors that stand on the key last yielded, oldest first.
     current: Vec<usize>,
-    rows: u64,
+    bytes_this_turn: usize,
 }
 
 impl Merge {
@@ -34,34 +42,50 @@ impl Merge {
         let opening: Vec<_> =
             layers.into_iter().map(|layer| Cursor::open(env, layer, keys, readahead)).collect();
         let cursors: Vec<_> = try_join_all(opening).await?.into_iter().flatten().collect();
-        let mut merge = Self { cursors, waiting: Vec::new(), current: Vec::new(), rows: 0 };
+        let mut merge = Self {
+            cursors,
+            waiting: BinaryHeap::new(),
+            spare_keys: Vec::new(),
+            current: Vec::new(),
+            bytes_this_turn: 0,
+        };
         (0..merge.cursors.len()).for_each(|cursor| merge.enqueue(cursor));
         Ok(merge)
     }
 
     /// The next key.
     pub async fn next(&mut self) -> Result<Option<Versions<'_>>> {
-        while let Some(cursor) = self.current.pop() {
-            if self.cursors[cursor].advance().await? {
-                self.enqueue(cursor);
-            }
-        }
-        self.rows += 1;
-        if self.rows.is_multiple_of(ROWS_PER_TURN) {
+        if self.bytes_this_turn >= BYTES_PER_TURN {
+            self.bytes_this_turn = 0;
             tokio::task::yield_now().await;
         }
-        let Some(&lowest) = self.waiting.last() else { return Ok(None) };
+        while let Some(cursor) = self.current.pop() {
+            self.bytes_this_turn += ENTRY_OVERHEAD + self.cursors[cursor].value().len();
+            if !self.cursors[cursor].advance().await? {
+                continue;
+            }
+            // Most keys are in the bottom layer alone, and follow one another without the heap.
+            let key = self.cursors[cursor].key();
+            if self.current.is_empty() && self.waiting.peek().is_none_or(|top| *key < *top.0.0) {
+                self.current.push(cursor);
+                return Ok(Some(Versions(self)));
+            }
+            self.enqueue(cursor);
+        }
+        let Some(&Reverse((_, lowest))) = self.waiting.peek() else { return Ok(None) };
         let key = self.cursors[lowest].key();
-        while let Some(cursor) = self.waiting.pop_if(|cursor| self.cursors[*cursor].key() == key) {
+        while let Some(top) = self.waiting.peek_mut().filter(|top| top.0.0 == key) {
+            let Reverse((buffer, cursor)) = PeekMut::pop(top);
+            self.spare_keys.push(buffer);
             self.current.push(cursor);
         }
         Ok(Some(Versions(self)))
     }
 
     fn enqueue(&mut self, cursor: usize) {
-        let rank = |cursor: usize| (self.cursors[cursor].key(), cursor);
-        let at = self.waiting.partition_point(|&other| rank(other) > rank(cursor));
-        self.waiting.insert(at, cursor);
+        let mut key = self.spare_keys.pop().unwrap_or_default();
+        self.cursors[cursor].key().clone_into(&mut key);
+        self.waiting.push(Reverse((key, cursor)));
     }
 }
 

@@ -23,6 +23,8 @@ pub(super) struct Ledger {
     next: Header,
     /// How long each log's floor has stood still, counting only time in which tides were stored.
     still_for: BTreeMap<LogId, Duration>,
+    /// The joins of the live logs.
+    admitted: BTreeSet<Nonce>,
     retired: BTreeMap<Nonce, Duration>,
     drain: Option<Drain>,
     clock: MajorityClock,
@@ -50,6 +52,7 @@ impl Ledger {
         Self {
             next: last.succeeded_by(term, gatherer),
             still_for: last.owners.iter().map(|(&log, owner)| (log, still_for(owner))).collect(),
+            admitted: last.owners.values().map(|owner| owner.nonce).collect(),
             retired: BTreeMap::new(),
             drain: None,
             clock: MajorityClock::new(last.clock_ms, last.owners.keys().copied()),
@@ -58,7 +61,7 @@ impl Ledger {
 
     /// Gives the replica that joined with `nonce` a log, unless it has had one.
     pub fn admit(&mut self, nonce: Nonce, join: Join, wall_clock_ms: u64) -> Option<LogId> {
-        if self.next.log_of(nonce).is_some() || self.retired.contains_key(&nonce) {
+        if self.retired.contains_key(&nonce) || !self.admitted.insert(nonce) {
             return None;
         }
         let log = self.next.vector.next_log;
@@ -92,8 +95,10 @@ impl Ledger {
         self.next.vector.logs.remove(&log);
         self.still_for.remove(&log);
         self.clock.retire(log);
-        self.retired
-            .extend(self.next.owners.remove(&log).map(|owner| (owner.nonce, Duration::ZERO)));
+        if let Some(Owner { nonce, .. }) = self.next.owners.remove(&log) {
+            self.admitted.remove(&nonce);
+            self.retired.insert(nonce, Duration::ZERO);
+        }
         self.read_to_end(log, TideNo::MAX);
     }
 

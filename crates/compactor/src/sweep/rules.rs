@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use tidemark_bucket::format::{Manifest, Seal};
-use tidemark_bucket::{FileName, Key, Listed};
+use tidemark_bucket::{FileName, Key, Listed, Nonce};
 
 /// What is to become of an object. All but the first are safe to delete at once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,6 +25,8 @@ pub(super) enum Verdict {
 pub(super) struct Judge<'a> {
     manifest: &'a Manifest,
     files: BTreeSet<FileName>,
+    /// The joins of the live logs.
+    admitted: BTreeSet<Nonce>,
 }
 
 impl<'a> Judge<'a> {
@@ -32,7 +34,8 @@ impl<'a> Judge<'a> {
     /// tree's holdings from after the file was seen, and `manifest` the latest after that.
     pub fn new(manifest: &'a Manifest, mut held: BTreeSet<FileName>) -> Self {
         held.extend(manifest.files().map(|file| file.name));
-        Self { manifest, files: held }
+        let admitted = manifest.header.owners.values().map(|owner| owner.nonce).collect();
+        Self { manifest, files: held, admitted }
     }
 
     pub fn verdict(&self, object: Listed) -> Verdict {
@@ -53,7 +56,7 @@ impl<'a> Judge<'a> {
             // A later epoch's file may be about to be published, for all that we know.
             Key::File(name) if name.epoch > *epoch || self.files.contains(&name) => Verdict::Needed,
             Key::File(_) => Verdict::Superseded,
-            Key::Join(nonce) if header.log_of(nonce).is_some() => Verdict::Garbage,
+            Key::Join(nonce) if self.admitted.contains(&nonce) => Verdict::Garbage,
             Key::Join(_) | Key::Handover(_) => Verdict::Request,
             Key::Manifest | Key::Scratch(_) => Verdict::Needed,
         }
@@ -64,7 +67,6 @@ impl<'a> Judge<'a> {
 mod tests {
     use std::sync::Arc;
 
-    use tidemark_bucket::Nonce;
     use tidemark_bucket::format::{File, Header, Join, Owner, Settings};
     use tidemark_bucket::table::TableMeta;
     use tidemark_crdt::{Position, VersionVector};
