@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidemark_bucket::format::{File, Manifest};
 use tidemark_bucket::table::{KeyRange, TableOptions, TableWriter, Value};
 use tidemark_bucket::{Bucket, Error as BucketError, Key, Nonce};
-use tidemark_crdt::{TideNo, VersionVector};
+use tidemark_crdt::{Span, TideNo, VersionVector};
 
 use super::Options;
 use super::fold::Folding;
@@ -77,7 +77,8 @@ pub(super) async fn capture(
         if chase.round(bucket, &manifest, progress, fetch).await? {
             let Ungathered { writes, vector, damage } = rest;
             let (mut layers, lost) = runs(&manifest, &chase);
-            layers.extend(tides.finish(tide, writes).await?);
+            let span = Span { after: manifest.header.tide, upto: tide };
+            layers.extend(tides.finish(span, writes).await?);
             let stopped_at = damage.iter().map(|problem| problem.key).collect();
             return Ok(Version { database, tide, vector, layers, lost, stopped_at });
         }

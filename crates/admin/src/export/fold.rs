@@ -3,11 +3,9 @@
 use std::sync::Arc;
 
 use tidemark_bucket::format::{Header, Tide};
-use tidemark_bucket::table::{
-    KeyRange, Layer, Merge, Readahead, Resident, Source, TableOptions, TableWriter,
-};
+use tidemark_bucket::table::{KeyRange, Merge, Readahead, TableOptions, TableWriter, TideInterval};
 use tidemark_bucket::{Env, FileName, Key, Nonce};
-use tidemark_crdt::{LogId, TideNo, Write, gather};
+use tidemark_crdt::{LogId, Span, TideNo, Write, gather};
 
 use super::held::{Held, HeldLayer};
 use crate::Result;
@@ -16,36 +14,50 @@ use crate::walk::Visitor;
 
 /// Tides are folded into one table when this many, or this many bytes of them, are in memory.
 const MOST_TIDES: usize = 256;
-const MOST_TIDE_BYTES: usize = 16 << 20;
+const MOST_TIDE_BYTES: u64 = 16 << 20;
 
 /// Folds the tides of a walk as it is shown them.
 pub(super) struct Folding {
     env: Env,
     scratch: Arc<Scratch>,
-    waiting: Vec<Arc<Resident>>,
-    /// The last tide beneath those that are waiting.
-    after: TideNo,
+    /// The last tide beneath the first one shown.
+    began_after: Option<TideNo>,
+    waiting: TideInterval,
     folded: Vec<HeldLayer>,
 }
 
 impl Folding {
     pub fn new(env: &Env, scratch: &Arc<Scratch>) -> Self {
         let (env, scratch) = (env.clone(), scratch.clone());
-        Self { env, scratch, waiting: Vec::new(), after: 0, folded: Vec::new() }
+        Self {
+            env,
+            scratch,
+            began_after: None,
+            waiting: TideInterval::after(0),
+            folded: Vec::new(),
+        }
     }
 
-    /// The layers that the tides up to `last` have become, oldest first, and then one of the
+    /// The layers that the tides of `span` have become, oldest first, and then one of the
     /// `ungathered` writes, as the next tide would hold them.
     pub async fn finish(
         mut self,
-        last: TideNo,
+        span: Span,
         ungathered: Vec<(LogId, Arc<Write>)>,
     ) -> Result<Vec<HeldLayer>> {
+        self.begin_after(span.after);
+        let shown = (self.began_after, self.waiting.span().upto);
+        assert_eq!(
+            shown,
+            (Some(span.after), span.upto),
+            "a tide would be folded twice, or skipped"
+        );
         self.fold().await?;
-        self.after = last;
         crate::compute(move || {
             let mut writer = self.writer();
-            for (key, row) in gather(last + 1, ungathered.iter().map(|(log, it)| (*log, &**it))) {
+            for (key, row) in
+                gather(span.upto + 1, ungathered.iter().map(|(log, it)| (*log, &**it)))
+            {
                 writer.push(key.as_bytes(), &row);
             }
             self.keep(writer)?;
@@ -54,23 +66,31 @@ impl Folding {
         .await
     }
 
+    fn begin_after(&mut self, tide: TideNo) {
+        if self.began_after.is_none() {
+            (self.began_after, self.waiting) = (Some(tide), TideInterval::after(tide));
+        }
+    }
+
     async fn fold(&mut self) -> Result<()> {
         const ONE_BY_ONE: Readahead = Readahead { first: 1, most: 1, depth: 1 };
-        let tides = self.waiting.drain(..).map(|rows| Layer::of_table(rows as Arc<dyn Source>));
+        let (span, tides) = (self.waiting.span(), self.waiting.layers().to_vec());
         let mut merge = Merge::open(&self.env, tides, &KeyRange::ALL, ONE_BY_ONE).await?;
         let mut writer = self.writer();
         while let Some(versions) = merge.next().await? {
-            let mut joined = versions.join(self.after)?;
+            let mut joined = versions.join(span.after)?;
             match joined.take_whole() {
                 Some(row) => writer.push(versions.key(), &row),
                 None => writer.push_joined(versions.key(), joined).await?,
             }
         }
-        self.keep(writer)
+        self.keep(writer)?;
+        self.waiting = TideInterval::after(span.upto);
+        Ok(())
     }
 
     fn name(&self) -> FileName {
-        FileName { epoch: 0, id: Nonce(self.after) }
+        FileName { epoch: 0, id: Nonce(self.waiting.span().after) }
     }
 
     fn writer(&self) -> TableWriter {
@@ -87,17 +107,14 @@ impl Folding {
 
 impl Visitor for Folding {
     fn restart(&mut self) {
-        self.waiting.clear();
+        self.began_after = None;
         self.folded.clear();
     }
 
     async fn visit(&mut self, before: &Header, tide: &Tide) -> Result<()> {
-        if self.waiting.is_empty() {
-            self.after = before.tide;
-        }
-        self.waiting.extend(tide.rows.clone());
-        let bytes: usize = self.waiting.iter().map(|rows| rows.object().len()).sum();
-        if self.waiting.len() >= MOST_TIDES || bytes >= MOST_TIDE_BYTES {
+        self.begin_after(before.tide);
+        self.waiting.push(tide);
+        if self.waiting.layers().len() >= MOST_TIDES || self.waiting.size() >= MOST_TIDE_BYTES {
             self.fold().await?;
         }
         Ok(())
