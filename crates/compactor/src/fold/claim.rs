@@ -14,10 +14,11 @@ const SLACK: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(400);
 
 impl Folding {
-    /// Returns the first manifest of an epoch that is certainly ours.
+    /// Returns the first manifest of an epoch that is certainly ours. Before `not_before`, it only
+    /// follows the manifest.
     ///
     /// Rivals do not duel: each claim is a new generation, and so restarts everyone's wait.
-    pub(super) async fn claim(&self) -> Versioned<Arc<Manifest>> {
+    pub(super) async fn claim(&self, not_before: Instant) -> Versioned<Arc<Manifest>> {
         let mut unchanged: Option<(u64, Instant)> = None;
         let mut last_claim: Option<Manifest> = None;
         loop {
@@ -31,7 +32,8 @@ impl Folding {
                     let (_, since) = *unchanged.get_or_insert((*generation, Instant::now()));
                     // If a lost claim has landed after all, nobody is at work in its epoch.
                     let abandoned = last_claim.as_ref() == Some(&*manifest.value);
-                    if abandoned || asked - since >= patience(&manifest.value) {
+                    let is_quiet = asked - since >= patience(&manifest.value);
+                    if asked >= not_before && (abandoned || is_quiet) {
                         let claim = last_claim.insert(self.next_epoch(&manifest.value)).clone();
                         // Only a clear success counts: a rival's claim can be the very same bytes.
                         if let Ok(Some(won)) = self.bucket.swap_manifest(&manifest, claim).await {

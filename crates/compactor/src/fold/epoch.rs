@@ -2,7 +2,7 @@
 //!
 //! Every replica fetches every manifest, so there is one for each beat, and it brings whatever the
 //! merges have done since the last. It comes even if nothing has changed: it is also the sign of
-//! life that keeps the standbys waiting.
+//! life that keeps the standbys waiting. So a compactor that cannot fold must give the epoch up.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Folding;
 use super::backlog::Batch;
+use super::stall::Stall;
 use crate::sweep::Sweeper;
 use crate::tree::{Totals, Tree};
 
@@ -34,10 +35,27 @@ pub(super) struct Epoch<'a> {
     fetching: Option<Task<Result<Batch>>>,
     /// Whether the last batch left tides behind.
     behind: bool,
+    stall: &'a mut Stall,
+}
+
+/// Why an epoch ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum End {
+    /// Another compactor has swapped the manifest.
+    Deposed,
+    /// The process is shutting down.
+    Stopped,
+    /// No tide could be folded for too long.
+    Stalled,
 }
 
 impl<'a> Epoch<'a> {
-    pub fn new(process: &'a Folding, claimed: Versioned<Arc<Manifest>>) -> Self {
+    pub fn new(
+        process: &'a Folding,
+        claimed: Versioned<Arc<Manifest>>,
+        stall: &'a mut Stall,
+    ) -> Self {
+        stall.on_claim();
         let Folding { bulk_bucket, effort, board, .. } = process;
         let Manifest { epoch, header, runs, .. } = &*claimed.value;
         let tree = Tree::new(bulk_bucket.clone(), *epoch, header.clone(), runs.clone(), *effort);
@@ -51,28 +69,33 @@ impl<'a> Epoch<'a> {
             publish_by: None,
             fetching: None,
             behind: false,
+            stall,
         }
     }
 
-    /// Works until a rival has swapped the manifest, or `stopping` is true.
-    pub async fn run(mut self, stopping: &mut watch::Receiver<bool>) {
-        loop {
+    /// Works until a rival has swapped the manifest, folding has stalled, or `stopping` is true.
+    pub async fn run(mut self, stopping: &mut watch::Receiver<bool>) -> End {
+        let end = loop {
             let publish_by = OptionFuture::from(self.publish_by.map(sleep_until));
             tokio::select! {
                 biased;
-                () = async { drop(stopping.wait_for(|&stop| stop).await) } => break,
+                () = async { drop(stopping.wait_for(|&stop| stop).await) } => break End::Stopped,
                 Some(()) = publish_by => {
                     self.publish_by = None;
                     if !self.publish(&self.process.name).await {
-                        return;
+                        return End::Deposed;
+                    }
+                    if self.stall.has_timed_out(self.published.value.settings) {
+                        break End::Stalled;
                     }
                 }
                 () = sleep_until(self.next_beat) => self.on_beat(),
                 Some(batch) = OptionFuture::from(self.fetching.as_mut()) => self.on_batch(batch),
                 change = self.tree.changed() => self.on_change(change),
             }
-        }
+        };
         self.publish("").await;
+        end
     }
 
     fn on_beat(&mut self) {
@@ -99,13 +122,19 @@ impl<'a> Epoch<'a> {
         self.behind = batch.as_ref().is_ok_and(Batch::is_full);
         match batch {
             Ok(batch) => self.tree.fold(batch.tides, batch.header),
-            Err(error) => complain(&error),
+            Err(error) => {
+                complain(&error);
+                self.stall.on_failure();
+            }
         }
         self.go_on();
     }
 
     fn on_change(&mut self, change: Result<()>) {
         change.inspect_err(complain).ok();
+        if self.tree.fold_has_failed() {
+            self.stall.on_failure();
+        }
         self.process.board.count_work(self.counted, self.tree.totals());
         self.counted = self.tree.totals();
         self.go_on();
@@ -137,6 +166,8 @@ impl<'a> Epoch<'a> {
         let Some(published) = self.swap(new).await else { return false };
         self.process.store_manifest_copy(&published.value).await;
         self.process.board.saw_manifest(&published.value);
+        let covers_new_tides = published.value.header.tide > self.published.value.header.tide;
+        self.stall.on_publish(covers_new_tides, self.is_busy());
         self.sweeper.published(published.value.clone());
         self.published = published;
         true

@@ -7,16 +7,21 @@
 //! - `claim` stands by, and takes an epoch when the manifest has gone quiet.
 //! - `epoch` is one epoch's work: folding and publishing at each beat.
 //! - `backlog` supplies the tides, from memory when it can.
+//! - `stall` decides when to give the epoch up, because no fold succeeds.
 
 mod backlog;
 mod claim;
 mod epoch;
+mod stall;
 
 use tidemark_bucket::Bucket;
+use tidemark_bucket::format::Manifest;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 pub(crate) use self::backlog::Recent;
-use self::epoch::Epoch;
+use self::epoch::{End, Epoch};
+use self::stall::Stall;
 use crate::Effort;
 use crate::status::Board;
 
@@ -35,20 +40,27 @@ pub(crate) struct Folding {
 impl Folding {
     /// Stands by and holds epochs in turn, until `stopping` is true.
     pub async fn run(self, mut stopping: watch::Receiver<bool>) {
+        let (mut claim_from, mut stall) = (Instant::now(), Stall::default());
         loop {
             let claimed = tokio::select! {
                 biased;
                 _ = stopping.wait_for(|&stop| stop) => return,
-                claimed = self.claim() => claimed,
+                claimed = self.claim(claim_from) => claimed,
             };
-            let epoch = claimed.value.epoch;
+            let Manifest { epoch, settings, .. } = *claimed.value;
             tracing::info!(epoch, after_tide = claimed.value.header.tide, "compacting");
             metrics::counter!("tidemark_epochs_claimed_total").increment(1);
             self.board.saw_manifest(&claimed.value);
             self.board.set_compacting(true);
-            Epoch::new(&self, claimed).run(&mut stopping).await;
+            let end = Epoch::new(&self, claimed, &mut stall).run(&mut stopping).await;
             self.board.set_compacting(false);
-            tracing::info!(epoch, "no longer compacting");
+            tracing::info!(epoch, ?end, "no longer compacting");
+            if end == End::Stalled {
+                let claim_delay = stall.on_yield(settings);
+                claim_from = Instant::now() + claim_delay;
+                metrics::counter!("tidemark_epochs_yielded_total").increment(1);
+                tracing::warn!(?claim_delay, "cannot fold any tide; leaving the work to a standby");
+            }
         }
     }
 }

@@ -25,6 +25,11 @@ impl Job {
         self.task.is_some()
     }
 
+    /// Whether the last attempt that ended was a failure.
+    pub fn has_failed(&self) -> bool {
+        !self.pause.is_zero()
+    }
+
     /// Whether it may be started. This ends a rest that is over.
     pub fn is_ready(&mut self) -> bool {
         self.resting_until.take_if(|until| *until <= Instant::now());

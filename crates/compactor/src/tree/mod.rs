@@ -138,6 +138,11 @@ impl Tree {
         self.fold.is_some()
     }
 
+    /// Whether the last fold has failed at least once, and has not succeeded since.
+    pub fn fold_has_failed(&self) -> bool {
+        self.fold.as_ref().is_some_and(|fold| fold.job.has_failed())
+    }
+
     /// Starts folding `tides`, the last of which has `header`.
     ///
     /// Keep folding when no tide has rows: that is how the tree learns that the tidemark has moved.

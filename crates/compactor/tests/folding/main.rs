@@ -7,4 +7,5 @@ mod oracle;
 mod process;
 mod rig;
 mod scribe;
+mod stall;
 mod tree;

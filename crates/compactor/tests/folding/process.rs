@@ -16,36 +16,36 @@ use crate::history::set;
 use crate::rig::{Faults, Rig, TINY, secs};
 use crate::scribe::Scribe;
 
-const BRISK: Settings = Settings {
+pub const BRISK: Settings = Settings {
     retire_after: Duration::from_secs(5),
     snapshot_every: Duration::from_secs(1),
     keep: Duration::from_secs(2),
 };
 /// For stories in which the scribe must not be retired.
-const PATIENT: Settings = Settings { retire_after: Duration::from_secs(600), ..BRISK };
+pub const PATIENT: Settings = Settings { retire_after: Duration::from_secs(600), ..BRISK };
 
-async fn database(settings: Settings) -> Rig {
+pub async fn database(settings: Settings) -> Rig {
     let rig = Rig::new(7);
     tidemark_bucket::init(&rig.bucket, settings).await.unwrap();
     rig
 }
 
-async fn start(rig: &Rig, name: &str) -> (Compactor, Arc<Mutex<Faults>>) {
+pub async fn start(rig: &Rig, name: &str) -> (Compactor, Arc<Mutex<Faults>>) {
     let (bucket, faults) = rig.link();
     let config = Config { name: name.into(), tide_gap: None, effort: TINY };
     (Compactor::start(bucket.clone(), bucket, config).await.unwrap(), faults)
 }
 
-async fn manifest(rig: &Rig) -> Arc<Manifest> {
+pub async fn manifest(rig: &Rig) -> Arc<Manifest> {
     rig.bucket.manifest().await.unwrap().value
 }
 
-async fn exists(rig: &Rig, key: Key) -> bool {
+pub async fn exists(rig: &Rig, key: Key) -> bool {
     rig.bucket.head(key).await.unwrap().is_some()
 }
 
 /// The snapshot holds `seconds` of counting exactly once, and the bucket holds no other file.
-async fn assert_counted(rig: &Rig, seconds: i128) {
+pub async fn assert_counted(rig: &Rig, seconds: i128) {
     let manifest = manifest(rig).await;
     let rows = rig.read(&manifest.runs).await;
     assert_eq!(rows.values().map(|row| row.counters["c"]).collect::<Vec<_>>(), [4 * seconds; 50]);

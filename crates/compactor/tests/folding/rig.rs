@@ -118,6 +118,8 @@ pub struct Faults {
     pub held_until: Option<Instant>,
     /// PUTs of keys that start with this are stored, but their answers are lost.
     pub lose_answers: Option<&'static str>,
+    /// PUTs of keys that start with this fail, and store nothing.
+    pub reject_puts: Option<&'static str>,
     /// How many times each folder was listed.
     pub listings: BTreeMap<String, usize>,
 }
@@ -137,6 +139,10 @@ impl Link {
     }
 }
 
+fn failure(why: &str) -> object_store::Error {
+    object_store::Error::Generic { store: "link", source: why.into() }
+}
+
 impl fmt::Display for Link {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("link")
@@ -146,11 +152,14 @@ impl fmt::Display for Link {
 #[async_trait]
 impl ObjectStore for Link {
     async fn put_opts(&self, at: &Path, body: PutPayload, how: PutOptions) -> Result<PutResult> {
-        let stored = self.clone().travel().await.put_opts(at, body, how).await?;
+        let store = self.clone().travel().await;
+        if self.faults.lock().reject_puts.is_some_and(|keys| at.as_ref().starts_with(keys)) {
+            return Err(failure("the request was rejected"));
+        }
+        let stored = store.put_opts(at, body, how).await?;
         sleep(ONE_WAY).await;
         if self.faults.lock().lose_answers.is_some_and(|keys| at.as_ref().starts_with(keys)) {
-            let source = "the answer was lost".into();
-            return Err(object_store::Error::Generic { store: "link", source });
+            return Err(failure("the answer was lost"));
         }
         Ok(stored)
     }

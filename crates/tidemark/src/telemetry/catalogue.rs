@@ -56,6 +56,7 @@ const RARE_COUNTERS: &[(&str, &str)] = &[
     ("local_copy_failures_total", "Failures to keep the replica's copy on disk."),
     ("takeovers_total", "Times this process took over gathering."),
     ("epochs_claimed_total", "Times this process took over compacting."),
+    ("epochs_yielded_total", "Times this process gave up compacting, because no fold succeeded."),
     ("compaction_failures_total", "Folds and merges that failed."),
     ("sweep_failures_total", "Sweeps that failed."),
 ];
