@@ -61,6 +61,9 @@ pub use self::write::Saved;
 /// A clean shutdown is a courtesy to the others, and is given up after this long.
 const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(4);
 
+/// An answer that takes this much memory is encoded in a few milliseconds.
+const MAX_INLINE_ANSWER: usize = 4 << 20;
+
 /// A running replica. Clones share it, and dropping the last one stops it as a crash would.
 #[derive(Clone)]
 pub struct Replica {
@@ -139,6 +142,19 @@ impl Replica {
     /// The memory that answers in progress share.
     pub fn answer_budget(&self) -> &AnswerBudget {
         &self.shared.answers
+    }
+
+    /// Runs `encode`, which turns an answer into bytes for a client. `size` is that of the answer's
+    /// [`Reservation`]. A large answer is encoded on a bulk thread, so that other calls go on.
+    pub async fn encode_answer<T: Send + 'static>(
+        &self,
+        size: usize,
+        encode: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        if size <= MAX_INLINE_ANSWER {
+            return encode();
+        }
+        self.shared.bucket.env().spawn_bulk(async move { encode() }).await
     }
 
     /// Waits until it is caught up and taking writes.

@@ -6,6 +6,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tidemark_bucket::format::{Header, Manifest, Settings};
 use tidemark_bucket::table::KeyRange;
 use tidemark_bucket::{Bucket, Nonce};
+use tidemark_crdt::{Row, RowKey};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
 
@@ -147,6 +148,16 @@ impl State {
     /// What a read would reflect now.
     pub fn version(&self) -> Version {
         Version { header: self.header.clone(), plus: self.own.as_ref().and_then(OwnLog::shown) }
+    }
+
+    /// The own writes to the row `key` that reads show on top of the tides, if there are any.
+    pub fn shown_layer(&self, key: &RowKey) -> Option<Row> {
+        self.own.as_ref()?.shown_layer(key, self.header.tide)
+    }
+
+    /// As [`Self::shown_layer`], with the writes that are not saved yet.
+    pub fn stamped_layer(&self, key: &RowKey) -> Option<Row> {
+        self.own.as_ref()?.stamped_layer(key, self.header.tide)
     }
 
     /// Whether the replica has all that `session` has been shown.

@@ -10,7 +10,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tidemark_bucket::format::File;
 use tidemark_bucket::table::{
-    Block, Delta, Filter, Index, KeyHash, Resident, Source, StoredPart, Table,
+    Block, Delta, Filter, Index, KeyHash, Resident, Source, StoredPart, Table, Value,
 };
 use tidemark_bucket::{Error, Result};
 use tidemark_crdt::{ElementRange, Row, RowKey};
@@ -137,9 +137,19 @@ impl Handle {
         }))
     }
 
-    /// Every block, if the whole object is in memory.
-    pub fn resident_blocks(&self) -> Option<Vec<Arc<Block>>> {
-        self.held.lock().resident.as_ref()?.decode_all().ok()
+    /// Whether the whole object is in memory, and has the row `key` in parts.
+    pub fn has_resident_split(&self, key: &RowKey) -> bool {
+        let key = key.as_bytes();
+        self.table.meta.parts_size > 0
+            && (self.resident_blocks(key, key).into_iter().flatten())
+                .any(|block| block.get(key).is_some_and(Value::is_split))
+    }
+
+    /// The blocks that may have a key from `first` to `last`, if the whole object is in memory.
+    pub fn resident_blocks(&self, first: &[u8], last: &[u8]) -> Option<Vec<Arc<Block>>> {
+        let rows = self.held.lock().resident.clone()?;
+        let index = rows.resident_index();
+        rows.decode(index.find(first)..index.find(last) + 1).ok()
     }
 
     fn resident_block(&self, rows: &Resident, number: usize) -> Result<Arc<Block>> {

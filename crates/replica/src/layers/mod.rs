@@ -174,6 +174,11 @@ impl Layers {
         }
     }
 
+    /// Whether a tide after `from` that is in memory has the row `key` in parts.
+    pub fn has_split_delta(&self, key: &RowKey, from: TideNo) -> bool {
+        self.tides_after(from).into_iter().flatten().any(|(_, tide)| tide.has_resident_split(key))
+    }
+
     /// Brings `row`, which has the elements within `range`, from the end of tide `from` to the
     /// present, if that needs no fetching.
     pub fn catch_up(

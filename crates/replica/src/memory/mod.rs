@@ -139,6 +139,11 @@ impl AnswerBudget {
 }
 
 impl Reservation {
+    /// About the bytes that it covers, up to the size of the budget.
+    pub fn size(&self) -> usize {
+        self.held.as_ref().map_or(0, |permits| permits.num_permits() * UNIT)
+    }
+
     /// Makes it cover `bytes`, without waiting. Returns false, and changes nothing, if it would
     /// have to grow and there is no room.
     #[must_use]

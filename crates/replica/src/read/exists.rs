@@ -13,7 +13,6 @@ use tokio::time::Instant;
 use super::Fetched;
 use crate::Error;
 use crate::state::{Shared, State};
-use crate::write::OwnOp;
 
 impl Shared {
     /// Calls `finish` under the lock, with one of `keys` that does not exist, if there is one. The
@@ -61,10 +60,7 @@ impl Shared {
         let own_log = |state: &State| state.own.as_ref().map(|own| own.id());
         let (view, tide, log, own) = {
             let state = self.lock();
-            let stamped = |key: &&RowKey| {
-                let ops = state.own.iter().flat_map(|own| own.stamped_ops(key));
-                OwnOp::layer(ops, state.header.tide)
-            };
+            let stamped = |key: &&RowKey| state.stamped_layer(key).unwrap_or_default();
             let own: Vec<_> = keys.iter().map(stamped).collect();
             (state.layers.view(), state.header.tide, own_log(&state), own)
         };
@@ -87,8 +83,7 @@ impl Shared {
 
 /// Whether the part of the row that is in `fetched` has a visible element.
 fn exists(state: &State, key: &RowKey, fetched: &Fetched) -> bool {
-    let ops = state.own.iter().flat_map(|own| own.stamped_ops(key));
-    let row = OwnOp::apply_all(fetched.row.clone(), ops, state.header.tide);
+    let row = fetched.beneath(state.stamped_layer(key));
     match &fetched.range {
         None => row.exists(),
         Some(range) => Arc::unwrap_or_clone(row).restricted_to(range).exists(),

@@ -29,6 +29,20 @@ impl Fetched {
         self.range.is_none()
     }
 
+    /// The row with the layer of `own` writes on top.
+    pub(super) fn beneath(&self, own: Option<Row>) -> Arc<Row> {
+        let mut row = self.row.clone();
+        if let Some(own) = own {
+            Arc::make_mut(&mut row).join(own, 0);
+        }
+        row
+    }
+
+    /// A row that is to be streamed from the layers.
+    fn large(tide: TideNo) -> Self {
+        Self { row: Arc::default(), range: Some(Box::new(ElementRange::EMPTY)), tide }
+    }
+
     /// The row `key` as it is now: from the cache if that has it, or else from `older`.
     fn current(state: &mut State, key: &RowKey, older: Option<Self>) -> Option<Self> {
         let tide = state.header.tide;
@@ -37,6 +51,8 @@ impl Fetched {
         }
         let Self { mut row, range, tide: from } = older?;
         match range.as_deref() {
+            // Joining so large a change would hold the lock for too long.
+            None if state.layers.has_split_delta(key, from) => return Some(Self::large(tide)),
             None => {
                 row = state.layers.catch_up(key, row, &ElementRange::ALL, from)?;
                 state.rows.insert(key.clone(), row.clone());
@@ -108,8 +124,7 @@ impl Shared {
                 allowance = left;
                 split.push(fetch_split(joined, tide, slot));
             } else {
-                let range = Some(Box::new(ElementRange::EMPTY));
-                *slot = Some(Fetched { row: Arc::default(), range, tide });
+                *slot = Some(Fetched::large(tide));
             }
         }
         join_all(split).await.into_iter().fold(outcome, Result::and)

@@ -14,7 +14,6 @@ use super::row_memory;
 use crate::layers::View;
 use crate::memory::{Demand, Priority, charge_or_stop};
 use crate::state::State;
-use crate::write::OwnOp;
 use crate::{Answer, Call, Error, Replica};
 
 /// How many large rows of one batch are read at once.
@@ -80,10 +79,7 @@ pub(super) struct LargeRows<'a> {
 
 impl<'a> LargeRows<'a> {
     pub fn new(state: &State, keys: Vec<&'a RowKey>) -> Self {
-        let shown = |key: &&RowKey| {
-            let ops = state.own.iter().flat_map(|own| own.shown_ops(key));
-            OwnOp::layer(ops, state.header.tide)
-        };
+        let shown = |key: &&RowKey| state.shown_layer(key).unwrap_or_default();
         Self { view: state.layers.view(), own: keys.iter().map(shown).collect(), keys }
     }
 

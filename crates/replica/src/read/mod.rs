@@ -35,7 +35,6 @@ use crate::health::RECENT;
 use crate::layers::{View, noting_fetches};
 use crate::memory::{Demand, Priority, charge};
 use crate::state::{Shared, State};
-use crate::write::OwnOp;
 use crate::{Answer, Call, Error, Replica};
 
 /// A replica that is cut off gives its own disk this long before it calls a row unavailable.
@@ -137,8 +136,7 @@ impl Shared {
             let large: Vec<_> = large.map(|(key, _)| key).collect();
             let large = (!large.is_empty()).then(|| Box::new(LargeRows::new(state, large)));
             let whole = rows.into_iter().zip(keys).map(|(fetched, key)| {
-                let ops = state.own.iter().flat_map(|own| own.shown_ops(key));
-                fetched.is_whole().then(|| OwnOp::apply_all(fetched.row, ops, state.header.tide))
+                fetched.is_whole().then(|| fetched.beneath(state.shown_layer(key)))
             });
             self.answer(state, call, (whole.collect::<Vec<_>>(), large))
         };

@@ -218,17 +218,18 @@ impl Walk<'_> {
         let (first, count) = self.dead.get_or_insert_with(|| (key.to_vec(), 0));
         *count += 1;
         if *count >= BARREN_AFTER && (exists || count.is_multiple_of(64 * BARREN_AFTER)) {
-            remember_barren(self.shared, Barrens::of(first.clone(), key.to_vec()), self.tide);
+            remember_barren(self.shared, first, key, self.tide);
         }
         self.dead.take_if(|_| exists);
     }
 }
 
 /// Adds a stretch that was barren at the end of `tide`, less the keys touched since.
-fn remember_barren(shared: &Shared, mut barren: Barrens, tide: TideNo) -> Option<()> {
+fn remember_barren(shared: &Shared, from: &[u8], until: &[u8], tide: TideNo) -> Option<()> {
+    let mut barren = Barrens::of(from.to_vec(), until.to_vec());
     let mut state = shared.lock();
     for (_, later) in state.layers.tides_after(tide)? {
-        later.resident_blocks()?.iter().for_each(|block| barren.exclude_keys_of(block));
+        later.resident_blocks(from, until)?.iter().for_each(|block| barren.exclude_keys_of(block));
     }
     state.barrens.merge(barren);
     Some(())

@@ -1,11 +1,15 @@
 //! A replica's own recent operations, by row.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque, vec_deque};
 use std::ops::Bound;
 use std::sync::Arc;
 
 use tidemark_bucket::table::KeyRange;
 use tidemark_crdt::{Change, Position, Row, RowKey, Seq, TideNo, Write};
+
+/// A layer of more operations than this is kept until the next tide.
+const MAX_UNCACHED_OPS: usize = 16;
 
 /// One operation of a write in this replica's log.
 #[derive(Clone)]
@@ -22,64 +26,85 @@ impl OwnOp {
         &self.write.ops[self.index].change
     }
 
-    /// The state `row` has at the end of `tide`, with `ops` on top as if they were the next tide.
-    pub fn apply_all<'a>(
-        mut row: Arc<Row>,
-        ops: impl IntoIterator<Item = &'a Self>,
-        tide: TideNo,
-    ) -> Arc<Row> {
-        for op in ops {
-            Arc::make_mut(&mut row).apply(op.change(), &op.write, op.position.log, tide + 1, 0);
-        }
-        row
-    }
-
     /// `ops` alone, as a layer that goes on top of `tide`.
     pub fn layer<'a>(ops: impl IntoIterator<Item = &'a Self>, tide: TideNo) -> Row {
-        let mut row = Row::default();
-        for op in ops {
-            row.apply(op.change(), &op.write, op.position.log, tide + 1, tide);
-        }
-        row
+        let mut layer = Row::default();
+        ops.into_iter().for_each(|op| op.add_to(&mut layer, tide));
+        layer
+    }
+
+    fn add_to(&self, layer: &mut Row, tide: TideNo) {
+        layer.apply(self.change(), &self.write, self.position.log, tide + 1, tide);
     }
 }
 
-/// Each row's operations, in the order of the log.
 #[derive(Default)]
-pub(super) struct Overlay(BTreeMap<RowKey, VecDeque<OwnOp>>);
+pub(super) struct Overlay {
+    /// Each row's operations, in the order of the log.
+    rows: BTreeMap<RowKey, VecDeque<OwnOp>>,
+    /// Layers that were made since the last tide. Without them, n calls that each read a row and
+    /// write to it would apply n² operations. The flag is set where unsaved writes are included.
+    layers: RefCell<BTreeMap<(RowKey, bool), CachedLayer>>,
+}
+
+/// The first `ops` operations on a row that no tide covers, joined.
+#[derive(Default)]
+struct CachedLayer {
+    ops: usize,
+    row: Row,
+}
 
 impl Overlay {
     pub fn add(&mut self, position: Position, write_index: usize, write: &Arc<Write>) {
         for (index, op) in write.ops.iter().enumerate() {
             let own = OwnOp { position, write_index, write: write.clone(), index };
-            self.0.entry(op.row.clone()).or_default().push_back(own);
+            self.rows.entry(op.row.clone()).or_default().push_back(own);
         }
     }
 
     /// Forgets `write`, which is the oldest.
     pub fn forget(&mut self, write: &Write) {
         for op in &write.ops {
-            let Some(ops) = self.0.get_mut(&op.row) else { continue };
+            let Some(ops) = self.rows.get_mut(&op.row) else { continue };
             ops.pop_front();
             if ops.is_empty() {
-                self.0.remove(&op.row);
+                self.rows.remove(&op.row);
             }
         }
     }
 
     /// The rows that have any operations.
     pub fn keys(&self) -> impl Iterator<Item = &RowKey> {
-        self.0.keys()
+        self.rows.keys()
     }
 
     /// The operations on `key` in the segments after `after`, up to and including `upto`.
     pub fn ops(&self, key: &[u8], after: Seq, upto: Seq) -> impl Iterator<Item = &OwnOp> + use<'_> {
-        self.0.get(key).into_iter().flat_map(move |ops| between(ops, after, upto))
+        self.rows.get(key).into_iter().flat_map(move |ops| between(ops, after, upto))
     }
 
-    /// The same, for each row within `keys` that has any.
+    /// Those operations as a layer that goes on top of `tide`, if there are any. Between two calls
+    /// of [`Self::forget_layers`], `tide` and `after` must not change, and `upto` must be either
+    /// `Seq::MAX` or no less than before.
+    pub fn layer(&self, key: &RowKey, tide: TideNo, after: Seq, upto: Seq) -> Option<Row> {
+        let ops = between(self.rows.get(key)?, after, upto);
+        if ops.len() <= MAX_UNCACHED_OPS {
+            return (ops.len() > 0).then(|| OwnOp::layer(ops, tide));
+        }
+        let mut layers = self.layers.borrow_mut();
+        let layer = layers.entry((key.clone(), upto == Seq::MAX)).or_default();
+        let joined = std::mem::replace(&mut layer.ops, ops.len());
+        ops.skip(joined).for_each(|op| op.add_to(&mut layer.row, tide));
+        Some(layer.row.clone())
+    }
+
+    pub fn forget_layers(&mut self) {
+        self.layers.get_mut().clear();
+    }
+
+    /// The same operations, for each row within `keys` that has any.
     pub fn rows(&self, keys: &KeyRange, after: Seq, upto: Seq) -> Vec<(RowKey, Vec<OwnOp>)> {
-        (self.0.range::<[u8], _>((Bound::Included(&keys.from[..]), Bound::Unbounded)))
+        (self.rows.range::<[u8], _>((Bound::Included(&keys.from[..]), Bound::Unbounded)))
             .take_while(|(key, _)| !keys.ends_before(key.as_bytes()))
             .filter(|(_, ops)| between(ops, after, upto).next().is_some())
             .map(|(key, ops)| (key.clone(), between(ops, after, upto).cloned().collect()))
@@ -87,7 +112,7 @@ impl Overlay {
     }
 }
 
-fn between(ops: &VecDeque<OwnOp>, after: Seq, upto: Seq) -> impl Iterator<Item = &OwnOp> {
-    let first = ops.partition_point(|op| op.position.seq <= after);
-    ops.range(first..).take_while(move |op| op.position.seq <= upto)
+fn between(ops: &VecDeque<OwnOp>, after: Seq, upto: Seq) -> vec_deque::Iter<'_, OwnOp> {
+    let end_of = |seq| ops.partition_point(|op| op.position.seq <= seq);
+    ops.range(end_of(after)..end_of(upto.max(after)))
 }

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use tidemark_bucket::format::{Header, Pulse, Segment, Tide, TideId};
 use tidemark_bucket::table::KeyRange;
 use tidemark_crdt::{
-    Batch, Change, LogId, Op, Position, RowKey, Seq, TideNo, Timestamp, Tombstone, Write,
+    Batch, Change, LogId, Op, Position, Row, RowKey, Seq, TideNo, Timestamp, Tombstone, Write,
 };
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -249,6 +249,7 @@ impl OwnLog {
 
     /// Stops showing what `header` covers, and forgets what no delete can still be concurrent with.
     pub fn on_tide(&mut self, header: &Header) {
+        self.overlay.forget_layers();
         // After a leap, there was no tide to hear it from.
         self.note_landed(header);
         while let Some(segment) = self.segments.pop_front_if(|segment| {
@@ -268,19 +269,19 @@ impl OwnLog {
         (seq > self.covered).then_some(Position { log: self.id, seq })
     }
 
-    /// The operations on `key` that reads show on top of the tides.
-    pub fn shown_ops(&self, key: &RowKey) -> impl Iterator<Item = &OwnOp> + use<'_> {
-        self.overlay.ops(key.as_bytes(), self.covered, self.saved)
+    /// What reads show of the row `key` on top of `tide`, the last tide applied.
+    pub fn shown_layer(&self, key: &RowKey, tide: TideNo) -> Option<Row> {
+        self.overlay.layer(key, tide, self.covered, self.saved)
     }
 
-    /// The same, for the rows within `keys`, leaving out the segments up to `after`.
+    /// The operations that reads show within `keys`, leaving out the segments up to `after`.
     pub fn shown_rows(&self, keys: &KeyRange, after: Seq) -> Vec<(RowKey, Vec<OwnOp>)> {
         self.overlay.rows(keys, self.covered.max(after), self.saved)
     }
 
-    /// The operations on `key` that the next write has seen besides the tides, saved or not.
-    pub fn stamped_ops(&self, key: &RowKey) -> impl Iterator<Item = &OwnOp> + use<'_> {
-        self.overlay.ops(key.as_bytes(), self.covered, Seq::MAX)
+    /// What the next write has seen of the row `key` on top of `tide`, saved or not.
+    pub fn stamped_layer(&self, key: &RowKey, tide: TideNo) -> Option<Row> {
+        self.overlay.layer(key, tide, self.covered, Seq::MAX)
     }
 
     /// The rows for which [`Self::report_overruled`] may have something to report.

@@ -3,12 +3,12 @@
 use std::ops::Range;
 
 use futures::future::join_all;
-use tidemark_crdt::{Change, Op};
+use tidemark_crdt::{Change, Json, Op};
 use tidemark_replica::Pull;
 use tidemark_sim::{CpuCost, Plan};
 use tokio::time::sleep;
 
-use crate::{all_ready, delete, key, millis, regions, set, tell};
+use crate::{all_ready, brisk, delete, key, millis, regions, set, tell};
 
 const ROWS: usize = 100;
 
@@ -66,5 +66,31 @@ fn a_delete_in_a_large_tide_is_reported_to_the_writer_that_it_overrules() {
         world.converge().await?;
         assert_eq!(far.replica_status().unwrap().overruled_writes, 1);
         Ok(())
+    });
+}
+
+#[test]
+fn a_cold_read_that_meets_a_large_change_to_its_row_still_shows_one_version() {
+    tell(brisk(), async |world| {
+        let [writer, reader, _] = regions(world);
+        all_ready(world).await?;
+        let write = async {
+            for round in 0..20 {
+                let value = Json::of(&format!("{round:060000}")).unwrap();
+                let change =
+                    |n| Change::Set { field: format!("f{n}").into(), value: value.clone() };
+                let ops = (0..3).map(|n| Op { row: key("wide"), change: change(n) }).collect();
+                world.client().write(writer, ops).await.unwrap();
+                sleep(millis(100)).await;
+            }
+        };
+        let read = async {
+            for _ in 0..40 {
+                world.client().read(reader, vec![key("wide")], Pull::None).await.unwrap();
+                sleep(millis(50)).await;
+            }
+        };
+        futures::join!(write, read);
+        world.converge().await
     });
 }

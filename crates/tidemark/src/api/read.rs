@@ -45,10 +45,19 @@ impl Serialize for Spelt<'_> {
 
 /// Answers with the JSON that `encode` makes of the value and the facts. That takes over the
 /// answer's memory reservation, until the client has read it.
-fn reply<T>(
+async fn reply<T: Send + 'static>(
+    replica: &Replica,
+    answer: Answer<T>,
+    vector: Vector,
+    encode: fn(&T, ReadFacts) -> Response,
+) -> Result<Response, Problem> {
+    replica.encode_answer(answer.memory.size(), move || encode_reply(answer, vector, encode)).await
+}
+
+fn encode_reply<T>(
     mut answer: Answer<T>,
     vector: Vector,
-    encode: impl FnOnce(&T, ReadFacts) -> Response,
+    encode: fn(&T, ReadFacts) -> Response,
 ) -> Result<Response, Problem> {
     let facts = ReadFacts {
         version: Spelt(&answer.version, vector),
@@ -93,7 +102,8 @@ pub async fn get(
 ) -> Result<Response, Problem> {
     let params = input.params()?;
     let answer = replica.read(&[route.row()?], &input.call(&params)?).await?;
-    reply(answer, params.vector, |rows, facts| json(&RowAnswer { row: &rows[0], facts }))
+    reply(replica, answer, params.vector, |rows, facts| json(&RowAnswer { row: &rows[0], facts }))
+        .await
 }
 
 /// Says how to read the row `key`, which is too large to be read whole.
@@ -145,10 +155,11 @@ pub async fn fields(
     let after = after.map_err(|why| Problem::invalid(format!("`after`: {why}")))?;
     let (key, limit) = (route.row_with_key(&params.key)?, params.limit(limits::ELEMENTS)?);
     let answer = replica.read_page(&key, after.as_ref(), limit, &input.call(&params)?).await?;
-    reply(answer, params.vector, |page, facts| {
+    reply(replica, answer, params.vector, |page, facts| {
         let next = page.next.as_ref().map(ElementKey::to_string);
         json(&FieldsAnswer { row: &page.row, next, facts })
     })
+    .await
 }
 
 /// The rows to read.
@@ -191,7 +202,7 @@ pub async fn read(replica: &Replica, input: &mut Input<'_>) -> Result<Response, 
     let params = input.params()?;
     let (request, _bytes) = input.json::<ReadRequest>(LONGEST_READ, &params).await?;
     let answer = replica.read(&keys(request)?, &input.call(&params)?).await?;
-    reply(answer, params.vector, |rows, facts| json(&RowsAnswer { rows, facts }))
+    reply(replica, answer, params.vector, |rows, facts| json(&RowsAnswer { rows, facts })).await
 }
 
 fn keys(ReadRequest { rows }: ReadRequest) -> Result<Vec<RowKey>, Problem> {
@@ -248,9 +259,10 @@ pub async fn scan(
         limit: params.limit(limits::ROWS)?,
     };
     let answer = replica.scan(&scan, &input.call(&params)?).await?;
-    reply(answer, params.vector, |page, facts| {
+    reply(replica, answer, params.vector, |page, facts| {
         json(&PageAnswer { rows: &page.rows, too_large: &page.too_large, next: &page.next, facts })
     })
+    .await
 }
 
 /// A fingerprint of the database.
@@ -278,7 +290,8 @@ struct DigestAnswer<'a> {
 pub async fn digest(replica: &Replica, input: &Input<'_>) -> Result<Response, Problem> {
     let params = input.params()?;
     let answer = replica.digest(&input.call(&params)?).await?;
-    reply(answer, params.vector, |all, facts| {
+    reply(replica, answer, params.vector, |all, facts| {
         json(&DigestAnswer { digest: &all.digest, rows: all.rows, facts })
     })
+    .await
 }

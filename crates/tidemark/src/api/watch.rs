@@ -5,12 +5,13 @@
 
 use std::io::Write;
 
+use bytes::Bytes;
 use futures::stream;
 use http::header::CACHE_CONTROL;
 use http::{HeaderName, HeaderValue};
 use serde::Serialize;
 use tidemark_crdt::RowValue;
-use tidemark_replica::{Event, Replica, Watch};
+use tidemark_replica::{Event, Replica, Reservation, Watch};
 use utoipa::ToSchema;
 
 use super::input::Input;
@@ -75,7 +76,7 @@ pub async fn watch(
     let resume = input.header(LAST_EVENT_ID, advice)?;
     let watch = replica.watch(route.prefix(&params.prefix)?, resume, &input.call(&params)?).await?;
 
-    let mut response = respond("text/event-stream", events(watch, params.vector));
+    let mut response = respond("text/event-stream", events(replica.clone(), watch, params.vector));
     let headers = response.headers_mut();
     headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
     // Asks nginx and its like to pass events on at once.
@@ -83,18 +84,24 @@ pub async fn watch(
     Ok(response)
 }
 
-fn events(watch: Watch, vector: Vector) -> Body {
-    Body::stream(stream::unfold(watch, move |mut watch| async move {
-        let (events, mut memory) = watch.next_batch().await?;
-        let mut text = Vec::new();
-        for event in events {
-            encode(&event, vector, &mut text).expect("writing to memory cannot fail");
-        }
-        // If the text is larger than was reserved for it, and there is no room, it is sent anyway.
-        // The connection asks for no more events until then.
-        let _ = memory.resize(text.len());
-        Some((guarded(text.into(), memory), watch))
+fn events(replica: Replica, watch: Watch, vector: Vector) -> Body {
+    Body::stream(stream::unfold((replica, watch), move |(replica, mut watch)| async move {
+        let (events, memory) = watch.next_batch().await?;
+        let size = memory.size();
+        let text = replica.encode_answer(size, move || encode_all(events, memory, vector)).await;
+        Some((text, (replica, watch)))
     }))
+}
+
+fn encode_all(events: Vec<Event>, mut memory: Reservation, vector: Vector) -> Bytes {
+    let mut text = Vec::new();
+    for event in events {
+        encode(&event, vector, &mut text).expect("writing to memory cannot fail");
+    }
+    // If the text is larger than was reserved for it, and there is no room, it is sent anyway.
+    // The connection asks for no more events until then.
+    let _ = memory.resize(text.len());
+    guarded(text.into(), memory)
 }
 
 fn encode(event: &Event, vector: Vector, out: &mut Vec<u8>) -> std::io::Result<()> {

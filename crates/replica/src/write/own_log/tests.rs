@@ -67,3 +67,26 @@ fn each_of_many_overruled_writes_is_reported_once() {
     assert_eq!(log.report_overruled(row().as_bytes(), delete), WRITES);
     assert_eq!(log.report_overruled(row().as_bytes(), Tombstone { tide: 3, ..delete }), 0);
 }
+
+/// Applying all the row's operations for each of these calls would take minutes.
+#[test]
+fn a_row_that_is_read_after_each_of_many_writes() {
+    const WRITES: i128 = 100_000;
+    let count = |layer: Option<Row>| layer.map_or(0, |it| it.value(&row()).unwrap().counters["n"]);
+    let (mut log, applied) = (OwnLog::new(1), header(1));
+    let op = Op { row: row(), change: Change::Incr { field: "n".into(), by: 1 } };
+    for written in 1..=WRITES {
+        log.append(Batch::new(vec![op.clone()]).unwrap(), &applied, 0);
+        if written % 1000 == 0 {
+            let (seq, _) = cut(&mut log, 1);
+            log.acknowledge(seq);
+        }
+        assert_eq!(count(log.stamped_layer(&row(), 1)), written);
+        assert_eq!(count(log.shown_layer(&row(), 1)), written - written % 1000);
+    }
+
+    let mut next = Header::clone(&header(2));
+    next.vector.logs.insert(1, 99);
+    log.on_tide(&next);
+    assert_eq!([log.stamped_layer(&row(), 2), log.shown_layer(&row(), 2)].map(count), [1000; 2]);
+}
