@@ -22,7 +22,7 @@ The segments are still in the logs, so the only question is which of them the ti
 says so, and has a checksum of its own. If the header is lost too, the tides on either side bound
 the answer, and the cut in each log is searched for until the rest gathers to exactly the rows of
 the later tide. If there is no later tide, nothing shows what a replica may have seen, and the repair
-refuses.
+does not guess: see "Tides that cannot be had again".
 
 The first version tried each order of the logs until the rows had the checksum recorded in the
 header, and took that as proof. A test found different bytes with the same checksum. Each part of a
@@ -34,6 +34,57 @@ sizes of their parts. The repair now picks the order closest to the surviving by
 
 It must name the same successor, or the history could fork. The successor is recovered from the
 seal's own bytes, or as the one term that begins at that slot and to which no other seal leads.
+
+## Lost objects
+
+Version one's `verify` passed a database that had lost a segment, because a gap in a log is also what
+a crash leaves: several slots are stored at once. Format 2 has the evidence that tells the two apart,
+and `verify/evidence.rs` lists it. All evidence is read before the slot in question, and the manifest
+after it, so neither a late PUT nor the sweeper causes a false alarm.
+
+**A tide's copy is not proof.** It shows what the gatherer tried to store. If a seal won the slot and
+the seal is what was lost, putting the copy back would fork the history. So the copy is used only if
+something shows that the slot held a tide: a later `acknowledged`, a segment that had applied it, a
+later lineage, or damaged bytes that are too many for a seal.
+
+**A lost segment** could retire its log, as a corrupt one does. That would lose every later write of
+the log, all of them reported as saved. An empty segment in its place loses only what the bucket lost.
+The price is that a later write can appear without an earlier one of the same session. The repair
+first waits for the owner, and then uses create-if-absent, so it never replaces the real segment.
+From 1,000 missing segments on, the log is retired after all. A bucket that is put back by a day lacks
+some 800,000 in each busy log, and whoever did that wanted those writes undone.
+
+## Tides that cannot be had again
+
+Refusing, as before, left only `export --skip-corrupt`, which loses every write from that tide on
+although the segments are all there. The repair now seals the slot and lets a new term gather them
+again. Three things make that safe.
+
+1. A tide's number gets a new meaning, which format 2 can detect, since a tide is known by its term
+   too. A process that is still beyond the hole would go on in the old chain until it next reads a
+   conflicting manifest, so the repair watches for 6 s and refuses if any tide is written. That cannot
+   see a frozen process, and the plan says so.
+2. A write with `seen` 86 would count as having seen a delete in the new tide 70. So its `seen` is
+   lowered to the last common tide. Lowering can only make a delete win; raising could undo one.
+3. The lost tides may have admitted logs. The next gatherer would give their ids to other replicas,
+   and never gather their saved writes. So the repair writes the first tide of the new term itself,
+   and admits them there.
+
+Moving a log's leftover segments down to close a large gap was rejected: a crash halfway would leave
+writes in two slots, and they would count twice.
+
+Tried with a compactor and two busy replicas as processes, at the standard latency:
+
+| Damage | Result |
+|---|---|
+| Two consecutive tides and both copies deleted, all processes killed | Both named. 21 tides given up; all 77 saved writes read back. |
+| The manifest deleted under load | Named, and put back from its copy; all 116 saved writes read back. |
+| A 15 s old copy written over the bucket, under load | The newer manifest put back from its copy; all 251 saved writes read back. |
+| The bucket emptied and that copy put back, under load | The database ran again from the copy, with 45 writes from the leftover segments. |
+
+The last run showed something unforeseen. Before it noticed the change, the running sweeper deleted the
+copy's snapshot file, which was garbage by its own manifest. No repair can undo that, so the runbook says
+to copy such files again, and to restore into a new prefix in the first place.
 
 ## A snapshot file
 

@@ -3,7 +3,7 @@
 //! - [`import`] loads rows in bulk into a new database, and [`export`] writes them out again.
 //!   `backup` is the file format by which an import knows that it has all of an export.
 //! - [`verify`] looks for damage, and [`repair`] gets a database moving again past it.
-//! - [`status`] says who is doing what.
+//! - [`status`] says who is doing what, and [`upgrade`] switches new format features on.
 //!
 //! All but `import` must work while the database is busy, and a reader pins nothing: any object
 //! may be swept between learning its name and asking for it. So they share one habit. A 404 means
@@ -20,6 +20,7 @@ pub mod repair;
 mod salvage;
 mod scratch;
 pub mod status;
+pub mod upgrade;
 pub mod verify;
 mod walk;
 

@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
-use tidemark_bucket::format::{Header, Manifest, Slot, Tide};
+use tidemark_bucket::format::{Header, Manifest, Slot, Tide, TideId};
 use tidemark_bucket::log::read_slot;
 use tidemark_bucket::{Bucket, Error as BucketError, Key, Nonce};
 use tidemark_crdt::TideNo;
 
+use crate::verify::{Damage, Problem};
 use crate::{Error, Result};
 
 const AT_ONCE: usize = 32;
@@ -39,7 +40,18 @@ pub(crate) struct Walk {
     /// The terms that it went through, ending with that of [`Self::end`].
     pub terms: Vec<Nonce>,
     /// What is wrong with the slot at which it ended, unless that is free.
-    pub damage: Option<String>,
+    pub damage: Option<Damage>,
+}
+
+/// How a tide that some replica had applied relates to the tides of a [`Walk`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Ancestry {
+    /// It is one of them, or older.
+    Shared,
+    /// It lies beyond their end, in the same term.
+    Later,
+    /// It is in another chain.
+    Foreign,
 }
 
 impl Walk {
@@ -80,6 +92,20 @@ impl Walk {
         *self.terms.last().expect("a walk begins in a term")
     }
 
+    /// What is wrong with that slot, unless it is free.
+    pub fn problem(&self) -> Option<Problem> {
+        self.damage.clone().map(|damage| Problem::new(self.end(), damage))
+    }
+
+    /// Judges a tide that was applied before the walk reached its end.
+    pub fn ancestry_of(&self, applied: TideId) -> Ancestry {
+        match applied.tide > self.head.tide {
+            true if applied.term == self.term() => Ancestry::Later,
+            false if !self.head.conflicts_with(applied) => Ancestry::Shared,
+            _ => Ancestry::Foreign,
+        }
+    }
+
     async fn go_on(&mut self, bucket: &Bucket, visitor: &mut impl Visitor) -> Result<()> {
         let mut reading = slots(bucket, self.term(), self.head.tide + 1);
         while let Some(slot) = reading.next().await {
@@ -90,7 +116,7 @@ impl Walk {
                     self.head = tide.header;
                 }
                 Ok(Some(Slot::Sealed(seal))) if self.terms.contains(&seal.successor) => {
-                    self.damage = Some("it leads back to an earlier term".into());
+                    self.damage = Some(Damage::Corrupt("it leads back to an earlier term".into()));
                     break;
                 }
                 Ok(Some(Slot::Sealed(seal))) => {
@@ -98,7 +124,7 @@ impl Walk {
                     reading = slots(bucket, seal.successor, self.head.tide + 1);
                 }
                 Err(BucketError::Corrupt { why, .. }) => {
-                    self.damage = Some(why);
+                    self.damage = Some(Damage::Corrupt(why));
                     break;
                 }
                 Err(error) => return Err(error.into()),

@@ -17,7 +17,7 @@ const TIDE_PREFIX_SHARDS: u64 = 4;
 pub struct Nonce(#[serde(with = "postcard::fixint::le")] pub u64);
 
 impl Nonce {
-    fn parse(text: &str) -> Option<Self> {
+    pub(crate) fn parse(text: &str) -> Option<Self> {
         u64::from_str_radix(text, 16).ok().map(Self)
     }
 }
@@ -163,6 +163,10 @@ pub enum Folder {
 }
 
 impl Folder {
+    /// The folders that together hold every object of a database but its manifest.
+    pub const OF_DATABASE: [Self; 5] =
+        [Self::Snapshots, Self::Tides, Self::Logs, Self::Joins, Self::Copies];
+
     /// The folder's name in the store, below the database's URL.
     pub fn stored_name(self, database: Nonce) -> String {
         match self {

@@ -47,6 +47,10 @@ fn main() -> ExitCode {
     logs.install();
     process::raise_open_file_limit();
     commands::follow_parent();
+    // For tests of `upgrade`, which need two versions of this program. See docs/format.md.
+    if std::env::var_os("TIDEMARK_TEST_FEATURE").is_some() {
+        tidemark_bucket::format::Features::understand_test_feature();
+    }
     match command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

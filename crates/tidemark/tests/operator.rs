@@ -1,7 +1,8 @@
-//! The operator's commands as a person runs them: backup and restore, and finding damage.
+//! The operator's commands as a person runs them: backup and restore, finding damage, upgrading.
 
 use std::fs;
 use std::net::{TcpListener, TcpStream};
+use std::path::PathBuf;
 use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
@@ -37,18 +38,38 @@ impl Site {
         site
     }
 
+    /// The command `line`. With a leading `next`, it is run by the next version of the program,
+    /// which understands one more format feature.
+    fn command(&self, line: &str) -> Command {
+        let (mut command, next) = (Command::new(PROGRAM), line.strip_prefix("next "));
+        command
+            .args(next.unwrap_or(line).split(' '))
+            .current_dir(&self.folder)
+            .envs([("AWS_ENDPOINT_URL", &*self.endpoint), ("AWS_ALLOW_HTTP", "true")])
+            .envs([("AWS_ACCESS_KEY_ID", "test"), ("AWS_SECRET_ACCESS_KEY", "test")])
+            .envs(next.map(|_| ("TIDEMARK_TEST_FEATURE", "1")));
+        command
+    }
+
+    /// Starts the replica or compactor in `line`, under `name`, on the database `s3://b/db`.
+    fn serve(&self, line: &str, name: &str) -> Server {
+        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let log = self.folder.path().join(format!("{name}.log"));
+        let line =
+            format!("{line} --bucket s3://b/db --name {name} --data {name} --listen {address}");
+        let child = self.command(&line).stderr(fs::File::create(&log).unwrap()).spawn().unwrap();
+        Server { child, url: format!("http://{address}"), log }
+    }
+
+    fn status(&self) -> serde_json::Value {
+        serde_json::from_str(&self.succeeds("next status --bucket s3://b/db --json", "")).unwrap()
+    }
+
     /// Runs `line`, with `input` on stdin and also in the file `input`.
     fn run(&self, line: &str, input: &str) -> Output {
         let path = self.folder.path().join("input");
         fs::write(&path, input).unwrap();
-        Command::new(PROGRAM)
-            .args(line.split(' '))
-            .current_dir(&self.folder)
-            .envs([("AWS_ENDPOINT_URL", &*self.endpoint), ("AWS_ALLOW_HTTP", "true")])
-            .envs([("AWS_ACCESS_KEY_ID", "test"), ("AWS_SECRET_ACCESS_KEY", "test")])
-            .stdin(fs::File::open(path).unwrap())
-            .output()
-            .unwrap()
+        self.command(line).stdin(fs::File::open(path).unwrap()).output().unwrap()
     }
 
     /// What a command that must succeed prints.
@@ -80,6 +101,34 @@ impl Site {
 impl Drop for Site {
     fn drop(&mut self) {
         self.store.kill().and_then(|()| self.store.wait()).ok();
+    }
+}
+
+struct Server {
+    child: Child,
+    url: String,
+    log: PathBuf,
+}
+
+impl Server {
+    /// Ends it with SIGTERM.
+    fn stop(mut self) {
+        assert!(Command::new("kill").arg(self.child.id().to_string()).status().unwrap().success());
+        self.child.wait().unwrap();
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.child.kill().and_then(|()| self.child.wait()).ok();
+    }
+}
+
+fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !holds() {
+        assert!(Instant::now() < deadline, "it never happened that {what}");
+        std::thread::sleep(Duration::from_millis(100));
     }
 }
 
@@ -143,7 +192,7 @@ async fn a_damaged_file_is_named_and_the_rest_can_be_saved() {
 
     for command in ["verify", "export", "repair --accept-loss"] {
         assert!(
-            site.fails(&format!("{command} --bucket s3://b/db"), "").contains(&key.to_string())
+            site.fails(&format!("{command} --bucket s3://b/db"), "").contains(&bucket.name_of(key))
         );
     }
     let rest = site.succeeds("export --bucket s3://b/db --skip-corrupt", "");
@@ -162,4 +211,49 @@ fn a_store_without_tls_is_refused_with_the_name_of_the_setting_that_allows_it() 
         let said = String::from_utf8_lossy(&output.stderr);
         assert!(!output.status.success() && said.contains(setting), "{said}");
     }
+}
+
+#[test]
+fn a_feature_is_switched_on_only_once_every_process_understands_it() {
+    let site = Site::start();
+    site.succeeds("init --bucket s3://b/db --snapshot-every 1s", "");
+    assert!(site.succeeds("upgrade --bucket s3://b/db", "").contains("nothing to switch on"));
+    let old = [site.serve("compactor", "old-c"), site.serve("replica --region us-east", "old-r")];
+    let new_replica = site.serve("next replica --region london", "new-r");
+    let incr = format!("incr t k n 1 --url {}", new_replica.url);
+    let is_at_work = |name: &str, logs: usize| {
+        let status = site.status();
+        [&status["gatherer"], &status["compactor"]].iter().all(|job| job["name"] == name)
+            && status["logs"].as_array().unwrap().len() == logs
+    };
+    wait_until("both versions run side by side", || is_at_work("old-c", 2));
+
+    let refusal = site.fails("next upgrade --bucket s3://b/db", "");
+    for process in ["replica old-r (log ", "gatherer old-c lacks", "compactor old-c lacks"] {
+        assert!(refusal.contains(process) && !refusal.contains("new-r"), "{refusal}");
+    }
+
+    old.into_iter().for_each(Server::stop);
+    let _new_compactor = site.serve("next compactor", "new-c");
+    wait_until("only the next version runs", || is_at_work("new-c", 1));
+    // The bucket does not show a standby, so it does not hold the upgrade up.
+    let mut standby = site.serve("compactor", "old-standby");
+    site.succeeds("next upgrade --bucket s3://b/db --dry-run", "");
+    site.succeeds("status --bucket s3://b/db", "");
+    assert!(site.succeeds("next upgrade --bucket s3://b/db", "").contains("Switched on"));
+
+    let upgraded_at = site.status()["tide"].as_u64();
+    wait_until("a write is saved", || site.run(&incr, "").status.success());
+    wait_until("the compactor goes on", || {
+        site.status()["snapshot"]["tide"].as_u64() > upgraded_at
+    });
+    assert!(site.succeeds("next upgrade --bucket s3://b/db", "").contains("nothing to switch on"));
+
+    let mut latecomer = site.serve("replica --region us-east", "old-late");
+    for old in [&mut standby, &mut latecomer] {
+        wait_until("an old process stops", || old.child.try_wait().unwrap().is_some());
+        assert!(!old.child.wait().unwrap().success());
+        assert!(fs::read_to_string(&old.log).unwrap().contains("upgrade Tidemark"));
+    }
+    assert!(site.fails("export --bucket s3://b/db", "").contains("upgrade Tidemark"));
 }

@@ -71,7 +71,7 @@ pub(super) async fn capture(
             match rest.damage.first() {
                 None => sufficient = sufficient.or_else(|| Some((tide, rest.vector.clone()))),
                 Some(_) if options.skip_corrupt => {}
-                Some(problem) => return Err(BucketError::corrupt(problem.key, &problem.why).into()),
+                Some(problem) => return Err(BucketError::from(problem).into()),
             }
         }
         if chase.round(bucket, &manifest, progress, fetch).await? {

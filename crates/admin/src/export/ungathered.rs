@@ -21,8 +21,8 @@ use tidemark_bucket::{Bucket, Error as BucketError, Folder, Key};
 use tidemark_crdt::{LogId, Position, Seq, VersionVector, Write};
 
 use crate::Result;
-use crate::verify::{MISSING, Problem};
-use crate::walk::{Visitor, Walk};
+use crate::verify::{Damage, Problem};
+use crate::walk::{Ancestry, Visitor, Walk};
 
 const MAX_CONCURRENT_READS: usize = 128;
 
@@ -38,6 +38,8 @@ pub(super) struct Ungathered {
     /// The damaged or missing objects at which reading had to stop.
     pub damage: Vec<Problem>,
 }
+
+type Slots = BTreeMap<Position, Found>;
 
 enum Found {
     Segment(Segment),
@@ -85,20 +87,18 @@ impl Listing {
         slots.retain(|&position, _| !walk.head.vector.includes(position));
 
         let mut ungathered = Ungathered::none(&walk.head);
-        let has_seen_more = |found: &Found| match found {
-            Found::Segment(segment) => segment.floor > walk.head.tide,
-            _ => false,
-        };
-        let has_later_log = self.0.range(walk.head.vector.next_log..).next().is_some();
-        if let Some(why) = &walk.damage {
-            ungathered.damage.push(Problem::new(walk.end(), why));
-        } else if has_later_log || slots.values().any(has_seen_more) {
-            ungathered.damage.push(Problem::new(walk.end(), MISSING));
-        } else {
-            for &log in walk.head.vector.logs.keys() {
-                self.take_log(log, &slots, &mut ungathered);
-            }
+        if let Some(problem) = walk.problem() {
+            ungathered.damage.push(problem);
+            return Ok(ungathered);
         }
+        for &log in walk.head.vector.logs.keys() {
+            self.take_log(walk, log, &slots, &mut ungathered);
+        }
+        // Only a tide that is now lost can have admitted such a log.
+        if self.0.range(walk.head.vector.next_log..).next().is_some() {
+            ungathered.damage.push(Problem::new(walk.end(), Damage::Missing));
+        }
+        ungathered.damage.dedup();
         Ok(ungathered)
     }
 
@@ -112,31 +112,38 @@ impl Listing {
     }
 
     /// Adds the segments of `log` to `ungathered`, up to the first slot that holds none.
-    fn take_log(&self, log: LogId, slots: &BTreeMap<Position, Found>, ungathered: &mut Ungathered) {
+    fn take_log(&self, walk: &Walk, log: LogId, slots: &Slots, ungathered: &mut Ungathered) {
         for position in (ungathered.vector.logs[&log] + 1..).map(|seq| Position { log, seq }) {
-            let Some(found) = slots.get(&position) else { return };
-            let why = match found {
-                Found::Segment(segment) => {
-                    ungathered.writes.extend(segment.writes.iter().map(|it| (log, it.clone())));
-                    ungathered.vector.logs.insert(log, position.seq);
-                    continue;
+            let key = Key::Segment(position);
+            let problem = match slots.get(&position) {
+                Some(Found::Segment(segment)) => match walk.ancestry_of(segment.applied) {
+                    Ancestry::Shared => {
+                        ungathered.writes.extend(segment.writes.iter().map(|it| (log, it.clone())));
+                        ungathered.vector.logs.insert(log, position.seq);
+                        continue;
+                    }
+                    Ancestry::Later => Problem::new(walk.end(), Damage::Missing),
+                    Ancestry::Foreign => Problem::new(key, Damage::Foreign),
+                },
+                Some(Found::Corrupt(why)) => Problem::corrupt(key, why),
+                Some(Found::Free) if self.was_filled(position, slots) => {
+                    Problem::new(key, Damage::Missing)
                 }
-                Found::Seal => return,
-                Found::Free if !self.was_filled(position, slots) => return,
-                Found::Free => MISSING,
-                Found::Corrupt(why) => why,
+                Some(Found::Free | Found::Seal) | None => return,
             };
-            return ungathered.damage.push(Problem::new(Key::Segment(position), why));
+            return ungathered.damage.push(problem);
         }
     }
 
     /// Whether the slot `free` was filled before it was read. A later segment alone does not show
     /// that, because several are stored at once.
-    fn was_filled(&self, free: Position, slots: &BTreeMap<Position, Found>) -> bool {
+    fn was_filled(&self, free: Position, slots: &Slots) -> bool {
         let log = free.log;
-        self.0[&log]
-            .range(free.seq..)
-            .any(|&seq| seq == free.seq || matches!(slots[&Position { log, seq }], Found::Seal))
+        self.0[&log].range(free.seq..).any(|&seq| match &slots[&Position { log, seq }] {
+            Found::Segment(later) => later.acknowledged >= free.seq,
+            Found::Seal => true,
+            Found::Free | Found::Corrupt(_) => seq == free.seq,
+        })
     }
 }
 

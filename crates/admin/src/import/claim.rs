@@ -81,6 +81,12 @@ impl<'a> Claim<'a> {
         Err(Error::Unknown("the bucket gave no clear answer".into()))
     }
 
+    /// Stores the copy from which `repair` can put the published manifest back.
+    pub async fn store_manifest_copy(&self) -> Result<()> {
+        let published = self.bucket.manifest().await?.value;
+        Ok(self.bucket.store_manifest_copy(&published).await?)
+    }
+
     /// Deletes this import's files. Only for when it is certain that they were not published.
     pub async fn withdraw(&self) -> Result<()> {
         self.delete_files(|of| of == self.epoch()).await

@@ -102,6 +102,11 @@ pub async fn import(
             claim.withdraw().await.ok();
             Err(error)
         }
-        result => result,
+        Ok(imported) => {
+            // The first replica or compactor stores a copy too, so a failure here costs little.
+            claim.store_manifest_copy().await.ok();
+            Ok(imported)
+        }
+        unknown => unknown,
     }
 }

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::ops::RangeInclusive;
 
 use tidemark_bucket::Key;
 use tidemark_bucket::format::Join;
-use tidemark_crdt::{LogId, RowKey, Seq};
+use tidemark_crdt::{LogId, RowKey, Seq, TideNo};
 
 use crate::LostRange;
 use crate::verify::Problem;
@@ -26,12 +27,57 @@ pub struct Finding {
 pub enum Remedy {
     /// End its log at the slot before it, and lose these writes.
     Retire(LostWrites),
+    /// Put empty segments in place of missing ones, and lose the writes that those held.
+    Skip {
+        /// Their log.
+        log: LogId,
+        /// Its replica.
+        owner: Join,
+        /// Their slots.
+        slots: RangeInclusive<Seq>,
+    },
+    /// Rewrite segments of a lost history as if they had seen only the tides that still exist.
+    Restamp {
+        /// Their log.
+        log: LogId,
+        /// Their slots.
+        slots: RangeInclusive<Seq>,
+        /// How many writes they hold.
+        writes: usize,
+        /// The last tide that both histories are known to have.
+        tide: TideNo,
+    },
+    /// Put the manifest's newest copy back.
+    RestoreManifest {
+        /// The copy's generation.
+        generation: u64,
+    },
+    /// Put the tide's copy back.
+    RestoreTide,
+    /// Give up some tides, and begin a new term in their place.
+    Truncate {
+        /// The last tide that is kept.
+        after: TideNo,
+        /// The last tide that is given up.
+        last: TideNo,
+    },
+    /// Delete what is left of a lost history.
+    Discard {
+        /// How many objects.
+        objects: usize,
+        /// The writes in those, all from logs that this history never admitted.
+        writes: usize,
+    },
     /// Make the tide again from the segments.
     Rebuild,
     /// Write the seal again.
     Reseal,
     /// Nothing needs to be done.
     Unneeded,
+    /// A running process has mended it meanwhile.
+    Healed,
+    /// The remedy cannot be applied now, for this reason.
+    Blocked(&'static str),
     /// It can be judged only once an earlier tide is mended.
     Later,
     /// Move what is left to a new database, and lose the rows with these keys.
@@ -52,7 +98,7 @@ pub struct LostWrites {
     /// The last slot lost.
     pub last: Seq,
     /// The lost slots that cannot be read. Nobody knows what they held.
-    pub unreadable: Vec<Seq>,
+    pub unreadable: Vec<RangeInclusive<Seq>>,
     /// How many writes the other slots hold. They may depend on those before, so they go too.
     pub writes: usize,
     /// The rows that those writes change.
@@ -62,12 +108,13 @@ pub struct LostWrites {
 impl Finding {
     /// Whether the database still suffers from the damage.
     pub fn is_open(&self) -> bool {
-        !self.applied && self.remedy != Remedy::Unneeded
+        !self.applied && !matches!(self.remedy, Remedy::Unneeded | Remedy::Healed)
     }
 
     /// Whether a repair that is allowed to act can end the damage.
     pub fn is_curable(&self) -> bool {
-        matches!(self.remedy, Remedy::Retire(_) | Remedy::Rebuild | Remedy::Reseal)
+        self.is_open()
+            && !matches!(self.remedy, Remedy::Later | Remedy::Salvage(_) | Remedy::Incurable(_))
     }
 }
 
@@ -82,6 +129,45 @@ impl fmt::Display for Finding {
             Remedy::Retire(lost) => {
                 write!(f, "{lost}{action}retire log {} after slot {}.", lost.log, lost.first - 1)
             }
+            Remedy::Skip { log, owner, slots } => write!(
+                f,
+                "  Lost: the unknown writes in {} of log {log}, from {} in {}.\n\
+                 {action}put empty segments there, so that the later writes are gathered.",
+                Slots(slots),
+                owner.name,
+                owner.region
+            ),
+            Remedy::Restamp { log, slots, writes, tide } => write!(
+                f,
+                "  Lost: the order between the {writes} writes in {} of log {log} and the writes of \
+                 other logs after tide {tide}. A delete among either now wins over the other.\n\
+                 {action}rewrite those segments as if they had seen only tide {tide}, and seal the log.",
+                Slots(slots)
+            ),
+            Remedy::RestoreManifest { generation } => write!(
+                f,
+                "  Lost: nothing.\n{action}put back the manifest's copy, of generation {generation}."
+            ),
+            Remedy::RestoreTide => write!(f, "  Lost: nothing.\n{action}put its copy back."),
+            Remedy::Truncate { after, last } => write!(
+                f,
+                "  Lost: tides {} to {last}. Their writes are gathered again where the segments \
+                 still exist, but lose their order across logs.\n  \
+                 Every replica and compactor must be stopped first, and none may be only frozen.\n\
+                 {action}begin a new term after tide {after}, and delete the later tides.",
+                after + 1
+            ),
+            Remedy::Discard { objects, writes } => {
+                match writes {
+                    0 => writeln!(f, "  Lost: nothing.")?,
+                    _ => {
+                        writeln!(f, "  Lost: {writes} writes, of logs that only it had admitted.")?
+                    }
+                }
+                write!(f, "{action}delete the objects of that history, {objects} in all.")
+            }
+            Remedy::Healed => write!(f, "  Lost: nothing. A running process has mended it."),
+            Remedy::Blocked(why) => write!(f, "  Not repaired: {why}. Then run the repair again."),
             Remedy::Rebuild => write!(f, "  Lost: nothing.\n{action}rebuild it from the segments."),
             Remedy::Reseal => write!(f, "  Lost: nothing.\n{action}write the seal again."),
             Remedy::Unneeded => write!(f, "  Lost: nothing. The sweeper will remove it."),
@@ -116,11 +202,24 @@ impl fmt::Display for LostWrites {
         let Self { log, owner, first, last, unreadable, writes, rows } = self;
         let Join { name, region, .. } = owner;
         writeln!(f, "  Lost: slots {first} to {last} of log {log}, from {name} in {region}.")?;
-        let unreadable: Vec<_> = unreadable.iter().map(Seq::to_string).collect();
-        writeln!(f, "        Unreadable, with unknown writes: slot {}.", unreadable.join(", "))?;
+        let unreadable: Vec<_> = unreadable.iter().map(|run| Slots(run).to_string()).collect();
+        if !unreadable.is_empty() {
+            writeln!(f, "        Unreadable, with unknown writes: {}.", unreadable.join(", "))?;
+        }
         if !rows.is_empty() {
             writeln!(f, "        Readable: {writes} writes, which change these rows:")?;
         }
         rows.iter().try_for_each(|row| writeln!(f, "          {row:?}"))
+    }
+}
+
+struct Slots<'a>(&'a RangeInclusive<Seq>);
+
+impl fmt::Display for Slots<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match (self.0.start(), self.0.end()) {
+            (first, last) if first == last => write!(f, "slot {first}"),
+            (first, last) => write!(f, "slots {first} to {last}"),
+        }
     }
 }

@@ -1,31 +1,46 @@
 //! Getting a database moving again past damage, and saying what that costs.
 //!
-//! | Damaged | Remedy | Cost |
+//! | Object | Remedy | Cost |
 //! |---|---|---|
-//! | A segment that no tide includes | `retire` its log at the slot before | The writes from there on |
-//! | A tide that the snapshot lacks | `rebuild` it from the segments | Nothing |
+//! | The manifest | `manifest`: put its newest copy back | Nothing |
+//! | A tide that the snapshot lacks | `tide`: put its copy back, or `rebuild` it | Nothing |
 //! | A seal among those tides | `reseal`: find its successor again | Nothing |
+//! | Tides that cannot be had again | `truncate` the chain, and gather the segments again | Some causal order |
+//! | A corrupt segment that no tide includes | `retire` its log at the slot before | The writes from there on |
+//! | Such a segment that is missing | `segment`: put an empty one in its place | Its own writes |
+//! | A segment that has seen lost tides | `segment`: lower its `seen` | Some causal order |
+//! | Other objects of a lost history | Delete them | Writes of logs that never joined this one |
 //! | A snapshot file | None in place; export what is left | The rows in its bad blocks |
 //!
 //! A repair keeps the rule that a read is a function of its version vector, so it is safe while
 //! replicas run. That is why it never drops a block from a snapshot file: replicas that have
-//! cached those rows would go on showing them, at the same version at which others do not.
+//! cached those rows would go on showing them, at the same version at which others do not. Only
+//! `truncate` gives a tide's number a new meaning, so it refuses while any process uses the old one.
 
 mod finding;
+mod manifest;
 mod rebuild;
 mod reseal;
 mod retire;
+mod segment;
+mod tide;
+mod truncate;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_bucket::format::Seal;
-use tidemark_bucket::{Bucket, Key, Nonce, Versioned};
+use tidemark_bucket::{Bucket, Key, Versioned};
+use tidemark_crdt::TideNo;
+use tokio::sync::OnceCell;
 
 pub use self::finding::{Finding, LostWrites, Remedy};
-use crate::verify::{History, Problem, Snapshot};
+use crate::verify::{Content, Damage, History, Problem, Snapshot, check_manifest};
+use crate::walk::Walk;
 use crate::{Progress, Result};
+
+/// A remedy, and whether it was applied.
+type Outcome = (Remedy, bool);
 
 /// Finds all damage and plans a remedy for each. Applies them only if `accept_loss`.
 pub async fn repair(
@@ -33,15 +48,19 @@ pub async fn repair(
     accept_loss: bool,
     progress: Arc<dyn Progress>,
 ) -> Result<Vec<Finding>> {
-    if let Err(error) = bucket.manifest().await {
-        let remedy = Remedy::Incurable("nothing else says which files make up the snapshot");
-        return Ok(vec![Finding { problem: Problem::of(error)?, remedy, applied: false }]);
+    let mut findings: Vec<Finding> = Vec::new();
+    if let Some(problem) = check_manifest(bucket).await? {
+        let (remedy, applied) = manifest::restore_lost(bucket, accept_loss).await?;
+        findings.push(Finding { problem, remedy, applied });
+        if !applied {
+            return Ok(findings);
+        }
     }
     // The history comes first: it holds up the whole database, and the files take long to read.
-    let mut findings: Vec<Finding> = Vec::new();
     loop {
         let history = History::check(bucket, &*progress).await?;
-        let mut round = treat_all(bucket, &history, accept_loss, &findings).await?;
+        let round = Round::new(bucket, &history, accept_loss, &findings);
+        let mut round = round.treat_all(&findings).await?;
         // What lies behind a mended tide can be judged only now.
         let unblocked = round.iter().any(|it| it.applied && it.problem.key == history.walk.end());
         round.retain(|finding| finding.applied || !unblocked);
@@ -57,72 +76,76 @@ pub async fn repair(
         };
         findings.push(Finding { problem, remedy, applied: false });
     }
+    let database = bucket.database().await?;
+    findings.iter_mut().for_each(|finding| finding.problem.database = Some(database));
     Ok(findings)
 }
 
-/// Plans a remedy for each problem that no `earlier` finding has. Applies it if told to `act`.
-async fn treat_all(
-    bucket: &Bucket,
-    history: &History,
+/// One pass over the problems of a [`History`].
+struct Round<'a> {
+    bucket: &'a Bucket,
+    history: &'a History,
+    /// Whether to apply the remedies.
     act: bool,
-    earlier: &[Finding],
-) -> Result<Vec<Finding>> {
-    let (mut findings, mut retired) = (Vec::new(), BTreeSet::new());
-    let is_new = |problem: &&Problem| earlier.iter().all(|done| done.problem.key != problem.key);
-    let blocked = history.walk.damage.is_some();
-    for problem in history.problems.iter().filter(is_new) {
-        let (remedy, applied) = match problem.key {
-            key if !problem.needed => mend_fence(bucket, key, act).await?,
-            key if blocked && key == history.walk.end() => mend_tide(bucket, history, act).await?,
-            _ if blocked => (Remedy::Later, false),
-            // The finding that retires a log accounts for all its later slots.
-            Key::Segment(slot) if retired.contains(&slot.log) => continue,
-            Key::Segment(slot) => retire::retire(bucket, &history.walk, slot, act).await?,
-            Key::Tide(_, tide) if tide > history.walk.head.tide => (Remedy::Unneeded, false),
-            _ => (Remedy::Incurable("it was written that way"), false),
+    /// The tide after which an earlier round has truncated the chain.
+    truncated_at: Option<TideNo>,
+    /// The result of [`Self::flushed`].
+    flushed: OnceCell<Walk>,
+}
+
+impl<'a> Round<'a> {
+    fn new(bucket: &'a Bucket, history: &'a History, act: bool, earlier: &[Finding]) -> Self {
+        let truncated_at = earlier.iter().find_map(|finding| match finding.remedy {
+            Remedy::Truncate { after, .. } => Some(after),
+            _ => None,
+        });
+        Self { bucket, history, act, truncated_at, flushed: OnceCell::new() }
+    }
+
+    /// Plans a remedy for each problem that no `earlier` finding has, and applies it if told to.
+    async fn treat_all(&self, earlier: &[Finding]) -> Result<Vec<Finding>> {
+        let History { walk, problems, .. } = self.history;
+        let mut treated: BTreeSet<_> = earlier.iter().map(|done| done.problem.key).collect();
+        let (mut findings, blocked) = (Vec::new(), walk.damage.is_some());
+        for problem @ Problem { key, damage, needed, .. } in problems {
+            if !treated.insert(*key) {
+                continue;
+            }
+            let (remedy, applied) = match *key {
+                _ if !needed && *damage != Damage::Foreign => self.mend_fence(problem).await?,
+                key if blocked && key == walk.end() => self.mend_tide().await?,
+                _ if blocked => (Remedy::Later, false),
+                Key::Segment(slot) if slot.log < walk.head.vector.next_log => {
+                    self.mend_segment(slot, damage, &mut treated).await?
+                }
+                _ if *damage == Damage::Foreign => self.discard_foreign(&mut treated).await?,
+                Key::Tide(_, tide) if tide > walk.head.tide => (Remedy::Unneeded, false),
+                _ => (Remedy::Incurable("it was written that way"), false),
+            };
+            findings.push(Finding { problem: problem.clone(), remedy, applied });
+        }
+        Ok(findings)
+    }
+
+    /// Deletes every object of another history that is not in a log of this one.
+    async fn discard_foreign(&self, treated: &mut BTreeSet<Key>) -> Result<Outcome> {
+        let History { walk, problems, segments, .. } = self.history;
+        let keys: Vec<_> = (problems.iter().filter(|problem| problem.damage == Damage::Foreign))
+            .map(|problem| problem.key)
+            .filter(|key| !matches!(key, Key::Segment(at) if at.log < walk.head.vector.next_log))
+            .collect();
+        let writes_of = |key| match segments.get(key) {
+            Some(Content::Segment { writes, .. }) => *writes,
+            _ => 0,
         };
-        if let Remedy::Retire(lost) = &remedy {
-            retired.insert(lost.log);
+        let remedy =
+            Remedy::Discard { objects: keys.len(), writes: keys.iter().map(writes_of).sum() };
+        if self.act {
+            self.bucket.delete(&keys).await?;
         }
-        findings.push(Finding { problem: problem.clone(), remedy, applied });
+        treated.extend(keys);
+        Ok((remedy, self.act))
     }
-    Ok(findings)
-}
-
-/// Mends the slot at which the tides end.
-async fn mend_tide(bucket: &Bucket, history: &History, act: bool) -> Result<(Remedy, bool)> {
-    let key = history.walk.end();
-    let old = bucket.get_versioned(key).await?;
-    let damaged = old.as_ref().map_or(&[][..], |old| &old.value);
-    let (remedy, bytes) = match reseal::successor(history, damaged) {
-        Some(successor) => (Remedy::Reseal, Seal { successor }.encode(key)),
-        None => match rebuild::rebuild(bucket, &history.walk, damaged).await? {
-            Ok(bytes) => (Remedy::Rebuild, bytes),
-            Err(why) => return Ok((Remedy::Incurable(why), false)),
-        },
-    };
-    Ok((remedy, act && replace(bucket, key, old, bytes).await?))
-}
-
-/// Deals with an object on which the database no longer depends.
-///
-/// The sweeper takes it in its own time, unless it may be a seal. A seal must stay, and be readable
-/// to the frozen owner that it fences off.
-async fn mend_fence(bucket: &Bucket, key: Key, act: bool) -> Result<(Remedy, bool)> {
-    let old = bucket.get_versioned(key).await?;
-    let header = bucket.manifest().await?.value.header.clone();
-    let seal = match key {
-        Key::Segment(slot) if header.vector.is_retired(slot.log) => Seal::FINAL,
-        // A reader that follows it finds a term without tides, and then the manifest.
-        Key::Tide(_, tide) if tide <= header.tide => {
-            Seal { successor: Nonce(bucket.env().random()) }
-        }
-        _ => return Ok((Remedy::Unneeded, false)),
-    };
-    if old.as_ref().is_none_or(|old| old.value.len() as u64 > Seal::SIZE) {
-        return Ok((Remedy::Unneeded, false));
-    }
-    Ok((Remedy::Reseal, act && replace(bucket, key, old, seal.encode(key)).await?))
 }
 
 /// Puts `new` at `key` if that still holds `old`, and says whether `new` is there now.

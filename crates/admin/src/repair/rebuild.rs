@@ -10,8 +10,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use tidemark_bucket::format::{Header, Pulse, Segment, Slot, Tide, Timing};
-use tidemark_bucket::log::read_slot;
+use tidemark_bucket::format::{Entry, Header, Pulse, Segment, Slot, Tide, TideId, Timing};
+use tidemark_bucket::log::{read_slot, read_tide_copy};
 use tidemark_bucket::{Bucket, Error as BucketError, Key};
 use tidemark_crdt::{ElementRange, LogId, Position, Row, RowKey, TideNo, Write, gather};
 
@@ -21,23 +21,14 @@ use crate::walk::Walk;
 /// Bounds the search for the cuts, which takes one try unless a log only repeats itself.
 const TRIES: usize = 256;
 
-/// A result, or the reason why it cannot safely be had.
-type OrWhyNot<T> = Result<T, &'static str>;
-
-/// The tide that belongs where `walk` ended, given its `damaged` bytes.
-pub(super) async fn rebuild(
-    bucket: &Bucket,
-    walk: &Walk,
-    damaged: &[u8],
-) -> Result<OrWhyNot<Bytes>> {
+/// The tide that belongs where `walk` ended, given its `damaged` bytes, if it can be had exactly.
+pub(super) async fn rebuild(bucket: &Bucket, walk: &Walk, damaged: &[u8]) -> Result<Option<Bytes>> {
     let key = walk.end();
     if let Ok((header, timing)) = Tide::decode_header(key, damaged) {
         let logs = read_between(bucket, &walk.head, &header).await?;
         return Ok(logs.and_then(|logs| from_header(&header, &timing, damaged, &logs)));
     }
-    let Some(next) = next_tide(bucket, walk).await? else {
-        return Ok(Err("its header is lost, and no readable tide after it shows what it held"));
-    };
+    let Some(next) = next_tide(bucket, walk).await? else { return Ok(None) };
     let rows = decode_rows(&next)?;
     let logs = read_between(bucket, &walk.head, &next.header).await?;
     Ok(logs.and_then(|logs| from_neighbours(walk, &next.header, &rows, &logs)))
@@ -52,11 +43,7 @@ struct Stretch {
     ends_surely: bool,
 }
 
-async fn read_between(
-    bucket: &Bucket,
-    from: &Header,
-    to: &Header,
-) -> Result<OrWhyNot<Vec<Stretch>>> {
+async fn read_between(bucket: &Bucket, from: &Header, to: &Header) -> Result<Option<Vec<Stretch>>> {
     let logs = from.vector.logs.keys().copied().chain(from.vector.next_log..to.vector.next_log);
     let read = async |log: LogId| {
         let first = from.vector.logs.get(&log).map_or(1, |seq| seq + 1);
@@ -76,7 +63,7 @@ async fn read_between(
         Ok(Some(stretch))
     };
     let stretches = futures::future::try_join_all(logs.map(read)).await?;
-    Ok(stretches.into_iter().collect::<Option<_>>().ok_or("a segment in it is damaged too"))
+    Ok(stretches.into_iter().collect())
 }
 
 /// The writes of `logs`, in each of the orders in which a gatherer may have taken them: it goes
@@ -99,7 +86,7 @@ fn from_header(
     timing: &Timing,
     damaged: &[u8],
     logs: &[Stretch],
-) -> OrWhyNot<Bytes> {
+) -> Option<Bytes> {
     let encode = |writes| Tide::encode(header, timing.clone(), gather(header.tide, writes));
     let likeness = |bytes: &Bytes| bytes.iter().zip(damaged).filter(|(a, b)| a == b).count();
     let whole = logs.iter().map(|stretch| (stretch.log, &stretch.segments[..]));
@@ -107,8 +94,7 @@ fn from_header(
     // Where the end of a log is in doubt, the counts and sizes beside the header must bear it out.
     let meta = |bytes: &[u8]| Tide::decode_meta(Key::Tide(header.term, header.tide), bytes).ok();
     let is_sure = logs.iter().all(|stretch| stretch.ends_surely);
-    let proven = closest.filter(|bytes| is_sure || meta(bytes) == meta(damaged));
-    proven.ok_or("the logs no longer show which segments it held")
+    closest.filter(|bytes| is_sure || meta(bytes) == meta(damaged))
 }
 
 /// The tide after the slot at which `walk` ended.
@@ -122,7 +108,10 @@ async fn next_tide(bucket: &Bucket, walk: &Walk) -> Result<Option<Tide>> {
             Err(error) => return Err(error.into()),
         }
     }
-    Ok(None)
+    // Even if a seal won its slot, the copy shows where the gatherer cut each log.
+    let id = TideId { term, tide: walk.head.tide + 2 };
+    let copy = read_tide_copy(bucket, id).await?;
+    Ok(copy.map(|(_, bytes)| Tide::decode(id.key(), bytes)).transpose()?)
 }
 
 fn decode_rows(tide: &Tide) -> Result<BTreeMap<RowKey, Row>> {
@@ -144,12 +133,11 @@ fn from_neighbours(
     next: &Header,
     rows: &BTreeMap<RowKey, Row>,
     logs: &[Stretch],
-) -> OrWhyNot<Bytes> {
-    const UNCLEAR: &str = "its header is lost, and the logs do not show which segments it held";
+) -> Option<Bytes> {
     let tide = next.tide - 1;
     let is_known = |log| walk.head.owners.contains_key(log) || next.owners.contains_key(log);
     if !logs.iter().all(|stretch| stretch.ends_surely && is_known(&stretch.log)) {
-        return Err(UNCLEAR);
+        return None;
     }
     let choices: Vec<_> = logs.iter().map(|stretch| possible_cuts(stretch, tide, rows)).collect();
     let explains_next = |cuts: &Vec<usize>| {
@@ -157,7 +145,7 @@ fn from_neighbours(
         let stored = || rows.iter().map(|(key, row)| (key, row.clone()));
         orders(later).any(|writes| gather(next.tide, writes).eq(stored()))
     };
-    let cuts = combinations(&choices).take(TRIES).find(explains_next).ok_or(UNCLEAR)?;
+    let cuts = combinations(&choices).take(TRIES).find(explains_next)?;
 
     let earlier = || logs.iter().zip(&cuts).map(|(it, &cut)| (it.log, &it.segments[..cut]));
     let writes = orders(earlier()).next().unwrap_or_default();
@@ -179,7 +167,7 @@ fn from_neighbours(
     for (log, segments) in earlier() {
         header.vector.logs.entry(log).and_modify(|seq| *seq += segments.len() as u64);
     }
-    Ok(Tide::encode(&header, Pulse::default(), gather(tide, writes)))
+    Some(Tide::encode(&header, Pulse::default(), gather(tide, writes)))
 }
 
 /// How many of a log's segments may have gone into `tide`, if the rest made the next one's `rows`.

@@ -41,11 +41,16 @@ fn from_bytes(key: Key, damaged: &[u8]) -> Option<Nonce> {
 fn from_terms(history: &History) -> Option<Nonce> {
     let slot = history.walk.head.tide + 1;
     let mut accounted: BTreeSet<_> = history.walk.terms.iter().copied().collect();
-    let mut terms = Vec::new();
-    for (key, content) in &history.tides {
+    let mut terms = BTreeSet::new();
+    for (key, content) in history.tides.iter().chain(&history.copies) {
+        if content.header().is_some_and(|header| header.diverges_from(&history.walk.head)) {
+            continue;
+        }
         match *key {
             Key::Tide(term, tide) if tide < slot => drop(accounted.insert(term)),
-            Key::Tide(term, tide) if tide == slot => terms.push(term),
+            Key::Tide(term, tide) | Key::TideCopy(tide, term) if tide == slot => {
+                terms.insert(term);
+            }
             _ => {}
         }
         if let Content::Seal { successor } = content {
@@ -53,5 +58,5 @@ fn from_terms(history: &History) -> Option<Nonce> {
         }
     }
     terms.retain(|term| !accounted.contains(term));
-    if let [term] = terms[..] { Some(term) } else { None }
+    terms.pop_first().filter(|_| terms.is_empty())
 }

@@ -14,7 +14,8 @@ use tidemark_bucket::log::read_slot;
 use tidemark_bucket::{Bucket, Error as BucketError, Key, Nonce};
 use tidemark_crdt::Position;
 
-use super::{LostWrites, Remedy, replace};
+use super::{LostWrites, Outcome, Remedy, Round, replace};
+use crate::verify::{Content, Damage};
 use crate::walk::Walk;
 use crate::{Error, Result};
 
@@ -23,70 +24,90 @@ const GATHERING_TAKES: Duration = Duration::from_secs(2);
 /// An owner that wins this many races for its next slot is certainly not frozen.
 const RACES: usize = 50;
 
-/// Plans to end the log of `slot` just before it, and does so if told to `act`.
-pub(super) async fn retire(
-    bucket: &Bucket,
-    walk: &Walk,
-    slot: Position,
-    act: bool,
-) -> Result<(Remedy, bool)> {
-    let key = Key::Segment(slot);
-    let owner = walk.head.owners.get(&slot.log).map(|owner| owner.join.clone());
-    let mut lost = LostWrites {
-        log: slot.log,
-        owner: owner.unwrap_or_default(),
-        first: slot.seq,
-        last: slot.seq,
-        unreadable: vec![slot.seq],
-        writes: 0,
-        rows: Default::default(),
-    };
-    if !act {
-        read_to_end(bucket, &mut lost).await?;
-        return Ok((Remedy::Retire(lost), false));
-    }
-    seal_end(bucket, &mut lost).await?;
-    let newest = flush_gatherer(bucket).await?;
-    let old = bucket.get_versioned(key).await?;
-    let is_mended = |bytes| Slot::<Segment>::decode(key, bytes).is_ok();
-    if newest.head.vector.includes(slot) || old.as_ref().is_some_and(|o| is_mended(o.value.clone()))
-    {
-        return Ok((Remedy::Unneeded, false));
-    }
-    let applied = replace(bucket, key, old, Seal::FINAL.encode(key)).await?;
-    Ok((Remedy::Retire(lost), applied))
-}
-
-/// Adds the slots after `lost.last` to it. Returns the first free slot, unless a seal comes first.
-async fn read_to_end(bucket: &Bucket, lost: &mut LostWrites) -> Result<Option<Key>> {
-    loop {
-        let seq = lost.last + 1;
-        let key = Key::Segment(Position { log: lost.log, seq });
-        match read_slot::<Segment>(bucket, key).await {
-            Ok(None) => return Ok(Some(key)),
-            Ok(Some(Slot::Sealed(_))) => return Ok(None),
-            Ok(Some(Slot::Filled(segment))) => {
-                lost.writes += segment.writes.len();
-                let ops = segment.writes.iter().flat_map(|write| &write.ops);
-                lost.rows.extend(ops.map(|op| op.row.clone()));
-            }
-            Err(BucketError::Corrupt { .. }) => lost.unreadable.push(seq),
-            Err(error) => return Err(error.into()),
+impl Round<'_> {
+    /// Plans to end the log of `slot` just before it, and does so if told to act.
+    pub(super) async fn retire(&self, slot: Position, damage: &Damage) -> Result<Outcome> {
+        let (bucket, key) = (self.bucket, Key::Segment(slot));
+        let mut lost = self.lost_from(slot);
+        if !self.act {
+            self.read_to_end(&mut lost).await?;
+            return Ok((Remedy::Retire(lost), false));
         }
-        lost.last = seq;
+        self.seal_end(&mut lost).await?;
+        let newest = self.flushed().await?;
+        let old = bucket.get_versioned(key).await?;
+        let is_mended = match &old {
+            Some(_) if *damage == Damage::Foreign => false,
+            Some(old) => Slot::<Segment>::decode(key, old.value.clone()).is_ok(),
+            None => bucket.manifest().await?.value.header.vector.includes(slot),
+        };
+        if is_mended || newest.head.vector.includes(slot) {
+            return Ok((Remedy::Healed, false));
+        }
+        let applied = replace(bucket, key, old, Seal::FINAL.encode(key)).await?;
+        Ok((Remedy::Retire(lost), applied))
+    }
+
+    /// Begins to count the writes from `slot` on, with none read yet.
+    pub(super) fn lost_from(&self, slot: Position) -> LostWrites {
+        let owner = self.history.walk.head.owners.get(&slot.log);
+        LostWrites {
+            log: slot.log,
+            owner: owner.map(|owner| owner.join.clone()).unwrap_or_default(),
+            first: slot.seq,
+            last: slot.seq - 1,
+            unreadable: Vec::new(),
+            writes: 0,
+            rows: Default::default(),
+        }
+    }
+
+    /// Adds the slots after `lost.last` to it. Returns the first slot that was never filled, unless
+    /// a seal comes first.
+    async fn read_to_end(&self, lost: &mut LostWrites) -> Result<Option<Key>> {
+        let stored = self.history.last_stored_segment(lost.log);
+        loop {
+            let mut seq = lost.last + 1;
+            let key = Key::Segment(Position { log: lost.log, seq });
+            match read_slot::<Segment>(self.bucket, key).await {
+                Ok(None) if seq > stored => return Ok(Some(key)),
+                Ok(None) => {
+                    let mut later = self.history.slots_after(lost.log, seq);
+                    let next = later.find(|it| !matches!(it.1, Content::Damaged(Damage::Missing)));
+                    let last_missing = next.map_or(stored, |(next, _)| stored.min(next - 1));
+                    lost.unreadable.push(seq..=last_missing);
+                    seq = last_missing;
+                }
+                Ok(Some(Slot::Sealed(_))) => return Ok(None),
+                Ok(Some(Slot::Filled(segment))) => {
+                    lost.writes += segment.writes.len();
+                    let ops = segment.writes.iter().flat_map(|write| &write.ops);
+                    lost.rows.extend(ops.map(|op| op.row.clone()));
+                }
+                Err(BucketError::Corrupt { .. }) => lost.unreadable.push(seq..=seq),
+                Err(error) => return Err(error.into()),
+            }
+            lost.last = seq;
+        }
+    }
+
+    /// As [`Self::read_to_end`], and seals the log there.
+    pub(super) async fn seal_end(&self, lost: &mut LostWrites) -> Result<()> {
+        for _ in 0..RACES {
+            let Some(free) = self.read_to_end(lost).await? else { return Ok(()) };
+            // Whether the seal or the owner's segment wins the slot, the next read will tell.
+            self.bucket.create(free, Seal::FINAL.encode(free)).await?;
+        }
+        Err(Error::Outrun("the replica that owns the damaged log is still writing; stop it first"))
+    }
+
+    /// A walk after which no tide can include a segment that was read before this round. By its
+    /// end, a live owner has also had time to write a damaged or missing segment again.
+    pub(super) async fn flushed(&self) -> Result<&Walk> {
+        self.flushed.get_or_try_init(|| flush_gatherer(self.bucket)).await
     }
 }
 
-async fn seal_end(bucket: &Bucket, lost: &mut LostWrites) -> Result<()> {
-    for _ in 0..RACES {
-        let Some(free) = read_to_end(bucket, lost).await? else { return Ok(()) };
-        // Whether the seal or the owner's segment wins the slot, the next read will tell.
-        bucket.create(free, Seal::FINAL.encode(free)).await?;
-    }
-    Err(Error::Outrun("the replica that owns the damaged log is still writing; stop it first"))
-}
-
-/// Returns a walk after which no tide can include a segment that was read before this call.
 async fn flush_gatherer(bucket: &Bucket) -> Result<Walk> {
     tokio::time::sleep(GATHERING_TAKES).await;
     let before = Walk::to_end(bucket, &mut ()).await?;

@@ -20,11 +20,12 @@ pub async fn status(bucket: &Bucket) -> Result<Status> {
     bucket.manifest().await?;
     // Listed before the tides are read, or segments that came meanwhile would count as lag.
     let list = |folder| bucket.list(folder, usize::MAX);
-    let (snapshots, tides, logs, joins) = futures::try_join!(
+    let (snapshots, tides, logs, joins, copies) = futures::try_join!(
         list(Folder::Snapshots),
         list(Folder::Tides),
         list(Folder::Logs),
-        list(Folder::Joins)
+        list(Folder::Joins),
+        list(Folder::Copies)
     )?;
     let walk = Walk::to_end(bucket, &mut ()).await?;
     let (manifest, head) = (&walk.manifest, &walk.head);
@@ -37,7 +38,7 @@ pub async fn status(bucket: &Bucket) -> Result<Status> {
         database: manifest.database.to_string(),
         tide: head.tide,
         tidemark: head.tidemark,
-        corrupt: walk.damage.as_ref().map(|_| walk.end().to_string()),
+        corrupt: walk.damage.as_ref().map(|_| bucket.name_of(walk.end())),
         gatherer: gatherer(bucket, &walk).await?,
         compactor,
         logs: live_logs(&walk, &logs),
@@ -47,6 +48,7 @@ pub async fn status(bucket: &Bucket) -> Result<Status> {
             tides: size(&tides),
             logs: size(&logs),
             joins: size(&joins),
+            copies: size(&copies),
         },
         settings: settings(manifest.settings),
     })
@@ -62,14 +64,15 @@ async fn gatherer(bucket: &Bucket, walk: &Walk) -> Result<Option<GathererStatus>
         name: head.gatherer.name.to_string(),
         role: head.gatherer.role,
         term: head.term.to_string(),
-        alive: walk.damage.is_none() && fills_soon(bucket, walk.end()).await?,
+        alive: is_gathering(bucket, walk).await?,
     }))
 }
 
-async fn fills_soon(bucket: &Bucket, slot: Key) -> Result<bool> {
+/// Whether a tide soon comes in the slot at which `walk` ended.
+pub(crate) async fn is_gathering(bucket: &Bucket, walk: &Walk) -> Result<bool> {
     let deadline = tokio::time::Instant::now() + HEARTBEAT_WITHIN;
-    while tokio::time::Instant::now() < deadline {
-        if let Some(size) = bucket.head(slot).await? {
+    while walk.damage.is_none() && tokio::time::Instant::now() < deadline {
+        if let Some(size) = bucket.head(walk.end()).await? {
             // A seal is the work of a standby that has given this gatherer up.
             return Ok(size > Seal::SIZE);
         }

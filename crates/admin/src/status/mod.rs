@@ -10,6 +10,7 @@ use serde::Serialize;
 use tidemark_bucket::format::Role;
 use tidemark_crdt::{LogId, Seq, TideNo};
 
+pub(crate) use self::look::is_gathering;
 pub use self::look::status;
 
 /// A database at a glance.
@@ -107,6 +108,7 @@ pub struct Sizes {
     pub tides: Size,
     pub logs: Size,
     pub joins: Size,
+    pub copies: Size,
 }
 
 /// The size of a folder.

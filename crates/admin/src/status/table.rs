@@ -40,6 +40,7 @@ impl fmt::Display for Status {
             ("tides", sizes.tides),
             ("logs", sizes.logs),
             ("joins", sizes.joins),
+            ("copies", sizes.copies),
         ];
         let folder = |(name, size): (&str, Size)| {
             [name.into(), size.objects.to_string(), ByteSize(size.bytes).to_string()]

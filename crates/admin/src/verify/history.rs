@@ -1,28 +1,34 @@
 //! Checking the logs and the tides.
 //!
 //! The order of the steps is what makes the verdict hold under load. Everything is listed and read
-//! *first*. What that shows must once have existed (a tide that some replica has seen, the slots
-//! below a seal) is then looked for, and a manifest read *last* excuses what was swept meanwhile.
+//! *first*. What that shows must once have existed (see `evidence`) is then looked for, and a
+//! manifest read *last* excuses what was swept meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
-use tidemark_bucket::format::{Header, Seal, Tide};
+use tidemark_bucket::format::{Header, Manifest, Seal, Tide};
+use tidemark_bucket::log::Log;
 use tidemark_bucket::{Bucket, Folder, Key, Listed};
 use tidemark_crdt::{LogId, Position, Seq};
 
 use super::contents::{Content, read_all};
-use super::{MISSING, Problem, rules};
-use crate::walk::{Visitor, Walk};
+use super::{Damage, Problem, rules};
+use crate::walk::{Ancestry, Visitor, Walk};
 use crate::{Progress, Result};
 
 const SEGMENTS_AT_ONCE: usize = 256;
 const TIDES_AT_ONCE: usize = 32;
+/// The most missing slots to name in one log. After an old copy of the bucket is put back, a log
+/// can lack millions.
+pub(crate) const MAX_MISSING: usize = 1000;
 
-/// The logs and the tides, checked.
+/// The logs and the tides, checked. The maps also have the objects that are missing.
 pub(crate) struct History {
     /// Its `damage` also tells of a slot that is free though it was once filled.
     pub walk: Walk,
     pub tides: BTreeMap<Key, Content>,
+    pub copies: BTreeMap<Key, Content>,
     pub segments: BTreeMap<Key, Content>,
     /// Tides first, and each log's slots in order.
     pub problems: Vec<Problem>,
@@ -31,117 +37,138 @@ pub(crate) struct History {
 impl History {
     pub async fn check(bucket: &Bucket, progress: &dyn Progress) -> Result<Self> {
         let list = |folder| bucket.list(folder, usize::MAX);
-        let (logs, tides, joins) =
-            futures::try_join!(list(Folder::Logs), list(Folder::Tides), list(Folder::Joins))?;
-        let size = logs.iter().chain(&tides).chain(&joins).map(|object| object.size).sum();
-        progress.begin("history", Some(size));
-        let (segments, tides, joins) = futures::try_join!(
+        let (logs, tides, copies, joins) = futures::try_join!(
+            list(Folder::Logs),
+            list(Folder::Tides),
+            list(Folder::Copies),
+            list(Folder::Joins)
+        )?;
+        let listed = logs.iter().chain(&tides).chain(&copies).chain(&joins);
+        progress.begin("history", Some(listed.map(|object| object.size).sum()));
+        let (segments, tides, copies, joins) = futures::try_join!(
             read_all(bucket, logs, SEGMENTS_AT_ONCE, progress),
             read_all(bucket, tides, TIDES_AT_ONCE, progress),
+            read_all(bucket, copies, TIDES_AT_ONCE, progress),
             read_all(bucket, joins, TIDES_AT_ONCE, progress),
         )?;
 
         let mut chain = Chain { checked: &tides, included: BTreeMap::new(), problems: Vec::new() };
         let walk = Walk::to_end(bucket, &mut chain).await?;
         let Chain { included, problems, .. } = chain;
-        let mut history = Self { walk, tides, segments, problems };
-        history.check_end(bucket).await?;
-        history.find_gaps(bucket, included).await?;
-        history.report(&joins);
+        let mut history = Self { walk, tides, copies, segments, problems };
+        history.check_end();
+        let manifest = history.find_missing(bucket, &included).await?;
+        let foreign = history.find_foreign(bucket, &manifest).await?;
+        history.report(&joins, &foreign);
         Ok(history)
     }
 
-    /// Whether the slot at which the tides end is known to have been filled before it was read.
-    async fn end_was_filled(&self, bucket: &Bucket) -> Result<bool> {
-        let next = self.walk.head.tide + 1;
-        let has_seen =
-            |content: &Content| matches!(content, Content::Entry { seen } if *seen >= next);
-        // A later tide of the same term proves nothing, since several are stored at once.
-        let (mut sealed_later, mut other_terms) = (false, BTreeSet::new());
-        for (&key, content) in &self.tides {
-            match key {
-                Key::Tide(term, tide) if tide >= next && term == self.walk.term() => {
-                    sealed_later |= matches!(content, Content::Seal { .. });
-                }
-                Key::Tide(term, tide) if tide >= next && !self.walk.terms.contains(&term) => {
-                    other_terms.insert(term);
-                }
-                _ => {}
-            }
-        }
-        // A term that the walk never reached is a later one, unless it had already been sealed.
-        // That may have happened since the first listing.
-        if !other_terms.is_empty() {
-            for object in bucket.list(Folder::Tides, usize::MAX).await? {
-                if let Key::Tide(term, tide) = object.key
-                    && tide < next
-                    && object.size <= Seal::SIZE
-                {
-                    other_terms.remove(&term);
-                }
-            }
-        }
-        Ok(sealed_later || !other_terms.is_empty() || self.segments.values().any(has_seen))
-    }
-
     /// Notes whether the slot at which the tides end is damaged or missing.
-    async fn check_end(&mut self, bucket: &Bucket) -> Result<()> {
-        if self.walk.damage.is_none() && self.end_was_filled(bucket).await? {
-            self.walk.damage = Some(MISSING.into());
+    fn check_end(&mut self) {
+        if self.walk.damage.is_none() && self.end_was_filled() {
+            self.walk.damage = Some(Damage::Missing);
         }
         let end = self.walk.end();
         match &self.walk.damage {
-            Some(why) => self.tides.insert(end, Content::Damaged(why.clone())),
+            Some(damage) => self.tides.insert(end, Content::Damaged(damage.clone())),
             // Whatever was read there earlier has been mended, or it would have ended the walk.
             None => self.tides.remove(&end),
         };
-        Ok(())
     }
 
     /// Reads the slots that must have been filled and were not listed. `included` has the last
-    /// slot of each log that a tide includes.
-    async fn find_gaps(
+    /// slot of each log that a tide includes. Returns a manifest that was read after all of them.
+    async fn find_missing(
         &mut self,
         bucket: &Bucket,
-        mut included: BTreeMap<LogId, Seq>,
-    ) -> Result<()> {
-        // A sealer has read every slot before its seal.
-        for (&log, &seq) in &self.walk.head.vector.logs {
-            let slot = |seq| Key::Segment(Position { log, seq });
-            let mut later = self.segments.range(slot(seq + 1)..slot(Seq::MAX));
-            if let Some((Key::Segment(seal), _)) =
-                later.find(|it| matches!(it.1, Content::Seal { .. }))
-            {
-                included.insert(log, seal.seq - 1);
-            }
+        included: &BTreeMap<LogId, Seq>,
+    ) -> Result<Manifest> {
+        let (head, covered) = (&self.walk.head, &self.walk.manifest.header.vector);
+        let old_seals: BTreeSet<_> = self.old_seals().map(|(key, _)| key).collect();
+        let mut unread: Vec<_> =
+            old_seals.iter().copied().filter(|key| !self.tides.contains_key(key)).collect();
+        let mut expect = |log: Log, slots: RangeInclusive<u64>| {
+            let is_unread =
+                |key: &Key| !self.tides.contains_key(key) && !self.segments.contains_key(key);
+            unread.extend(slots.map(|slot| log.slot(slot)).filter(is_unread).take(MAX_MISSING));
+        };
+        expect(Log::Term(self.walk.term()), head.tide + 1..=self.last_stored_tide());
+        for (&log, &last) in included {
+            expect(Log::Replica(log), covered.logs.get(&log).map_or(1, |seq| seq + 1)..=last);
         }
-        let covered = &self.walk.manifest.header.vector;
-        let slots = included.into_iter().flat_map(|(log, last)| {
-            let first = covered.logs.get(&log).map_or(1, |seq| seq + 1);
-            (first..=last).map(move |seq| Position { log, seq })
-        });
-        let unread: Vec<_> =
-            slots.filter(|&slot| !self.segments.contains_key(&Key::Segment(slot))).collect();
-        let listed = unread.iter().map(|&slot| Listed { key: Key::Segment(slot), size: 0 });
-        self.segments.extend(read_all(bucket, listed.collect(), SEGMENTS_AT_ONCE, &()).await?);
+        for (&log, &last) in &head.vector.logs {
+            expect(Log::Replica(log), last + 1..=self.last_stored_segment(log));
+        }
 
+        let listed = unread.iter().map(|&key| Listed { key, size: 0 }).collect();
+        let mut found = read_all(bucket, listed, SEGMENTS_AT_ONCE, &()).await?;
         let manifest = bucket.manifest().await?.value;
-        for slot in unread.into_iter().filter(|&slot| !manifest.header.vector.includes(slot)) {
-            self.segments.entry(Key::Segment(slot)).or_insert(Content::Damaged(MISSING.into()));
+        for key in unread {
+            let (objects, may_be_swept) = match key {
+                Key::Segment(slot) => (&mut self.segments, manifest.header.vector.includes(slot)),
+                Key::Tide(_, tide) => {
+                    (&mut self.tides, tide <= manifest.header.tide && !old_seals.contains(&key))
+                }
+                _ => unreachable!("only slots are expected"),
+            };
+            let missing = (!may_be_swept).then_some(Content::Damaged(Damage::Missing));
+            objects.extend(found.remove(&key).or(missing).map(|content| (key, content)));
         }
-        Ok(())
+        Ok(Manifest::clone(&manifest))
     }
 
-    /// Adds a problem for each damaged object that has none yet.
-    fn report(&mut self, joins: &BTreeMap<Key, Content>) {
-        let mut problems = Vec::new();
-        for (&key, content) in self.tides.iter().chain(&self.segments).chain(joins) {
-            if let Content::Damaged(why) = content {
-                problems.push(Problem { key, why: why.clone(), needed: self.is_needed(key) });
-            }
+    /// The objects that belong to another history. `manifest` is the newest.
+    async fn find_foreign(&self, bucket: &Bucket, manifest: &Manifest) -> Result<BTreeSet<Key>> {
+        let head = &self.walk.head;
+        let mut suspects: Vec<_> = (self.tides.iter().chain(&self.copies))
+            .filter_map(|(&key, content)| match content {
+                Content::Tide(header) if header.diverges_from(head) => Some((key, header.id())),
+                _ => None,
+            })
+            .collect();
+        // Any takeover can leave such tides behind its seal, which may be newer than the listing.
+        if !suspects.is_empty() {
+            let listed = bucket.list(Folder::Tides, usize::MAX).await?;
+            let seals = listed.iter().filter(|it| it.size <= Seal::SIZE).map(|it| it.key);
+            let seals: BTreeSet<_> = seals.chain(self.old_seals().map(|(key, _)| key)).collect();
+            suspects
+                .retain(|(_, id)| seals.range(Key::Tide(id.term, 0)..=id.key()).next().is_none());
         }
+
+        // While a tide is lost, what seems to be from another history may only lie beyond that tide.
+        let is_blocked = self.walk.damage.is_some();
+        let is_foreign = |(&key, content): (&Key, &Content)| match (key, content) {
+            (Key::ManifestCopy(generation), _) => generation > manifest.generation,
+            (Key::Segment(slot), _) if slot.log >= head.vector.next_log => !is_blocked,
+            (_, Content::Segment { applied, .. }) if is_blocked => {
+                head.conflicts_with(*applied) && self.is_needed(key)
+            }
+            (_, Content::Segment { applied, .. }) => {
+                self.walk.ancestry_of(*applied) == Ancestry::Foreign && self.is_needed(key)
+            }
+            _ => false,
+        };
+        let others = self.copies.iter().chain(&self.segments).filter(|&object| is_foreign(object));
+        Ok(suspects.into_iter().map(|(key, _)| key).chain(others.map(|(&key, _)| key)).collect())
+    }
+
+    /// Adds a problem for each damaged or foreign object that has none yet.
+    fn report(&mut self, joins: &BTreeMap<Key, Content>, foreign: &BTreeSet<Key>) {
         let named: BTreeSet<_> = self.problems.iter().map(|problem| problem.key).collect();
-        self.problems.extend(problems.into_iter().filter(|problem| !named.contains(&problem.key)));
+        let objects = self.tides.iter().chain(&self.copies).chain(&self.segments).chain(joins);
+        let problems =
+            objects.filter(|(key, _)| !named.contains(key)).filter_map(|(&key, content)| {
+                let (damage, needed) = match content {
+                    _ if foreign.contains(&key) => {
+                        (Damage::Foreign, matches!(key, Key::Segment(_)))
+                    }
+                    Content::Damaged(damage) => (damage.clone(), self.is_needed(key)),
+                    _ => return None,
+                };
+                Some(Problem { needed, ..Problem::new(key, damage) })
+            });
+        let problems: Vec<_> = problems.collect();
+        self.problems.extend(problems);
     }
 
     fn is_needed(&self, key: Key) -> bool {
@@ -168,7 +195,7 @@ impl History {
             }
             _ => return false,
         };
-        before.any(|(_, content)| matches!(content, Content::Seal { .. }))
+        before.any(|(_, content)| content.is_seal())
     }
 }
 
@@ -185,11 +212,11 @@ impl Visitor for Chain<'_> {
     }
 
     async fn visit(&mut self, before: &Header, tide: &Tide) -> Result<()> {
-        let key = Key::Tide(tide.header.term, tide.header.tide);
+        let key = tide.header.id().key();
         self.included.extend(&tide.header.vector.logs);
         if let Err(why) = rules::succession(before, &tide.header) {
-            self.problems.push(Problem::new(key, why));
-        } else if !matches!(self.checked.get(&key), Some(Content::Entry { .. }))
+            self.problems.push(Problem::corrupt(key, why));
+        } else if !matches!(self.checked.get(&key), Some(Content::Tide(_)))
             && let Some(Err(error)) = tide.rows.as_deref().map(rules::table)
         {
             self.problems.push(Problem::of(error)?);

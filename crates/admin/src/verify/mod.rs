@@ -2,59 +2,28 @@
 //!
 //! - `rules` says what must hold of a manifest, of one header after another, and of a table.
 //! - `contents` reads each object of the logs and the tides, and `history` checks that they join
-//!   up with the snapshot.
+//!   up with the snapshot. `evidence` says which other objects they show to have been stored.
 //! - `snapshot` reads the snapshot's files, until it has seen all that one manifest names.
+//! - `problem` is what comes of all these.
 
 mod contents;
+mod evidence;
 mod history;
+mod problem;
 mod rules;
 mod snapshot;
 
-use std::fmt;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_bucket::{Bucket, Error as BucketError, Key};
+use tidemark_bucket::{Bucket, Error as BucketError, Folder, Key, Nonce};
 use tidemark_crdt::TideNo;
 
 pub(crate) use self::contents::Content;
-pub(crate) use self::history::History;
+pub(crate) use self::history::{History, MAX_MISSING};
+pub use self::problem::{Damage, Problem};
 pub(crate) use self::snapshot::Snapshot;
-use crate::{Error, Progress, Result};
-
-/// The [`Problem::why`] of an object that has been lost.
-pub(crate) const MISSING: &str = "it is missing";
-
-/// A bad object.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Problem {
-    /// Which.
-    pub key: Key,
-    /// What is wrong with it.
-    pub why: String,
-    /// False if what it held is safe elsewhere, or never counted.
-    pub needed: bool,
-}
-
-impl Problem {
-    pub(crate) fn new(key: Key, why: impl ToString) -> Self {
-        Self { key, why: why.to_string(), needed: true }
-    }
-
-    /// The problem that `error` reports, or else the error.
-    pub(crate) fn of(error: impl Into<Error>) -> Result<Self> {
-        match error.into() {
-            Error::Bucket(BucketError::Corrupt { key, why }) => Ok(Self::new(key, why)),
-            other => Err(other),
-        }
-    }
-}
-
-impl fmt::Display for Problem {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let aside = if self.needed { "" } else { " (the database no longer depends on it)" };
-        write!(f, "{} is corrupt: {}{aside}", self.key, self.why)
-    }
-}
+use crate::{Progress, Result};
 
 /// What was checked, and what was found.
 #[derive(Clone, Debug, Default)]
@@ -73,17 +42,65 @@ pub struct Report {
     pub segments: usize,
     /// The bad objects. The database is sound if there are none.
     pub problems: Vec<Problem>,
+    /// What earlier databases have left under the same prefix. It does no harm.
+    pub other_databases: Vec<OtherDatabase>,
+}
+
+/// The objects of a database that the manifest does not name.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OtherDatabase {
+    /// Its id.
+    pub id: Nonce,
+    /// The folders that hold its objects and nothing else, below the database's URL.
+    pub folders: Vec<String>,
+    /// How many objects.
+    pub objects: usize,
+    /// The bytes in those.
+    pub bytes: u64,
 }
 
 /// Checks every object, and that the snapshot, the tides and the logs join without gap or overlap.
 pub async fn verify(bucket: &Bucket, progress: Arc<dyn Progress>) -> Result<Report> {
-    if let Err(error) = bucket.manifest().await {
-        return Ok(Report { problems: vec![Problem::of(error)?], ..Report::default() });
+    if let Some(problem) = check_manifest(bucket).await? {
+        return Ok(Report { problems: vec![problem], ..Report::default() });
     }
     let History { walk, tides, segments, mut problems, .. } =
         History::check(bucket, &*progress).await?;
     let Snapshot { files, rows, bytes, damage } = Snapshot::check(bucket, &*progress).await?;
     problems.extend(damage.into_iter().map(|(problem, _)| problem));
-    let (tides, segments) = (tides.len(), segments.len());
-    Ok(Report { tide: walk.head.tide, files, rows, bytes, tides, segments, problems })
+    let database = walk.manifest.database;
+    problems.iter_mut().for_each(|problem| problem.database = Some(database));
+    let other_databases = other_databases(bucket, database).await?;
+    let (tide, tides, segments) = (walk.head.tide, count_found(&tides), count_found(&segments));
+    Ok(Report { tide, files, rows, bytes, tides, segments, problems, other_databases })
+}
+
+fn count_found(objects: &BTreeMap<Key, Content>) -> usize {
+    objects.values().filter(|it| !matches!(it, Content::Damaged(Damage::Missing))).count()
+}
+
+/// What is wrong with the manifest, if it cannot be read. Fails if there never was a database.
+pub(crate) async fn check_manifest(bucket: &Bucket) -> Result<Option<Problem>> {
+    match bucket.manifest().await {
+        Ok(_) => Ok(None),
+        Err(BucketError::NoDatabase) if !bucket.stored_databases().await?.is_empty() => {
+            Ok(Some(Problem::new(Key::Manifest, Damage::Missing)))
+        }
+        Err(error) => Problem::of(error).map(Some),
+    }
+}
+
+async fn other_databases(bucket: &Bucket, own: Nonce) -> Result<Vec<OtherDatabase>> {
+    let mut others = Vec::new();
+    for id in bucket.stored_databases().await?.into_iter().filter(|&id| id != own) {
+        let mut other = OtherDatabase { id, folders: Vec::new(), objects: 0, bytes: 0 };
+        for folder in Folder::OF_DATABASE {
+            let listed = bucket.for_database(id).list(folder, usize::MAX).await?;
+            other.folders.extend(listed.first().map(|_| folder.stored_name(id) + "/"));
+            other.objects += listed.len();
+            other.bytes += listed.iter().map(|object| object.size).sum::<u64>();
+        }
+        others.extend(Some(other).filter(|other| other.objects > 0));
+    }
+    Ok(others)
 }

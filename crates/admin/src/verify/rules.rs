@@ -63,6 +63,7 @@ fn header(header: &Header) -> Result<(), String> {
 /// `next` must go on from `before`, and take nothing back.
 pub(super) fn succession(before: &Header, next: &Header) -> Result<(), String> {
     header(next)?;
+    require(next.descends_from(before.id()), "its lineage does not have the tide before it")?;
     require(next.vector.descends_from(&before.vector), "its version vector goes backward")?;
     require(next.tidemark >= before.tidemark, "its tidemark falls")?;
     require(next.highest >= before.highest, "its highest timestamp falls")

@@ -4,7 +4,7 @@ use tidemark_bucket::format::File;
 use tidemark_bucket::table::{KeyRange, Resident};
 use tidemark_bucket::{Bucket, Key};
 
-use super::{Problem, rules};
+use super::{Damage, Problem, rules};
 use crate::files::{Chase, Download, download};
 use crate::salvage::{lost_within, salvage};
 use crate::{LostRange, Progress, Result};
@@ -31,7 +31,7 @@ impl Snapshot {
         };
         let mut snapshot = Self::default();
         if let Err(why) = rules::manifest(&manifest) {
-            snapshot.damage.push((Problem::new(Key::Manifest, why), Vec::new()));
+            snapshot.damage.push((Problem::corrupt(Key::Manifest, why), Vec::new()));
         }
         for run in &manifest.runs {
             for file in &run.files {
@@ -58,7 +58,13 @@ async fn check_file(
         let table = checked.and_then(|()| Resident::new(file.table(), bytes.clone()));
         match table.and_then(|table| rules::table(&table)) {
             Ok(()) => Ok(None),
-            Err(error) => Ok(Some((Problem::of(error)?, salvage(&file, &bytes, |_, _, _| {})))),
+            Err(error) => {
+                let problem = match missing {
+                    true => Problem::new(file.key(), Damage::Missing),
+                    false => Problem::of(error)?,
+                };
+                Ok(Some((problem, salvage(&file, &bytes, |_, _, _| {}))))
+            }
         }
     })
     .await

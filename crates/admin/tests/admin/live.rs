@@ -23,11 +23,11 @@ use crate::stage::{export_with, incr, row};
 
 const ROWS: usize = 20_000;
 
-struct Cluster(InMemory);
+pub struct Cluster(pub InMemory);
 
 impl Cluster {
     /// A database of imported counters, all at 0.
-    async fn new() -> Self {
+    pub async fn new() -> Self {
         let cluster = Self(InMemory::new());
         let snapshot_every = Duration::from_millis(300);
         let settings = Settings { snapshot_every, keep: Duration::ZERO, ..Settings::default() };
@@ -39,7 +39,7 @@ impl Cluster {
         cluster
     }
 
-    fn connect(&self, millis: u64) -> Bucket {
+    pub fn connect(&self, millis: u64) -> Bucket {
         let wait = Duration::from_millis(millis);
         let delays = ThrottleConfig {
             wait_get_per_call: wait,
@@ -49,13 +49,13 @@ impl Cluster {
         Bucket::new(Arc::new(ThrottledStore::new(self.0.clone(), delays)), Env::system(1))
     }
 
-    async fn compactor(&self) -> Compactor {
+    pub async fn compactor(&self) -> Compactor {
         let effort = Effort { file_size: 4 << 10, ..Effort::COMPACTOR };
         let config = tidemark_compactor::Config { name: "c".into(), tide_gap: None, effort };
         Compactor::start(self.connect(5), self.connect(5), config).await.unwrap()
     }
 
-    async fn replica(&self) -> Replica {
+    pub async fn replica(&self) -> Replica {
         let disk = Bucket::local(Arc::new(InMemory::new()), Env::system(1));
         let config = Config { hold: Hold::Hot, ..Config::default() };
         let replica = Replica::start(self.connect(10), disk, config).await.unwrap();
@@ -64,7 +64,7 @@ impl Cluster {
     }
 }
 
-async fn save(replica: &Replica, keys: &[String]) -> Option<Position> {
+pub async fn save(replica: &Replica, keys: &[String]) -> Option<Position> {
     let batch = Batch::new(keys.iter().map(|key| incr(key, 1)).collect()).unwrap();
     loop {
         match replica.write(batch.clone(), false, &Call::default()).await {

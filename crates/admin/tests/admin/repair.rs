@@ -32,7 +32,7 @@ async fn a_log_is_retired_at_a_bad_segment_and_its_frozen_owner_can_save_no_more
 
     let done = mend(&stage, bad).await;
     let Remedy::Retire(lost) = &done.remedy else { panic!("{done}") };
-    assert_eq!((lost.log, lost.first, lost.last, &lost.unreadable[..]), (2, 3, 4, &[3][..]));
+    assert_eq!((lost.log, lost.first, lost.last, &lost.unreadable[..]), (2, 3, 4, &[3..=3][..]));
     assert_eq!(lost.rows, [row("a"), row("b")].into());
     assert!(done.applied && done.to_string().contains("sydney-2"));
     assert_eq!(stage.problems().await, []);
@@ -112,14 +112,16 @@ async fn a_tide_whose_header_is_lost_is_deduced_from_the_next() {
     assert_eq!(stage.problems().await, []);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn the_last_tide_is_not_guessed_at_if_its_header_is_lost() {
     let mut stage = Stage::in_use().await;
     stage.push(1, vec![incr("a", 1)]).await;
     let tide = stage.tide().await;
     stage.flip(tide, |_| 12).await;
     let done = mend(&stage, tide).await;
-    assert!(matches!(done.remedy, Remedy::Incurable(_)) && done.is_open());
+    assert!(matches!(done.remedy, Remedy::Truncate { .. }) && done.applied);
+    assert!(Seal::decode(tide, &stage.bytes(tide).await).is_ok());
+    assert!(stage.export().await.unwrap() == stage.expected());
 }
 
 #[tokio::test]
@@ -133,7 +135,8 @@ async fn a_seal_gets_its_successor_back_from_its_own_bytes_or_from_the_tides() {
         assert_eq!(stage.bytes(seal).await, original);
     }
     stage.truncate(seal, 7).await;
-    assert!(mend(&stage, seal).await.is_open(), "its successor may yet wake");
+    let plan = repair(&stage.bucket, false, Arc::new(())).await.unwrap().remove(0);
+    assert!(matches!(plan.remedy, Remedy::Truncate { .. }), "its successor may yet wake");
 
     stage.take_over().await;
     stage.tide().await;

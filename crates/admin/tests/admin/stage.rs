@@ -9,6 +9,7 @@ use bytes::Bytes;
 use object_store::ObjectStore;
 use object_store::memory::InMemory;
 use parking_lot::Mutex;
+use tidemark_admin::repair::{Remedy, repair};
 use tidemark_admin::verify::Problem;
 use tidemark_admin::{Progress, Result, export, import, verify};
 use tidemark_bucket::format::{
@@ -18,10 +19,14 @@ use tidemark_bucket::table::{KeyRange, TableOptions, TableWriter};
 use tidemark_bucket::{Bucket, Env, FileName, Folder, Key, Nonce};
 use tidemark_crdt::{Change, LogId, Op, Position, Row, RowKey, Span, Write, gather};
 
+/// A clone goes on from the same history, in the same bucket.
+#[derive(Clone)]
 pub struct Stage {
     pub bucket: Bucket,
     /// That of the last tide, but with the term and the logs of the next.
     pub header: Header,
+    /// Whether each segment and tide is cut while those before it are still being stored.
+    pub pipelined: bool,
     /// The last slot filled in each log.
     pushed: BTreeMap<LogId, u64>,
     waiting: Vec<(LogId, Arc<Write>)>,
@@ -36,15 +41,27 @@ impl Stage {
 
     pub async fn on(store: Arc<dyn ObjectStore>) -> Self {
         let bucket = Bucket::new(store, Env::system(1));
-        let manifest = Manifest::new(Nonce(1), Nonce(2), Settings::default());
+        let manifest = Manifest::new(Nonce(bucket.env().random()), Nonce(2), Settings::default());
         bucket.put(Key::Manifest, manifest.encode()).await.unwrap();
         let header = Header::clone(&manifest.header);
-        Self { bucket, header, pushed: [].into(), waiting: vec![], rows: [].into() }
+        Self {
+            bucket,
+            header,
+            pipelined: false,
+            pushed: [].into(),
+            waiting: vec![],
+            rows: [].into(),
+        }
     }
 
     /// Two logs, a snapshot of 3,000 rows, and one tide after it.
     pub async fn in_use() -> Self {
-        let mut stage = Self::new().await;
+        Self::new().await.filled().await
+    }
+
+    /// Makes a new database as [`Self::in_use`] does.
+    pub async fn filled(self) -> Self {
+        let mut stage = self;
         stage.take_over().await;
         stage.admit("london-1");
         stage.admit("sydney-2");
@@ -88,7 +105,7 @@ impl Stage {
         let applied =
             TideId { term: self.header.term_of(seen).unwrap_or(self.header.term), tide: seen };
         let segment = Segment {
-            acknowledged: position.seq - 1,
+            acknowledged: if self.pipelined { 0 } else { position.seq - 1 },
             writes: vec![write.clone()],
             ..Segment::empty(applied)
         };
@@ -98,7 +115,9 @@ impl Stage {
 
     /// Gathers all that was pushed, in the order in which it was.
     pub async fn tide(&mut self) -> Key {
-        self.header.acknowledged = self.header.tide;
+        if !self.pipelined {
+            self.header.acknowledged = self.header.tide;
+        }
         self.header.tide += 1;
         self.header.vector.logs = self.pushed.clone();
         let timestamps = self.waiting.iter().map(|(_, write)| write.timestamp);
@@ -185,6 +204,25 @@ impl Stage {
         let at = choose(bytes.len());
         bytes[at] ^= 4;
         self.bucket.put(key, bytes.into()).await.unwrap();
+    }
+
+    /// Stores the second copy of a tide.
+    pub async fn copy(&self, key: Key) -> Key {
+        let Key::Tide(term, tide) = key else { panic!("{key} is not a tide") };
+        self.bucket.put(Key::TideCopy(tide, term), self.bytes(key).await).await.unwrap();
+        Key::TideCopy(tide, term)
+    }
+
+    pub async fn lose(&self, keys: &[Key]) {
+        self.bucket.delete(keys).await.unwrap();
+    }
+
+    /// Repairs all damage, and returns the remedies. `verify` must find nothing afterwards.
+    pub async fn repaired(&self) -> Vec<Remedy> {
+        let findings = repair(&self.bucket, true, Arc::new(())).await.unwrap();
+        assert!(findings.iter().all(|finding| finding.applied), "{findings:#?}");
+        assert_eq!(self.problems().await, []);
+        findings.into_iter().map(|finding| finding.remedy).collect()
     }
 
     pub async fn truncate(&self, key: Key, size: usize) {

@@ -35,6 +35,7 @@ async fn they_are_joined_as_the_next_tide_would_join_them() {
 #[tokio::test]
 async fn a_log_counts_only_up_to_a_seal_or_to_a_slot_that_was_never_filled() {
     let mut stage = Stage::in_use().await;
+    stage.pipelined = true;
     stage.push(1, vec![incr("saved-1", 1)]).await;
     stage.push(2, vec![incr("saved-2", 1)]).await;
     let sealed = stage.push(1, vec![incr("refused", 1)]).await;

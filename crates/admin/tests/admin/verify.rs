@@ -53,6 +53,7 @@ async fn a_missing_object_is_named() {
 #[tokio::test]
 async fn a_gap_that_a_crash_can_leave_is_no_damage() {
     let mut stage = Stage::in_use().await;
+    stage.pipelined = true;
     let never_landed = [stage.tide().await, stage.push_behind(1, 1, vec![incr("a", 1)]).await];
     stage.push_behind(1, 1, vec![incr("b", 1)]).await;
     stage.tide().await;
@@ -75,7 +76,7 @@ async fn a_tide_that_takes_something_back_is_named() {
         change(&mut stage.header);
         let key = stage.tide().await;
         let problems = stage.problems().await;
-        assert!(problems[0].key == key && problems[0].why.contains(reason), "{problems:?}");
+        assert!(problems[0].key == key && problems[0].to_string().contains(reason), "{problems:?}");
     }
 }
 

@@ -5,10 +5,13 @@
 //! reader needs. A process that lacks one of them stops with [`Error::Incompatible`].
 
 use std::fmt;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Key, Result};
+
+static KNOWS_TEST: AtomicBool = AtomicBool::new(false);
 
 /// A set of format features, one bit each.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,8 +20,22 @@ pub struct Features(pub u64);
 impl Features {
     /// The format as first released.
     pub const NONE: Self = Self(0);
-    /// The features that this program understands.
-    pub const KNOWN: Self = Self::NONE;
+    /// Changes nothing in the format. Only tests of upgrades switch it on.
+    pub const TEST: Self = Self(1 << 63);
+    /// The features that this version of the program implements.
+    const IMPLEMENTED: Self = Self::NONE;
+
+    /// The features that this process understands.
+    pub fn known() -> Self {
+        let test = if KNOWS_TEST.load(Ordering::Relaxed) { Self::TEST } else { Self::NONE };
+        Self::IMPLEMENTED.union(test)
+    }
+
+    /// Makes this process understand [`Self::TEST`], so that it can stand for a later version.
+    /// Call it before anything else uses a bucket.
+    pub fn understand_test_feature() {
+        KNOWS_TEST.store(true, Ordering::Relaxed);
+    }
 
     /// Whether every feature of `other` is in this set.
     pub fn contains(self, other: Self) -> bool {
@@ -37,7 +54,7 @@ impl Features {
 
     /// Fails unless this program can read the object at `key`, which needs these features.
     pub(crate) fn check_known(self, key: Key) -> Result<()> {
-        match self.without(Self::KNOWN) {
+        match self.without(Self::known()) {
             Self::NONE => Ok(()),
             unknown => Err(Error::Incompatible(format!(
                 "{key} needs format features that this version lacks ({unknown}); upgrade Tidemark"

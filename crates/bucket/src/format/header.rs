@@ -85,7 +85,7 @@ pub struct Gatherer {
 impl Gatherer {
     /// A process of this version of the program.
     pub fn new(role: Role, name: &str) -> Self {
-        Self { role, name: name.into(), understands: Features::KNOWN }
+        Self { role, name: name.into(), understands: Features::known() }
     }
 }
 

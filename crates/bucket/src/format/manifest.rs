@@ -91,11 +91,11 @@ impl Manifest {
         let bottom = Run { span, tidemark: header.tidemark, keys: KeyRange::ALL, files: vec![] };
         Self {
             database,
-            features: Features::KNOWN,
+            features: Features::known(),
             generation: 0,
             epoch: 0,
             compactor: String::new(),
-            compactor_understands: Features::KNOWN,
+            compactor_understands: Features::known(),
             opened: false,
             settings,
             header,

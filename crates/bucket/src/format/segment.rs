@@ -80,7 +80,7 @@ pub struct Join {
 impl Join {
     /// A replica of this version of the program.
     pub fn new(name: &str, region: &str) -> Self {
-        Self { name: name.into(), region: region.into(), understands: Features::KNOWN }
+        Self { name: name.into(), region: region.into(), understands: Features::known() }
     }
 
     /// The object to store under `nonce`, with the replica's wall clock.

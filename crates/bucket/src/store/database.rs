@@ -4,6 +4,7 @@
 //! objects of the next one. A bucket therefore takes the database's id from the first manifest that
 //! it reads, and puts that id in every other key.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use object_store::path::Path;
@@ -11,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 use tokio::time::Instant;
 
+use super::hedge::within;
 use crate::format::Manifest;
 use crate::{Bucket, Error, Folder, Key, Nonce, Result, Versioned};
 
@@ -44,6 +46,23 @@ impl Bucket {
             None if self.0.is_local => Ok(Self::PRIVATE),
             None => Ok(Box::pin(self.manifest()).await?.value.database),
         }
+    }
+
+    /// The ids of all databases that have objects under this prefix, whatever the manifest says.
+    pub async fn stored_databases(&self) -> Result<BTreeSet<Nonce>> {
+        let list = async |folder: Folder| {
+            let name = folder.stored_name(Self::PRIVATE);
+            let top = Path::from(name.split_once('/').map_or(&*name, |(top, _)| top));
+            let attempt = || async {
+                Ok(within(0, self.0.pools.rest.list_with_delimiter(Some(&top))).await??)
+            };
+            let below = self.0.lists.retry(attempt).await?.common_prefixes;
+            let id_of =
+                |path: &Path| path.filename().filter(|it| it.len() == 16).and_then(Nonce::parse);
+            Ok::<_, Error>(below.iter().filter_map(id_of).collect::<Vec<_>>())
+        };
+        let ids = futures::future::try_join_all(Folder::OF_DATABASE.map(list)).await?;
+        Ok(ids.into_iter().flatten().collect())
     }
 
     /// The name of an object as the store lists it, for people.

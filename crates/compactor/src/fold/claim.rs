@@ -64,7 +64,7 @@ impl Folding {
 
     fn next_epoch(&self, old: &Manifest) -> Manifest {
         let (generation, epoch) = (old.generation + 1, old.epoch + 1);
-        let (compactor, compactor_understands) = (self.name.clone(), Features::KNOWN);
+        let (compactor, compactor_understands) = (self.name.clone(), Features::known());
         Manifest { generation, epoch, compactor, compactor_understands, ..old.clone() }
     }
 }

@@ -56,15 +56,17 @@ impl Args {
                 Err(Error::Output(why)) if why.kind() == ErrorKind::BrokenPipe => {
                     bail!("the output was closed before the export was complete")
                 }
-                Err(error @ Error::Bucket(tidemark_bucket::Error::Corrupt { .. })) => {
-                    bail!("{error}. Run `tidemark repair`, or export the rest with --skip-corrupt")
-                }
+                Err(Error::Bucket(tidemark_bucket::Error::Corrupt { key, why })) => bail!(
+                    "{} is damaged: {why}. Run `tidemark repair`, or export the rest with \
+                     --skip-corrupt",
+                    bucket.name_of(key)
+                ),
                 done => done?,
             };
             for range in &done.skipped {
                 eprintln!("Left out any rows {range}.");
             }
-            for object in &done.stopped_at {
+            for object in done.stopped_at.iter().map(|&key| bucket.name_of(key)) {
                 eprintln!("Left out every change from the damaged {object} on.");
             }
             eprintln!("Exported {} rows as of tide {}.", HumanCount(done.rows), done.tide);

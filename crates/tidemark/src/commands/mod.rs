@@ -14,6 +14,7 @@ mod replica;
 mod shell;
 mod status;
 mod store;
+mod upgrade;
 mod verify;
 
 use anyhow::Result;
@@ -54,6 +55,9 @@ pub enum Command {
     /// Show who gathers and compacts, the live logs and their lag, the tidemark and sizes
     Status(status::Args),
 
+    /// Switch on new format features, once every running process understands them
+    Upgrade(upgrade::Args),
+
     /// Run a local S3 server, with the latency and faults of a distant one
     Store(store::Args),
 
@@ -79,6 +83,7 @@ impl Command {
             Self::Verify(args) => args.run(),
             Self::Repair(args) => args.run(),
             Self::Status(args) => args.run(),
+            Self::Upgrade(args) => args.run(),
             Self::Store(args) => args.run(),
             Self::Completions(args) => args.run(),
         }

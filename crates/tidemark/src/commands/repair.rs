@@ -1,11 +1,14 @@
 //! `tidemark repair`
 
 use anyhow::{Result, ensure};
-use tidemark_admin::repair::{Finding, repair};
+use tidemark_admin::repair::{Finding, Remedy, repair};
 use tidemark_bucket::Env;
 
 use crate::flags::BucketFlag;
 use crate::{bar, process};
+
+/// The most findings to print that call for no action. A lost history can leave thousands.
+const MAX_MINOR_FINDINGS: usize = 20;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -23,7 +26,14 @@ impl Args {
             let bucket = self.bucket.connect(Env::system(1))?;
             let findings = bar::showing(async |bar| repair(&bucket, self.accept_loss, bar).await);
             let findings = findings.await?;
-            findings.iter().for_each(|finding| println!("{finding}\n"));
+            let (minor, major): (Vec<_>, Vec<_>) = findings
+                .iter()
+                .partition(|it| matches!(it.remedy, Remedy::Later | Remedy::Unneeded));
+            let shown = major.iter().chain(minor.iter().take(MAX_MINOR_FINDINGS));
+            shown.for_each(|finding| println!("{finding}\n"));
+            if let Some(more) = minor.len().checked_sub(MAX_MINOR_FINDINGS).filter(|&n| n > 0) {
+                println!("{more} more objects need no action now; `tidemark verify` names them.\n");
+            }
             if !self.accept_loss && findings.iter().any(Finding::is_curable) {
                 println!("Nothing was changed. To carry out the plan, add --accept-loss.");
                 return Ok(());

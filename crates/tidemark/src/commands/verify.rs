@@ -28,14 +28,26 @@ impl Args {
                 report.segments,
                 report.tide,
             );
-            report.problems.iter().for_each(|problem| println!("{problem}"));
-            let damaged = match &report.problems[..] {
+            for other in &report.other_databases {
+                println!(
+                    "An earlier database, {}, has left {} objects ({}) here. This one does not use \
+                     them. Unless you want their data, delete these folders: {}",
+                    other.id,
+                    other.objects,
+                    HumanBytes(other.bytes),
+                    other.folders.join(" "),
+                );
+            }
+            let mut problems = report.problems;
+            problems.sort_by_key(|problem| !problem.needed);
+            problems.iter().for_each(|problem| println!("{problem}"));
+            let damaged = match &problems[..] {
                 [] => {
                     println!("The database is sound.");
                     return Ok(());
                 }
-                [only] => format!("{} is", only.key),
-                [first, more @ ..] => format!("{} and {} more are", first.key, more.len()),
+                [only] => format!("{} is", only.name()),
+                [first, more @ ..] => format!("{} and {} more are", first.name(), more.len()),
             };
             bail!("{damaged} damaged; `tidemark repair` says what that costs and what to do")
         })

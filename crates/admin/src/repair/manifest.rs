@@ -1,0 +1,84 @@
+//! Putting a copy of the manifest back.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt};
+use tidemark_bucket::format::Manifest;
+use tidemark_bucket::{Bucket, Error as BucketError, Folder, Key};
+
+use super::{Outcome, Remedy, Round, replace};
+use crate::Result;
+use crate::verify::Content;
+
+/// Added to the epoch of the copy. Later epochs may have been claimed and never copied. If one
+/// were claimed again, its first compactor could wake and sweep the files of the second.
+const EPOCH_MARGIN: u64 = 1000;
+const MAX_CONCURRENT_READS: usize = 64;
+
+/// Replaces a manifest that is missing or corrupt.
+pub(super) async fn restore_lost(bucket: &Bucket, act: bool) -> Result<Outcome> {
+    let incurable = |why| Ok((Remedy::Incurable(why), false));
+    let [id] = Vec::from_iter(bucket.stored_databases().await?)[..] else {
+        return incurable("the prefix does not hold the objects of exactly one database");
+    };
+    let bucket = &bucket.for_database(id);
+    let old = bucket.get_versioned(Key::Manifest).await?;
+    if old.as_ref().is_some_and(|old| Manifest::decode(&old.value).is_ok()) {
+        return Ok((Remedy::Healed, false));
+    }
+    let Some(copy) = newest_copy(bucket).await? else {
+        return incurable("it has no copy, and nothing else says which files make up the snapshot");
+    };
+    let misses_import = !copy.opened
+        && copy.files().next().is_none()
+        && !bucket.list(Folder::Snapshots, 1).await?.is_empty();
+    if misses_import || !has_all_files(bucket, &copy).await? {
+        return incurable("its newest copy does not match the snapshot's files");
+    }
+    let opened = copy.opened || !bucket.list(Folder::Tides, 1).await?.is_empty();
+    let new = Manifest { opened, ..successor_of(&copy) };
+    let applied = act && replace(bucket, Key::Manifest, old, new.encode()).await?;
+    Ok((Remedy::RestoreManifest { generation: copy.generation }, applied))
+}
+
+impl Round<'_> {
+    /// Gets past lost tides with a snapshot that has them, if an older manifest was put over it.
+    pub(super) async fn restore_later_manifest(&self) -> Result<Option<Outcome>> {
+        let (bucket, head) = (self.bucket, &self.history.walk.head);
+        let old = bucket.get_versioned(Key::Manifest).await?.ok_or(BucketError::NoDatabase)?;
+        let generation = Manifest::decode(&old.value)?.generation;
+        let mut newest_first = self.history.copies.values().rev();
+        let Some(Content::Manifest(copy)) = newest_first.next() else { return Ok(None) };
+        let is_ahead = copy.generation > generation && copy.header.tide > head.tide;
+        if !is_ahead || copy.header.diverges_from(head) || !has_all_files(bucket, copy).await? {
+            return Ok(None);
+        }
+        let new = successor_of(copy).encode();
+        let applied = self.act && replace(bucket, Key::Manifest, Some(old), new).await?;
+        Ok(Some((Remedy::RestoreManifest { generation: copy.generation }, applied)))
+    }
+}
+
+fn successor_of(copy: &Manifest) -> Manifest {
+    let (generation, epoch) = (copy.generation + 1, copy.epoch + EPOCH_MARGIN);
+    Manifest { generation, epoch, compactor: String::new(), ..copy.clone() }
+}
+
+/// An older copy is of no use, because the sweeper protects only what the newest one needs.
+async fn newest_copy(bucket: &Bucket) -> Result<Option<Arc<Manifest>>> {
+    let copies = bucket.list(Folder::Copies, usize::MAX).await?.into_iter().map(|copy| copy.key);
+    let Some(key) = copies.filter(|key| matches!(key, Key::ManifestCopy(_))).max() else {
+        return Ok(None);
+    };
+    match bucket.get(key).await?.map(|bytes| Manifest::decode(&bytes)).transpose() {
+        Err(BucketError::Corrupt { .. }) => Ok(None),
+        copy => Ok(copy?.map(Arc::new)),
+    }
+}
+
+async fn has_all_files(bucket: &Bucket, manifest: &Manifest) -> Result<bool> {
+    let keys: Vec<_> = manifest.files().map(|file| file.key()).collect();
+    let sizes = futures::stream::iter(keys).map(|key| bucket.head(key));
+    let sizes: Vec<_> = sizes.buffer_unordered(MAX_CONCURRENT_READS).try_collect().await?;
+    Ok(sizes.iter().all(Option::is_some))
+}

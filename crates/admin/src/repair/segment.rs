@@ -1,0 +1,131 @@
+//! Choosing a remedy for a segment that stops its log.
+//!
+//! A missing segment becomes an empty one, so that the saved writes after it are gathered.
+//!
+//! A segment from a lost history says that its writes have seen tides whose numbers now mean other
+//! tides. Left so, such a write could bring back a row that was deleted in one of those. Its `seen`
+//! is lowered to the last tide that both histories have, and is never raised.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt};
+use tidemark_bucket::Key;
+use tidemark_bucket::format::{Entry, Segment};
+use tidemark_crdt::{LogId, Position, Seq, TideNo};
+
+use super::{Outcome, Remedy, Round, replace};
+use crate::Result;
+use crate::verify::{Content, Damage, MAX_MISSING};
+use crate::walk::Ancestry;
+
+const MAX_CONCURRENT_WRITES: usize = 64;
+
+impl Round<'_> {
+    /// Treats `slot`, and with it the later slots that it adds to `treated`.
+    pub(super) async fn mend_segment(
+        &self,
+        slot: Position,
+        damage: &Damage,
+        treated: &mut BTreeSet<Key>,
+    ) -> Result<Outcome> {
+        let log = slot.log;
+        let key = move |seq| Key::Segment(Position { log, seq });
+        let alike = self.history.problems.iter().filter(|it| it.damage == *damage && it.needed);
+        let alike = alike.map(|it| it.key).filter(|it| (key(slot.seq)..key(Seq::MAX)).contains(it));
+        let alike: BTreeSet<_> = alike.collect();
+        let run = (slot.seq..).take_while(|&seq| alike.contains(&key(seq)));
+        let run: Vec<_> = run.map(|seq| Position { log, seq }).collect();
+
+        let outcome = match (damage, self.last_common_tide(log)) {
+            // A longer gap is left by an old copy of the bucket, which was put back to undo writes.
+            (Damage::Missing, _) if alike.len() < MAX_MISSING => self.skip(&run).await?,
+            (Damage::Foreign, Some(common)) => self.restamp(&run, common).await?,
+            _ => {
+                let outcome = self.retire(slot, damage).await?;
+                if let (Remedy::Retire(_), _) = outcome {
+                    treated
+                        .extend(self.history.slots_after(log, slot.seq).map(|(seq, _)| key(seq)));
+                }
+                return Ok(outcome);
+            }
+        };
+        treated.extend(run.into_iter().map(Key::Segment));
+        Ok(outcome)
+    }
+
+    /// Fills the missing `slots` with empty segments, unless their owner writes them again.
+    async fn skip(&self, slots: &[Position]) -> Result<Outcome> {
+        let (bucket, head, first) = (self.bucket, &self.history.walk.head, slots[0]);
+        let (owner, last) = (&head.owners[&first.log], slots[slots.len() - 1]);
+        let remedy =
+            Remedy::Skip { log: first.log, owner: owner.join.clone(), slots: first.seq..=last.seq };
+        if !self.act {
+            return Ok((remedy, false));
+        }
+        let gathered = &self.flushed().await?.head.vector;
+        let is_back = async |slot| -> Result<bool> {
+            Ok(gathered.includes(slot) || bucket.head(Key::Segment(slot)).await?.is_some())
+        };
+        match (is_back(first).await?, is_back(last).await?) {
+            (true, true) => return Ok((Remedy::Healed, false)),
+            (true, false) => {
+                return Ok((Remedy::Blocked("its replica is writing it again"), false));
+            }
+            (false, _) => {}
+        }
+        let empty = Segment { floor: owner.floor, ..Segment::empty(head.id()) };
+        let fill = |slot| bucket.create(Key::Segment(slot), empty.encode(slot));
+        let fills =
+            futures::stream::iter(slots.to_vec()).map(fill).buffer_unordered(MAX_CONCURRENT_WRITES);
+        fills.try_collect::<Vec<_>>().await?;
+        Ok((remedy, true))
+    }
+
+    /// The last tide that the foreign segments of `log` are known to share with this history.
+    /// There is none if the log's floor has passed it: then the log's id was given out twice.
+    fn last_common_tide(&self, log: LogId) -> Option<TideNo> {
+        let walk = &self.history.walk;
+        let (mut floor, mut fork) = (walk.head.owners.get(&log)?.floor, self.truncated_at);
+        for (_, content) in self.history.slots_after(log, walk.head.vector.logs[&log]) {
+            let Content::Segment { applied, floor: its_floor, .. } = content else { continue };
+            if walk.ancestry_of(*applied) == Ancestry::Shared {
+                floor = floor.max(*its_floor);
+            } else if let Some(end) = walk.head.lineage.iter().find(|end| end.term == applied.term)
+            {
+                fork = Some(end.tide.min(applied.tide));
+            }
+        }
+        Some(fork.unwrap_or(floor)).filter(|&common| common >= floor)
+    }
+
+    /// Rewrites the segments in `slots` as if their replica had applied no tide after `common`.
+    async fn restamp(&self, slots: &[Position], common: TideNo) -> Result<Outcome> {
+        let writes_in = |&slot| match self.history.segments.get(&Key::Segment(slot)) {
+            Some(Content::Segment { writes, .. }) => *writes,
+            _ => 0,
+        };
+        let (first, last) = (slots[0], slots[slots.len() - 1]);
+        let (log, writes) = (first.log, slots.iter().map(writes_in).sum());
+        let remedy = Remedy::Restamp { log, slots: first.seq..=last.seq, writes, tide: common };
+        if !self.act {
+            return Ok((remedy, false));
+        }
+        // If the owner is only frozen, it must not go on saving writes in the lost history.
+        self.seal_end(&mut self.lost_from(last)).await?;
+        let lowered = futures::stream::iter(slots.to_vec()).map(|slot| self.lower(slot, common));
+        let lowered: Vec<_> = lowered.buffer_unordered(MAX_CONCURRENT_WRITES).try_collect().await?;
+        Ok((remedy, lowered.into_iter().all(|done| done)))
+    }
+
+    async fn lower(&self, slot: Position, common: TideNo) -> Result<bool> {
+        let key = Key::Segment(slot);
+        let Some(old) = self.bucket.get_versioned(key).await? else { return Ok(false) };
+        let mut segment = Segment::decode(key, old.value.clone())?;
+        (segment.applied, segment.floor) = (self.history.walk.head.id(), segment.floor.min(common));
+        for write in &mut segment.writes {
+            Arc::make_mut(write).seen = write.seen.min(common);
+        }
+        replace(self.bucket, key, Some(old), segment.encode(slot)).await
+    }
+}

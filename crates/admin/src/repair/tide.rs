@@ -1,0 +1,85 @@
+//! Choosing a remedy for a damaged or missing slot of the tide log.
+
+use bytes::Bytes;
+use tidemark_bucket::format::{Entry, Seal, Tide, TideId};
+use tidemark_bucket::log::read_tide_copy;
+use tidemark_bucket::{Key, Nonce};
+
+use super::{Outcome, Remedy, Round, rebuild, replace, reseal};
+use crate::Result;
+use crate::verify::{Damage, Problem};
+
+impl Round<'_> {
+    /// Mends the slot at which the tides end.
+    pub(super) async fn mend_tide(&self) -> Result<Outcome> {
+        let (bucket, key) = (self.bucket, self.history.walk.end());
+        let old = bucket.get_versioned(key).await?;
+        let damaged = old.as_ref().map(|old| &old.value[..]);
+        let is_whole = |bytes: &Bytes| {
+            Tide::decode(key, bytes.clone()).is_ok()
+                || Seal::decode(key, bytes).is_ok_and(|seal| !self.has_walked(seal.successor))
+        };
+        // A running process may have put the copy back.
+        if old.as_ref().is_some_and(|old| is_whole(&old.value)) {
+            return Ok((Remedy::Healed, true));
+        }
+        if let Some((remedy, bytes)) = self.recover_slot(damaged).await? {
+            return Ok((remedy, self.act && replace(bucket, key, old, bytes).await?));
+        }
+        match self.restore_later_manifest().await? {
+            Some(outcome) => Ok(outcome),
+            None => self.truncate(old).await,
+        }
+    }
+
+    fn has_walked(&self, term: Nonce) -> bool {
+        self.history.walk.terms.contains(&term)
+    }
+
+    /// What the slot held, if that can be told from its `damaged` bytes and the other objects.
+    async fn recover_slot(&self, damaged: Option<&[u8]>) -> Result<Option<(Remedy, Bytes)>> {
+        let (history, walk) = (self.history, &self.history.walk);
+        // A copy shows only what the gatherer tried to store. A seal may have won the slot.
+        let held_tide = history.last_stored_tide() > walk.head.tide
+            || damaged.is_some_and(|bytes| bytes.len() as u64 > Seal::SIZE);
+        if !held_tide && let Some(successor) = reseal::successor(history, damaged.unwrap_or(&[])) {
+            return Ok(Some((Remedy::Reseal, Seal { successor }.encode(walk.end()))));
+        }
+        let id = TideId { term: walk.term(), tide: walk.head.tide + 1 };
+        if held_tide && let Some((_, bytes)) = read_tide_copy(self.bucket, id).await? {
+            return Ok(Some((Remedy::RestoreTide, bytes)));
+        }
+        if !held_tide && damaged.is_none() {
+            return Ok(None);
+        }
+        let rebuilt = rebuild::rebuild(self.bucket, walk, damaged.unwrap_or(&[])).await?;
+        Ok(rebuilt.map(|bytes| (Remedy::Rebuild, bytes)))
+    }
+
+    /// Deals with an object on which the database no longer depends.
+    ///
+    /// The sweeper takes it in its own time, unless it may be a seal. A seal must stay, and be
+    /// readable to the frozen owner that it fences off.
+    pub(super) async fn mend_fence(&self, problem: &Problem) -> Result<Outcome> {
+        let (bucket, key) = (self.bucket, problem.key);
+        let old_seal = self.history.old_seals().find(|&(seal, _)| seal == key);
+        if problem.damage == Damage::Missing && old_seal.is_none() {
+            return Ok((Remedy::Unneeded, false));
+        }
+        let old = bucket.get_versioned(key).await?;
+        let header = bucket.manifest().await?.value.header.clone();
+        let is_small = old.as_ref().is_some_and(|old| old.value.len() as u64 <= Seal::SIZE);
+        let seal = match (key, old_seal) {
+            (_, Some((_, successor))) => Seal { successor },
+            (Key::Segment(slot), _) if is_small && header.vector.is_retired(slot.log) => {
+                Seal::FINAL
+            }
+            // A reader that follows it finds a term without tides, and then the manifest.
+            (Key::Tide(_, tide), _) if is_small && tide <= header.tide => {
+                Seal { successor: Nonce(bucket.env().random()) }
+            }
+            _ => return Ok((Remedy::Unneeded, false)),
+        };
+        Ok((Remedy::Reseal, self.act && replace(bucket, key, old, seal.encode(key)).await?))
+    }
+}

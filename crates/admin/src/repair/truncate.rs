@@ -1,0 +1,91 @@
+//! Ending the chain of tides before a tide that cannot be had again.
+//!
+//! A tide counts only on top of the one before, so all later tides are given up too. Their writes
+//! are still in the logs, because a segment is swept only once the snapshot has it, and the next
+//! gatherer takes them from there. The exception is a bucket that was put back to an old copy.
+//!
+//! The repair writes the first tide of the new term itself. That tide admits the logs that the lost
+//! tides had admitted, so that their writes are gathered and their ids are not given out again.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidemark_bucket::format::{Gatherer, Header, Join, Owner, Pulse, Role, Seal, Tide};
+use tidemark_bucket::{Folder, Key, Nonce, Versioned};
+
+use super::{Outcome, Remedy, Round, replace};
+use crate::Result;
+
+/// A process that is beyond the lost tide writes a tide within this time: either it gathers
+/// already, or it takes over.
+const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(6);
+
+impl Round<'_> {
+    /// Replaces `old`, which is in the slot at which the tides end, with a seal.
+    pub(super) async fn truncate(&self, old: Option<Versioned<Bytes>>) -> Result<Outcome> {
+        let (bucket, history, walk) = (self.bucket, self.history, &self.history.walk);
+        let later = history.later_headers().map(|header| header.tide);
+        let last = later.fold(history.last_stored_tide().max(walk.head.tide + 1), u64::max);
+        let remedy = Remedy::Truncate { after: walk.head.tide, last };
+        if !self.act {
+            return Ok((remedy, false));
+        }
+        let leftovers = self.list_later_tides().await?;
+        tokio::time::sleep(ACTIVITY_TIMEOUT).await;
+        if self.list_later_tides().await? != leftovers {
+            let why = "a process is still writing tides beyond it. If a compactor is among them, \
+                       its next snapshot ends the damage; otherwise stop every process first";
+            return Ok((Remedy::Blocked(why), false));
+        }
+
+        // In this order a crash leaves only one more later tide, which the next repair deletes.
+        let header = self.first_header();
+        let tide = Tide::encode(&header, Pulse::default(), std::iter::empty());
+        bucket.put(header.id().key(), tide).await?;
+        let (key, seal) = (walk.end(), Seal { successor: header.term });
+        let sealed = replace(bucket, key, old, seal.encode(key)).await?;
+        // If a snapshot has passed the slot, the seal is false and the later tides count.
+        if !sealed || bucket.manifest().await?.value.header.tide >= header.tide {
+            bucket.delete(&[header.id().key()]).await?;
+            return Ok((Remedy::Blocked("another process has got past it meanwhile"), false));
+        }
+        // The seals that lead to the new term lie at the same number as its first tide.
+        let leads_on =
+            |key: &Key| walk.terms.iter().any(|&term| *key == Key::Tide(term, header.tide));
+        bucket.delete(&Vec::from_iter(leftovers.into_iter().filter(|key| !leads_on(key)))).await?;
+        Ok((remedy, true))
+    }
+
+    /// The objects of the tide log, and the copies, that lie beyond the last tide of the walk.
+    async fn list_later_tides(&self) -> Result<BTreeSet<Key>> {
+        let list = |folder| self.bucket.list(folder, usize::MAX);
+        let (tides, copies) = futures::try_join!(list(Folder::Tides), list(Folder::Copies))?;
+        let head = self.history.walk.head.tide;
+        let is_later = |key: &Key| match *key {
+            Key::Tide(_, tide) | Key::TideCopy(tide, _) => tide > head,
+            _ => false,
+        };
+        Ok(tides.iter().chain(&copies).map(|object| object.key).filter(is_later).collect())
+    }
+
+    fn first_header(&self) -> Header {
+        let (history, head) = (self.history, &self.history.walk.head);
+        let nonce = || Nonce(self.bucket.env().random());
+        let mut header = head.succeeded_by(nonce(), Gatherer::new(Role::Compactor, "repair"));
+        let given_out = history.later_headers().map(|later| later.vector.next_log);
+        header.vector.next_log = given_out.fold(head.vector.next_log, Ord::max);
+        for key in history.segments.keys() {
+            if let Key::Segment(slot) = key
+                && slot.log >= head.vector.next_log
+                && header.vector.logs.insert(slot.log, 0).is_none()
+            {
+                // The floor to which the segments of the log will be lowered.
+                let (floor, join) = (head.tide, Join::new("unknown", "unknown"));
+                header.owners.insert(slot.log, Owner { floor, nonce: nonce(), join });
+                header.vector.next_log = header.vector.next_log.max(slot.log + 1);
+            }
+        }
+        header
+    }
+}

@@ -1,0 +1,90 @@
+//! What the objects that were read show about those that were not found. No I/O.
+//!
+//! A later slot alone does not show that an earlier one was filled, because several are stored at
+//! once and their owner may have crashed. These do:
+//!
+//! - a later entry whose `acknowledged` has reached the slot;
+//! - a later seal, because a sealer has read every slot before its seal;
+//! - for a tide, a segment whose replica had applied it, or a later term that has it in its lineage;
+//! - for a seal of the tide log, any object of a later term.
+
+use tidemark_bucket::format::Header;
+use tidemark_bucket::{Key, Nonce};
+use tidemark_crdt::{LogId, Position, Seq, TideNo};
+
+use super::{Content, History};
+
+impl History {
+    /// The objects of `log` after the slot `after`, in order.
+    pub fn slots_after(&self, log: LogId, after: Seq) -> impl Iterator<Item = (Seq, &Content)> {
+        let slot = |seq| Key::Segment(Position { log, seq });
+        self.segments.range(slot(after + 1)..slot(Seq::MAX)).filter_map(
+            |(key, content)| match key {
+                Key::Segment(position) => Some((position.seq, content)),
+                _ => None,
+            },
+        )
+    }
+
+    /// The last slot of `log` that is known to have held a segment that counts.
+    pub fn last_stored_segment(&self, log: LogId) -> Seq {
+        let mut last = self.walk.head.vector.logs.get(&log).copied().unwrap_or(0);
+        for (seq, content) in self.slots_after(log, last) {
+            match content {
+                Content::Seal { .. } => return seq - 1,
+                Content::Segment { acknowledged, .. } => last = last.max(*acknowledged),
+                _ => {}
+            }
+        }
+        last
+    }
+
+    /// The headers beyond the end of the walk that may continue its chain.
+    pub fn later_headers(&self) -> impl Iterator<Item = &Header> {
+        let (walk, all) = (&self.walk, self.tides.values().chain(self.copies.values()));
+        all.filter_map(Content::header).filter(move |header| {
+            let is_sealed = header.term != walk.term() && walk.terms.contains(&header.term);
+            header.tide > walk.head.tide && !is_sealed && !header.diverges_from(&walk.head)
+        })
+    }
+
+    /// The last slot of the walk's last term that is known to have held a tide.
+    pub fn last_stored_tide(&self) -> TideNo {
+        let term = self.walk.term();
+        let by_headers = self.later_headers().filter_map(|header| match header.term == term {
+            true => Some(header.acknowledged),
+            false => header.lineage.iter().find(|end| end.term == term).map(|end| end.tide),
+        });
+        let objects = self.tides.iter().chain(&self.copies).chain(&self.segments);
+        let by_others = objects.filter_map(|object| match object {
+            (&Key::Tide(of, tide), Content::Seal { .. }) if of == term => tide.checked_sub(1),
+            (_, Content::Segment { applied, .. }) if applied.term == term => Some(applied.tide),
+            (_, Content::Manifest(copy)) if copy.header.term == term => Some(copy.header.tide),
+            _ => None,
+        });
+        by_headers.chain(by_others).fold(self.walk.head.tide, u64::max)
+    }
+
+    /// Whether the slot at which the walk ended is known to have been filled before it was read.
+    pub fn end_was_filled(&self) -> bool {
+        let walk = &self.walk;
+        let is_unreached = |term: Nonce| !walk.terms.contains(&term);
+        let is_unreached_seal = |(key, content): (&Key, &Content)| match *key {
+            Key::Tide(term, tide) => {
+                tide == walk.head.tide + 1 && is_unreached(term) && content.is_seal()
+            }
+            _ => false,
+        };
+        self.last_stored_tide() > walk.head.tide
+            || self.later_headers().any(|header| is_unreached(header.term))
+            || self.tides.iter().any(is_unreached_seal)
+    }
+
+    /// The seals that ended the recent terms before that of the snapshot, each with a term that
+    /// follows it. They are never swept, because they fence off the gatherers of those terms.
+    pub fn old_seals(&self) -> impl Iterator<Item = (Key, Nonce)> {
+        let header = &self.walk.manifest.header;
+        let successors = header.lineage.iter().skip(1).map(|end| end.term).chain([header.term]);
+        header.lineage.iter().map(|end| Key::Tide(end.term, end.tide + 1)).zip(successors)
+    }
+}

@@ -1,0 +1,80 @@
+//! What can be wrong with an object.
+
+use std::fmt;
+
+use tidemark_bucket::{Error as BucketError, Key, Nonce};
+
+use crate::{Error, Result};
+
+/// A bad object.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Problem {
+    /// Which.
+    pub key: Key,
+    /// The database's id, which is part of the object's name in the store.
+    pub database: Option<Nonce>,
+    /// What is wrong with it.
+    pub damage: Damage,
+    /// False if what it held is safe elsewhere, or never counted.
+    pub needed: bool,
+}
+
+/// What is wrong with an object.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Damage {
+    /// It cannot be decoded or breaks a rule, for this reason.
+    Corrupt(String),
+    /// Other objects show that it was stored, and it is not there.
+    Missing,
+    /// It is intact, but was written after tides that the database no longer has.
+    Foreign,
+}
+
+impl Problem {
+    pub(crate) fn new(key: Key, damage: Damage) -> Self {
+        Self { key, database: None, damage, needed: true }
+    }
+
+    pub(crate) fn corrupt(key: Key, why: impl ToString) -> Self {
+        Self::new(key, Damage::Corrupt(why.to_string()))
+    }
+
+    /// The problem that `error` reports, or else the error.
+    pub(crate) fn of(error: impl Into<Error>) -> Result<Self> {
+        match error.into() {
+            Error::Bucket(BucketError::Corrupt { key, why }) => Ok(Self::corrupt(key, why)),
+            other => Err(other),
+        }
+    }
+
+    /// The object's name in the store, below the database's URL.
+    pub fn name(&self) -> String {
+        self.database.map_or_else(|| self.key.to_string(), |id| self.key.stored_name(id))
+    }
+}
+
+impl fmt::Display for Problem {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let aside = if self.needed { "" } else { " (the database no longer depends on it)" };
+        write!(f, "{} {}{aside}", self.name(), self.damage)
+    }
+}
+
+impl fmt::Display for Damage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Corrupt(why) => write!(f, "is corrupt: {why}"),
+            Self::Missing => write!(f, "is missing"),
+            Self::Foreign => write!(f, "belongs to a history that the database no longer has"),
+        }
+    }
+}
+
+impl From<&Problem> for BucketError {
+    fn from(problem: &Problem) -> Self {
+        match &problem.damage {
+            Damage::Corrupt(why) => Self::corrupt(problem.key, why),
+            other => Self::corrupt(problem.key, format!("it {other}")),
+        }
+    }
+}

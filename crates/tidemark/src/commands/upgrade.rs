@@ -1,0 +1,43 @@
+//! `tidemark upgrade`
+
+use anyhow::{Result, ensure};
+use tidemark_admin::upgrade::upgrade;
+use tidemark_bucket::Env;
+use tidemark_bucket::format::Features;
+
+use crate::flags::BucketFlag;
+use crate::process;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    bucket: BucketFlag,
+
+    /// Only say what would be switched on, and which processes must be upgraded first
+    #[arg(long, env = "TIDEMARK_DRY_RUN")]
+    dry_run: bool,
+}
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        process::run(1, async {
+            let bucket = self.bucket.connect(Env::system(1))?;
+            let done = upgrade(&bucket, Features::known(), !self.dry_run).await?;
+            println!("The database has these format features: {}.", done.before);
+            println!("This program understands these: {}.", done.known);
+            done.outdated.iter().for_each(|process| println!("  {process}"));
+            ensure!(
+                done.outdated.is_empty(),
+                "nothing was switched on; restart the processes above with this version first. A \
+                 killed replica counts until its log is retired, and a killed compactor until \
+                 another takes over"
+            );
+            match done.new_features() {
+                Features::NONE => println!("There is nothing to switch on."),
+                new if done.applied => println!("Switched on for good: {new}."),
+                new => println!("Without --dry-run, these would be switched on for good: {new}."),
+            }
+            Ok(())
+        })
+    }
+}
