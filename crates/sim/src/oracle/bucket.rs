@@ -14,6 +14,7 @@ use super::losses::Replaced;
 use super::{Broken, Oracle, Promise, WriteId, ensure};
 use crate::machine::Process;
 use crate::store::Objects;
+use crate::world::OPERATOR;
 
 /// A replica's log.
 #[derive(Clone, Default)]
@@ -103,6 +104,13 @@ impl Oracle {
         self.tally.ghosts += u64::from(is_slot && self.swept.contains(&key));
         if self.losses.missing.remove(&key) {
             self.refilled(key, bytes)?;
+            if let Key::Segment(position) = key
+                && &*sender.name == OPERATOR
+                && let Ok(Slot::Filled(segment)) = Slot::<Segment>::decode(key, bytes.clone())
+                && segment.writes.is_empty()
+            {
+                return self.skipped(position);
+            }
         }
         match key {
             Key::Segment(position) => self.stored_segment(position, bytes, sender),

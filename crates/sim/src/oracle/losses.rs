@@ -6,11 +6,11 @@
 //! | A tide or a term's seal, even with its copy | Nothing. The same history goes on. |
 //! | The manifest | Every process stops until `repair` has put it back. No write is lost. |
 //! | A snapshot file | Reads of its rows fail until it is put back. |
-//! | A segment that no tide includes | Strong reads may miss the writes from there on while it is missing. Its log may end there, and lose them. |
+//! | A segment that no tide includes | Strong reads may miss the writes from there on while it is missing. `repair` may put an empty segment there, which loses its own writes. Or its log may end there, and lose them all. |
 //! | A log's seal | The writes that its owner stores from there on may be lost although they were reported saved, or appear although they were refused. |
 //!
-//! The writes that a log loses by ending early are *forfeited*. Each one that was reported saved
-//! must be in a report of `repair`, which may not end a log whose owner could write the segment
+//! The writes that a log loses in either way are *forfeited*. Each one that was reported saved
+//! must be in a report of `repair`, which may not give up a segment whose owner could write it
 //! again. There is one exception: a log may end without `repair` if nothing in the bucket showed
 //! that the slot had been filled. Its owner must then raise an alarm, if it is still alive.
 
@@ -25,7 +25,7 @@ use tokio::time::Instant;
 
 use super::bucket::TideSlot;
 use super::writes::Counted;
-use super::{Broken, Oracle, WriteId, WriteSet, ensure};
+use super::{Broken, Oracle, WriteId, WriteSet, bail, ensure};
 use crate::machine::Process;
 use crate::store::Objects;
 
@@ -38,7 +38,9 @@ pub(super) struct Losses {
     /// Whether the manifest has ever been lost.
     pub manifest_was_lost: bool,
     /// The slots that `repair` has said it gave up.
-    reported: BTreeMap<LogId, RangeInclusive<Seq>>,
+    reported: Vec<(LogId, RangeInclusive<Seq>)>,
+    /// The lost slots that `repair` has filled with an empty segment.
+    pub skipped: BTreeSet<Position>,
 }
 
 /// A slot that has held both a segment and a seal, because the first of the two was lost.
@@ -157,6 +159,20 @@ impl Oracle {
         Ok(())
     }
 
+    /// Takes in that `repair` has put an empty segment in place of the lost one at `at`.
+    pub(super) fn skipped(&mut self, at: Position) -> Result<(), Broken> {
+        let writes = self.logs.get(&at.log).and_then(|log| log.segments.get(at.seq as usize - 1));
+        let Some(writes) = writes.cloned() else { bail!(Loss, "{at:?} never held a segment") };
+        ensure!(
+            !self.newest_tide().vector.includes(at),
+            Loss,
+            "{at:?} is emptied after a tide has it"
+        );
+        self.losses.skipped.insert(at);
+        writes.into_iter().for_each(|write| self.forfeit(write));
+        Ok(())
+    }
+
     fn refilled_segment(&mut self, at: Position, bytes: &Bytes) {
         let vector = self.newest_tide().vector.clone();
         let log = self.logs.entry(at.log).or_default();
@@ -208,18 +224,22 @@ impl Oracle {
 
     /// Takes in that `repair` has given up the `slots` of `log`.
     pub fn repaired(&mut self, log: LogId, slots: RangeInclusive<Seq>) {
-        self.losses.reported.insert(log, slots);
+        self.losses.reported.push((log, slots));
     }
 
     /// Checks that no saved write was lost silently. `alarms` are the objects named in alarms.
     pub fn check_losses(&self, alarms: &[Key]) -> Result<(), Broken> {
         let saved = self.saved();
+        let is_reported = |log, seq| {
+            self.losses.reported.iter().any(|(of, slots)| *of == log && slots.contains(&seq))
+        };
+        for at in &self.losses.skipped {
+            ensure!(is_reported(at.log, at.seq), Loss, "{at:?} was emptied without a report");
+        }
         for (&id, log) in &self.logs {
             let Some(slot) = log.replaced.filter(|slot| slot.ended_log) else { continue };
-            let is_reported =
-                |seq| self.losses.reported.get(&id).is_some_and(|it| it.contains(&seq));
             let unreported = (slot.seq..log.next_slot())
-                .filter(|&seq| !is_reported(seq))
+                .filter(|&seq| !is_reported(id, seq))
                 .flat_map(|seq| &log.segments[seq as usize - 1])
                 .find(|&&write| saved.contains(write));
             let Some(write) = unreported else { continue };

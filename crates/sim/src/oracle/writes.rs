@@ -102,9 +102,12 @@ impl Oracle {
         self.writes_where(|_| true).without(&self.forfeited)
     }
 
-    /// Whether `vector` includes `write`. It includes no forfeited write once their log is retired.
+    /// Whether `vector` includes `write`. It includes no forfeited write once their log is retired
+    /// or their segment emptied.
     pub(super) fn is_in(&self, vector: &VersionVector, write: &Counted) -> bool {
-        let is_gone = self.forfeited.contains(write.id) && vector.is_retired(write.position.log);
+        let is_gone = self.forfeited.contains(write.id)
+            && (vector.is_retired(write.position.log)
+                || self.losses.skipped.contains(&write.position));
         vector.includes(write.position) && !is_gone
     }
 
@@ -186,6 +189,9 @@ impl Oracle {
     /// Takes in that write `id` is in the tide `this`, which follows `last`.
     pub(super) fn gathered(&self, id: WriteId, last: &Header, this: &Header) -> Result<(), Broken> {
         let counted = self.sent[id].counted.as_ref().expect("only what counts is gathered");
+        if self.losses.skipped.contains(&counted.position) {
+            return Ok(());
+        }
         let (Write { seen, timestamp, .. }, mark) = (&*counted.write, last.tidemark);
         ensure!(*seen >= mark, Tidemark, "it stood at {mark}, but write {id} has seen only {seen}");
         ensure!(*timestamp <= this.highest, Stamp, "tide {} forgets that of {id}", this.tide);

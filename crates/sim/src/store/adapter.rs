@@ -25,6 +25,11 @@ pub(crate) trait Backend: Send + Sync + 'static {
         request: Request,
     ) -> impl Future<Output = Response> + Send;
 
+    /// The id of the database that was last created here.
+    fn database(&self) -> Option<Nonce> {
+        None
+    }
+
     /// Receives `body`, whose first byte has arrived.
     fn download(self: Arc<Self>, body: Bytes) -> BoxStream<'static, Bytes> {
         stream::iter([body]).boxed()
@@ -129,8 +134,15 @@ impl<B: Backend> ObjectStore for Adapter<B> {
         unreachable!("Tidemark stores each object with one request")
     }
 
-    async fn list_with_delimiter(&self, _: Option<&Path>) -> Result<ListResult> {
-        unreachable!("Tidemark lists only whole folders")
+    /// Tidemark asks this only of a top folder, to learn the ids of the databases in it. What
+    /// earlier databases have left is not shown.
+    async fn list_with_delimiter(&self, top: Option<&Path>) -> Result<ListResult> {
+        let mut common_prefixes = Vec::new();
+        if let Some((top, database)) = top.zip(self.0.database()) {
+            let folder = Path::from(format!("{top}/{database}"));
+            common_prefixes.extend(self.list(Some(&folder)).try_next().await?.map(|_| folder));
+        }
+        Ok(ListResult { common_prefixes, objects: Vec::new(), extensions: Default::default() })
     }
 
     async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {

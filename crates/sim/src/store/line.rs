@@ -85,6 +85,10 @@ pub(crate) struct Link {
 }
 
 impl Backend for Link {
+    fn database(&self) -> Option<Nonce> {
+        *self.network.database.lock()
+    }
+
     async fn send(&self, database: Option<Nonce>, request: Request) -> Response {
         let Self { network, line, process } = self;
         process.compute(request.body_size()).await;

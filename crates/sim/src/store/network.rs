@@ -25,7 +25,7 @@ pub(crate) struct Network {
     pub(super) referee: Arc<Referee>,
     pub(super) dice: Dice,
     /// The id of the database whose manifest is in the bucket, and its objects.
-    database: Mutex<Option<Nonce>>,
+    pub(super) database: Mutex<Option<Nonce>>,
     pub objects: Mutex<Objects>,
     /// What processes have stored under the ids of other databases.
     leftovers: Mutex<Objects>,

@@ -2,7 +2,6 @@
 //!
 //! `oracle::losses` says what each kind of loss may cost.
 
-use tidemark_admin::repair::Remedy;
 use tidemark_bucket::Key;
 
 use super::World;
@@ -74,9 +73,9 @@ impl World {
             ensure!(!can_rewrite, Loss, "the owner of {key} is alive, and has not stored it again");
         }
         let findings = self.repair().await;
-        let is_cured = findings.as_ref().is_ok_and(|findings| {
-            findings.iter().all(|finding| finding.applied || finding.remedy == Remedy::Unneeded)
-        });
+        let is_cured = findings
+            .as_ref()
+            .is_ok_and(|findings| findings.iter().all(|finding| !finding.is_open()));
         ensure!(is_cured, Loss, "repair does not overcome the loss of {losses:?}: {findings:?}");
         Ok(())
     }

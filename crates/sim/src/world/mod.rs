@@ -31,6 +31,9 @@ use crate::oracle::Referee;
 use crate::store::{Adapter, Line, Link, Network, Throttle};
 use crate::{Broken, Damage, Dice, Partition, Plan, Promise, Request, Tally, Weather, trace};
 
+/// The name of the process that runs an operator's command.
+pub(crate) const OPERATOR: &str = "operator";
+
 /// What all of a world's nodes and clients share.
 struct Stage {
     plan: Plan,

@@ -7,7 +7,7 @@ use tidemark_admin::verify::{Problem, verify};
 use tidemark_bucket::Bucket;
 use tokio::time::{Duration, Instant, sleep};
 
-use super::World;
+use super::{OPERATOR, World};
 use crate::machine::{Process, WallClock};
 use crate::oracle::{Oracle, ensure};
 use crate::store::{Line, Objects};
@@ -48,8 +48,10 @@ impl World {
         for finding in findings.iter().flatten().filter(|finding| finding.applied) {
             let mut oracle = self.stage.referee.oracle();
             oracle.tally.repairs += 1;
-            if let Remedy::Retire(lost) = &finding.remedy {
-                oracle.repaired(lost.log, lost.first..=lost.last);
+            match &finding.remedy {
+                Remedy::Retire(lost) => oracle.repaired(lost.log, lost.first..=lost.last),
+                Remedy::Skip { log, slots, .. } => oracle.repaired(*log, slots.clone()),
+                _ => {}
             }
         }
         findings
@@ -61,7 +63,7 @@ impl World {
         F: Future<Output: Send + 'static> + Send + 'static,
     {
         let (scheduler, dice) = (self.stage.scheduler.clone(), self.stage.dice.fork());
-        let process = Process::start("operator", scheduler, WallClock::new(), dice);
+        let process = Process::start(OPERATOR, scheduler, WallClock::new(), dice);
         let bucket = self.stage.connect(&process, &Arc::new(Line::new(Region::UsEast)));
         process.env().spawn(command(bucket)).await
     }
