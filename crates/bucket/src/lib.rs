@@ -33,5 +33,5 @@ pub use env::{Env, Host, Task};
 pub use error::{Error, Result};
 pub use init::{InitError, init};
 pub use key::{FileName, Folder, Key, Nonce};
-pub use store::{Bucket, Listed, Revision, Versioned};
+pub use store::{Bucket, Listed, Listing, Revision, Versioned};
 pub use store::{InvalidClock, check_clock, while_clock_is_valid};

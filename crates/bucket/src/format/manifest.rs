@@ -7,10 +7,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_crdt::{Span, TideNo};
 
-use super::frame::{self, Extensions, Kind};
-use super::{Features, Header};
+use super::frame::{self, Extensions, Kind, Unpacked};
+use super::{Features, Header, Retention};
 use crate::table::{KeyRange, Table, TableMeta, TableWriter};
 use crate::{FileName, Key, Nonce, Result};
+
+/// The tag of the extension that holds [`Manifest::retention`].
+const RETENTION: u16 = 1;
 
 /// What every process of a database agrees on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +57,9 @@ pub struct Manifest {
     /// The snapshot, oldest first. For any one key, the spans of the runs whose `keys` contain it
     /// cover every tide up to the header's, with no gap or overlap.
     pub runs: Vec<Run>,
+    /// What the sweeper still keeps. It is stored as an extension.
+    #[serde(skip)]
+    pub retention: Retention,
 }
 
 /// One layer of the snapshot, as sorted files.
@@ -100,6 +106,7 @@ impl Manifest {
             settings,
             header,
             runs: vec![bottom],
+            retention: Retention::default(),
         }
     }
 
@@ -115,12 +122,20 @@ impl Manifest {
 
     /// The object to store.
     pub fn encode(&self) -> Bytes {
-        frame::pack(Key::Manifest, Kind::Manifest, self.features, self, &Extensions::new())
+        let mut extensions = Extensions::new();
+        if self.retention != Retention::default() {
+            let retention = postcard::to_stdvec(&self.retention).expect("a vector takes any bytes");
+            extensions.insert(RETENTION, retention);
+        }
+        frame::pack(Key::Manifest, Kind::Manifest, self.features, self, &extensions)
     }
 
     /// Checks and decodes the object.
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        Ok(frame::unpack(Key::Manifest, Kind::Manifest, bytes)?.value)
+        let Unpacked { value, extensions, .. } =
+            frame::unpack(Key::Manifest, Kind::Manifest, bytes)?;
+        let retention = extensions.get(&RETENTION).and_then(|it| postcard::from_bytes(it).ok());
+        Ok(Self { retention: retention.unwrap_or_default(), ..value })
     }
 }
 

@@ -108,11 +108,21 @@ impl Lane {
         loop {
             made += 1;
             self.count_requests(1);
-            match attempt().await.inspect_err(|_| self.failures.increment(1)) {
-                Err(Error::Unreachable(_)) if made < ATTEMPTS => sleep(backoff(made)).await,
-                result => return result,
+            match attempt().await {
+                Ok(done) => return Ok(done),
+                Err(error) => self.wait_to_retry(error, made).await?,
             }
         }
+    }
+
+    /// Counts a failure, which ends so many `attempts`. Returns `error` unless another may be made.
+    pub async fn wait_to_retry(&self, error: Error, attempts: u32) -> Result<()> {
+        self.failures.increment(1);
+        if !matches!(error, Error::Unreachable(_)) || attempts >= ATTEMPTS {
+            return Err(error);
+        }
+        sleep(backoff(attempts)).await;
+        Ok(())
     }
 
     /// Makes attempts that carry `size` bytes, overlapping them if one is slow.

@@ -8,6 +8,7 @@ mod clock;
 mod connect;
 mod database;
 mod hedge;
+mod list;
 mod manifest;
 mod pools;
 
@@ -17,15 +18,15 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, TryStreamExt};
-use object_store::path::Path;
 use object_store::{GetOptions, GetResult, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
 use tokio::time::Instant;
 
 pub use self::clock::{InvalidClock, check_clock, while_clock_is_valid};
 use self::database::Database;
 use self::hedge::{Lane, within};
+pub use self::list::Listing;
 use self::pools::Pools;
-use crate::{Env, Error, Folder, Key, Result};
+use crate::{Env, Error, Key, Result};
 
 /// S3's limit on keys in one listing page, and in one bulk delete.
 const PAGE: usize = 1000;
@@ -231,41 +232,6 @@ impl Bucket {
             self.get(key).await?.ok_or_else(conflict)
         };
         self.0.puts.persist(body.len(), attempt).await
-    }
-
-    /// Up to `limit` of Tidemark's objects in `folder`, in no promised order.
-    pub async fn list(&self, folder: Folder, limit: usize) -> Result<Vec<Listed>> {
-        self.list_from(folder, None, limit).await
-    }
-
-    /// As [`Self::list`], for the objects whose names sort after that of `key`.
-    pub async fn list_after(&self, folder: Folder, key: Key, limit: usize) -> Result<Vec<Listed>> {
-        self.list_from(folder, Some(self.path(key).await?), limit).await
-    }
-
-    async fn list_from(
-        &self,
-        folder: Folder,
-        after: Option<Path>,
-        limit: usize,
-    ) -> Result<Vec<Listed>> {
-        let prefix = self.folder_path(folder).await?;
-        let attempt = || async {
-            let mut listing = match &after {
-                Some(after) => self.0.pools.rest.list_with_offset(Some(&prefix), after),
-                None => self.0.pools.rest.list(Some(&prefix)),
-            };
-            let mut found = Vec::new();
-            while found.len() < limit
-                && let Some(object) = within(0, listing.try_next()).await??
-            {
-                let key = Key::parse_stored(object.location.as_ref());
-                found.extend(key.map(|(_, key)| Listed { key, size: object.size }));
-            }
-            self.0.lists.count_requests(found.len() / PAGE);
-            Ok(found)
-        };
-        self.0.lists.retry(attempt).await
     }
 
     /// Deletes objects, in bulk. One that is not there counts as deleted.

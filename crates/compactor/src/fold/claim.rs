@@ -34,7 +34,8 @@ impl Folding {
                     let abandoned = last_claim.as_ref() == Some(&*manifest.value);
                     let is_quiet = asked - since >= patience(&manifest.value);
                     if asked >= not_before && (abandoned || is_quiet) {
-                        let claim = last_claim.insert(self.next_epoch(&manifest.value)).clone();
+                        let claim = self.next_epoch(&manifest.value, since.elapsed());
+                        last_claim = Some(claim.clone());
                         // Only a clear success counts: a rival's claim can be the very same bytes.
                         if let Ok(Some(won)) = self.bucket.swap_manifest(&manifest, claim).await {
                             self.store_manifest_copy(&won.value).await;
@@ -62,10 +63,12 @@ impl Folding {
         }
     }
 
-    fn next_epoch(&self, old: &Manifest) -> Manifest {
+    /// The claim that follows `old`, which has been the manifest for at least `age`.
+    fn next_epoch(&self, old: &Manifest, age: Duration) -> Manifest {
         let (generation, epoch) = (old.generation + 1, old.epoch + 1);
         let (compactor, compactor_understands) = (self.name.clone(), Features::known());
-        Manifest { generation, epoch, compactor, compactor_understands, ..old.clone() }
+        let retention = old.retention.after(age);
+        Manifest { generation, epoch, compactor, compactor_understands, retention, ..old.clone() }
     }
 }
 

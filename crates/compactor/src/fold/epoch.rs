@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
-use tidemark_bucket::format::Manifest;
+use tidemark_bucket::format::{Manifest, Retention};
 use tidemark_bucket::{Error, Result, Task, Versioned};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -156,13 +156,15 @@ impl<'a> Epoch<'a> {
     /// The tree stands still meanwhile. So whatever a swap in flight names is among its holdings,
     /// and safe from the sweeper, however the swap ends.
     async fn publish(&mut self, compactor: &str) -> bool {
-        let new = Manifest {
+        let mut new = Manifest {
             generation: self.published.value.generation + 1,
             compactor: compactor.into(),
             header: self.tree.header().clone(),
             runs: self.tree.runs().to_vec(),
+            retention: Retention::default(),
             ..*self.published.value
         };
+        new.retention = self.sweeper.retention_for(&new);
         let Some(published) = self.swap(new).await else { return false };
         self.process.store_manifest_copy(&published.value).await;
         self.process.board.saw_manifest(&published.value);

@@ -2,10 +2,13 @@
 //!
 //! It belongs to an epoch, and learns only of manifests that were certainly published. It needs
 //! no fencing: what it deletes stays safe to delete if it has been deposed without knowing.
+//! That is no longer true once an operator has put an older copy of the bucket back, so it reads the
+//! manifest before each delete.
 //!
 //! Nearly all garbage is segments, and the manifest's vector says exactly which, so those are
 //! deleted unseen. Everything else is found by listing now and then, which also makes up for any
 //! delete that failed and any object that landed late. So there is no queue to lose in a crash.
+//! A listing is worked off page by page, so the sweeper's memory does not follow the bucket's size.
 //!
 //! - `rules` says what may be deleted, and `history` whether it has been kept for long enough.
 
@@ -16,12 +19,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
-use tidemark_bucket::format::{Manifest, Settings};
-use tidemark_bucket::{Bucket, Folder, Key, Listed, Result, Task};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use tidemark_bucket::format::{Manifest, Retention, Settings};
+use tidemark_bucket::{Bucket, Error, Folder, Key, Listed, Result, Task};
 use tidemark_crdt::{Position, VersionVector};
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use self::history::History;
 use self::rules::{Judge, Verdict};
@@ -31,8 +34,6 @@ use crate::tree::Holdings;
 /// S3's limit on keys in one bulk delete.
 const BATCH: usize = 1000;
 const BATCHES_AT_ONCE: usize = 8;
-/// Bounds the memory for a listing. A longer one is worked off in turns.
-const MOST_LISTED: usize = 1_000_000;
 /// A gatherer lists joins several times a second, so a request this old has had its chance.
 const REQUEST_LIFE: Duration = Duration::from_secs(4);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -57,6 +58,13 @@ impl Sweeper {
             env.spawn_bulk(broom.sweep_superseded(Folder::Snapshots)),
         ];
         Self { history, _tasks: tasks }
+    }
+
+    /// The [`Manifest::retention`] for `next`, which is about to be published.
+    pub fn retention_for(&self, next: &Manifest) -> Retention {
+        let (mut history, now) = (self.history.borrow().clone(), Instant::now());
+        history.record(Arc::new(next.clone()), now);
+        history.retention(now)
     }
 
     /// Must be told of each manifest before the tree changes again.
@@ -86,36 +94,48 @@ impl Broom {
         }
     }
 
-    async fn sweep_logs(mut self) {
-        let (mut swept, mut next_listing) = (self.manifest(), Instant::now());
-        loop {
-            let manifest = self.manifest();
-            let (old, new) = (&swept.header.vector, &manifest.header.vector);
-            let deleted = self.delete(newly_covered(old, new)).await;
+    /// Deletes the segments that each manifest newly covers, and lists the logs for the rest. A
+    /// slow or failing listing does not delay the former.
+    async fn sweep_logs(self) {
+        let (swept, listing_wanted) = (watch::Sender::new(self.manifest()), Notify::new());
+        let covered = self.clone().sweep_covered_segments(&swept, &listing_wanted);
+        futures::join!(covered, self.sweep_listed_segments(&swept, &listing_wanted));
+    }
+
+    async fn sweep_covered_segments(
+        mut self,
+        swept: &watch::Sender<Arc<Manifest>>,
+        listing_wanted: &Notify,
+    ) {
+        while self.history.changed().await.is_ok() {
+            let (before, manifest) = (swept.borrow().clone(), self.manifest());
+            let (old, new) = (&before.header.vector, &manifest.header.vector);
+            let batches = stream::iter(newly_covered(old, new)).chunks(BATCH).map(Ok);
+            let deleted = batches.try_for_each_concurrent(BATCHES_AT_ONCE, |it| self.delete(it));
+            let deleted = deleted.await;
+            swept.send_replace(manifest.clone());
             // Only a listing tells where a retired log's seal lies.
             let mut logs = old.logs.keys().copied().chain(old.next_log..new.next_log);
-            let retired = logs.any(|log| new.is_retired(log));
-            if retired || deleted.is_err() || Instant::now() >= next_listing {
-                let complete = self.sweep_listed_segments(&manifest).await.unwrap_or(false);
-                let Settings { snapshot_every, .. } = manifest.settings;
-                let pause = listing_gap(manifest.settings).max(3 * snapshot_every);
-                next_listing = Instant::now() + if complete { pause } else { RETRY_AFTER };
+            if deleted.is_err() || logs.any(|log| new.is_retired(log)) {
+                listing_wanted.notify_one();
             }
-            swept = manifest;
-            self.next_manifest(next_listing).await;
         }
     }
 
-    /// Says whether that was all. `manifest` is older than the listing, so a slot cannot have
-    /// become its log's true seal between being listed and being judged.
-    async fn sweep_listed_segments(&self, manifest: &Manifest) -> Result<bool> {
-        let listing = self.bucket.list(Folder::Logs, MOST_LISTED).await?;
-        let judge = Judge::new(manifest, BTreeSet::new());
-        let garbage = listing.iter().filter(|&&object| judge.verdict(object) == Verdict::Garbage);
-        let garbage: Vec<_> = garbage.map(|object| object.key).collect();
-        let complete = listing.len() < MOST_LISTED || garbage.is_empty();
-        self.delete(garbage).await?;
-        Ok(complete)
+    async fn sweep_listed_segments(&self, swept: &watch::Sender<Arc<Manifest>>, wanted: &Notify) {
+        loop {
+            // The manifest is older than the listing, so a slot cannot have become its log's true
+            // seal between being listed and being judged.
+            let manifest = swept.borrow().clone();
+            let judge = Judge::new(&manifest, BTreeSet::new());
+            let garbage = |page: Vec<Listed>| {
+                let garbage = page.iter().filter(|&&it| judge.verdict(it) == Verdict::Garbage);
+                garbage.map(|object| object.key).collect()
+            };
+            let complete = self.sweep_folder(Folder::Logs, garbage).await;
+            let pause = listing_gap(manifest.settings).max(3 * manifest.settings.snapshot_every);
+            timeout(if complete { pause } else { RETRY_AFTER }, wanted.notified()).await.ok();
+        }
     }
 
     /// A join whose log was retired before any manifest listed it is never covered, and would be
@@ -123,28 +143,30 @@ impl Broom {
     async fn sweep_requests_and_garbage(mut self, folder: Folder) {
         let mut first_seen = BTreeMap::new();
         loop {
-            let listing = self.bucket.list(folder, MOST_LISTED).await.unwrap_or_default();
-            let (manifest, now) = (self.manifest(), Instant::now());
-            let judge = Judge::new(&manifest, BTreeSet::new());
-            let (mut due, mut waiting) = (Vec::new(), BTreeMap::new());
-            for object in listing {
-                let since = first_seen.get(&object.key).copied().unwrap_or(now);
-                match judge.verdict(object) {
-                    Verdict::Garbage => due.push(object.key),
-                    Verdict::Request if now - since >= REQUEST_LIFE => due.push(object.key),
-                    _ => drop(waiting.insert(object.key, since)),
-                }
-            }
+            let mut waiting = BTreeMap::new();
+            let due = |page: Vec<Listed>| {
+                let (manifest, now) = (self.manifest(), Instant::now());
+                let judge = Judge::new(&manifest, BTreeSet::new());
+                let is_due = |object: &Listed| match judge.verdict(*object) {
+                    Verdict::Request => {
+                        let since = first_seen.get(&object.key).copied().unwrap_or(now);
+                        let is_old = now - since >= REQUEST_LIFE;
+                        waiting.extend((!is_old).then_some((object.key, since)));
+                        is_old
+                    }
+                    verdict => verdict == Verdict::Garbage,
+                };
+                page.into_iter().filter(is_due).map(|object| object.key).collect()
+            };
+            self.sweep_folder(folder, due).await;
             first_seen = waiting;
-            self.delete(due).await.ok();
-            self.next_manifest(now + 3 * manifest.settings.snapshot_every).await;
+            self.next_manifest(Instant::now() + 3 * self.manifest().settings.snapshot_every).await;
         }
     }
 
     async fn sweep_superseded(self, folder: Folder) {
         loop {
-            let listing = self.bucket.list(folder, MOST_LISTED).await.unwrap_or_default();
-            self.delete(self.kept_long_enough(listing)).await.ok();
+            self.sweep_folder(folder, |page| self.kept_long_enough(page)).await;
             sleep(listing_gap(self.manifest().settings)).await;
         }
     }
@@ -158,16 +180,59 @@ impl Broom {
         superseded.map(|object| object.key).filter(|&key| history.has_kept(key, now)).collect()
     }
 
-    async fn delete(&self, keys: impl IntoIterator<Item = Key>) -> Result<()> {
-        let batches = stream::iter(keys).chunks(BATCH).map(Ok);
-        let delete = |batch: Vec<Key>| async move {
-            self.bucket.delete(&batch).await.map(|()| self.board.count_swept(&batch))
-        };
-        batches.try_for_each_concurrent(BATCHES_AT_ONCE, delete).await.inspect_err(|error| {
-            metrics::counter!("tidemark_sweep_failures_total").increment(1);
-            tracing::warn!(%error, "could not sweep; the next listing will find what is left");
+    /// Deletes what `choose` picks from each page of `folder`. Says whether every delete succeeded.
+    async fn sweep_folder(
+        &self,
+        folder: Folder,
+        choose: impl FnMut(Vec<Listed>) -> Vec<Key>,
+    ) -> bool {
+        let deletes = self.pages(folder).map(choose).map(|keys| self.delete(keys));
+        let results = deletes.buffer_unordered(BATCHES_AT_ONCE);
+        results.fold(true, |all, result| std::future::ready(all && result.is_ok())).await
+    }
+
+    /// Every page of `folder`. A page that fails is reported, and asked for again until it comes.
+    fn pages(&self, folder: Folder) -> impl Stream<Item = Vec<Listed>> + use<> {
+        stream::unfold(self.bucket.listing(folder), move |mut listing| async move {
+            loop {
+                match listing.next_page().await {
+                    Ok(page) => return Some((page?, listing)),
+                    Err(error) => report_failure("list", &error),
+                }
+                sleep(RETRY_AFTER).await;
+            }
         })
     }
+
+    async fn delete(&self, keys: Vec<Key>) -> Result<()> {
+        if keys.is_empty() {
+            return Ok(());
+        }
+        self.check_manifest().await.inspect_err(|error| report_failure("manifest", error))?;
+        self.bucket.delete(&keys).await.inspect_err(|error| report_failure("delete", error))?;
+        self.board.count_swept(&keys);
+        Ok(())
+    }
+
+    /// Returns `Ok` once the bucket's manifest is known to be this epoch's own.
+    ///
+    /// The read fails if the bucket was rolled back or replaced. But an older copy of the bucket may
+    /// since have gone past this epoch's last manifest, on the same tides and with other files. So a
+    /// later generation counts only if this epoch then turns out to have published it. If it has
+    /// not, the epoch is over and this task is stopped.
+    async fn check_manifest(&self) -> Result<()> {
+        let found = self.bucket.manifest().await?.value.generation;
+        let mut history = self.history.clone();
+        if history.wait_for(|history| history.manifest.generation >= found).await.is_err() {
+            std::future::pending().await
+        }
+        Ok(())
+    }
+}
+
+fn report_failure(request: &'static str, error: &Error) {
+    metrics::counter!("tidemark_sweep_failures_total").increment(1);
+    tracing::warn!(request, %error, "a request of the sweeper failed; the sweep is repeated later");
 }
 
 /// Objects outstay `keep` by at most this.

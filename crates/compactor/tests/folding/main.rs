@@ -8,4 +8,5 @@ mod process;
 mod rig;
 mod scribe;
 mod stall;
+mod sweeping;
 mod tree;

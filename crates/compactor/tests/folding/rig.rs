@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
@@ -13,7 +14,7 @@ use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{
     CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
-    PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
@@ -79,6 +80,26 @@ impl Rig {
         (Bucket::new(Arc::new(link), self.bucket.env().clone()), faults)
     }
 
+    /// Every object, as an operator would copy them.
+    pub async fn copy_out(&self) -> BTreeMap<Path, Bytes> {
+        let mut objects = BTreeMap::new();
+        for object in self.store.list(None).map(Result::unwrap).collect::<Vec<_>>().await {
+            let bytes = self.store.get(&object.location).await.unwrap().bytes().await;
+            objects.insert(object.location, bytes.unwrap());
+        }
+        objects
+    }
+
+    /// Makes the store hold exactly `objects`.
+    pub async fn put_back(&self, objects: &BTreeMap<Path, Bytes>) {
+        for path in self.copy_out().await.keys() {
+            self.store.delete(path).await.unwrap();
+        }
+        for (path, bytes) in objects {
+            self.store.put(path, bytes.clone().into()).await.unwrap();
+        }
+    }
+
     pub async fn list(&self, folder: Folder) -> Vec<Listed> {
         self.bucket.list(folder, usize::MAX).await.unwrap()
     }
@@ -120,6 +141,10 @@ pub struct Faults {
     pub lose_answers: Option<&'static str>,
     /// PUTs of keys that start with this fail, and store nothing.
     pub reject_puts: Option<&'static str>,
+    /// Each request for a listing fails after it has given this many objects.
+    pub break_listings_after: Option<usize>,
+    /// Listings wait on their way to the store until then, while other requests pass.
+    pub listings_held_until: Option<Instant>,
     /// How many times each folder was listed.
     pub listings: BTreeMap<String, usize>,
 }
@@ -178,10 +203,27 @@ impl ObjectStore for Link {
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        let prefix = prefix.cloned().unwrap_or_default();
+        self.list_with_offset(prefix, &Path::default())
+    }
+
+    fn list_with_offset(
+        &self,
+        prefix: Option<&Path>,
+        after: &Path,
+    ) -> BoxStream<'static, Result<ObjectMeta>> {
+        let (prefix, after) = (prefix.cloned().unwrap_or_default(), after.clone());
         let folder = prefix.parts().next().map(|top| top.as_ref().to_string()).unwrap_or_default();
         *self.faults.lock().listings.entry(folder).or_default() += 1;
-        self.clone().travel().map(move |store| store.list(Some(&prefix))).flatten_stream().boxed()
+        let limit = self.faults.lock().break_listings_after;
+        let list = move |store: Arc<InMemory>| store.list_with_offset(Some(&prefix), &after);
+        let held = sleep_until(self.faults.lock().listings_held_until.unwrap_or(Instant::now()));
+        let link = self.clone();
+        let objects = held.then(|()| link.travel()).map(list).flatten_stream().enumerate();
+        let or_break = move |(given, object)| match limit {
+            Some(limit) if given >= limit => Err(failure("the listing broke off")),
+            _ => object,
+        };
+        objects.map(or_break).boxed()
     }
 
     async fn put_multipart_opts(

@@ -58,7 +58,10 @@ const RARE_COUNTERS: &[(&str, &str)] = &[
     ("epochs_claimed_total", "Times this process took over compacting."),
     ("epochs_yielded_total", "Times this process gave up compacting, because no fold succeeded."),
     ("compaction_failures_total", "Folds and merges that failed."),
-    ("sweep_failures_total", "Sweeps that failed."),
+    (
+        "sweep_failures_total",
+        "Listings, deletes and reads of the manifest that failed the sweeper.",
+    ),
 ];
 
 /// Tells the recorder all of the above.
