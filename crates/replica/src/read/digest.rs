@@ -31,8 +31,13 @@ impl Replica {
         let _turn = timeout_at(deadline, self.shared.digests.acquire())
             .await
             .map_err(|_| Error::Timeout)?;
-        let _memory =
-            self.shared.answers.reserve(DIGEST_MEMORY, Priority::Request, deadline).await?;
+        // A small budget has room for only one digest, so this is a part of waiting for a turn.
+        let _memory = loop {
+            match self.shared.answers.reserve(DIGEST_MEMORY, Priority::Request, deadline).await {
+                Err(Error::Overloaded) if Instant::now() < deadline => {}
+                reserved => break reserved?,
+            }
+        };
         let call = &Call { timeout: deadline - Instant::now(), ..*call };
         let answer =
             self.shared.walk(&KeyRange::ALL, FAR_AHEAD, None, call, Hasher::default).await?;
