@@ -183,8 +183,9 @@ impl Lane {
     }
 
     fn answered(&self, sent: Instant) {
-        let now = Instant::now();
+        // The clock is read under the lock, so that `last_answer` never goes back.
         let mut state = self.state.lock();
+        let now = Instant::now();
         // Small steps toward each sample settle on the median, and outliers cannot drag them.
         let took = now - sent;
         let step = |median: Duration| took.clamp(median * 15 / 16, median * 33 / 32 + took / 64);

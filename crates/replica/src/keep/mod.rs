@@ -186,7 +186,11 @@ impl Keeper {
 impl Shared {
     pub(crate) async fn refresh_manifest(&self) -> Result<Arc<Manifest>> {
         let manifest = self.bucket.manifest().await?.value;
-        self.lock().manifest = (manifest.clone(), Instant::now());
+        // Upkeep and a status can both be reading it, and the older answer may come last.
+        let known = &mut self.lock().manifest;
+        if known.0.generation <= manifest.generation {
+            *known = (manifest.clone(), Instant::now());
+        }
         Ok(manifest)
     }
 
