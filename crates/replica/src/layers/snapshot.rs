@@ -11,6 +11,7 @@ use tidemark_bucket::table::{Joined, KeyHash, Layer, Source};
 use tidemark_crdt::{Row, RowKey, TideNo};
 
 use super::{Caches, Handle};
+use crate::memory::cooperate;
 
 /// The runs of a snapshot, either in the bucket or on this replica's disk.
 pub(crate) struct Snapshot {
@@ -112,6 +113,7 @@ impl View {
             });
             for (at, delta) in deltas {
                 if let Some(row) = &mut rows[at] {
+                    cooperate(delta.memory()).await;
                     row.push(delta);
                 }
             }

@@ -16,6 +16,9 @@ use tokio::time::Instant;
 use super::{AnswerBudget, Priority, Reservation};
 use crate::Error;
 
+/// Tokio gives a task 128 units for each turn, so a turn handles about 8 MiB of rows.
+const BYTES_PER_COOP_UNIT: usize = 64 << 10;
+
 /// The memory that a read expects to need, in bytes.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Demand {
@@ -52,6 +55,15 @@ pub(crate) fn charge(bytes: usize) -> bool {
 pub(crate) async fn charge_or_stop(bytes: usize) {
     if !charge(bytes) {
         pending().await
+    }
+    cooperate(bytes).await;
+}
+
+/// Counts the work on `bytes` of rows against this task's turn, and lets other tasks run once the
+/// turn is used up. The task's other futures then stop too, at their next request.
+pub(crate) async fn cooperate(bytes: usize) {
+    for _ in 0..bytes / BYTES_PER_COOP_UNIT {
+        tokio::task::consume_budget().await;
     }
 }
 
@@ -148,6 +160,22 @@ mod tests {
         let results = join_all((0..20).map(|_| read(&budget, 30, &held))).await;
         assert_eq!(results, vec![Ok(()); 20]);
         assert_eq!(budget.used(), 0);
+    }
+
+    #[tokio::test]
+    async fn a_read_that_never_waits_still_lets_other_tasks_run() {
+        let mut read = pin!(async {
+            for _ in 0..100 {
+                charge_or_stop(MIB).await;
+            }
+        });
+        let mut turns = 0;
+        poll_fn(|context| {
+            turns += 1;
+            read.as_mut().poll(context)
+        })
+        .await;
+        assert!(turns >= 10, "it took {turns} turns");
     }
 
     #[tokio::test(start_paused = true)]

@@ -33,7 +33,7 @@ pub use self::scan::{Page, Scan};
 pub(crate) use self::walk::wade_for_ever;
 use crate::health::RECENT;
 use crate::layers::{View, noting_fetches};
-use crate::memory::{Demand, Priority, charge};
+use crate::memory::{Demand, Priority, charge, cooperate};
 use crate::state::{Shared, State};
 use crate::{Answer, Call, Error, Replica};
 
@@ -97,7 +97,7 @@ fn sorted_once_each(keys: &[RowKey]) -> Cow<'_, [RowKey]> {
 
 /// Arranges what was `found` for the sorted `keys` as the rows were `asked` for, unless that is too
 /// much. A request of a few kilobytes could otherwise ask for more memory than there is.
-fn one_answer(
+async fn one_answer(
     asked: &[RowKey],
     keys: &[RowKey],
     mut found: impl FnMut(usize) -> Result<Found, Error>,
@@ -106,7 +106,9 @@ fn one_answer(
     let mut first_places = vec![None; keys.len()];
     for key in asked {
         // The row before, so that a read of one row is neither weighed nor turned down.
-        size += answer.last().and_then(Found::row).map_or(0, RowValue::size);
+        let previous = answer.last().and_then(Found::row).map_or(0, RowValue::size);
+        cooperate(previous).await;
+        size += previous;
         if size > limits::ANSWER {
             return Err(Error::TooLarge);
         }
@@ -152,7 +154,8 @@ impl Shared {
             let values = one_answer(asked, keys, |at| match &whole[at] {
                 Some(row) => charged(Found::of(&keys[at], row, max_size)),
                 None => Ok(streamed.remove(&keys[at]).expect("each large row was read")),
-            })?;
+            })
+            .await?;
             Ok(Some(answer.map(|_| values)))
         };
         self.read_when_fresh(call, deadline, Some(demand), attempt).await
