@@ -24,6 +24,7 @@
 mod effort;
 mod holdings;
 mod job;
+mod large_rows;
 mod output;
 mod plan;
 mod slice;
@@ -43,6 +44,7 @@ use tokio::time::{Instant, sleep_until};
 pub use self::effort::Effort;
 pub use self::holdings::Holdings;
 use self::job::Job;
+use self::large_rows::LargeRows;
 use self::output::{Output, Piece, Workshop};
 pub use self::plan::{Ages, Policy};
 use self::slice::Slice;
@@ -102,7 +104,13 @@ impl Tree {
         let holdings = Holdings::default();
         holdings.set_runs(&runs);
         Self {
-            shop: Workshop { bucket, epoch, effort, holdings },
+            shop: Workshop {
+                bucket,
+                epoch,
+                effort,
+                holdings,
+                large_rows: Arc::new(LargeRows::of(&runs)),
+            },
             header,
             tiers: Tier::group(runs.clone()),
             runs,
@@ -267,6 +275,7 @@ impl Tree {
         }
         self.runs = self.tiers.iter().flat_map(Tier::runs).cloned().collect();
         self.shop.holdings.set_runs(&self.runs);
+        self.shop.large_rows = Arc::new(LargeRows::of(&self.runs));
         drop(drafts);
         // Before the caller can start another fold, and so keep the top run busy for ever.
         self.plan();

@@ -1,5 +1,7 @@
 //! Writing the files of a run.
 
+use std::sync::Arc;
+
 use tidemark_bucket::format::{File, Run};
 use tidemark_bucket::table::{
     Joined, KeyRange, Layer, Merge, Readahead, Splitter, TableOptions, TableWriter,
@@ -8,6 +10,7 @@ use tidemark_bucket::{Bucket, FileName, Key, Nonce, Result};
 use tidemark_crdt::{ElementKey, Row, Span, TideNo};
 
 use super::holdings::Drafts;
+use super::large_rows::LargeRows;
 use super::{Effort, Holdings};
 
 /// What every job of a tree works with.
@@ -17,6 +20,8 @@ pub(super) struct Workshop {
     pub epoch: u64,
     pub effort: Effort,
     pub holdings: Holdings,
+    /// Those of the tree when the job began.
+    pub large_rows: Arc<LargeRows>,
 }
 
 /// What a job has made: the next files of a run.
@@ -67,23 +72,30 @@ impl Output {
             if let Some(bare) = versions.only_bare() {
                 self.writer().push_bare(versions.key(), bare);
             } else {
-                let mut joined = versions.join(self.span.after)?;
-                let size = versions.size() as u64 + joined.parts_size();
-                let fills_a_file = size >= self.shop.effort.file_size as u64;
-                if fills_a_file {
-                    // In files of its own, it is carried over when only its neighbours change.
+                let (key, mut joined) = (versions.key(), versions.join(self.span.after)?);
+                if self.needs_own_files(key, versions.size(), &joined) {
                     self.store().await?;
-                }
-                if !fills_a_file && let Some(mut row) = joined.take_whole() {
+                    Box::pin(self.rewrite_in_parts(key, joined)).await?;
+                    self.store().await?;
+                } else if let Some(mut row) = joined.take_whole() {
                     row.trim(self.tidemark, self.span.is_bottom());
-                    self.writer().push(versions.key(), &row);
+                    self.writer().push(key, &row);
                 } else {
-                    Box::pin(self.rewrite_in_parts(versions.key(), joined)).await?;
+                    Box::pin(self.rewrite_in_parts(key, joined)).await?;
                 }
             }
             self.store_if_full().await?;
         }
         Ok(())
+    }
+
+    /// Whether the row `key` fills a file, or deletes a row that does. In files of its own, the first
+    /// is carried over when only its neighbours change, and the second is seen by the policy.
+    fn needs_own_files(&self, key: &[u8], entries_size: usize, joined: &Joined) -> bool {
+        entries_size as u64 + joined.parts_size() >= self.shop.effort.file_size as u64
+            || !self.span.is_bottom()
+                && self.shop.large_rows.contains(key)
+                && joined.tombstone().is_some()
     }
 
     /// Adds a large row one part at a time, in as many files as it needs.

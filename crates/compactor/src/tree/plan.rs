@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use tidemark_bucket::format::{File, Run};
 
+use super::large_rows::LargeRows;
+
 /// Each input of a merge has its own read-ahead, so this bounds a merge's memory.
 const MOST_INPUTS: usize = 16;
 /// While writes keep coming, tidying gets only this fraction of its rate.
@@ -44,11 +46,12 @@ impl Policy {
             let least = file_size as f64 / f64::from(self.least_share);
             let with_rows = newer.iter().filter(|run| !run.files.is_empty());
             let weight: f64 = with_rows.map(|run| size(run).max(least)).sum();
+            let deleted = LargeRows::of([run]).size_deleted_by(newer) as f64;
             if run.span.is_bottom() {
-                weight + dead_weight(run, newer) >= self.bottom_ratio * size(run)
+                weight + deleted + dead_weight(run, newer) >= self.bottom_ratio * size(run)
                     || self.should_tidy(run, newer, file_size, ages)
             } else {
-                weight >= self.upper_ratio * size(run)
+                weight >= self.upper_ratio * size(run) || deleted > self.bottom_ratio * size(run)
             }
         };
         let oldest = (0..runs.len().saturating_sub(1)).find(is_due)?;
@@ -66,7 +69,9 @@ impl Policy {
         if to_trim == 0 && new_rows == 0.0 {
             return false;
         }
-        let rewritten = size(bottom).min(to_trim as f64 + new_rows * file_size as f64);
+        // Any new row may be a change to a large row, which is then rewritten whole.
+        let large = if new_rows > 0.0 { LargeRows::of([bottom]).size() } else { 0 };
+        let rewritten = size(bottom).min((to_trim + large) as f64 + new_rows * file_size as f64);
         let cost = rewritten + newer.iter().map(|run| size(run)).sum::<f64>();
 
         // Merging before the tidemark has passed the last write would mean merging twice.

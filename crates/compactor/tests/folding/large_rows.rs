@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 
 use tidemark_bucket::FileName;
 use tidemark_bucket::format::File;
+use tidemark_compactor::Effort;
+use tidemark_compactor::tree::Policy;
 use tidemark_crdt::Change;
 
 use crate::history::{History, key, set};
@@ -52,8 +54,10 @@ async fn once_it_is_deleted_nobody_reads_its_parts_and_its_space_is_freed() {
     for file in history.files().filter(|file| file.meta.continuation.is_some()) {
         history.rig.bucket.put(file.key(), "unreadable".into()).await.unwrap();
     }
-    history.change([LARGE].into_iter(), |_| Change::Delete).await;
+    // Only the size of what is deleted calls for a merge, not the time that has passed.
+    history.restart_with(Effort { policy: Policy { tidy_rate: 0, ..TINY.policy }, ..TINY });
+    let with_neighbours = |row| if row == LARGE { Change::Delete } else { set(0) };
+    history.change(LARGE - 1..=LARGE + 1, with_neighbours).await;
     history.check().await;
-    history.settle().await;
     assert!(history.files().all(|file| file.meta.parts_size == 0));
 }
