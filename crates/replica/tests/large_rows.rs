@@ -292,3 +292,14 @@ async fn many_split_rows_are_not_fetched_one_after_another() {
     let scan = Scan { prefix: RowKey::prefix("t", "").unwrap(), after: None, limit: 100 };
     assert_eq!(reader.scan(&scan, &call).await.unwrap().value.rows.len(), 40);
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_files_of_one_row_are_not_fetched_one_after_another() {
+    let database = Database::with_files_of(64 << 10).await;
+    save(&database.replica(Hold::Hot).await, "m", 0..MAX_MEMBERS, add).await;
+    compaction().await;
+    let reader = database.replica(Hold::Hot).await;
+    let call = Call { timeout: 8 * ROUND_TRIP, ..Call::default() };
+    let answer = reader.read(&[key("m")], &call).await.unwrap();
+    assert!(answer.cold && answer.value == [row_of("m", 0..MAX_MEMBERS)]);
+}

@@ -20,8 +20,8 @@ pub(super) struct Elements {
 
 /// The parts of a split row that have yet to be decoded.
 struct Parts {
-    /// The current table, and those after it.
-    tables: VecDeque<Arc<dyn Source>>,
+    /// The current table and those after it, each with its directory if that is known.
+    tables: VecDeque<(Arc<dyn Source>, Option<Directory>)>,
     /// That of the current table and the number of its next part, once the table is open.
     open: Option<(Directory, usize)>,
     buffer: PartBuffer,
@@ -73,30 +73,29 @@ impl Elements {
 }
 
 impl Parts {
-    fn new(SplitRow { directory, tables, buffer }: SplitRow, from: &ElementKey) -> Self {
+    fn new(split: SplitRow, from: &ElementKey) -> Self {
+        let SplitRow { directory, later_directories, tables, buffer } = split;
         let first = tables.partition_point(|it| start_of(&**it).is_none_or(|start| start <= from));
-        let skipped = first.saturating_sub(1);
-        Self {
-            tables: tables.into_iter().skip(skipped).collect(),
-            open: (skipped == 0).then(|| seek(directory, from)),
-            buffer,
-        }
+        let mut directories = [directory].into_iter().chain(later_directories);
+        let tables = tables.into_iter().map(|table| (table, directories.next()));
+        Self { tables: tables.skip(first.saturating_sub(1)).collect(), open: None, buffer }
     }
 
     /// The lowest key that the next part may hold, if there is one.
     fn next_key(&self) -> Option<&ElementKey> {
         match &self.open {
             Some((directory, part)) => directory.lowest_key(*part),
-            None => start_of(&**self.tables.front()?),
+            None => start_of(&*self.tables.front()?.0),
         }
     }
 
     /// Decodes the next part. A table that is not open yet is entered at `key`.
     async fn next(&mut self, key: &ElementKey) -> Result<Row> {
-        let source = self.tables[0].clone();
-        let (directory, part) = match self.open.take() {
-            Some(open) => open,
-            None => seek(directory_of(&*source).await?, key),
+        let (source, known) = (self.tables[0].0.clone(), self.tables[0].1.take());
+        let (directory, part) = match (self.open.take(), known) {
+            (Some(open), _) => open,
+            (None, Some(directory)) => seek(directory, key),
+            (None, None) => seek(directory_of(&*source).await?, key),
         };
         let row =
             source.table().decode_part(&self.buffer.get(&*source, &directory, part).await?)?;
@@ -120,7 +119,7 @@ fn seek(directory: Directory, key: &ElementKey) -> (Directory, usize) {
 }
 
 /// Fetches the only entry of a continuation.
-async fn directory_of(source: &dyn Source) -> Result<Directory> {
+pub(super) async fn directory_of(source: &dyn Source) -> Result<Directory> {
     let blocks = source.blocks(&*source.index().await?, 0..1).await?;
     match Value::decode(blocks[0].value(0)) {
         Ok(Value::Split(directory)) => Ok(directory),

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use tidemark_crdt::{Element, ElementKey, ElementRange, Row, TideNo, Tombstone};
 
-use super::elements::Elements;
+use super::elements::{Elements, directory_of};
 use super::prefetch::PartBuffer;
 use super::{Directory, RowSize, Source, Value};
 use crate::{Error, Result};
@@ -24,6 +24,8 @@ pub enum Delta {
 pub struct SplitRow {
     /// That of the first table.
     pub(super) directory: Directory,
+    /// Those of the continuations, if they have been fetched.
+    pub(super) later_directories: Vec<Directory>,
     /// The first table, and then its continuations.
     pub(super) tables: Vec<Arc<dyn Source>>,
     pub(super) buffer: PartBuffer,
@@ -47,7 +49,12 @@ impl Delta {
             Value::Split(directory) => {
                 let more = tables[1..].iter().take_while(|next| next.table().meta.continues(key));
                 let tables = tables[..=more.count()].to_vec();
-                Ok(Self::Split(Box::new(SplitRow { directory, tables, buffer: buffer() })))
+                Ok(Self::Split(Box::new(SplitRow {
+                    directory,
+                    later_directories: Vec::new(),
+                    tables,
+                    buffer: buffer(),
+                })))
             }
         }
     }
@@ -145,6 +152,17 @@ impl Joined {
         sizes[..reliable].iter().map(left).max().unwrap_or(0)
     }
 
+    /// Fetches every part now and concurrently, for a reader that wants the whole row soon. That
+    /// takes at most [`Self::parts_size`] bytes of memory.
+    pub async fn prefetch(&mut self) -> Result<()> {
+        let split = self.upper.iter_mut().filter_map(|delta| match delta {
+            Delta::Whole(_) => None,
+            Delta::Split(split) => Some(split),
+        });
+        let fetches: Vec<_> = split.map(|split| split.prefetch()).collect();
+        try_join_all(fetches).await.map(drop)
+    }
+
     /// Reads the joined row from the element `from` on.
     pub fn read_from(self, from: ElementKey) -> RowReader {
         let deltas = [Delta::Whole(self.base)].into_iter().chain(self.upper);
@@ -168,6 +186,7 @@ impl Joined {
         if let Some(row) = self.take_whole() {
             return Ok(row);
         }
+        self.prefetch().await?;
         let mut row = Row::of_tombstone(self.tombstone());
         let mut reader = self.read_from(ElementKey::MIN);
         while let Some(chunk) = reader.next().await? {
@@ -178,6 +197,21 @@ impl Joined {
 }
 
 impl SplitRow {
+    async fn prefetch(&mut self) -> Result<()> {
+        let Self { directory, tables, buffer, .. } = &*self;
+        buffer.drop_before(&*tables[0], directory, 0);
+        let mut continuations = Vec::new();
+        for table in &tables[1..] {
+            continuations.push(async move {
+                let directory = directory_of(&**table).await?;
+                buffer.fetch_all(&**table, &directory).await.map(|()| directory)
+            });
+        }
+        let first = buffer.fetch_all(&*tables[0], directory);
+        ((), self.later_directories) = try_join(first, try_join_all(continuations)).await?;
+        Ok(())
+    }
+
     fn size(&self) -> RowSize {
         let continuations = self.tables.iter().flat_map(|it| &it.table().meta.continuation);
         continuations.fold(self.directory.size, |sum, continuation| sum + continuation.size)

@@ -1,8 +1,10 @@
 //! Reading ahead in the parts of large rows.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 
 use super::{Directory, Source, StoredPart};
@@ -22,9 +24,8 @@ pub(super) struct PartBuffer {
 
 #[derive(Default)]
 struct State {
-    /// The object that `parts` are from.
-    object: Option<Key>,
-    parts: VecDeque<StoredPart>,
+    /// By object and offset.
+    parts: BTreeMap<(Key, u64), StoredPart>,
     readahead: u64,
 }
 
@@ -41,31 +42,59 @@ impl PartBuffer {
         part: usize,
     ) -> Result<StoredPart> {
         let table = source.table();
-        let range = table.parts_range(directory, part..part + 1);
-        let readahead = {
-            let mut state = self.state.lock();
-            if let Some(part) = state.take(table.key, range.start) {
-                return Ok(part);
-            }
-            state.readahead = (state.readahead * 4).clamp(MIN_READAHEAD, MAX_READAHEAD);
-            state.readahead
-        };
-        let row = table.parts_range(directory, 0..directory.count());
-        let end = if self.across_rows { table.all_parts_range().end } else { row.end };
-        let start = range.start;
-        let parts =
-            source.parts(range.clone(), readahead.min(end.saturating_sub(range.end))).await?;
-        let mut state = self.state.lock();
-        (state.object, state.parts) = (Some(table.key), parts.into());
-        let missing = || Error::corrupt(table.key, "it lacks a part that it lists");
-        state.take(table.key, start).ok_or_else(missing)
+        let id = (table.key, table.parts_range(directory, part..part + 1).start);
+        let take = || self.state.lock().parts.remove(&id);
+        if let Some(part) = take() {
+            return Ok(part);
+        }
+        self.drop_before(source, directory, part);
+        self.fetch(source, directory, part..part + 1, true).await?;
+        take().ok_or_else(|| Error::corrupt(table.key, "it lacks a part that it lists"))
     }
-}
 
-impl State {
-    /// The part at `start` of `object`, if it is here. Those before it are dropped.
-    fn take(&mut self, object: Key, start: u64) -> Option<StoredPart> {
-        while self.parts.pop_front_if(|part| part.start < start).is_some() {}
-        self.parts.pop_front_if(|part| self.object == Some(object) && part.start == start)
+    /// Keeps only the parts of `source` from number `part` of `directory` on.
+    pub fn drop_before(&self, source: &dyn Source, directory: &Directory, part: usize) {
+        let table = source.table();
+        let first = table.parts_range(directory, part..part + 1).start;
+        self.state.lock().parts.retain(|&(key, start), _| key == table.key && start >= first);
+    }
+
+    /// Fetches all the parts of `directory` that are not here, in concurrent requests.
+    pub async fn fetch_all(&self, source: &dyn Source, directory: &Directory) -> Result<()> {
+        let (table, count) = (source.table(), directory.count());
+        let range = |parts| table.parts_range(directory, parts);
+        let is_here = |&part: &usize| {
+            self.state.lock().parts.contains_key(&(table.key, range(part..part + 1).start))
+        };
+        let (mut first, mut requests) = ((0..count).take_while(is_here).count(), Vec::new());
+        for end in first + 1..=count {
+            let bytes = range(first..end);
+            if end == count || bytes.end - bytes.start >= MAX_READAHEAD {
+                requests.push(self.fetch(source, directory, first..end, end == count));
+                first = end;
+            }
+        }
+        try_join_all(requests).await.map(drop)
+    }
+
+    async fn fetch(
+        &self,
+        source: &dyn Source,
+        directory: &Directory,
+        parts: Range<usize>,
+        read_ahead: bool,
+    ) -> Result<()> {
+        let table = source.table();
+        let (range, mut readahead) = (table.parts_range(directory, parts), 0);
+        if read_ahead {
+            let row = table.parts_range(directory, 0..directory.count());
+            let end = if self.across_rows { table.all_parts_range().end } else { row.end };
+            let mut state = self.state.lock();
+            state.readahead = (state.readahead * 4).clamp(MIN_READAHEAD, MAX_READAHEAD);
+            readahead = state.readahead.min(end.saturating_sub(range.end));
+        }
+        let fetched = source.parts(range, readahead).await?;
+        self.state.lock().parts.extend(fetched.into_iter().map(|it| ((table.key, it.start), it)));
+        Ok(())
     }
 }

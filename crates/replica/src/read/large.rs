@@ -45,11 +45,16 @@ impl Found {
     /// be too large, which is often before any part is fetched.
     pub async fn read(
         key: &RowKey,
-        joined: Joined,
+        mut joined: Joined,
         max_size: usize,
     ) -> tidemark_bucket::Result<Self> {
         if joined.min_visible_size() > max_size as u64 {
             return Ok(Self::TooLarge);
+        }
+        // Beyond this, the row is probably too large, and most of its parts will not be needed.
+        if joined.parts_size() <= 2 * max_size as u64 {
+            charge_or_stop(joined.parts_size() as usize).await;
+            joined.prefetch().await?;
         }
         let (mut row, mut size) = (None, 0);
         let mut reader = joined.read_from(ElementKey::MIN);
