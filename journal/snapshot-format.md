@@ -13,14 +13,14 @@ Tides and snapshot files hold the same kind of table (`crates/bucket/src/table`)
 both, and a replica never applies a tide row by row.
 
 ```text
-block  block  block  …  index  filter
+block  block  block  …  index  filter  part  part  …
 ```
 
-- **No footer.** A table's description (first and last key, counts, the sizes of its parts) lies in
+- **No footer.** A table's description (first and last key, counts, the sizes of its sections) lies in
   the manifest, or at the front of the tide. A footer would cost a round trip for each file before
   the index could be asked for. It also lets merges be planned from the manifest alone.
-- **Each part has its own checksum**, so that any can be fetched alone. The checksum is salted with
-  the object's key and the part's offset: good bytes in the wrong place fail too, whether a store or
+- **Each section has its own checksum**, so that any can be fetched alone. The checksum is salted with
+  the object's key and the section's offset: good bytes in the wrong place fail too, whether a store or
   a cache put them there.
 - **A block is three columns** before compression: lengths, the keys less their shared prefixes, and
   the rows. There are no restart points, since a block is always decompressed whole.
@@ -28,6 +28,7 @@ block  block  block  …  index  filter
   about 12 bytes a block in memory.
 - **Filters** are binary fuse filters, about 9 bits a key and wrong once in 256. The bottom run has
   none: it holds nearly every key, and its filter would take 450 MB to say "probably".
+- **Parts** hold the rows of more than 128 KiB. See [large-rows.md](large-rows.md).
 - **Rows carry their field names.** There is no schema or dictionary to keep in step across files,
   and compression takes the repetition out.
 - **A table counts its rows that still hold metadata.** Where that is 0, a merge copies rows without
