@@ -54,6 +54,15 @@ first waits for the owner, and then uses create-if-absent, so it never replaces 
 From 1,000 missing segments on, the log is retired after all. A bucket that is put back by a day lacks
 some 800,000 in each busy log, and whoever did that wanted those writes undone.
 
+**The manifest** comes back from its newest copy, which can be a generation behind. The first attempt
+gave it the next generation, and the simulator showed that number being used twice. The generation and
+the epoch now both jump by 1,000. It also lost a manifest before any process had stored a copy, so
+`init` now stores one.
+
+**What cannot be named.** The newest tide, when only its copy is left, looks the same as a gatherer that
+died between its two PUTs. `verify` says nothing, since that state follows ordinary crashes, and the
+next gatherer fills the slot from the copy.
+
 ## Tides that cannot be had again
 
 Refusing, as before, left only `export --skip-corrupt`, which loses every write from that tide on

@@ -42,12 +42,13 @@ pub async fn init(bucket: &Bucket, settings: Settings) -> Result<(), InitError> 
     tidied?;
 
     let nonce = || Nonce(bucket.env().random());
-    let manifest = Manifest::new(nonce(), nonce(), settings).encode();
+    let manifest = Manifest::new(nonce(), nonce(), settings);
+    let bytes = manifest.encode();
     // "Already exists" may be an earlier attempt of our own.
-    if bucket.create(Key::Manifest, manifest.clone()).await?
-        || bucket.get(Key::Manifest).await? == Some(manifest)
+    if bucket.create(Key::Manifest, bytes.clone()).await?
+        || bucket.get(Key::Manifest).await? == Some(bytes)
     {
-        return Ok(());
+        return Ok(bucket.store_manifest_copy(&manifest).await?);
     }
     Err(InitError::Exists)
 }

@@ -2,17 +2,19 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use tidemark_bucket::format::Manifest;
-use tidemark_bucket::{Bucket, Error as BucketError, Folder, Key};
+use tidemark_bucket::{Bucket, Error as BucketError, Folder, Key, Versioned};
 
 use super::{Outcome, Remedy, Round, replace};
 use crate::Result;
 use crate::verify::Content;
 
-/// Added to the epoch of the copy. Later epochs may have been claimed and never copied. If one
-/// were claimed again, its first compactor could wake and sweep the files of the second.
-const EPOCH_MARGIN: u64 = 1000;
+/// Added to the generation and the epoch of the copy, because later ones may have been published
+/// and never copied. If an epoch were claimed twice, its first compactor could wake and sweep the
+/// files of the second. If a generation were used twice, a delayed copy could pass for the newest.
+const MARGIN: u64 = 1000;
 const MAX_CONCURRENT_READS: usize = 64;
 
 /// Replaces a manifest that is missing or corrupt.
@@ -37,7 +39,7 @@ pub(super) async fn restore_lost(bucket: &Bucket, act: bool) -> Result<Outcome> 
     }
     let opened = copy.opened || !bucket.list(Folder::Tides, 1).await?.is_empty();
     let new = Manifest { opened, ..successor_of(&copy) };
-    let applied = act && replace(bucket, Key::Manifest, old, new.encode()).await?;
+    let applied = act && publish(bucket, old, &new).await?;
     Ok((Remedy::RestoreManifest { generation: copy.generation }, applied))
 }
 
@@ -53,14 +55,21 @@ impl Round<'_> {
         if !is_ahead || copy.header.diverges_from(head) || !has_all_files(bucket, copy).await? {
             return Ok(None);
         }
-        let new = successor_of(copy).encode();
-        let applied = self.act && replace(bucket, Key::Manifest, Some(old), new).await?;
+        let applied = self.act && publish(bucket, Some(old), &successor_of(copy)).await?;
         Ok(Some((Remedy::RestoreManifest { generation: copy.generation }, applied)))
     }
 }
 
+async fn publish(bucket: &Bucket, old: Option<Versioned<Bytes>>, new: &Manifest) -> Result<bool> {
+    let published = replace(bucket, Key::Manifest, old, new.encode()).await?;
+    if published {
+        bucket.store_manifest_copy(new).await?;
+    }
+    Ok(published)
+}
+
 fn successor_of(copy: &Manifest) -> Manifest {
-    let (generation, epoch) = (copy.generation + 1, copy.epoch + EPOCH_MARGIN);
+    let (generation, epoch) = (copy.generation + MARGIN, copy.epoch + MARGIN);
     Manifest { generation, epoch, compactor: String::new(), ..copy.clone() }
 }
 

@@ -9,6 +9,9 @@ use crate::files::{Chase, Download, download};
 use crate::salvage::{lost_within, salvage};
 use crate::{LostRange, Progress, Result};
 
+/// Each holds a whole file in memory.
+const MAX_CONCURRENT_FILES: usize = 12;
+
 /// The files of one manifest, checked.
 #[derive(Default)]
 pub(crate) struct Snapshot {
@@ -21,7 +24,7 @@ pub(crate) struct Snapshot {
 
 impl Snapshot {
     pub async fn check(bucket: &Bucket, progress: &dyn Progress) -> Result<Self> {
-        let mut chase = Chase::new("snapshot", crate::cores().clamp(4, 32));
+        let mut chase = Chase::new("snapshot", MAX_CONCURRENT_FILES);
         let check = |file, missing| check_file(bucket.clone(), file, missing);
         let manifest = loop {
             let manifest = bucket.manifest().await?.value;
@@ -54,18 +57,20 @@ async fn check_file(
     missing: bool,
 ) -> Result<Option<(Problem, Vec<KeyRange>)>> {
     let Download { bytes, checked } = download(&bucket, &file, missing).await?;
-    crate::compute(move || {
-        let table = checked.and_then(|()| Resident::new(file.table(), bytes.clone()));
-        match table.and_then(|table| rules::table(&table)) {
-            Ok(()) => Ok(None),
-            Err(error) => {
-                let problem = match missing {
-                    true => Problem::new(file.key(), Damage::Missing),
-                    false => Problem::of(error)?,
-                };
-                Ok(Some((problem, salvage(&file, &bytes, |_, _, _| {}))))
+    bucket
+        .env()
+        .spawn_bulk(async move {
+            let table = checked.and_then(|()| Resident::new(file.table(), bytes.clone()));
+            match table.and_then(|table| rules::table(&table)) {
+                Ok(()) => Ok(None),
+                Err(error) => {
+                    let problem = match missing {
+                        true => Problem::new(file.key(), Damage::Missing),
+                        false => Problem::of(error)?,
+                    };
+                    Ok(Some((problem, salvage(&file, &bytes, |_, _, _| {}))))
+                }
             }
-        }
-    })
-    .await
+        })
+        .await
 }

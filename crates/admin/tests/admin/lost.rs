@@ -260,3 +260,13 @@ async fn what_an_earlier_database_left_is_no_damage() {
     let [other] = &report.other_databases[..] else { panic!("{report:?}") };
     assert!(other.id == id && other.folders.contains(&format!("snapshots/{id}/")));
 }
+
+#[tokio::test]
+async fn the_manifest_has_a_copy_from_the_start() {
+    let store = Arc::new(InMemory::new());
+    let connect = || Bucket::new(store.clone(), Env::system(1));
+    tidemark_bucket::init(&connect(), Default::default()).await.unwrap();
+    connect().delete(&[Key::Manifest]).await.unwrap();
+    assert!(repair(&connect(), true, Arc::new(())).await.unwrap()[0].applied);
+    assert_eq!(verify(&connect(), Arc::new(())).await.unwrap().problems, []);
+}

@@ -102,7 +102,8 @@ impl Oracle {
     ) -> Result<(), Broken> {
         let is_slot = matches!(key, Key::Segment(_) | Key::Tide(..));
         self.tally.ghosts += u64::from(is_slot && self.swept.contains(&key));
-        if self.losses.missing.remove(&key) {
+        let was_lost = self.losses.missing.remove(&key);
+        if was_lost {
             self.refilled(key, bytes)?;
             if let Key::Segment(position) = key
                 && &*sender.name == OPERATOR
@@ -115,7 +116,9 @@ impl Oracle {
         match key {
             Key::Segment(position) => self.stored_segment(position, bytes, sender),
             Key::Tide(..) => self.stored_tide(key, bytes),
-            Key::Manifest => self.published(Manifest::decode(bytes).map_err(undecodable)?, objects),
+            Key::Manifest => {
+                self.published(Manifest::decode(bytes).map_err(undecodable)?, was_lost, objects)
+            }
             _ => Ok(()),
         }
     }
@@ -210,13 +213,25 @@ impl Oracle {
         Ok(())
     }
 
-    fn published(&mut self, new: Manifest, objects: &Objects) -> Result<(), Broken> {
+    fn published(
+        &mut self,
+        new: Manifest,
+        was_lost: bool,
+        objects: &Objects,
+    ) -> Result<(), Broken> {
         let Manifest { generation, epoch, header, .. } = &new;
         if let Some(old) = &self.manifest {
             let forward = *generation == old.generation + 1
                 && *epoch >= old.epoch
                 && header.tide >= old.header.tide;
-            ensure!(forward, Manifest, "generation {generation} replaces {}", old.generation);
+            // A copy may be older than the lost manifest, but must not use its numbers again.
+            let restored = was_lost && *generation > old.generation && *epoch > old.epoch;
+            ensure!(
+                forward || restored,
+                Manifest,
+                "generation {generation} replaces {}",
+                old.generation
+            );
         } else {
             self.terms.push(header.term);
             self.tides.push(TrueTide { header: header.clone(), stored: Instant::now() });

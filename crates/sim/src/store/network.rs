@@ -67,11 +67,14 @@ impl Network {
         self.healed.notify_waiters();
     }
 
-    /// Stores the first manifest of a database.
+    /// Stores the first manifest of a database and its copy, as `init` does.
     pub fn create_database(&self, manifest: &Manifest) {
         *self.database.lock() = Some(manifest.database);
-        let (key, bytes) = (Key::Manifest, manifest.encode());
-        self.land(&self.carrier, &Request::Put { key, bytes, mode: PutMode::Create });
+        let bytes = manifest.encode();
+        for key in [Key::Manifest, Key::ManifestCopy(manifest.generation)] {
+            let bytes = bytes.clone();
+            self.land(&self.carrier, &Request::Put { key, bytes, mode: PutMode::Create });
+        }
     }
 
     /// Deletes every object.
