@@ -37,10 +37,11 @@ fn reads_agree_with_their_versions_with_rows_cached() {
     explore(24, |machine| sessions(machine, Hold::Hot, 16 << 20));
 }
 
-/// No row and hardly any tide fits in memory, so every read fetches with the lock released.
+/// No row and hardly any tide fits in memory, so every read fetches with the lock released. A local
+/// copy folds tides that it reads from the bucket, and is sometimes outrun by the sweeper.
 #[test]
 fn reads_agree_with_their_versions_with_nothing_cached() {
-    explore(12, |machine| sessions(machine, Hold::Auto, 4000));
+    explore(36, |machine| sessions(machine, Hold::Auto, 4000));
     explore(12, |machine| sessions(machine, Hold::Hot, 4000));
 }
 

@@ -13,7 +13,7 @@ use tidemark_bucket::format::{File, Header, Manifest, Seal};
 use tidemark_bucket::table::Source;
 use tidemark_bucket::{Bucket, Error, Folder, Key, Result};
 use tidemark_compactor::tree::Tree;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
 
 use super::aids::Warming;
 use crate::Hold;
@@ -122,17 +122,21 @@ impl LocalCopy {
         let mut tree =
             Tree::new(self.disk.clone(), LOCAL_EPOCH, header, runs, shared.config.effort);
         let (mut fits, mut last_fold) = (self.publish(&held, &tree).await?, Instant::now());
+        let mut next_look = Instant::now() + LOOK_EVERY;
         while fits {
             tokio::select! {
                 biased;
                 changed = tree.changed() => match changed {
                     Ok(()) => fits = self.publish(&held, &tree).await?,
                     // The disk may be full of replaced files that reads are still using. The tree
-                    // tries again after a pause.
-                    Err(_) if self.files.len() > files_of(&tree).count() => {}
+                    // tries again after a pause. That cannot help if a tide has been swept.
+                    Err(Error::Unreachable(_)) if self.files.len() > files_of(&tree).count() => {}
                     Err(error) => return Err(error),
                 },
-                () = sleep(LOOK_EVERY) => self.delete_unused(files_of(&tree)).await,
+                () = sleep_until(next_look) => {
+                    next_look = Instant::now() + LOOK_EVERY;
+                    self.delete_unused(files_of(&tree)).await;
+                }
                 // A read may have found the copy damaged.
                 () = shared.upkeep_wanted.notified() => {}
             }
