@@ -24,7 +24,7 @@ however late the delete lands. Time can then delay a delete, but never justify o
 | Seal in a replica's log | its log is live and its slot covered, so it is false | at once |
 | Tide | a published manifest covers it | after `keep` |
 | Seal in the tide log, or of a retired log | never (1) | its owner deletes a retired log's |
-| File of an earlier epoch | this epoch's manifest does not name it (2) | after `keep` |
+| File of an earlier epoch | this epoch's manifest does not name it (2) | after `keep`, or with no wait if it was never published |
 | File of this epoch | neither the manifest nor the tree has it | after `keep`, or with no wait if it was never published |
 | File of a later epoch | never | |
 | Join, handover | always, since its sender repeats it | once the manifest lists it, or after 4 s |
@@ -60,9 +60,65 @@ even kept: a failed delete, a crash and a late PUT are all repaired by the next 
 - "Joins that a manifest covers" misses a replica that joins and leaves between two manifests. Its
   join would stay, and each new gatherer would admit it again.
 
+## Counting `keep` across restarts
+
+In version one a new epoch began `keep` afresh for everything. With a compactor that restarted more
+often than `keep`, no tide and no replaced file was ever swept.
+
+| Evidence of how long an object has been superseded | Verdict |
+|---|---|
+| The store's modification times, compared with each other | They tell when an object was written. A bottom file may be a month old and replaced a second ago. |
+| A wall-clock time in the manifest | One compactor with a wrong clock would sweep early, or stop the sweeping. |
+| An object of its own | One more request for each manifest, and a second mutable object. |
+| **The remaining time, in the manifest** | Chosen. Each process subtracts only what its own monotonic clock has measured. |
+
+It is an optional extension of the manifest: about 32 deadlines for tides, and one for each of up to
+1,024 replaced files. A standby also subtracts the time for which it watched the manifest. Time in
+which no compactor runs is not counted, which can only delay a delete.
+
+On real processes, with `keep` at 20 s, one row rewritten for 150 s, and a restart every 15 s:
+
+| | Tides left | Snapshot files left |
+|---|---|---|
+| Version one | 1,981, which is all | 157 |
+| Now | 295 | 25 |
+| Now, with no restarts | 330 | 25 |
+
+## Listings that fail
+
+One failed page used to restart a whole listing, four times at most, and the sweeper then took the
+folder for empty and said nothing. So the larger the backlog, the less likely it was to be swept. A
+listing now goes on after its last key, and its attempts are counted afresh after any progress. The
+sweeper deletes page by page, with at most eight pages in memory in place of a million keys. It logs
+and counts each failure. Listing the logs no longer delays the deletes that need no listing.
+
+Going on after a key needs a store that lists in order. A local file system does not, so its listing
+is read whole and sorted. A remote store that is seen to list out of order gets an error, not a gap.
+
+## A bucket that is put back
+
+The rules assume that history only moves forward. If an operator puts an older copy back, a compactor
+that was frozen holds a manifest by which the copy's live objects are garbage. So the sweeper reads the
+manifest before each bulk delete, which is one conditional GET for up to 1,000 keys.
+
+That the manifest descends from the known one is not enough. Another compactor may have worked on the
+copy and passed our generation, on the same tides but with files that we replaced. So a later
+generation counts only once this epoch has itself published it. The test fails without either check.
+
+## A compactor that cannot fold
+
+Publishing is the sign of life, so a compactor that could publish but not store files kept its
+standbys waiting for ever. It now gives the epoch up after three manifests, and at least 10 s, that
+cover no new tide. Time is counted in published manifests, so an outage of the bucket does not count.
+Nor does a fold that is slow and has not failed, since a successor would only begin it again.
+
+At first only the wait before the next claim grew. Two failing compactors then changed the epoch 18
+times in 300 s, and the test allows 15. Now the timeout doubles as well, up to four times its first
+value. The wait grows beyond that, so that a third, healthy compactor gets its turn.
+
 ## Limits
 
-- A new epoch knows nothing of when things were superseded, so it starts `keep` afresh. Compactors
-  that change more often than `keep` sweep only segments and joins.
+- A delete that was already on its way when a copy was put back still lands. Stop every process first.
+- A compactor whose folds succeed keeps the epoch, even if all its merges fail. That raises an alert.
 - On Google Cloud Storage the client deletes one object a request, ten at a time for each batch.
   At 80 ms that is 1,000 a second, short of the peak. S3 and Azure delete in bulk.
