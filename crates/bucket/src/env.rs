@@ -5,7 +5,7 @@
 use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures::FutureExt;
 use futures::future::{AbortHandle, BoxFuture, Fuse};
@@ -48,6 +48,11 @@ impl Env {
     /// See [`Host::random`].
     pub fn random(&self) -> u64 {
         self.0.random()
+    }
+
+    /// A random duration from half of `pause` to one and a half times it.
+    pub fn jittered(&self, pause: Duration) -> Duration {
+        pause.mul_f64(0.5 + (self.random() % 1024) as f64 / 1024.0)
     }
 
     /// See [`Host::spawn`].

@@ -2,6 +2,8 @@
 
 use crate::Key;
 
+const THROTTLED: &str = "it is throttling requests";
+
 /// The result of anything that involves the bucket.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -53,6 +55,11 @@ impl Error {
         Self::corrupt(key, "it was stored and is still needed, but the bucket has lost it")
     }
 
+    /// Whether the store turned the request away because it has too many.
+    pub fn is_throttled(&self) -> bool {
+        matches!(self, Self::Unreachable(why) if why.starts_with(THROTTLED))
+    }
+
     /// Whether a process that meets this error must stop using the bucket.
     pub fn is_fatal(&self) -> bool {
         matches!(self, Self::Incompatible(_) | Self::Diverged(_))
@@ -84,7 +91,13 @@ impl From<object_store::Error> for Error {
             PermissionDenied { .. } | Unauthenticated { .. } => {
                 Self::Misconfigured(format!("the bucket refuses these credentials: {error}"))
             }
-            _ => Self::Unreachable(error.to_string()),
+            // `object_store` gives the HTTP status only as text.
+            _ => match error.to_string() {
+                why if why.contains("503 Service Unavailable") || why.contains("429 Too Many") => {
+                    Self::Unreachable(format!("{THROTTLED}: {why}"))
+                }
+                why => Self::Unreachable(why),
+            },
         }
     }
 }

@@ -14,7 +14,7 @@ use crate::status::Board;
 use crate::{Effort, Status};
 
 /// A compactor that wakes from a freeze has no use for tides that another has folded.
-const CATCH_UP: CatchUp = CatchUp { window: 128, longest_replay: Duration::from_secs(10) };
+const CATCH_UP: CatchUp = CatchUp { shortcut_tides: 512, longest_replay: Duration::from_secs(10) };
 /// Giving up the epoch only saves a successor some waiting, so it is not worth waiting long for.
 const FAREWELL: Duration = Duration::from_secs(2);
 

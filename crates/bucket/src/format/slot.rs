@@ -21,12 +21,15 @@ pub trait Entry: Sized + Send + 'static {
 pub struct Pulse {
     /// When this entry was due to be sent, by its owner's monotonic clock.
     pub at_ms: u64,
-    /// The next entry is sent no sooner than this after it.
+    /// How long after it a reader should first look for the next entry.
     pub gap_ms: u16,
     /// Whether entries are likely to keep coming at exactly that gap.
     pub steady: bool,
     /// How much later than usual the owner's slowest recent entries were stored.
     pub spread_ms: u16,
+    /// In a segment, 1 while its replica is throttled or short of CPU. In a tide, how many times
+    /// the gatherer has doubled the gap for that reason; replicas then push no more often either.
+    pub pressure: u8,
 }
 
 /// Ends a log. Whatever lies behind it does not count.

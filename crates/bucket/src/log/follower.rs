@@ -10,10 +10,13 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::holes::check_same_chain;
-use super::{Found, FreeSlot, Log, Probing, Tail, examine_free_slot, read_slot};
-use crate::format::{Header, Manifest, Slot, Tide};
+use super::{Found, FreeSlot, Log, Tail, examine_free_slot, read_slot};
+use crate::format::{Header, Manifest, Pulse, Slot, Tide};
 use crate::{Bucket, Error, Key, Nonce, Result};
 
+/// The most tides fetched at once, each over a connection of its own. From 300 ms away, that
+/// catches up at six times the rate at which tides are written.
+const MAX_WINDOW: u64 = 24;
 /// After this long without a tide, a 404 is checked against the manifest.
 const SUSPECT_AFTER: Duration = Duration::from_millis(1300);
 /// After this long, an unchecked 404 no longer counts as a sign of being up to date.
@@ -41,8 +44,8 @@ pub struct Progress {
     pub header: Arc<Header>,
     /// The term in which the next tide is expected.
     pub term: Nonce,
-    /// Whether the gatherer promised another tide straight away.
-    pub steady: bool,
+    /// The send timing of the last tide. It is not steady once that tide's term is sealed.
+    pub pulse: Pulse,
     /// The latest time at which the last tide was, as far as can be told, the newest.
     pub current_at: Option<Instant>,
     /// The first and the latest of an unbroken run of probes that found the next slot free.
@@ -56,10 +59,10 @@ pub struct Progress {
 /// How a [`Follower`] that is behind gets back to the front.
 #[derive(Clone, Copy, Debug)]
 pub struct CatchUp {
-    /// The most tides to fetch at once.
-    pub window: u64,
     /// If it is further behind than this, it leaps to the snapshot even though the tides are there.
     pub longest_replay: Duration,
+    /// It does so only if that skips this many tides.
+    pub shortcut_tides: u64,
 }
 
 enum Verdict {
@@ -102,19 +105,23 @@ pub struct Follower {
 impl Follower {
     /// Starts after the tide with `header`, and reads tides for as long as they are there.
     pub fn new(bucket: Bucket, header: Arc<Header>) -> Self {
-        Self::catching_up(bucket, header, CatchUp { window: 128, longest_replay: Duration::MAX })
+        Self::catching_up(
+            bucket,
+            header,
+            CatchUp { longest_replay: Duration::MAX, shortcut_tides: 0 },
+        )
     }
 
     /// Starts after the tide with `header`.
     pub fn catching_up(bucket: Bucket, header: Arc<Header>, catch_up: CatchUp) -> Self {
         let term = header.term;
         Self {
-            tail: Self::tail(&bucket, term, header.tide + 1, catch_up),
+            tail: Self::tail(&bucket, term, header.tide + 1),
             bucket,
             progress: watch::Sender::new(Progress {
                 header,
                 term,
-                steady: false,
+                pulse: Pulse::default(),
                 current_at: None,
                 silence: None,
                 corrupt: None,
@@ -129,8 +136,8 @@ impl Follower {
         }
     }
 
-    fn tail(bucket: &Bucket, term: Nonce, head: TideNo, catch_up: CatchUp) -> Tail<Tide> {
-        Tail::new(bucket.clone(), Log::Term(term), head, Probing::Scouted, catch_up.window)
+    fn tail(bucket: &Bucket, term: Nonce, head: TideNo) -> Tail<Tide> {
+        Tail::new(bucket.clone(), Log::Term(term), head, MAX_WINDOW)
     }
 
     /// Where it stands, now and later.
@@ -165,24 +172,19 @@ impl Follower {
                 let newest_until = newest_until.filter(|_| self.vouched_at.is_some());
                 let newest_until = newest_until.max(self.reach_horizon(&tide.header));
                 self.vouched_at = self.vouched_at.max(newest_until);
-                // Probes that keep in step with a steady log would never bring that 404.
-                if self.vouched_at.is_none() && self.check.is_none() {
-                    self.tail.hurry();
-                }
-                self.move_to(tide.header.clone(), tide.timing.pulse.steady, newest_until);
+                self.move_to(tide.header.clone(), tide.timing.pulse, newest_until);
                 if newest_until.is_some_and(|until| until.elapsed() > self.catch_up.longest_replay)
                 {
-                    let worthwhile = tide.header.tide + 4 * self.catch_up.window;
+                    let worthwhile = tide.header.tide + self.catch_up.shortcut_tides;
                     self.start_check(look_for_shortcut(self.bucket.clone(), worthwhile));
                 }
                 Some(Step::Tide(tide))
             }
             // A false seal leads to a term that has no tides, and from there to the manifest.
             Found::Seal(seal) => {
-                self.tail =
-                    Self::tail(&self.bucket, seal.successor, self.tail.head(), self.catch_up);
+                self.tail = Self::tail(&self.bucket, seal.successor, self.tail.head());
                 self.progress.send_modify(|progress| {
-                    (progress.term, progress.steady) = (seal.successor, false);
+                    (progress.term, progress.pulse.steady) = (seal.successor, false);
                     (progress.silence, progress.corrupt) = (None, None);
                     progress.fruitless_terms += 1;
                 });
@@ -274,17 +276,16 @@ impl Follower {
                 if header.term == self.progress.borrow().term && self.vouched_at.is_some() {
                     self.tail.skip_to(header.tide + 1);
                 } else {
-                    self.tail =
-                        Self::tail(&self.bucket, header.term, header.tide + 1, self.catch_up);
+                    self.tail = Self::tail(&self.bucket, header.term, header.tide + 1);
                 }
-                self.move_to(header, false, None);
+                self.move_to(header, Pulse::default(), None);
                 Some(Step::Leap(manifest))
             }
             Verdict::Overtaken(_) | Verdict::Leap(_) | Verdict::Nothing => None,
         }
     }
 
-    fn move_to(&self, header: Arc<Header>, steady: bool, current_at: Option<Instant>) {
+    fn move_to(&self, header: Arc<Header>, pulse: Pulse, current_at: Option<Instant>) {
         self.progress.send_modify(|progress| {
             let (term, current_at) = (header.term, progress.current_at.max(current_at));
             let is_fruitless =
@@ -292,7 +293,7 @@ impl Follower {
             let fruitless_terms = if is_fruitless { progress.fruitless_terms } else { 0 };
             let (silence, corrupt) = (None, None);
             *progress =
-                Progress { header, term, steady, current_at, silence, corrupt, fruitless_terms };
+                Progress { header, term, pulse, current_at, silence, corrupt, fruitless_terms };
         });
     }
 }

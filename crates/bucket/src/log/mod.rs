@@ -15,9 +15,9 @@
 //!
 //! A [`Tail`] reads one log in order. A [`Follower`] reads the tides, from term to term.
 
+mod delay;
 mod follower;
 mod holes;
-mod offset;
 mod schedule;
 mod tail;
 
@@ -27,7 +27,6 @@ use bytes::Bytes;
 
 pub use self::follower::{CatchUp, Follower, Progress, Step, tides_after};
 pub use self::holes::{FreeSlot, examine_free_slot, is_lost_segment, read_tide_copy};
-pub use self::schedule::Probing;
 pub use self::tail::{Found, Log, Tail, read_slot};
 use crate::format::Seal;
 use crate::{Bucket, Key};
@@ -61,7 +60,7 @@ pub async fn fill(bucket: &Bucket, key: Key, bytes: Bytes) -> Holder {
             },
             Err(error) => {
                 tracing::debug!(%key, %error, "still filling a slot");
-                tokio::time::sleep(RETRY_AFTER).await;
+                tokio::time::sleep(bucket.env().jittered(RETRY_AFTER)).await;
             }
         }
     }

@@ -9,18 +9,16 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tidemark_crdt::{LogId, Position};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until};
 
-use super::offset::Ms;
-use super::schedule::{Ask, Probing, Schedule};
+use super::delay::Ms;
+use super::schedule::{Probe, Schedule};
 use crate::error::twice_if_corrupt;
 use crate::format::{Entry, Seal, Slot};
 use crate::{Bucket, Error, Key, Nonce, Result};
 
 const RETRY_UNREACHABLE: Ms = 200.0;
 const RETRY_CORRUPT: Ms = 1000.0;
-/// A lookout that takes this much longer than usual may have looked late, and proves nothing.
-const LOOKOUT_SLACK: Duration = Duration::from_millis(100);
 
 /// Names a sealed log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,9 +52,8 @@ pub enum Found<T> {
 }
 
 enum Answer<T> {
-    Probe { slot: u64, sent: Ms, result: Result<Option<Slot<T>>> },
-    Scout { slot: u64, result: Result<Option<u64>> },
-    Lookout { filled: bool },
+    Fetched { slot: u64, result: Result<Option<Slot<T>>> },
+    Calibrated { slot: u64, result: Result<Option<u64>> },
 }
 
 /// Reads a log's slots in order.
@@ -66,24 +63,24 @@ pub struct Tail<T> {
     turns: Option<Arc<Semaphore>>,
     origin: Instant,
     schedule: Schedule,
-    requests: FuturesUnordered<BoxFuture<'static, Answer<T>>>,
+    requests: FuturesUnordered<BoxFuture<'static, (Ms, Answer<T>)>>,
     /// Found, but not yet next.
     early: BTreeMap<u64, Slot<T>>,
-    reported_clear_at: Ms,
+    reported_end_at: Ms,
 }
 
 impl<T: Entry> Tail<T> {
-    /// Starts at slot `head`. To catch up, it asks for as many as `widest_window` slots at once.
-    pub fn new(bucket: Bucket, log: Log, head: u64, probing: Probing, widest_window: u64) -> Self {
+    /// Starts at slot `head`. To catch up, it asks for as many as `max_window` slots at once.
+    pub fn new(bucket: Bucket, log: Log, head: u64, max_window: u64) -> Self {
         Self {
             bucket,
             log,
             turns: None,
             origin: Instant::now(),
-            schedule: Schedule::new(head, probing, widest_window),
+            schedule: Schedule::new(head, max_window),
             requests: FuturesUnordered::new(),
             early: BTreeMap::new(),
-            reported_clear_at: Ms::NEG_INFINITY,
+            reported_end_at: Ms::NEG_INFINITY,
         }
     }
 
@@ -102,8 +99,13 @@ impl<T: Entry> Tail<T> {
     /// Returns the time that it will have reached.
     pub fn hurry(&mut self) -> Instant {
         let now = self.now();
-        self.schedule.hurry(now);
+        self.schedule.find_end(now);
         self.instant(now).unwrap_or(self.origin)
+    }
+
+    /// Probes no more often than every `interval` while the log is quiet.
+    pub fn set_quiet_interval(&mut self, interval: Duration) {
+        self.schedule.min_interval = interval.as_secs_f64() * 1000.0;
     }
 
     /// Goes on from the slot `head`.
@@ -120,12 +122,12 @@ impl<T: Entry> Tail<T> {
                 return found;
             }
             let wake = self.send_due();
-            let answer = tokio::select! {
+            let (sent, answer) = tokio::select! {
                 biased;
                 Some(answer) = self.requests.next() => answer,
                 () = sleep_until(wake) => continue,
             };
-            if let Some(corrupt) = self.note(answer) {
+            if let Some(corrupt) = self.note(sent, answer) {
                 return Found::Corrupt(corrupt);
             }
         }
@@ -136,13 +138,19 @@ impl<T: Entry> Tail<T> {
             Some(Slot::Sealed(seal)) => Some(Found::Seal(seal)),
             Some(Slot::Filled(entry)) => {
                 let sent = self.schedule.advance(entry.pulse());
-                let last_until =
-                    self.schedule.head_due().and_then(|due| self.instant(due.min(sent)));
+                // Every write waits for the last replica to have its tide. One that is far away
+                // cannot afford to learn first that its GET was early, slow or lost.
+                self.schedule.sends_backups = matches!(self.log, Log::Term(_))
+                    && self.bucket.is_far()
+                    && self.bucket.is_erratic()
+                    && entry.pulse().pressure == 0;
+                let absent_until = self.schedule.head_absent_until();
+                let last_until = absent_until.and_then(|until| self.instant(until.min(sent)));
                 Some(Found::Entry(entry, last_until))
             }
-            None if self.schedule.clear_at() > self.reported_clear_at => {
-                self.reported_clear_at = self.schedule.clear_at();
-                self.instant(self.reported_clear_at).map(Found::Nothing)
+            None if self.schedule.end_seen_at() > self.reported_end_at => {
+                self.reported_end_at = self.schedule.end_seen_at();
+                self.instant(self.reported_end_at).map(Found::Nothing)
             }
             None => None,
         }
@@ -151,25 +159,19 @@ impl<T: Entry> Tail<T> {
     /// Sends what is due, and says when to look again.
     fn send_due(&mut self) -> Instant {
         let sent = self.now();
-        let wake = self.schedule.poll(sent, |ask| {
+        let wake = self.schedule.poll(sent, |probe| {
             let (bucket, log, turns) = (self.bucket.clone(), self.log, self.turns.clone());
             let request = async move {
                 let _turn = OptionFuture::from(turns.map(Semaphore::acquire_owned)).await;
-                match ask {
-                    Ask::Probe(slot) => Answer::Probe {
-                        slot,
-                        sent,
-                        result: read_slot(&bucket, log.slot(slot)).await,
-                    },
-                    Ask::Scout(slot) => {
-                        Answer::Scout { slot, result: bucket.head(log.slot(slot)).await }
+                let answer = match probe {
+                    Probe::Fetch(slot) => {
+                        Answer::Fetched { slot, result: read_slot(&bucket, log.slot(slot)).await }
                     }
-                    Ask::Lookout(slot) => {
-                        let limit = bucket.round_trip() + LOOKOUT_SLACK;
-                        let answer = timeout(limit, bucket.head(log.slot(slot))).await;
-                        Answer::Lookout { filled: matches!(answer, Ok(Ok(Some(_)))) }
+                    Probe::Calibrate(slot) => {
+                        Answer::Calibrated { slot, result: bucket.head(log.slot(slot)).await }
                     }
-                }
+                };
+                (sent, answer)
             };
             self.requests.push(request.boxed());
         });
@@ -177,26 +179,26 @@ impl<T: Entry> Tail<T> {
         Instant::now() + Duration::from_secs_f64(wait / 1000.0)
     }
 
-    /// Takes in an answer. Returns the key of the next slot if that is damaged.
-    fn note(&mut self, answer: Answer<T>) -> Option<Key> {
+    /// Takes in the answer to a probe sent at `sent`. Returns the next slot if that is damaged.
+    fn note(&mut self, sent: Ms, answer: Answer<T>) -> Option<Key> {
         match answer {
-            Answer::Scout { slot, result: Ok(size) } => self.schedule.scouted(slot, size.is_some()),
-            Answer::Lookout { filled: true } => self.schedule.overtaken(),
-            Answer::Scout { .. } | Answer::Lookout { .. } => {}
-            Answer::Probe { slot, .. } if slot < self.head() => {}
-            Answer::Probe { slot, sent, result: Ok(Some(held)) } => {
-                self.schedule.found(slot, sent, self.held_up(sent));
-                self.early.entry(slot).or_insert(held);
+            Answer::Calibrated { slot, result: Ok(size) } => {
+                self.note_presence(Probe::Calibrate(slot), sent, size.is_some());
             }
-            Answer::Probe { slot, sent, result: Ok(None) } => self.schedule.missed(slot, sent),
-            Answer::Probe { slot, result: Err(error @ Error::Corrupt { key, .. }), .. }
+            Answer::Calibrated { .. } => {}
+            Answer::Fetched { slot, .. } if slot < self.head() => {}
+            Answer::Fetched { slot, result: Ok(held) } => {
+                self.note_presence(Probe::Fetch(slot), sent, held.is_some());
+                self.early.extend(held.map(|held| (slot, held)));
+            }
+            Answer::Fetched { slot, result: Err(error @ Error::Corrupt { key, .. }) }
                 if slot == self.head() =>
             {
                 error.raise_alarm();
                 self.schedule.failed(slot, self.now() + RETRY_CORRUPT);
                 return Some(key);
             }
-            Answer::Probe { slot, result: Err(error), .. } => {
+            Answer::Fetched { slot, result: Err(error) } => {
                 tracing::debug!(log = ?self.log, slot, %error, "a probe failed");
                 self.schedule.failed(slot, self.now() + RETRY_UNREACHABLE);
             }
@@ -204,9 +206,17 @@ impl<T: Entry> Tail<T> {
         None
     }
 
-    /// How much longer than the distance explains a request that was sent at `sent` has taken.
-    fn held_up(&self, sent: Ms) -> Ms {
-        (self.now() - sent - self.bucket.distance().as_secs_f64() * 1000.0).max(0.0)
+    fn note_presence(&mut self, probe: Probe, sent: Ms, is_present: bool) {
+        // A request that was unusually slow may have reached the store late, for example after
+        // opening a connection. It does not show that the entry could be had when it was sent.
+        let usual = self.bucket.slow_read_time(self.log.slot(0)).as_secs_f64() * 1000.0;
+        let is_slow_hit = is_present && self.now() - sent > usual;
+        let latest = self.now() - self.bucket.distance().as_secs_f64() * 1000.0;
+        self.schedule.answered(
+            probe,
+            if is_slow_hit { latest.max(sent) } else { sent },
+            is_present,
+        );
     }
 
     fn now(&self) -> Ms {

@@ -12,7 +12,8 @@ use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 use tokio::time::Instant;
 
-use super::hedge::within;
+use super::class::RequestClass;
+use super::hedge::with_timeout;
 use crate::format::Manifest;
 use crate::{Bucket, Error, Folder, Key, Nonce, Result, Versioned};
 
@@ -43,7 +44,7 @@ impl Bucket {
     pub async fn database(&self) -> Result<Nonce> {
         match self.1.id.get() {
             Some(&id) => Ok(id),
-            None if self.0.is_local => Ok(Self::PRIVATE),
+            None if self.0.sender.is_local() => Ok(Self::PRIVATE),
             None => Ok(Box::pin(self.manifest()).await?.value.database),
         }
     }
@@ -54,9 +55,9 @@ impl Bucket {
             let name = folder.stored_name(Self::PRIVATE);
             let top = Path::from(name.split_once('/').map_or(&*name, |(top, _)| top));
             let attempt = || async {
-                Ok(within(0, self.0.pools.rest.list_with_delimiter(Some(&top))).await??)
+                Ok(with_timeout(0, self.0.pools.rest.list_with_delimiter(Some(&top))).await??)
             };
-            let below = self.0.lists.retry(attempt).await?.common_prefixes;
+            let below = self.0.sender.retry(RequestClass::List, attempt).await?.common_prefixes;
             let id_of =
                 |path: &Path| path.filename().filter(|it| it.len() == 16).and_then(Nonce::parse);
             Ok::<_, Error>(below.iter().filter_map(id_of).collect::<Vec<_>>())

@@ -6,7 +6,8 @@ use object_store::ObjectMeta;
 use object_store::path::Path;
 
 use super::PAGE;
-use super::hedge::within;
+use super::class::RequestClass;
+use super::hedge::with_timeout;
 use crate::{Bucket, Error, Folder, Key, Listed, Result};
 
 type Objects = BoxStream<'static, object_store::Result<ObjectMeta>>;
@@ -66,7 +67,7 @@ impl Listing {
                 Ok(()) => failures = 0,
                 Err(error) => {
                     (self.request, failures) = (None, failures + 1);
-                    bucket.0.lists.wait_to_retry(error, failures).await?;
+                    bucket.0.sender.wait_to_retry(RequestClass::List, error, failures).await?;
                 }
             }
         }
@@ -79,12 +80,16 @@ impl Listing {
             self.request = Some((self.send().await?, 0));
         }
         let (objects, given) = self.request.as_mut().expect("a request was just sent");
-        let Some(ObjectMeta { location, size, .. }) = within(0, objects.try_next()).await?? else {
+        let Some(ObjectMeta { location, size, .. }) = with_timeout(0, objects.try_next()).await??
+        else {
             self.has_ended = true;
             return Ok(());
         };
         *given += 1;
-        self.bucket.0.lists.count_requests(usize::from(given.is_multiple_of(PAGE)));
+        self.bucket
+            .0
+            .sender
+            .count_requests(RequestClass::List, usize::from(given.is_multiple_of(PAGE)));
         self.page.extend(Key::parse_stored(location.as_ref()).map(|(_, key)| Listed { key, size }));
         self.is_ordered &= self.after.as_ref().is_none_or(|last| *last < location);
         self.after = Some(location);
@@ -99,12 +104,12 @@ impl Listing {
         }
         let prefix = self.bucket.folder_path(self.folder).await?;
         let store = &self.bucket.0.pools.rest;
-        self.bucket.0.lists.count_requests(1);
+        self.bucket.0.sender.count_requests(RequestClass::List, 1);
         let objects = match &self.after {
             Some(after) => store.list_with_offset(Some(&prefix), after),
             None => store.list(Some(&prefix)),
         };
-        Ok(if self.bucket.0.is_local { sorted(objects) } else { objects })
+        Ok(if self.bucket.0.sender.is_local() { sorted(objects) } else { objects })
     }
 }
 

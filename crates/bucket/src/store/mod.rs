@@ -4,12 +4,14 @@
 //! store more than once. A conditional write that reports failure may therefore have collided
 //! with *itself*. Only success is ever certain, and callers are written that way.
 
+mod class;
 mod clock;
 mod connect;
 mod database;
 mod hedge;
 mod list;
 mod manifest;
+mod monitor;
 mod pools;
 
 use std::ops::Range;
@@ -21,15 +23,18 @@ use futures::{StreamExt, TryStreamExt};
 use object_store::{GetOptions, GetResult, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
 use tokio::time::Instant;
 
+use self::class::RequestClass;
 pub use self::clock::{InvalidClock, check_clock, while_clock_is_valid};
 use self::database::Database;
-use self::hedge::{Lane, within};
+use self::hedge::{Sender, with_timeout};
 pub use self::list::Listing;
 use self::pools::Pools;
 use crate::{Env, Error, Key, Result};
 
 /// S3's limit on keys in one listing page, and in one bulk delete.
 const PAGE: usize = 1000;
+/// The round trip from which a bucket counts as far.
+const FAR: Duration = Duration::from_millis(180);
 
 /// Identifies one state of an object, for compare-and-swap.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -60,11 +65,7 @@ pub struct Bucket(Arc<Shared>, Arc<Database>);
 struct Shared {
     pools: Pools,
     env: Env,
-    gets: Lane,
-    puts: Lane,
-    lists: Lane,
-    deletes: Lane,
-    is_local: bool,
+    sender: Sender,
 }
 
 impl Bucket {
@@ -87,9 +88,8 @@ impl Bucket {
     }
 
     fn with_lanes(pools: Pools, env: Env, is_local: bool) -> Self {
-        let lane = |kind| if is_local { Lane::local() } else { Lane::remote(kind) };
-        let [gets, puts, lists, deletes] = ["get", "put", "list", "delete"].map(lane);
-        Self(Arc::new(Shared { pools, env, gets, puts, lists, deletes, is_local }), Arc::default())
+        let sender = Sender::new(env.clone(), is_local);
+        Self(Arc::new(Shared { pools, env, sender }), Arc::default())
     }
 
     /// The process's clock, dice and scheduler.
@@ -99,17 +99,48 @@ impl Bucket {
 
     /// The usual time from sending a read to hearing back.
     pub fn round_trip(&self) -> Duration {
-        self.0.gets.usual_time()
+        self.0.sender.monitor().median(RequestClass::TideRead)
     }
 
     /// About the least time that a read takes: how far away the bucket is, however busy.
     pub fn distance(&self) -> Duration {
-        self.0.gets.quickest_time().unwrap_or_default()
+        self.0.sender.monitor().min_rtt().unwrap_or_default()
     }
 
     /// When a read was last answered, if only with "no such object".
     pub fn last_read(&self) -> Option<Instant> {
-        self.0.gets.last_answer()
+        self.0.sender.monitor().last_read()
+    }
+
+    /// Whether the bucket is so far away that this process is among the last to see a write, and
+    /// that a second round trip would be felt by everyone.
+    pub fn is_far(&self) -> bool {
+        self.distance() >= FAR
+    }
+
+    /// Whether a noticeable share of recent answers came much later than usual.
+    pub fn is_erratic(&self) -> bool {
+        self.0.sender.monitor().is_erratic()
+    }
+
+    /// Whether the store has lately been turning reads away because it has too many.
+    pub fn is_throttling_reads(&self) -> bool {
+        self.0.sender.monitor().is_throttling(false)
+    }
+
+    /// The same for PUTs and deletes.
+    pub fn is_throttling_writes(&self) -> bool {
+        self.0.sender.monitor().is_throttling(true)
+    }
+
+    /// How much longer than the median all but the slowest few segments have taken to store.
+    pub fn segment_jitter(&self) -> Duration {
+        self.0.sender.monitor().latencies(RequestClass::SegmentWrite).jitter(0.95)
+    }
+
+    /// The time within which nearly all GETs and HEADs of slots like `key` are answered.
+    pub(crate) fn slow_read_time(&self, key: Key) -> Duration {
+        self.0.sender.monitor().hedge_delay(RequestClass::read_of(key))
     }
 
     /// A whole object.
@@ -131,7 +162,7 @@ impl Bucket {
                 other => Ok(Some(other?.size)),
             }
         };
-        self.0.gets.persist(0, attempt).await
+        self.0.sender.send_hedged(RequestClass::read_of(key), 0, attempt).await
     }
 
     /// Part of an object that should be there.
@@ -142,11 +173,12 @@ impl Bucket {
             Ok(Some(got)) if got.value.len() as u64 == range.end - range.start => Ok(got.value),
             Ok(Some(_)) => Err(truncated()),
             Ok(None) => Err(Error::Gone(key)),
-            // A range that starts past the end fails just as a broken connection does.
-            Err(error) => match self.head(key).await? {
-                Some(size) if size < range.end => Err(truncated()),
-                _ => Err(error),
-            },
+            // `object_store` has no error of its own for a range that starts past the end.
+            Err(error) if error.to_string().to_lowercase().contains("range") => {
+                let is_short = self.head(key).await?.is_some_and(|size| size < range.end);
+                Err(if is_short { truncated() } else { error })
+            }
+            Err(error) => Err(error),
         }
     }
 
@@ -162,9 +194,11 @@ impl Bucket {
                 Err(error) => Err(error.into()),
             }
         };
+        let is_range = options.range.is_some();
+        let class = if is_range { RequestClass::RangeRead } else { RequestClass::read_of(key) };
         // Only the wait for the first byte is hedged, so a large body is never fetched twice.
         let once = || async {
-            match self.0.gets.persist(0, attempt).await? {
+            match self.0.sender.send_hedged(class, 0, attempt).await? {
                 Ok(answer) => Ok(self.download(answer).await),
                 Err(nothing) => Ok::<_, Error>(Ok(nothing)),
             }
@@ -181,10 +215,10 @@ impl Bucket {
         let expected = answer.range.end - answer.range.start;
         let mut body = BytesMut::with_capacity(expected.min(1 << 28) as usize);
         let mut chunks = answer.into_stream();
-        while let Some(chunk) = within(0, chunks.try_next()).await?? {
+        while let Some(chunk) = with_timeout(0, chunks.try_next()).await?? {
             body.extend_from_slice(&chunk);
         }
-        self.0.gets.count_bytes(body.len());
+        self.0.sender.count_bytes(RequestClass::OtherRead, body.len());
         let revision = Revision(UpdateVersion { e_tag, version });
         Ok(Fetched::Found(Versioned { value: body.freeze(), revision }))
     }
@@ -205,12 +239,13 @@ impl Bucket {
     }
 
     async fn store(&self, key: Key, body: Bytes, mode: PutMode) -> Result<Option<Revision>> {
-        self.0.puts.persist(body.len(), || self.store_once(key, &body, mode.clone())).await
+        let attempt = || self.store_once(key, &body, mode.clone());
+        self.0.sender.send_hedged(RequestClass::write_of(key), body.len(), attempt).await
     }
 
     async fn store_once(&self, key: Key, body: &Bytes, mode: PutMode) -> Result<Option<Revision>> {
         use object_store::Error::{AlreadyExists, Precondition};
-        self.0.puts.count_bytes(body.len());
+        self.0.sender.count_bytes(RequestClass::write_of(key), body.len());
         let conditional = mode != PutMode::Overwrite;
         let path = self.path(key).await?;
         match self.0.pools.of(key).put_opts(&path, body.clone().into(), mode.into()).await {
@@ -222,7 +257,7 @@ impl Bucket {
 
     /// Stores an object if there is none, and returns whichever bytes hold the key.
     pub(crate) async fn create_or_get(&self, key: Key, body: &Bytes) -> Result<Bytes> {
-        // One attempt is both steps, so that a hedge which collides with its slow twin does not
+        // One attempt is both steps, so that a hedge which collides with the slow original does not
         // cancel it.
         let attempt = || async {
             if self.store_once(key, body, PutMode::Create).await?.is_some() {
@@ -231,7 +266,7 @@ impl Bucket {
             let conflict = || Error::Unreachable(format!("a conflict at {key} stored nothing"));
             self.get(key).await?.ok_or_else(conflict)
         };
-        self.0.puts.persist(body.len(), attempt).await
+        self.0.sender.send_hedged(RequestClass::write_of(key), body.len(), attempt).await
     }
 
     /// Deletes objects, in bulk. One that is not there counts as deleted.
@@ -244,7 +279,7 @@ impl Bucket {
                 }
                 let mut results =
                     self.0.pools.rest.delete_stream(futures::stream::iter(paths).boxed());
-                while let Some(result) = within(keys.len() << 14, results.next()).await? {
+                while let Some(result) = with_timeout(keys.len() << 14, results.next()).await? {
                     match result {
                         Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
                         Err(error) => return Err(error.into()),
@@ -252,7 +287,7 @@ impl Bucket {
                 }
                 Ok(())
             };
-            self.0.deletes.retry(attempt).await?;
+            self.0.sender.retry(RequestClass::Delete, attempt).await?;
         }
         Ok(())
     }

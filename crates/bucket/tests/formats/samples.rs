@@ -15,7 +15,8 @@ use tidemark_crdt::{
 };
 
 const TERM: Nonce = Nonce(0xa1);
-const PULSE: Pulse = Pulse { at_ms: 123_456, gap_ms: 100, steady: true, spread_ms: 35 };
+const PULSE: Pulse =
+    Pulse { at_ms: 123_456, gap_ms: 100, steady: true, spread_ms: 35, pressure: 1 };
 
 /// Each object as this version writes it, in the order of the fixtures.
 pub fn encoded() -> [Bytes; 9] {

@@ -31,14 +31,16 @@ impl Grace {
     }
 
     /// Whether a large tide may be cut now. If not, the caller must first cut a small one.
-    pub fn request_large_tide(&mut self) -> bool {
-        self.last_needed = Instant::now();
-        if self.is_announced {
-            self.large_tides_in_flight += 1;
-            return true;
+    ///
+    /// The first tide of a term needs no warning, because each seal doubles the standbys' wait.
+    pub fn request_large_tide(&mut self, is_first_of_term: bool) -> bool {
+        let may_cut = self.is_announced || is_first_of_term;
+        if !std::mem::replace(&mut self.is_announced, true) {
+            self.time = (2 * self.time).clamp(MIN_GRACE, MAX_GRACE);
         }
-        (self.time, self.is_announced) = ((2 * self.time).clamp(MIN_GRACE, MAX_GRACE), true);
-        false
+        self.last_needed = Instant::now();
+        self.large_tides_in_flight += usize::from(may_cut);
+        may_cut
     }
 
     /// Notes that a large tide was stored, which took `elapsed`.
@@ -66,9 +68,9 @@ mod tests {
         let mut grace = Grace::inherit(0);
         for expected_ms in [1000, 2000, 4000] {
             grace = Grace::inherit(grace.grace_ms());
-            assert!(!grace.request_large_tide());
+            assert!(!grace.request_large_tide(false));
             assert_eq!(grace.grace_ms(), expected_ms);
-            assert!(grace.request_large_tide());
+            assert!(grace.request_large_tide(false));
         }
         tokio::time::sleep(Duration::from_secs(60)).await;
         assert_eq!(grace.grace_ms(), 4000);

@@ -1,10 +1,11 @@
 //! Tailing one replica's log, on the gatherer's behalf.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_bucket::format::{Header, Seal, Segment};
-use tidemark_bucket::log::{Found, Log, Probing, Tail, is_lost_segment};
+use tidemark_bucket::log::{Found, Log, Tail, is_lost_segment};
 use tidemark_bucket::{Bucket, Error, Key, Task};
 use tidemark_crdt::{LogId, Position, Seq, TideNo};
 use tokio::sync::{Semaphore, mpsc, watch};
@@ -13,6 +14,8 @@ use tokio::time::{Instant, sleep};
 /// Segments read but not yet in a tide. When tides cannot be stored, reading stops here.
 const BACKLOG: usize = 32;
 const WIDEST_WINDOW: u64 = 16;
+/// Enough for 300 busy logs from the far side of the world.
+const MAX_PROBES_IN_FLIGHT: usize = 1200;
 const SEAL_INTERVAL: Duration = Duration::from_millis(500);
 /// A log that needs repair is examined again this often.
 const DAMAGE_RECHECK_INTERVAL: Duration = Duration::from_secs(2);
@@ -32,16 +35,46 @@ struct Orders {
     /// Find the end of the log, now that this tide has been cut.
     drain_after: TideNo,
     seal: bool,
+    /// The least time between two probes while the log is quiet.
+    quiet_interval: Duration,
 }
 
-/// What all readers of one term share.
-#[derive(Clone)]
-pub(super) struct ReaderContext {
-    pub bucket: Bucket,
-    /// Each request takes one of these.
-    pub permits: Arc<Semaphore>,
+/// The readers of all live logs. A standby starts them before it takes over.
+pub(super) struct Readers {
+    pub by_log: BTreeMap<LogId, Reader>,
     /// The header of the last tide cut.
-    pub last_cut: watch::Receiver<Arc<Header>>,
+    pub last_cut: watch::Sender<Arc<Header>>,
+    bucket: Bucket,
+    /// Each request takes one of these.
+    permits: Arc<Semaphore>,
+}
+
+impl Readers {
+    /// Reads every log that is live in `header`, from the first segment that it does not include.
+    pub fn start(bucket: &Bucket, header: &Arc<Header>) -> Self {
+        let mut readers = Self {
+            by_log: BTreeMap::new(),
+            last_cut: watch::Sender::new(header.clone()),
+            bucket: bucket.clone(),
+            permits: Arc::new(Semaphore::new(MAX_PROBES_IN_FLIGHT)),
+        };
+        header.vector.logs.iter().for_each(|(&log, &included)| readers.add(log, included));
+        readers
+    }
+
+    /// Reads `log` from the segment after `included`.
+    pub fn add(&mut self, log: LogId, included: Seq) {
+        let (sender, reports) = mpsc::channel(BACKLOG);
+        let (orders, receiver) = watch::channel(Orders::default());
+        let tail = Tail::new(self.bucket.clone(), Log::Replica(log), included + 1, WIDEST_WINDOW)
+            .taking_turns(self.permits.clone());
+        let (bucket, last_cut) = (self.bucket.clone(), self.last_cut.subscribe());
+        let task = self
+            .bucket
+            .env()
+            .spawn(ReaderTask { bucket, log, tail, last_cut }.run(receiver, sender));
+        self.by_log.insert(log, Reader { reports, orders, _task: task });
+    }
 }
 
 pub(super) struct Reader {
@@ -51,18 +84,6 @@ pub(super) struct Reader {
 }
 
 impl Reader {
-    /// Reads `log` from the segment after `included`.
-    pub fn start(context: &ReaderContext, log: LogId, included: Seq) -> Self {
-        let (sender, reports) = mpsc::channel(BACKLOG);
-        let (orders, receiver) = watch::channel(Orders::default());
-        let ReaderContext { bucket, permits, last_cut } = context.clone();
-        let head = included + 1;
-        let tail =
-            Tail::new(bucket.clone(), Log::Replica(log), head, Probing::Creeping, WIDEST_WINDOW);
-        let task = ReaderTask { bucket, log, tail: tail.taking_turns(permits), last_cut };
-        Self { reports, orders, _task: context.bucket.env().spawn(task.run(receiver, sender)) }
-    }
-
     pub fn take(&mut self) -> Option<Report> {
         self.reports.try_recv().ok()
     }
@@ -71,8 +92,11 @@ impl Reader {
         self.orders.send_modify(|orders| orders.drain_after = after);
     }
 
-    pub fn set_sealing(&self, seal: bool) {
-        self.orders.send_if_modified(|orders| std::mem::replace(&mut orders.seal, seal) != seal);
+    pub fn instruct(&self, seal: bool, quiet_interval: Duration) {
+        self.orders.send_if_modified(|orders| {
+            let new = Orders { seal, quiet_interval, ..*orders };
+            std::mem::replace(orders, new) != new
+        });
     }
 }
 
@@ -97,6 +121,7 @@ impl ReaderTask {
                 biased;
                 changed = orders.changed() => {
                     changed.ok()?;
+                    self.tail.set_quiet_interval(orders.borrow().quiet_interval);
                     if std::mem::replace(&mut drain_after, orders.borrow().drain_after) != drain_after {
                         draining_since = Some(self.tail.hurry());
                     }

@@ -7,24 +7,26 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
-use tidemark_bucket::format::{Header, Role, Tide, TideId, Timing};
+use tidemark_bucket::format::{Role, Tide, TideId, Timing};
 use tidemark_bucket::log::{Holder, Progress, fill};
 use tidemark_bucket::{Bucket, Key, Nonce, Task};
 use tidemark_crdt::{LogId, Op, TideNo, Write, gather};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
 use super::grace::{Grace, LARGE_TIDE};
 use super::joins::{Joins, watch_joins};
 use super::ledger::Ledger;
-use super::reader::{Reader, ReaderContext, Report};
+use super::reader::{Readers, Report};
 use super::rhythm::{HEARTBEAT, Rhythm};
 use super::standby::Standby;
 
 /// Tides being stored at once.
 const PIPELINE: usize = 24;
-/// Enough for 300 busy logs from the far side of the world.
-const PROBES_AT_ONCE: usize = 1200;
+/// The gap stretches when one live log in this many reports pressure.
+const PRESSED_ONE_IN: usize = 8;
+/// A log's report of pressure stands for this long, unless a later segment withdraws it.
+const PRESSURE_LIFETIME: Duration = Duration::from_secs(1);
 /// A tide stops taking segments at this size, so that a backlog comes out in pieces.
 const LARGEST_TIDE: usize = 4 << 20;
 /// A gatherer that cannot read must not look alive, or nobody would replace it.
@@ -40,9 +42,9 @@ pub(super) struct Reign<'a> {
     began: Instant,
     ledger: Ledger,
     rhythm: Rhythm,
-    readers: BTreeMap<LogId, Reader>,
-    reader_context: ReaderContext,
-    last_cut: watch::Sender<Arc<Header>>,
+    readers: Readers,
+    /// The logs whose last segment reported pressure, and when it came.
+    pressed: BTreeMap<LogId, Instant>,
     grace: Grace,
     /// What the readers have found, while it waits for the standbys to be warned of its size.
     deferred: Option<Collected>,
@@ -65,6 +67,7 @@ struct StoredTide {
     bytes: Bytes,
     holder: Holder,
     beat: Instant,
+    stored_at: Instant,
     is_large: bool,
 }
 
@@ -86,28 +89,18 @@ struct Haul {
 }
 
 impl<'a> Reign<'a> {
-    pub fn new(process: &'a Standby, term: Nonce, after: Progress) -> Self {
+    pub fn new(process: &'a Standby, term: Nonce, after: Progress, readers: Readers) -> Self {
         let Standby { bucket, config, .. } = process;
         let (joins, listing) = watch_joins(bucket, term, process.progress.clone());
-        let last_cut = watch::Sender::new(after.header.clone());
-        let reader_context = ReaderContext {
-            bucket: bucket.clone(),
-            permits: Arc::new(Semaphore::new(PROBES_AT_ONCE)),
-            last_cut: last_cut.subscribe(),
-        };
-        let logs = after.header.vector.logs.iter();
         Self {
             process,
             term,
             first_tide: after.header.tide + 1,
             began: Instant::now(),
             ledger: Ledger::new(&after.header, term, config),
-            rhythm: Rhythm::new(config.tide_gap),
-            readers: logs
-                .map(|(&log, &seq)| (log, Reader::start(&reader_context, log, seq)))
-                .collect(),
-            reader_context,
-            last_cut,
+            rhythm: Rhythm::new(config.tide_gap, after.pulse),
+            readers,
+            pressed: BTreeMap::new(),
             grace: Grace::inherit(after.header.grace_ms),
             deferred: None,
             first_served: 0,
@@ -156,8 +149,8 @@ impl<'a> Reign<'a> {
         }
     }
 
-    fn on_stored(&mut self, StoredTide { key, bytes, beat, is_large, .. }: StoredTide) {
-        self.rhythm.stored(beat);
+    fn on_stored(&mut self, StoredTide { key, bytes, beat, stored_at, is_large, .. }: StoredTide) {
+        self.rhythm.stored(beat, stored_at);
         self.keep_copy(key, bytes);
         if is_large {
             self.grace.large_tide_stored(beat.elapsed());
@@ -168,46 +161,60 @@ impl<'a> Reign<'a> {
     }
 
     fn on_beat(&mut self) {
-        let beat = self.rhythm.step(self.readers.len());
+        let is_pressed = self.is_pressed();
+        let beat = self.rhythm.step(self.readers.by_log.len(), is_pressed);
         self.mend();
         if self.storing.len() >= PIPELINE {
             return;
         }
         let admitted = self.admit();
         let collected = self.deferred.take().unwrap_or_else(|| self.collect());
-        if collected.size > LARGE_TIDE && !self.grace.request_large_tide() {
+        let is_first = self.readers.last_cut.borrow().term != self.term;
+        if collected.size > LARGE_TIDE && !self.grace.request_large_tide(is_first) {
             self.deferred = Some(collected);
             return self.cut(beat, Haul::default());
         }
         let haul = self.include(collected);
         let news =
             admitted || haul.any_log_ended || !haul.writes.is_empty() || self.ledger.is_awaited();
+        if news {
+            self.rhythm.note_news(beat);
+        }
         if news || self.rhythm.owes_tide(beat) {
             self.cut(beat, haul);
         }
         if let Some(after) = self.ledger.begin_drain() {
-            self.readers.values().for_each(|reader| reader.drain(after));
+            self.readers.by_log.values().for_each(|reader| reader.drain(after));
         }
+    }
+
+    /// Whether the store or the fleet needs fewer tides and segments.
+    fn is_pressed(&mut self) -> bool {
+        self.pressed.retain(|_, reported| reported.elapsed() < PRESSURE_LIFETIME);
+        let bucket = &self.process.bucket;
+        self.pressed.len() * PRESSED_ONE_IN > self.readers.by_log.len()
+            || bucket.is_throttling_reads()
+            || bucket.is_throttling_writes()
     }
 
     /// Admits whoever is waiting, and says whether anyone was.
     fn admit(&mut self) -> bool {
-        let before = self.readers.len();
+        let before = self.readers.by_log.len();
         if self.joins.has_changed().unwrap_or(false) {
             for (&nonce, (join, wall_clock_ms)) in &self.joins.borrow_and_update().waiting {
                 if let Some(log) = self.ledger.admit(nonce, join.clone(), *wall_clock_ms) {
                     tracing::info!(log, name = %join.name, "admitting a replica");
-                    self.readers.insert(log, Reader::start(&self.reader_context, log, 0));
+                    self.readers.add(log, 0);
                 }
             }
         }
-        self.readers.len() > before
+        self.readers.by_log.len() > before
     }
 
     /// Takes what the readers have found, up to the size of a tide.
     fn collect(&mut self) -> Collected {
         let mut collected = Collected::default();
-        let mut readers: Vec<_> = self.readers.iter_mut().collect();
+        let mut readers: Vec<_> = self.readers.by_log.iter_mut().collect();
         let turn = readers.partition_point(|&(&log, _)| log < self.first_served);
         readers.rotate_left(turn);
         for (&log, reader) in readers {
@@ -232,6 +239,10 @@ impl<'a> Reign<'a> {
             match report {
                 Report::Segment(segment, arrived) => {
                     self.ledger.include(log, &segment);
+                    match segment.pulse.pressure {
+                        0 => self.pressed.remove(&log),
+                        _ => self.pressed.insert(log, arrived),
+                    };
                     match segment.pulse.steady {
                         true => haul.arrivals.insert(log, arrived),
                         false => haul.arrivals.remove(&log),
@@ -242,14 +253,15 @@ impl<'a> Reign<'a> {
                 Report::Sealed => {
                     tracing::info!(log, "retiring a log");
                     self.ledger.retire(log);
-                    self.readers.remove(&log);
+                    self.readers.by_log.remove(&log);
                     haul.any_log_ended = true;
                 }
             }
         }
+        let quiet_interval = self.rhythm.quiet_probe_interval();
         let retire_after = self.process.config.settings.retire_after;
-        for (&log, reader) in &self.readers {
-            reader.set_sealing(self.ledger.is_overdue(log, retire_after));
+        for (&log, reader) in &self.readers.by_log {
+            reader.instruct(self.ledger.is_overdue(log, retire_after), quiet_interval);
         }
         haul
     }
@@ -257,11 +269,12 @@ impl<'a> Reign<'a> {
     fn cut(&mut self, beat: Instant, Haul { writes, arrivals, is_large, .. }: Haul) {
         let (bucket, env) = (self.process.bucket.clone(), self.process.bucket.env());
         let header = Arc::new(self.ledger.cut(env.wall_clock_ms(), self.grace.grace_ms()));
-        self.last_cut.send_replace(header.clone());
+        self.readers.last_cut.send_replace(header.clone());
         let pulse = self.rhythm.pulse(beat, !writes.is_empty());
         let timing = Timing::new(pulse, &header, |log| Some(beat - *arrivals.get(&log)?));
         metrics::counter!("tidemark_tides_total").increment(1);
         metrics::counter!("tidemark_gathered_writes_total").increment(writes.len() as u64);
+        metrics::gauge!("tidemark_tide_gap_seconds").set(f64::from(pulse.gap_ms) / 1000.0);
         metrics::gauge!("tidemark_tide_spread_seconds").set(f64::from(pulse.spread_ms) / 1000.0);
 
         let id = header.id();
@@ -278,7 +291,7 @@ impl<'a> Reign<'a> {
         self.storing.push_back(env.spawn(async move {
             let (key, bytes) = (id.key(), encoded.await);
             let holder = fill(&bucket, key, bytes.clone()).await;
-            StoredTide { key, bytes, holder, beat, is_large }
+            StoredTide { key, bytes, holder, beat, stored_at: Instant::now(), is_large }
         }));
         self.copying.push_back(env.spawn(copy));
     }

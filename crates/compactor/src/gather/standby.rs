@@ -11,11 +11,16 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Config;
+use super::reader::Readers;
 use super::reign::Reign;
-use super::rhythm::HEARTBEAT;
+use super::rhythm::{HEARTBEAT, SHORTEST_GAP};
 
-/// How overdue a tide must be for a compactor to take over. A needless takeover is only a hiccup.
-const COMPACTOR_PATIENCE: Duration = Duration::from_millis(700);
+/// A compactor takes over when a tide is overdue by this and two gaps. A needless takeover costs
+/// only a few hundred milliseconds.
+const COMPACTOR_PATIENCE: Duration = Duration::from_millis(400);
+/// A compactor starts to read the logs this long before it would take over, so that its first tide
+/// can follow its seal at once. Reading them all the time would cost 5% more.
+const PREPARATION_TIME: Duration = Duration::from_millis(350);
 /// A replica waits until any compactor has had its turn, and then for a random part of `STAGGER`.
 const REPLICA_PATIENCE: Duration = Duration::from_millis(3000);
 const STAGGER: Duration = Duration::from_millis(1500);
@@ -35,13 +40,16 @@ pub(super) struct Standby {
 impl Standby {
     pub async fn run(self) {
         loop {
-            let silent = self.wait_for_silence().await;
+            let (silent, readers) = self.wait_for_silence().await;
             let Some(silent) = self.find_end(silent).await else { continue };
             let Some(term) = self.seal(&silent).await else { continue };
             tracing::info!(%term, after_tide = silent.header.tide, "gathering");
             metrics::counter!("tidemark_takeovers_total").increment(1);
             self.set_active(true);
-            let why = Reign::new(&self, term, silent).run().await;
+            let readers =
+                readers.filter(|readers| readers.last_cut.borrow().id() == silent.header.id());
+            let readers = readers.unwrap_or_else(|| Readers::start(&self.bucket, &silent.header));
+            let why = Reign::new(&self, term, silent, readers).run().await;
             self.set_active(false);
             tracing::info!(%term, why, "no longer gathering");
         }
@@ -52,17 +60,27 @@ impl Standby {
         metrics::gauge!("tidemark_gathering").set(f64::from(active));
     }
 
-    async fn wait_for_silence(&self) -> Progress {
+    /// Also returns the readers that were started meanwhile.
+    async fn wait_for_silence(&self) -> (Progress, Option<Readers>) {
         let role = self.config.gatherer.role;
-        let look_every = Duration::from_millis(if role == Role::Compactor { 50 } else { 250 });
+        let look_every = Duration::from_millis(if role == Role::Compactor { 25 } else { 250 });
         let luck = (self.bucket.env().random() % 1000) as f64 / 1000.0;
-        let mut next_request = Instant::now();
+        let (mut next_request, mut readers) = (Instant::now(), None::<Readers>);
         loop {
             sleep(look_every).await;
             let at = self.progress.borrow().clone();
             // Silence is what answered probes report. Being cut off is not silence.
-            if at.silence.is_some_and(|(first, last)| last - first >= self.patience(&at, luck)) {
-                return at;
+            let remaining = at
+                .silence
+                .map(|(first, last)| self.patience(&at, luck).saturating_sub(last - first));
+            let is_soon =
+                role == Role::Compactor && remaining.is_some_and(|it| it <= PREPARATION_TIME);
+            readers.take_if(|readers| !is_soon || readers.last_cut.borrow().id() != at.header.id());
+            if remaining == Some(Duration::ZERO) {
+                return (at, readers);
+            }
+            if is_soon {
+                readers.get_or_insert_with(|| Readers::start(&self.bucket, &at.header));
             }
             let replica_gathers =
                 at.header.gatherer.role == Role::Replica && at.term == at.header.term;
@@ -77,9 +95,12 @@ impl Standby {
     fn patience(&self, at: &Progress, luck: f64) -> Duration {
         let never_gathered = at.header.tide == 1 && at.term == at.header.term;
         // If each gatherer is replaced before it can finish its work, the next must get longer.
-        let timeout = COMPACTOR_PATIENCE * (1 << at.fruitless_terms.min(MAX_DOUBLINGS));
+        let gap =
+            if at.pulse.steady { at.pulse.gap_ms.into() } else { SHORTEST_GAP.as_millis() as u64 };
+        let timeout = (COMPACTOR_PATIENCE + 2 * Duration::from_millis(gap))
+            * (1 << at.fruitless_terms.min(MAX_DOUBLINGS));
         let grace = Duration::from_millis(at.header.grace_ms.into());
-        let compactor = timeout + grace + if at.steady { Duration::ZERO } else { HEARTBEAT };
+        let compactor = timeout + grace + if at.pulse.steady { Duration::ZERO } else { HEARTBEAT };
         match self.config.gatherer.role {
             Role::Compactor if never_gathered => Duration::ZERO,
             Role::Compactor => compactor,

@@ -24,7 +24,7 @@ use tidemark_bucket::format::{Manifest, Retention, Settings};
 use tidemark_bucket::{Bucket, Error, Folder, Key, Listed, Result, Task};
 use tidemark_crdt::{Position, VersionVector};
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use self::history::History;
 use self::rules::{Judge, Verdict};
@@ -34,6 +34,9 @@ use crate::tree::Holdings;
 /// S3's limit on keys in one bulk delete.
 const BATCH: usize = 1000;
 const BATCHES_AT_ONCE: usize = 8;
+/// The segments that a manifest covers go in about this many batches, unless they would be tiny.
+const PACED_BATCHES: usize = 40;
+const MIN_PACED_BATCH: usize = 64;
 /// A gatherer lists joins several times a second, so a request this old has had its chance.
 const REQUEST_LIFE: Duration = Duration::from_secs(4);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -110,7 +113,8 @@ impl Broom {
         while self.history.changed().await.is_ok() {
             let (before, manifest) = (swept.borrow().clone(), self.manifest());
             let (old, new) = (&before.header.vector, &manifest.header.vector);
-            let batches = stream::iter(newly_covered(old, new)).chunks(BATCH).map(Ok);
+            let covered = newly_covered(old, new);
+            let batches = paced(covered, count_newly_covered(old, new), manifest.settings).map(Ok);
             let deleted = batches.try_for_each_concurrent(BATCHES_AT_ONCE, |it| self.delete(it));
             let deleted = deleted.await;
             swept.send_replace(manifest.clone());
@@ -238,6 +242,26 @@ fn report_failure(request: &'static str, error: &Error) {
 /// Objects outstay `keep` by at most this.
 fn listing_gap(settings: Settings) -> Duration {
     (settings.keep / 10).clamp(Duration::from_millis(500), Duration::from_secs(60))
+}
+
+/// Spreads `count` keys over most of the time until the next manifest. A store counts each deleted
+/// key as a write, so deleting them all at once would make it throttle the replicas' segments.
+fn paced(
+    keys: impl Iterator<Item = Key>,
+    count: usize,
+    settings: Settings,
+) -> impl Stream<Item = Vec<Key>> {
+    let size = count.div_ceil(PACED_BATCHES).clamp(MIN_PACED_BATCH, BATCH);
+    let interval = settings.snapshot_every.mul_f64(0.8 * size as f64 / count.max(size) as f64);
+    let began = Instant::now();
+    stream::iter(keys).chunks(size).enumerate().then(move |(number, batch)| async move {
+        sleep_until(began + interval * number as u32).await;
+        batch
+    })
+}
+
+fn count_newly_covered(old: &VersionVector, new: &VersionVector) -> usize {
+    new.logs.iter().map(|(log, last)| (last - old.logs.get(log).unwrap_or(&0)) as usize).sum()
 }
 
 /// The slots of live logs that `new` covers and `old` does not. None can hold a true seal.

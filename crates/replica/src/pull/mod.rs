@@ -33,8 +33,10 @@ enum Prepared {
 pub(crate) fn follower(shared: &Shared) -> Follower {
     // A leap costs a cache, or a whole copy of the database.
     let catch_up = match shared.config.hold {
-        Hold::Hot => CatchUp { window: 32, longest_replay: Duration::from_secs(10) },
-        Hold::Auto | Hold::All => CatchUp { window: 128, longest_replay: Duration::from_secs(60) },
+        Hold::Hot => CatchUp { shortcut_tides: 128, longest_replay: Duration::from_secs(10) },
+        Hold::Auto | Hold::All => {
+            CatchUp { shortcut_tides: 512, longest_replay: Duration::from_secs(60) }
+        }
     };
     Follower::catching_up(shared.bucket.clone(), shared.lock().header.clone(), catch_up)
 }

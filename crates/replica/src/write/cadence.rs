@@ -23,23 +23,24 @@ use tidemark_bucket::format::Pulse;
 use tidemark_crdt::Seq;
 use tokio::time::Instant;
 
-/// A near replica has time in hand, and spends fewer PUTs.
-const NEAR_GAP: Duration = Duration::from_millis(105);
+/// Replicas near the bucket do not set the p99, so they batch for longer to save PUTs.
+const NEAR_GAP: Duration = Duration::from_millis(115);
 const FAR_GAP: Duration = Duration::from_millis(70);
-const FAR: Duration = Duration::from_millis(220);
 /// A far replica keeps in step with tides that are so far apart, and otherwise has its own gap.
 const GAPS_IN_STEP: RangeInclusive<Duration> = FAR_GAP..=NEAR_GAP;
 /// The gap that a segment announces when the next one is sent straight after it. The gatherer asks
 /// for the next one this often, so it is not zero.
 const BURST_GAP_MS: u16 = 20;
+/// The gatherer is near the bucket, so beyond this it had better ask twice than wait.
+const MAX_JITTER: Duration = Duration::from_millis(45);
 /// After this many segments with no pause between them, the log calls itself steady.
 const STEADY_AFTER: u32 = 5;
 
 /// The moment to push is judged from this many segments, leaving out the slowest few.
 const SAMPLES: usize = 32;
 const ONE_OUTLIER_IN: usize = 16;
-/// The slowest of the rest should still be this early. The gatherer steps back by 8 ms after a miss.
-const GUARD_MS: i64 = 9;
+/// The slowest of the rest should still be this early.
+const GUARD_MS: i64 = 5;
 /// How far one push may move the beat. The gatherer finds a segment that comes early at no cost,
 /// but misses one that comes much later than it was led to expect.
 const SHIFT_MS: RangeInclusive<i64> = -6..=1;
@@ -53,6 +54,18 @@ pub(crate) struct Echo {
     /// How long it lay with the gatherer.
     pub waited: Duration,
     pub tide_gap: Duration,
+}
+
+/// What a replica knows about the store and the fleet when it pushes.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Conditions {
+    pub is_far: bool,
+    /// How much later than usual its slowest PUTs are acknowledged.
+    pub jitter: Duration,
+    /// Whether this replica is throttled or short of CPU.
+    pub is_pressed: bool,
+    /// The gap that the gatherer asks every replica to keep, while the fleet is under pressure.
+    pub min_gap: Duration,
 }
 
 /// The beat of one log.
@@ -96,8 +109,14 @@ impl Cadence {
         }
     }
 
-    /// Notes that segment `seq` goes `now`, to a bucket at `distance`, and describes it.
-    pub fn push(&mut self, seq: Seq, now: Instant, has_news: bool, distance: Duration) -> Pulse {
+    /// Notes that segment `seq` goes `now`, and describes it.
+    pub fn push(
+        &mut self,
+        seq: Seq,
+        now: Instant,
+        has_news: bool,
+        conditions: Conditions,
+    ) -> Pulse {
         // Pushes that follow one another keep to an exact beat, for the gatherer to time its probes by.
         let beat = self.next.filter(|&(due, gap)| has_news && now - due < gap / 10);
         let at = beat.map_or(now, |(due, _)| due);
@@ -110,26 +129,28 @@ impl Cadence {
 
         let (gap, shift_ms) = match self.fixed_gap {
             Some(gap) => (gap, 0),
-            None if distance < FAR => (NEAR_GAP, 0),
+            None if !conditions.is_far => (NEAR_GAP, 0),
             None if steady && GAPS_IN_STEP.contains(&self.tide_gap) => {
                 (self.tide_gap, self.shift_ms(at))
             }
             None => (FAR_GAP, 0),
         };
+        let gap = gap.max(conditions.min_gap);
         let shift = Duration::from_millis(shift_ms.unsigned_abs());
         self.next = Some((if shift_ms < 0 { at + gap - shift } else { at + gap + shift }, gap));
         Pulse {
             at_ms: (at - self.origin).as_millis() as u64,
             gap_ms: gap.as_millis().try_into().unwrap_or(u16::MAX),
             steady,
-            spread_ms: 0,
+            spread_ms: conditions.jitter.min(MAX_JITTER).as_millis() as u16,
+            pressure: conditions.is_pressed.into(),
         }
     }
 
     /// Describes a segment that goes `now` and is not the last of its push. The next stays due.
     pub fn push_in_burst(&self, now: Instant) -> Pulse {
         let at_ms = (now - self.origin).as_millis() as u64;
-        Pulse { at_ms, gap_ms: BURST_GAP_MS, steady: false, spread_ms: 0 }
+        Pulse { at_ms, gap_ms: BURST_GAP_MS, ..Pulse::default() }
     }
 
     /// How much later than `beat` the next one should lie, give or take whole gaps.
@@ -163,17 +184,17 @@ fn remember<T>(recent: &mut VecDeque<T>, newest: T) {
 mod tests {
     use super::*;
 
-    const SYDNEY: Duration = Duration::from_millis(300);
+    const SYDNEY: bool = true;
 
     /// Pushes 400 segments to a gatherer that beats every `tide_gap` ms, and has segment `seq` after
     /// `journey(seq)` ms. Returns how long each of the last 200 waited there, and their mean gap.
-    fn waits(tide_gap: u64, distance: Duration, journey: impl Fn(Seq) -> u64) -> (Vec<u64>, f64) {
+    fn waits(tide_gap: u64, is_far: bool, journey: impl Fn(Seq) -> u64) -> (Vec<u64>, f64) {
         let mut cadence = Cadence::new(None);
         let (origin, mut echoes, mut waits) = (cadence.origin, VecDeque::new(), Vec::new());
         let mut halfway = origin;
         for seq in 1..=400 {
             let now = cadence.earliest();
-            cadence.push(seq, now, true, distance);
+            cadence.push(seq, now, true, Conditions { is_far, ..Conditions::default() });
             let arrived = (now - origin).as_millis() as u64 + journey(seq);
             let waited = arrived.next_multiple_of(tide_gap) - arrived;
             waits.push(waited);
@@ -191,7 +212,7 @@ mod tests {
     fn a_far_replica_falls_into_step_from_any_phase() {
         for journey in 190..270 {
             let (waits, gap) = waits(80, SYDNEY, |seq| journey + seq * 7 % 5);
-            assert!(waits.iter().all(|wait| (9..=15).contains(wait)), "{journey}: {waits:?}");
+            assert!(waits.iter().all(|wait| (5..=11).contains(wait)), "{journey}: {waits:?}");
             assert_eq!(gap, 80.0);
         }
     }
@@ -212,7 +233,7 @@ mod tests {
 
     #[test]
     fn other_replicas_keep_their_own_gaps() {
-        assert_eq!(waits(80, Duration::from_millis(150), |_| 120).1, 105.0);
+        assert_eq!(waits(80, false, |_| 120).1, 115.0);
         assert_eq!(waits(20, SYDNEY, |_| 200).1, 70.0);
         assert_eq!(waits(150, SYDNEY, |_| 200).1, 70.0);
     }

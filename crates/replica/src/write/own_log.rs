@@ -86,6 +86,8 @@ pub(crate) struct OwnLog {
     uncovered_memory: usize,
     covered_memory: usize,
     echo: Option<Echo>,
+    /// The tide gap while the gatherer has stretched it, and otherwise zero.
+    pub(super) min_push_gap: Duration,
 }
 
 impl OwnLog {
@@ -104,6 +106,7 @@ impl OwnLog {
             uncovered_memory: 0,
             covered_memory: 0,
             echo: None,
+            min_push_gap: Duration::ZERO,
         }
     }
 
@@ -221,8 +224,9 @@ impl OwnLog {
     /// Notes what `tide` says of this log. Its rows must not have been looked at yet.
     pub fn hear(&mut self, tide: &Tide) {
         self.note_landed(&tide.header);
+        let tide_gap = Duration::from_millis(tide.timing.pulse.gap_ms.into());
+        self.min_push_gap = if tide.timing.pulse.pressure > 0 { tide_gap } else { Duration::ZERO };
         if let Some(waited) = tide.wait_of(self.id) {
-            let tide_gap = Duration::from_millis(tide.timing.pulse.gap_ms.into());
             self.echo = Some(Echo { seq: self.covered, waited, tide_gap });
         }
     }

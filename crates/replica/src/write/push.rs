@@ -13,7 +13,7 @@ use tidemark_crdt::{LogId, Position, TideNo};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::OwnLog;
-use super::cadence::Cadence;
+use super::cadence::{Cadence, Conditions};
 use crate::health::CAUGHT_UP;
 use crate::state::Shared;
 
@@ -156,11 +156,17 @@ impl<'a> Pusher<'a> {
         if let Some(echo) = own.take_echo() {
             self.cadence.hear(echo);
         }
-        let (seq, distance) = (own.next_position().seq, self.shared.bucket.distance());
+        let bucket = &self.shared.bucket;
+        let conditions = Conditions {
+            is_far: bucket.is_far(),
+            jitter: bucket.segment_jitter(),
+            is_pressed: bucket.is_throttling_writes(),
+            min_gap: own.min_push_gap,
+        };
         let pulse = if own.has_full_segment() {
             self.cadence.push_in_burst(now)
         } else {
-            self.cadence.push(seq, now, own.has_unsent(), distance)
+            self.cadence.push(own.next_position().seq, now, own.has_unsent(), conditions)
         };
         Some(own.cut(&applied, pulse, self.shared.bucket.env().wall_clock_ms()))
     }

@@ -191,7 +191,7 @@ impl Network {
         }
         let land = || self.land_in(database, &sender, &request);
         let mut response = match mishap {
-            Some(Mishap::Unavailable) => Response::Failed("503 slow down"),
+            Some(Mishap::Unavailable) => Response::Failed("503 Service Unavailable"),
             Some(Mishap::Conflict) => Response::Conflict,
             Some(Mishap::Late | Mishap::Twice) => {
                 let first = if mishap == Some(Mishap::Twice) { land() } else { RESET };

@@ -18,6 +18,10 @@ const GAUGES: &[(&str, &str)] = &[
     ("cached_rows", "Rows in the replica's memory."),
     ("gathering", "Whether this process is the gatherer."),
     ("tide_spread_seconds", "How much later than usual the slowest recent tides were stored."),
+    (
+        "tide_gap_seconds",
+        "The time between tides. It stretches while the store or the fleet is behind.",
+    ),
     ("compacting", "Whether this process folds and sweeps."),
     ("fold_backlog_tides", "Tides that are not in the snapshot yet."),
     ("snapshot_bytes", "The size of the snapshot."),
@@ -36,6 +40,7 @@ const COUNTERS: &[(&str, &str)] = &[
     ("store_bytes_total", "Bytes sent to the bucket and fetched from it."),
     ("store_hedges_total", "Requests sent again because the first was slow."),
     ("store_failures_total", "Requests to the bucket that got no clear answer."),
+    ("store_throttled_total", "Requests that the bucket turned away with 503 or 429."),
     ("tides_total", "Tides that this process has gathered."),
     ("gathered_writes_total", "Writes in those tides."),
     ("compactions_total", "Folds and merges finished."),

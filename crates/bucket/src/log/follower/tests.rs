@@ -15,7 +15,7 @@ async fn gather_and_fold(bucket: Bucket) {
         let last = &manifest.value.header;
         let header = Header { tide: last.tide + 1, ..Header::clone(last) };
         let at_ms = header.tide * u64::from(GAP_MS);
-        let pulse = Pulse { at_ms, gap_ms: GAP_MS, steady: true, spread_ms: 0 };
+        let pulse = Pulse { at_ms, gap_ms: GAP_MS, steady: true, ..Pulse::default() };
         let tide = Tide::encode(&header, pulse, [].into_iter());
         bucket.put(Key::Tide(header.term, header.tide), tide).await.unwrap();
         let next = Manifest { header: header.into(), ..Manifest::clone(&manifest.value) };

@@ -1,0 +1,43 @@
+//! Estimating how long after it was sent an entry can be fetched. No I/O.
+//!
+//! The delay is measured from the owner's clock to the reader's, so it includes the difference
+//! between the two clocks. A reader never observes it directly. A probe that misses gives a lower
+//! bound for that entry's delay, and one that finds the entry gives an upper bound.
+//!
+//! The estimate is the median of all recent bounds of both kinds. At that value, as many entries
+//! are known to have been earlier as are known to have been later, whatever the distribution. An
+//! entry whose bounds lie on either side has no influence.
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+
+/// Milliseconds on the reader's clock, or between the two clocks.
+pub(super) type Ms = f64;
+
+const MAX_SAMPLES: usize = 160;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct DelayEstimator {
+    bounds: VecDeque<[Ms; 2]>,
+    median: Option<RangeInclusive<Ms>>,
+}
+
+impl DelayEstimator {
+    /// Where the median delay lies. It is unknown while no recent probe has missed, because the
+    /// reader may then be any distance behind.
+    pub fn median(&self) -> Option<RangeInclusive<Ms>> {
+        self.median.clone()
+    }
+
+    /// Notes an entry that was absent at the delay `missed`, if any, and present at `found`.
+    pub fn record(&mut self, missed: Option<Ms>, found: Ms) {
+        if self.bounds.len() == MAX_SAMPLES {
+            self.bounds.pop_front();
+        }
+        self.bounds.push_back([missed.map_or(Ms::NEG_INFINITY, |at| at.min(found)), found]);
+        let mut all: Vec<Ms> = self.bounds.iter().flatten().copied().collect();
+        let (below, &mut upper, _) = all.select_nth_unstable_by(self.bounds.len(), Ms::total_cmp);
+        let lower = below.iter().copied().fold(Ms::NEG_INFINITY, Ms::max);
+        self.median = lower.is_finite().then_some(lower..=upper);
+    }
+}
