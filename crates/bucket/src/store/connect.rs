@@ -10,7 +10,8 @@ use object_store::{ClientConfigKey, ObjectStore, ObjectStoreScheme, RetryConfig}
 use url::Url;
 
 use super::clock::ClockChecked;
-use super::pools::Pools;
+use super::credentials::refreshed;
+use super::http::Connector;
 use crate::{Bucket, Env, Error, Result};
 
 /// [`Bucket`] times each request by its size, so the client's own flat limit must not get there first.
@@ -21,16 +22,13 @@ impl Bucket {
     /// Sends nothing yet.
     pub fn connect(url: &str, env: Env) -> Result<Self> {
         check_plain_http(url)?;
-        let pool = || {
-            open(url).map_err(|why| {
-                Error::Misconfigured(format!(
-                    "cannot use the bucket `{url}`: {why}. A bucket looks like s3://name/prefix, \
+        let store = open(url, &env).map_err(|why| {
+            Error::Misconfigured(format!(
+                "cannot use the bucket `{url}`: {why}. A bucket looks like s3://name/prefix, \
                  gs://name/prefix or az://container/prefix"
-                ))
-            })
-        };
-        let pools = Pools { tides: pool()?, segments: pool()?, rest: pool()? };
-        Ok(Self::with_lanes(pools, env, false))
+            ))
+        })?;
+        Ok(Self::new(store, env))
     }
 }
 
@@ -61,31 +59,26 @@ fn check_plain_http(url: &str) -> Result<()> {
     }
 }
 
-fn open(url: &str) -> Result<Arc<dyn ObjectStore>, Box<dyn std::error::Error>> {
+fn open(url: &str, env: &Env) -> Result<Arc<dyn ObjectStore>, Box<dyn std::error::Error>> {
+    // The three builders have the same methods, but no trait in common.
+    macro_rules! build {
+        ($builder:ty, $key:ident) => {{
+            let no_retries = RetryConfig { max_retries: 0, ..RetryConfig::default() };
+            let builder = <$builder>::from_env().with_url(url).with_retry(no_retries);
+            // Building a store is the only way to get the source of its credentials.
+            let source = builder.clone().with_http_connector(Connector::Standard).build()?;
+            let builder = builder
+                .with_credentials(refreshed(source.credentials(), env))
+                .with_http_connector(Connector::Pooled)
+                .with_config($key::Client(TIMEOUT.0), TIMEOUT.1);
+            Box::new(builder.build()?)
+        }};
+    }
     let (scheme, prefix) = ObjectStoreScheme::parse(&Url::parse(url)?)?;
-    let no_retries = RetryConfig { max_retries: 0, ..RetryConfig::default() };
     let store: Box<dyn ObjectStore> = match scheme {
-        ObjectStoreScheme::AmazonS3 => Box::new(
-            AmazonS3Builder::from_env()
-                .with_url(url)
-                .with_retry(no_retries)
-                .with_config(AmazonS3ConfigKey::Client(TIMEOUT.0), TIMEOUT.1)
-                .build()?,
-        ),
-        ObjectStoreScheme::GoogleCloudStorage => Box::new(
-            GoogleCloudStorageBuilder::from_env()
-                .with_url(url)
-                .with_retry(no_retries)
-                .with_config(GoogleConfigKey::Client(TIMEOUT.0), TIMEOUT.1)
-                .build()?,
-        ),
-        ObjectStoreScheme::MicrosoftAzure => Box::new(
-            MicrosoftAzureBuilder::from_env()
-                .with_url(url)
-                .with_retry(no_retries)
-                .with_config(AzureConfigKey::Client(TIMEOUT.0), TIMEOUT.1)
-                .build()?,
-        ),
+        ObjectStoreScheme::AmazonS3 => build!(AmazonS3Builder, AmazonS3ConfigKey),
+        ObjectStoreScheme::GoogleCloudStorage => build!(GoogleCloudStorageBuilder, GoogleConfigKey),
+        ObjectStoreScheme::MicrosoftAzure => build!(MicrosoftAzureBuilder, AzureConfigKey),
         _ => return Err("that kind of store has no compare-and-swap".into()),
     };
     Ok(Arc::new(ClockChecked(PrefixStore::new(store, prefix))))

@@ -55,7 +55,7 @@ impl Bucket {
             let name = folder.stored_name(Self::PRIVATE);
             let top = Path::from(name.split_once('/').map_or(&*name, |(top, _)| top));
             let attempt = || async {
-                Ok(with_timeout(0, self.0.pools.rest.list_with_delimiter(Some(&top))).await??)
+                Ok(with_timeout(0, self.0.store.list_with_delimiter(Some(&top))).await??)
             };
             let below = self.0.sender.retry(RequestClass::List, attempt).await?.common_prefixes;
             let id_of =

@@ -103,7 +103,7 @@ impl Listing {
             return Err(Error::Misconfigured(why.into()));
         }
         let prefix = self.bucket.folder_path(self.folder).await?;
-        let store = &self.bucket.0.pools.rest;
+        let store = &self.bucket.0.store;
         self.bucket.0.sender.count_requests(RequestClass::List, 1);
         let objects = match &self.after {
             Some(after) => store.list_with_offset(Some(&prefix), after),

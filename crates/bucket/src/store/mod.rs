@@ -7,12 +7,13 @@
 mod class;
 mod clock;
 mod connect;
+mod credentials;
 mod database;
 mod hedge;
+mod http;
 mod list;
 mod manifest;
 mod monitor;
-mod pools;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -28,7 +29,6 @@ pub use self::clock::{InvalidClock, check_clock, while_clock_is_valid};
 use self::database::Database;
 use self::hedge::{Sender, with_timeout};
 pub use self::list::Listing;
-use self::pools::Pools;
 use crate::{Env, Error, Key, Result};
 
 /// S3's limit on keys in one listing page, and in one bulk delete.
@@ -63,7 +63,7 @@ pub struct Listed {
 pub struct Bucket(Arc<Shared>, Arc<Database>);
 
 struct Shared {
-    pools: Pools,
+    store: Arc<dyn ObjectStore>,
     env: Env,
     sender: Sender,
 }
@@ -71,12 +71,12 @@ struct Shared {
 impl Bucket {
     /// The database at the root of `store`, across a network.
     pub fn new(store: Arc<dyn ObjectStore>, env: Env) -> Self {
-        Self::with_lanes(Pools::shared(store), env, false)
+        Self::with_lanes(store, env, false)
     }
 
     /// A store on this machine's disk, whose requests are neither hedged nor counted.
     pub fn local(store: Arc<dyn ObjectStore>, env: Env) -> Self {
-        Self::with_lanes(Pools::shared(store), env, true)
+        Self::with_lanes(store, env, true)
     }
 
     /// A [local](Self::local) store again, behind the layer that `wrap` puts on it.
@@ -84,12 +84,12 @@ impl Bucket {
         &self,
         wrap: impl FnOnce(Arc<dyn ObjectStore>) -> Arc<dyn ObjectStore>,
     ) -> Self {
-        Self::local(wrap(self.0.pools.rest.clone()), self.env().clone())
+        Self::local(wrap(self.0.store.clone()), self.env().clone())
     }
 
-    fn with_lanes(pools: Pools, env: Env, is_local: bool) -> Self {
+    fn with_lanes(store: Arc<dyn ObjectStore>, env: Env, is_local: bool) -> Self {
         let sender = Sender::new(env.clone(), is_local);
-        Self(Arc::new(Shared { pools, env, sender }), Arc::default())
+        Self(Arc::new(Shared { store, env, sender }), Arc::default())
     }
 
     /// The process's clock, dice and scheduler.
@@ -157,7 +157,7 @@ impl Bucket {
     pub async fn head(&self, key: Key) -> Result<Option<u64>> {
         let path = self.path(key).await?;
         let attempt = || async {
-            match self.0.pools.of(key).head(&path).await {
+            match self.0.store.head(&path).await {
                 Err(object_store::Error::NotFound { .. }) => Ok(None),
                 other => Ok(Some(other?.size)),
             }
@@ -184,10 +184,8 @@ impl Bucket {
 
     async fn fetch(&self, key: Key, options: GetOptions) -> Result<Fetched> {
         let path = self.path(key).await?;
-        // A part of a tide is wanted by a cold read, and not by the tide's follower.
-        let pool = if options.range.is_some() { &*self.0.pools.rest } else { self.0.pools.of(key) };
         let attempt = || async {
-            match pool.get_opts(&path, options.clone()).await {
+            match self.0.store.get_opts(&path, options.clone()).await {
                 Ok(answer) => Ok(Ok(answer)),
                 Err(object_store::Error::NotFound { .. }) => Ok(Err(Fetched::Missing)),
                 Err(object_store::Error::NotModified { .. }) => Ok(Err(Fetched::Unchanged)),
@@ -248,7 +246,7 @@ impl Bucket {
         self.0.sender.count_bytes(RequestClass::write_of(key), body.len());
         let conditional = mode != PutMode::Overwrite;
         let path = self.path(key).await?;
-        match self.0.pools.of(key).put_opts(&path, body.clone().into(), mode.into()).await {
+        match self.0.store.put_opts(&path, body.clone().into(), mode.into()).await {
             Ok(stored) => Ok(Some(Revision(stored.into()))),
             Err(AlreadyExists { .. } | Precondition { .. }) if conditional => Ok(None),
             Err(error) => Err(error.into()),
@@ -277,8 +275,7 @@ impl Bucket {
                 for &key in keys {
                     paths.push(Ok(self.path(key).await?));
                 }
-                let mut results =
-                    self.0.pools.rest.delete_stream(futures::stream::iter(paths).boxed());
+                let mut results = self.0.store.delete_stream(futures::stream::iter(paths).boxed());
                 while let Some(result) = with_timeout(keys.len() << 14, results.next()).await? {
                     match result {
                         Ok(_) | Err(object_store::Error::NotFound { .. }) => {}

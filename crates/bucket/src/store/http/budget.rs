@@ -1,0 +1,69 @@
+//! Limits on new connections.
+//!
+//! A slow store makes requests overlap, and each request in flight needs a connection. Opening them
+//! all would add load at the worst moment. Yet a takeover, or a sudden rise in cold reads, really
+//! needs a thousand connections at once. The difference is whether the store is answering well.
+
+use std::time::Duration;
+
+/// Tokens that are earned over time, up to a limit.
+pub struct TokenBucket {
+    tokens: f64,
+    capacity: f64,
+}
+
+impl TokenBucket {
+    pub fn full(capacity: f64) -> Self {
+        Self { tokens: capacity, capacity }
+    }
+
+    pub fn earn(&mut self, tokens: f64) {
+        self.tokens = self.capacity.min(self.tokens + tokens);
+    }
+
+    pub fn has_token(&self) -> bool {
+        self.tokens >= 1.0
+    }
+
+    pub fn take(&mut self) -> bool {
+        let available = self.has_token();
+        self.tokens -= f64::from(available);
+        available
+    }
+}
+
+const BASE_CAPACITY: f64 = 32.0;
+const BASE_PER_SECOND: f64 = 8.0;
+/// Enough to replace the connections that the store closes after 100 requests.
+const BASE_PER_ANSWER: f64 = 0.02;
+const BURST_CAPACITY: f64 = 1536.0;
+const BURST_PER_SECOND: f64 = 128.0;
+
+/// How many connections one class may open.
+pub struct ConnectionBudget {
+    /// Always available.
+    base: TokenBucket,
+    /// Available only while the store is healthy.
+    burst: TokenBucket,
+}
+
+impl ConnectionBudget {
+    pub fn new() -> Self {
+        Self { base: TokenBucket::full(BASE_CAPACITY), burst: TokenBucket::full(BURST_CAPACITY) }
+    }
+
+    pub fn time_passed(&mut self, time: Duration, store_is_healthy: bool) {
+        self.base.earn(BASE_PER_SECOND * time.as_secs_f64());
+        if store_is_healthy {
+            self.burst.earn(BURST_PER_SECOND * time.as_secs_f64());
+        }
+    }
+
+    pub fn answered(&mut self) {
+        self.base.earn(BASE_PER_ANSWER);
+    }
+
+    pub fn take(&mut self, store_is_healthy: bool) -> bool {
+        (store_is_healthy && self.burst.take()) || self.base.take()
+    }
+}

@@ -1,0 +1,99 @@
+//! The classes of request. A burst in one class cannot take the connections of another.
+
+use std::borrow::Cow;
+
+use http::header::RANGE;
+use object_store::client::HttpRequest;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Class {
+    /// Whole tides, read or written.
+    Tide,
+    /// Whole segments, read or written.
+    Segment,
+    /// Ranges of any object, listings, snapshot files and the manifest.
+    Other,
+}
+
+impl Class {
+    pub const ALL: [Self; 3] = [Self::Tide, Self::Segment, Self::Other];
+
+    /// Reads the path from its end, since the database's prefix can be anything.
+    pub fn of(request: &HttpRequest) -> Self {
+        if request.headers().contains_key(RANGE) {
+            return Self::Other;
+        }
+        let mut path = Cow::from(request.uri().path());
+        if path.contains('%') {
+            // Requests to Google Cloud Storage escape the slashes in an object's name.
+            path = path.replace("%2F", "/").into();
+        }
+        let mut folders = path.rsplit('/').skip(3);
+        match (folders.next(), folders.next()) {
+            (Some("logs"), _) => Self::Segment,
+            (_, Some("tides")) => Self::Tide,
+            _ => Self::Other,
+        }
+    }
+
+    /// The label in metrics.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Tide => "tide",
+            Self::Segment => "segment",
+            Self::Other => "other",
+        }
+    }
+
+    /// The connections to keep beyond those that are usually busy, for hedges and small bursts.
+    pub fn spares(self) -> usize {
+        match self {
+            Self::Tide => 4,
+            Self::Segment => 3,
+            Self::Other => 2,
+        }
+    }
+}
+
+/// The length of the range that `request` asks for, if it names both ends.
+pub fn range_length(request: &HttpRequest) -> Option<u64> {
+    let range = request.headers().get(RANGE)?.to_str().ok()?;
+    let (first, last) = range.strip_prefix("bytes=")?.split_once('-')?;
+    Some(last.parse::<u64>().ok()?.checked_sub(first.parse().ok()?)? + 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::client::HttpRequestBody;
+    use tidemark_crdt::Position;
+
+    use super::*;
+    use crate::{FileName, Key, Nonce};
+
+    fn get(path: &str) -> HttpRequest {
+        http::Request::get(format!("http://store/{path}")).body(HttpRequestBody::empty()).unwrap()
+    }
+
+    #[test]
+    fn the_class_follows_the_key_under_any_prefix() {
+        for (key, class) in [
+            (Key::Tide(Nonce(1), 7), Class::Tide),
+            (Key::Segment(Position { log: 3, seq: 9 }), Class::Segment),
+            (Key::File(FileName { epoch: 1, id: Nonce(2) }), Class::Other),
+            (Key::TideCopy(7, Nonce(1)), Class::Other),
+            (Key::Manifest, Class::Other),
+        ] {
+            let name = key.stored_name(Nonce(5));
+            for path in [name.clone(), name.replace('/', "%2F"), format!("a/b/{name}")] {
+                assert_eq!(Class::of(&get(&format!("bucket/{path}"))), class, "{path}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_range_of_a_tide_is_a_cold_read() {
+        let mut request = get(&Key::Tide(Nonce(1), 7).stored_name(Nonce(5)));
+        request.headers_mut().insert(RANGE, "bytes=100-199".parse().unwrap());
+        assert_eq!((Class::of(&request), range_length(&request)), (Class::Other, Some(100)));
+    }
+}

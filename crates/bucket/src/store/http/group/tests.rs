@@ -1,0 +1,139 @@
+//! A group against a model of a store in which every request takes one tick.
+
+use http::StatusCode;
+
+use super::*;
+
+const TICK: Duration = Duration::from_millis(250);
+
+struct Model {
+    group: Group<(), ()>,
+    store: Observed,
+    now: Instant,
+    request_limit: u32,
+    opened: usize,
+    /// Requests that found no warm connection.
+    delayed: usize,
+}
+
+impl Model {
+    fn new(request_limit: u32) -> Self {
+        let (mut group, mut store) = (Group::new(Class::Tide), Observed::new());
+        group.activate();
+        store.timed_read(TICK, true);
+        Self { group, store, now: Instant::now(), request_limit, opened: 0, delayed: 0 }
+    }
+
+    /// Sends `requests` at once in each tick.
+    fn run(&mut self, ticks: usize, requests: usize) {
+        for _ in 0..ticks {
+            let mut busy = Vec::new();
+            for _ in 0..requests {
+                busy.push(self.take());
+            }
+            self.now += TICK;
+            let (store, now) = (&mut self.store, self.now);
+            for Taken { mut usage, ticket, .. } in busy {
+                (usage.requests, usage.idle_since) = (usage.requests + 1, now);
+                let is_last = usage.requests == self.request_limit;
+                store.answered(StatusCode::OK, usage.requests, is_last);
+                self.group.release(ticket, (!is_last).then_some(((), usage)));
+            }
+            self.group.retain_idle(|(), usage| !usage.is_expired(store, now));
+            let spares = self.group.tick(TICK, store, now, |()| false);
+            self.open(spares);
+        }
+    }
+
+    fn take(&mut self) -> Taken<()> {
+        self.group.take(Need::default(), &self.store, self.now).unwrap_or_else(|| {
+            self.delayed += 1;
+            self.group.wait((), Need::default(), self.now);
+            let dials = self.group.dials_for_waiters(&self.store);
+            self.open(dials);
+            self.group.serve_waiter(&self.store, self.now, |()| false).unwrap().1
+        })
+    }
+
+    fn open(&mut self, count: usize) {
+        self.opened += count;
+        (0..count).for_each(|_| self.group.dial_succeeded((), Usage::new(self.now, self.now)));
+    }
+
+    fn queue(&mut self, requests: usize) -> usize {
+        (0..requests).for_each(|_| self.group.wait((), Need::default(), self.now + TICK));
+        self.group.dials_for_waiters(&self.store)
+    }
+}
+
+#[test]
+fn no_request_of_a_steady_stream_waits_whatever_the_limit() {
+    for (limit, requests) in [(100, 1), (100, 8), (100, 500), (40, 8), (1000, 8)] {
+        let mut model = Model::new(limit);
+        model.run(1100, requests);
+        (model.delayed, model.opened) = (0, 0);
+        model.run(4000, requests);
+        assert_eq!(model.delayed, 0, "{limit} {requests}");
+        let needed = 4000 * requests / limit as usize;
+        assert!(model.opened <= needed * 11 / 10 + 12, "{} for {needed}", model.opened);
+    }
+}
+
+#[test]
+fn a_burst_leaves_only_the_spares_behind_and_they_stay_ready() {
+    let mut model = Model::new(100);
+    model.run(2, 200);
+    model.run(600, 0);
+    model.delayed = 0;
+    for silence in 60..100 {
+        model.run(silence, 0);
+        assert!(model.group.idle.len() <= 3 * Class::Tide.spares());
+        model.run(1, 2);
+    }
+    assert_eq!(model.delayed, 0);
+}
+
+#[test]
+fn only_a_healthy_store_gets_a_burst_of_connections() {
+    assert_eq!(Model::new(100).queue(1000), 1000);
+    let troubles: [fn(&mut Observed); 3] = [
+        |store| store.answered(StatusCode::SERVICE_UNAVAILABLE, 1, false),
+        |store| store.timed_read(8 * TICK, true),
+        |store| (store.sent(), store.tick()).0,
+    ];
+    for trouble in troubles {
+        let mut model = Model::new(100);
+        trouble(&mut model.store);
+        assert!(model.store.is_healthy(), "one incident is normal");
+        (0..10).for_each(|_| trouble(&mut model.store));
+        assert_eq!(model.queue(1000), 32);
+    }
+}
+
+#[test]
+fn a_request_takes_a_freed_connection_before_a_cold_one_until_its_deadline() {
+    let mut model = Model::new(100);
+    model.run(20, 2);
+    let busy = Vec::from_iter((0..model.group.idle.len()).map(|_| model.take()));
+    let dials = model.queue(2);
+    model.open(dials);
+    let serve = |model: &mut Model| {
+        let served = model.group.serve_waiter(&model.store, model.now, |()| false);
+        served.map(|((), taken)| taken.usage.requests)
+    };
+    assert_eq!(serve(&mut model), None);
+    model.group.release(busy[0].ticket, Some(((), busy[0].usage)));
+    assert!(serve(&mut model) > Some(0));
+    assert_eq!(serve(&mut model), None);
+    model.now += TICK;
+    assert_eq!(serve(&mut model), Some(0));
+}
+
+#[test]
+fn a_large_answer_gets_the_widest_connection() {
+    let mut model = Model::new(100);
+    model.run(4, 0);
+    model.group.idle[1].1.received(60_000);
+    let need = Need { window: 1 << 20, wait_for_window: false };
+    assert_eq!(model.group.take(need, &model.store, model.now).unwrap().usage.window, 57_920);
+}

@@ -1,0 +1,138 @@
+//! The HTTP client for the store, which keeps connections ready before requests need them.
+//!
+//! Far from the store, connections are not alike. A new one needs two round trips for TCP and TLS,
+//! and several more for a large answer while TCP's congestion window grows. S3 closes each one after
+//! 100 requests or 20 s of silence, so new ones are needed all the time. A write is visible only when
+//! the last replica has it, so an ordinary pool would delay nearly every write.
+//!
+//! - `class` sorts requests into classes, each with its own connections.
+//! - `group` decides which connection a request gets, and when to open, warm up or close one.
+//! - `usage` estimates a connection's state, and `warm_up` raises its congestion window.
+//! - `observed` learns the store's distance, limits and health, and `budget` limits new connections.
+//! - `pool` carries out those decisions, with the connections that `dial` opens.
+//! - `exchange` runs one request, to its end even if the caller stops waiting.
+//!
+//! Whatever this client does not support (proxies, HTTP/2, unusual certificate settings, redirects)
+//! goes to the standard client of `object_store`.
+
+mod budget;
+mod class;
+mod dial;
+mod exchange;
+mod group;
+mod observed;
+mod pool;
+#[cfg(test)]
+mod tests;
+mod usage;
+mod warm_up;
+
+use std::fmt;
+use std::sync::{Arc, OnceLock};
+
+use async_trait::async_trait;
+use http::header::LOCATION;
+use hyper_util::client::proxy::matcher::Matcher;
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+    ReqwestConnector,
+};
+use object_store::{ClientConfigKey, ClientOptions};
+
+use self::class::Class;
+use self::dial::Dialer;
+use self::pool::Pool;
+
+/// The pool is used only if each of these options has its default value.
+const UNSUPPORTED_OPTIONS: [ClientConfigKey; 6] = [
+    ClientConfigKey::AllowInvalidCertificates,
+    ClientConfigKey::Http1Only,
+    ClientConfigKey::Http2Only,
+    ClientConfigKey::NoSystemCertificates,
+    ClientConfigKey::ProxyUrl,
+    ClientConfigKey::ReadTimeout,
+];
+
+/// Makes the HTTP clients that `object_store` asks for.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Connector {
+    /// With Tidemark's pool. Every request must be safe to send twice, and have its own timeout.
+    Pooled,
+    /// The standard client, which is not built until it is used.
+    Standard,
+}
+
+impl HttpConnector for Connector {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        let defaults = ClientOptions::default();
+        let is_default = |key| options.get_config_value(key) == defaults.get_config_value(key);
+        let supported = UNSUPPORTED_OPTIONS.iter().all(is_default);
+        let client = Client {
+            options: options.clone(),
+            pool: OnceLock::new(),
+            standard: Default::default(),
+        };
+        if !supported {
+            // A mistake in these options is reported now, and not by every request.
+            client.standard(Class::Other)?;
+        }
+        if !supported || matches!(self, Self::Standard) {
+            client.pool.get_or_init(|| None);
+        }
+        Ok(HttpClient::new(client))
+    }
+}
+
+struct Client {
+    options: ClientOptions,
+    /// For the host of the first request, which is how the store's address becomes known.
+    pool: OnceLock<Option<Arc<Pool>>>,
+    /// One for each class. Building one loads the system's certificates, which is slow.
+    standard: [OnceLock<HttpClient>; Class::ALL.len()],
+}
+
+impl Client {
+    fn pool(&self, uri: &http::Uri) -> Option<&Arc<Pool>> {
+        let start = || {
+            if Matcher::from_system().intercept(uri).is_some() {
+                return None;
+            }
+            // The standard client fails for the same reason, and reports it to the caller.
+            let dialer = Dialer::new(uri, &self.options).inspect_err(
+                |error| tracing::warn!(%error, "cannot keep connections to the store"),
+            );
+            dialer.ok().map(Pool::start)
+        };
+        self.pool.get_or_init(start).as_ref().filter(|pool| pool.dialer.reaches(uri))
+    }
+
+    fn standard(&self, class: Class) -> object_store::Result<&HttpClient> {
+        let cell = &self.standard[class as usize];
+        if let Some(client) = cell.get() {
+            return Ok(client);
+        }
+        let client = ReqwestConnector::default().connect(&self.options)?;
+        Ok(cell.get_or_init(|| client))
+    }
+}
+
+#[async_trait]
+impl HttpService for Client {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let class = Class::of(&request);
+        if let Some(pool) = self.pool(request.uri()) {
+            let response = exchange::send(pool, class, &request).await?;
+            if !(response.status().is_redirection() && response.headers().contains_key(LOCATION)) {
+                return Ok(response);
+            }
+        }
+        let invalid = |error| HttpError::new(HttpErrorKind::InvalidRequest, error);
+        self.standard(class).map_err(invalid)?.execute(request).await
+    }
+}
+
+impl fmt::Debug for Client {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Client").finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,75 @@
+//! The history of one connection, from which the pool estimates how quick its next request will be.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::observed::Observed;
+
+/// Ten TCP segments, as in RFC 6928.
+pub const INITIAL_WINDOW: u64 = 10 * 1_448;
+/// A connection's replacement is started this many requests before the store's limit. Opening and
+/// warming it up take about ten round trips, and a connection serves at most one request in each.
+const REPLACE_BEFORE_LIMIT: u32 = 15;
+
+/// Shares of the store's idle timeout, after which an idle connection is...
+/// ...given the next request, if the pool wants to keep it.
+const REFRESH_AFTER: f64 = 0.4;
+/// ...replaced.
+const REPLACE_AFTER: f64 = 0.75;
+/// ...closed, so that no request is on its way when the store closes it.
+const CLOSE_AFTER: f64 = 0.9;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Usage {
+    /// When the connection began to be opened.
+    pub dialed: Instant,
+    pub idle_since: Instant,
+    /// The answers that it has begun to receive.
+    pub requests: u32,
+    /// An estimate of the bytes that the store may send on it in one round trip.
+    pub window: u64,
+}
+
+impl Usage {
+    pub fn new(dialed: Instant, now: Instant) -> Self {
+        Self { dialed, idle_since: now, requests: 0, window: INITIAL_WINDOW }
+    }
+
+    /// Follows TCP's slow start: the window becomes twice the most that a round trip has carried.
+    pub fn received(&mut self, mut bytes: u64) {
+        while bytes > 0 {
+            let in_round_trip = bytes.min(self.window);
+            bytes -= in_round_trip;
+            self.window = self.window.max(2 * in_round_trip);
+        }
+    }
+
+    /// Whether the handshake is over. A transparent proxy accepts a connection at once and only then
+    /// connects to the store, so an unused connection is given two round trips in any case.
+    pub fn is_established(&self, store: &Observed, now: Instant) -> bool {
+        self.requests > 0 || now >= self.dialed + 2 * store.round_trip()
+    }
+
+    /// Whether the connection is so far from the limit on requests that it needs no replacement yet.
+    pub fn has_requests_left(&self, store: &Observed) -> bool {
+        self.requests + REPLACE_BEFORE_LIMIT.min(store.request_limit / 4) < store.request_limit
+    }
+
+    pub fn idle_time(&self, now: Instant) -> Duration {
+        now.saturating_duration_since(self.idle_since)
+    }
+
+    pub fn needs_refresh(&self, store: &Observed, now: Instant) -> bool {
+        self.idle_time(now) >= store.idle_timeout.mul_f64(REFRESH_AFTER)
+    }
+
+    pub fn needs_replacement(&self, store: &Observed, now: Instant) -> bool {
+        !self.has_requests_left(store)
+            || self.idle_time(now) >= store.idle_timeout.mul_f64(REPLACE_AFTER)
+    }
+
+    pub fn is_expired(&self, store: &Observed, now: Instant) -> bool {
+        self.idle_time(now) >= store.idle_timeout.mul_f64(CLOSE_AFTER)
+    }
+}
