@@ -52,8 +52,17 @@ pub struct Progress {
     pub silence: Option<(Instant, Instant)>,
     /// The next slot, if it is damaged.
     pub corrupt: Option<Key>,
-    /// The terms that have begun since a tide last moved any log forward.
-    pub fruitless_terms: u32,
+    /// The terms that have ended since a tide last moved any log forward.
+    pub stalled: StalledTerms,
+}
+
+/// Counts terms that ended without progress.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StalledTerms {
+    /// Those that stored a tide.
+    pub with_tides: u32,
+    /// Those that stored none.
+    pub empty: u32,
 }
 
 /// How a [`Follower`] that is behind gets back to the front.
@@ -125,7 +134,7 @@ impl Follower {
                 current_at: None,
                 silence: None,
                 corrupt: None,
-                fruitless_terms: 0,
+                stalled: StalledTerms::default(),
             }),
             vouched_at: None,
             horizon: None,
@@ -184,9 +193,12 @@ impl Follower {
             Found::Seal(seal) => {
                 self.tail = Self::tail(&self.bucket, seal.successor, self.tail.head());
                 self.progress.send_modify(|progress| {
+                    match progress.term == progress.header.term {
+                        true => progress.stalled.with_tides += 1,
+                        false => progress.stalled.empty += 1,
+                    }
                     (progress.term, progress.pulse.steady) = (seal.successor, false);
                     (progress.silence, progress.corrupt) = (None, None);
-                    progress.fruitless_terms += 1;
                 });
                 None
             }
@@ -288,12 +300,11 @@ impl Follower {
     fn move_to(&self, header: Arc<Header>, pulse: Pulse, current_at: Option<Instant>) {
         self.progress.send_modify(|progress| {
             let (term, current_at) = (header.term, progress.current_at.max(current_at));
-            let is_fruitless =
-                progress.fruitless_terms > 0 && header.vector == progress.header.vector;
-            let fruitless_terms = if is_fruitless { progress.fruitless_terms } else { 0 };
+            let is_stalled =
+                progress.stalled.with_tides > 0 && header.vector == progress.header.vector;
+            let stalled = if is_stalled { progress.stalled } else { StalledTerms::default() };
             let (silence, corrupt) = (None, None);
-            *progress =
-                Progress { header, term, pulse, current_at, silence, corrupt, fruitless_terms };
+            *progress = Progress { header, term, pulse, current_at, silence, corrupt, stalled };
         });
     }
 }
@@ -307,7 +318,7 @@ async fn explain_free(
 ) -> Result<Verdict> {
     let (tide, slot) = (last.tide + 1, Key::Tide(term, last.tide + 1));
     match examine_free_slot(&bucket, &last, term).await? {
-        FreeSlot::End | FreeSlot::Filled => Ok(Verdict::NotYet(free_at)),
+        FreeSlot::End | FreeSlot::Filled | FreeSlot::Unconfirmed(_) => Ok(Verdict::NotYet(free_at)),
         FreeSlot::Restored => Ok(Verdict::Nothing),
         FreeSlot::Lost => Ok(Verdict::Lost(slot)),
         FreeSlot::Covered(manifest) => explain_covered(&bucket, slot, tide, manifest).await,

@@ -18,6 +18,8 @@ use crate::{Bucket, Error, Folder, Key, Listed, Nonce, Result};
 
 /// More objects than any log has in flight, so that the last of them knows about the first.
 const MAX_EXAMINED: usize = 64;
+/// A copy that fails its checksum is read until the same bytes come twice, at most this often.
+const MAX_READS: usize = 4;
 
 /// Whether the free slot at `position` once held a segment that no snapshot covers.
 ///
@@ -49,8 +51,11 @@ pub enum FreeSlot {
     End,
     /// The slot has been filled since.
     Filled,
-    /// The slot has just been given the tide from its copy, or the seal that it had lost.
+    /// The slot has just been given the tide or the seal that it had lost.
     Restored,
+    /// The gatherer has copied this slot's tide, and these later ones. Nothing shows whether it
+    /// stored them too, so they must be [stored](store_from_copies) before the term is sealed.
+    Unconfirmed(Vec<TideId>),
     /// This manifest covers the slot, so it may have been swept.
     Covered(Arc<Manifest>),
     /// A tide was stored here, and both it and its copy are lost.
@@ -58,12 +63,27 @@ pub enum FreeSlot {
 }
 
 /// Examines the slot that follows the tide `last` in the log of `term`, which was found free before
-/// this call, and fills it if a copy shows what belongs there.
+/// this call, and fills it if the copies show that it has lost its tide or seal.
 ///
 /// Fails with [`Error::Diverged`] if `last` is not in the bucket's chain of tides.
 pub async fn examine_free_slot(bucket: &Bucket, last: &Header, term: Nonce) -> Result<FreeSlot> {
     let examination = Examination { bucket, last, slot: TideId { term, tide: last.tide + 1 } };
     examination.run().await.inspect_err(|error| bucket.halt_if_fatal(error))
+}
+
+/// What a slot of the tide log holds.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Content {
+    Tide,
+    /// A seal, or nothing.
+    NoTide,
+    Damaged,
+}
+
+impl Content {
+    fn may_be_tide(self) -> bool {
+        self != Self::NoTide
+    }
 }
 
 struct Examination<'a> {
@@ -76,9 +96,9 @@ impl Examination<'_> {
     async fn run(&self) -> Result<FreeSlot> {
         let Self { bucket, last, slot } = *self;
         let before_slot = Key::TideCopy(last.tide, Nonce(u64::MAX));
-        let (copies, has_last, is_filled, manifest) = futures::try_join!(
+        let (copies, holder_of_last, is_filled, manifest) = futures::try_join!(
             bucket.list_after(Folder::Copies, before_slot, MAX_EXAMINED),
-            self.holds_tide(last.id()),
+            self.content(last.id()),
             self.is_filled(),
             self.manifest(),
         )?;
@@ -88,7 +108,7 @@ impl Examination<'_> {
         if is_filled {
             return Ok(FreeSlot::Filled);
         }
-        if !has_last && manifest.header.tide < last.tide {
+        if !holder_of_last.may_be_tide() && manifest.header.tide < last.tide {
             self.restore_last().await?;
         }
         if copies.is_empty() {
@@ -109,7 +129,7 @@ impl Examination<'_> {
             // A tide that is stored in this slot of another term was reached through a seal here.
             let successor = header.term_of(self.slot.tide).filter(|&term| term != self.slot.term);
             if let Some(successor) = successor
-                && self.holds_tide(TideId { term: successor, ..self.slot }).await?
+                && self.content(TideId { term: successor, ..self.slot }).await? == Content::Tide
             {
                 missing = Some(Seal { successor }.encode(self.slot.key()));
                 was_stored = true;
@@ -128,8 +148,13 @@ impl Examination<'_> {
             Error::lost(self.slot.key()).raise_alarm();
         }
         match missing {
-            // If the gatherer's own PUT is only slow, it will find its own bytes in the slot.
-            Some(bytes) => self.restore(self.slot.key(), bytes).await.map(|()| FreeSlot::Restored),
+            Some(bytes) if was_stored => {
+                restore(self.bucket, self.slot.key(), bytes).await.map(|()| FreeSlot::Restored)
+            }
+            Some(_) => {
+                let of_this_term = copied_tides(copies).filter(|id| id.term == self.slot.term);
+                Ok(FreeSlot::Unconfirmed(of_this_term.collect()))
+            }
             None if was_stored => Ok(FreeSlot::Lost),
             None => Ok(FreeSlot::End),
         }
@@ -144,26 +169,31 @@ impl Examination<'_> {
         }
         if let Some((_, bytes)) = copy {
             Error::lost(key).raise_alarm();
-            self.restore(key, bytes).await?;
+            restore(self.bucket, key, bytes).await?;
         }
-        if self.holds_tide(id).await? || self.manifest().await?.header.tide >= id.tide {
+        if self.content(id).await?.may_be_tide() || self.manifest().await?.header.tide >= id.tide {
             return Ok(());
         }
         Err(Error::Diverged(format!("the tide {key} is gone, and no snapshot covers it")))
-    }
-
-    async fn restore(&self, key: Key, bytes: Bytes) -> Result<()> {
-        tracing::info!(%key, "filling a free slot from the copies of the tides");
-        self.bucket.create(key, bytes).await.map(drop)
     }
 
     async fn is_filled(&self) -> Result<bool> {
         Ok(self.bucket.head(self.slot.key()).await?.is_some())
     }
 
-    /// Whether the slot `id` holds anything but a seal.
-    async fn holds_tide(&self, id: TideId) -> Result<bool> {
-        Ok(self.bucket.head(id.key()).await?.is_some_and(|size| size != Seal::SIZE))
+    async fn content(&self, id: TideId) -> Result<Content> {
+        match self.bucket.head(id.key()).await? {
+            None => return Ok(Content::NoTide),
+            Some(size) if size > Seal::SIZE => return Ok(Content::Tide),
+            Some(_) => {}
+        }
+        // The size alone does not tell a seal from a truncated tide.
+        match read_slot::<Tide>(self.bucket, id.key()).await {
+            Ok(Some(Slot::Filled(_))) => Ok(Content::Tide),
+            Ok(Some(Slot::Sealed(_)) | None) => Ok(Content::NoTide),
+            Err(Error::Corrupt { .. }) => Ok(Content::Damaged),
+            Err(error) => Err(error),
+        }
     }
 
     async fn manifest(&self) -> Result<Arc<Manifest>> {
@@ -179,21 +209,50 @@ impl Examination<'_> {
 /// The header and bytes of the copy of the tide `id`, if there is an intact one. A copy shows what
 /// the gatherer tried to store in the slot, and not that it succeeded.
 pub async fn read_tide_copy(bucket: &Bucket, id: TideId) -> Result<Option<(Header, Bytes)>> {
-    let Some(bytes) = bucket.get(Key::TideCopy(id.tide, id.term)).await? else { return Ok(None) };
-    match Tide::decode(id.key(), bytes.clone()) {
-        Ok(tide) => Ok(Some((Header::clone(&tide.header), bytes))),
-        Err(Error::Corrupt { .. }) => Ok(None),
-        Err(error) => Err(error),
+    let (key, mut damaged) = (Key::TideCopy(id.tide, id.term), None);
+    for _ in 0..MAX_READS {
+        let Some(bytes) = bucket.get(key).await? else { return Ok(None) };
+        match Tide::decode(id.key(), bytes.clone()) {
+            Ok(tide) => return Ok(Some((Header::clone(&tide.header), bytes))),
+            // Without the copy the slot may be sealed, so damage on the way must not hide it.
+            Err(Error::Corrupt { .. }) if damaged.as_ref() == Some(&bytes) => return Ok(None),
+            Err(Error::Corrupt { .. }) => damaged = Some(bytes),
+            Err(error) => return Err(error),
+        }
     }
+    Err(Error::Unreachable(format!("{key} has different bytes each time that it is read")))
+}
+
+/// Stores the copies of `tides` in those of their slots that are free. A gatherer whose own PUTs
+/// are only slow will find its own bytes there.
+pub async fn store_from_copies(bucket: &Bucket, tides: Vec<TideId>) -> Result<()> {
+    let store = |id: TideId| async move {
+        match futures::try_join!(bucket.head(id.key()), read_tide_copy(bucket, id))? {
+            (None, Some((_, bytes))) => restore(bucket, id.key(), bytes).await,
+            _ => Ok(()),
+        }
+    };
+    futures::future::try_join_all(tides.into_iter().map(store)).await.map(drop)
+}
+
+/// Returns once the slot `key` is filled, with `bytes` or otherwise.
+async fn restore(bucket: &Bucket, key: Key, bytes: Bytes) -> Result<()> {
+    tracing::info!(%key, "filling a free slot from the copies of the tides");
+    bucket.create_or_get(key, &bytes).await.map(drop)
+}
+
+fn copied_tides(copies: &[Listed]) -> impl DoubleEndedIterator<Item = TideId> {
+    copies.iter().filter_map(|object| match object.key {
+        Key::TideCopy(tide, term) => Some(TideId { term, tide }),
+        _ => None,
+    })
 }
 
 fn newest_of_each_term(copies: &[Listed]) -> Vec<TideId> {
     let mut newest: Vec<TideId> = Vec::new();
-    for object in copies.iter().rev() {
-        if let Key::TideCopy(tide, term) = object.key
-            && newest.iter().all(|id| id.term != term)
-        {
-            newest.push(TideId { term, tide });
+    for id in copied_tides(copies).rev() {
+        if newest.iter().all(|other| other.term != id.term) {
+            newest.push(id);
         }
     }
     newest

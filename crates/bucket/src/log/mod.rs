@@ -25,8 +25,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-pub use self::follower::{CatchUp, Follower, Progress, Step, tides_after};
-pub use self::holes::{FreeSlot, examine_free_slot, is_lost_segment, read_tide_copy};
+pub use self::follower::{CatchUp, Follower, Progress, StalledTerms, Step, tides_after};
+pub use self::holes::{
+    FreeSlot, examine_free_slot, is_lost_segment, read_tide_copy, store_from_copies,
+};
 pub use self::tail::{Found, Log, Tail, read_slot};
 use crate::format::Seal;
 use crate::{Bucket, Key};

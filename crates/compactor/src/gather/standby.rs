@@ -5,7 +5,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tidemark_bucket::format::{Role, Seal};
-use tidemark_bucket::log::{FreeSlot, Holder, Progress, examine_free_slot, fill};
+use tidemark_bucket::log::{
+    FreeSlot, Holder, Progress, examine_free_slot, fill, store_from_copies,
+};
 use tidemark_bucket::{Bucket, Key, Nonce};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -26,6 +28,11 @@ const REPLICA_PATIENCE: Duration = Duration::from_millis(3000);
 const STAGGER: Duration = Duration::from_millis(1500);
 /// The compactors' wait doubles this many times at most, while takeovers move no log forward.
 const MAX_DOUBLINGS: u32 = 7;
+/// A term with no tide at all is more often a crash or a lost answer than slow work. If each one
+/// doubled the wait, recovery from a short period of faults would take longer than is promised.
+const EMPTY_TERMS_PER_DOUBLING: u32 = 4;
+/// The time for this process to read the tides that it has just stored from their copies.
+const READ_BACK_TIMEOUT: Duration = Duration::from_secs(3);
 /// A replica always waits at least this much longer than a compactor's timeout.
 const COMPACTOR_HEAD_START: Duration = Duration::from_millis(1300);
 const ASK_FOR_HANDOVER_EVERY: Duration = Duration::from_secs(2);
@@ -95,10 +102,11 @@ impl Standby {
     fn patience(&self, at: &Progress, luck: f64) -> Duration {
         let never_gathered = at.header.tide == 1 && at.term == at.header.term;
         // If each gatherer is replaced before it can finish its work, the next must get longer.
+        let doublings = at.stalled.with_tides + at.stalled.empty / EMPTY_TERMS_PER_DOUBLING;
         let gap =
             if at.pulse.steady { at.pulse.gap_ms.into() } else { SHORTEST_GAP.as_millis() as u64 };
         let timeout = (COMPACTOR_PATIENCE + 2 * Duration::from_millis(gap))
-            * (1 << at.fruitless_terms.min(MAX_DOUBLINGS));
+            * (1 << doublings.min(MAX_DOUBLINGS));
         let grace = Duration::from_millis(at.header.grace_ms.into());
         let compactor = timeout + grace + if at.pulse.steady { Duration::ZERO } else { HEARTBEAT };
         match self.config.gatherer.role {
@@ -119,13 +127,21 @@ impl Standby {
         loop {
             match examine_free_slot(&self.bucket, &at.header, at.term).await.ok()? {
                 FreeSlot::End => return Some(at),
-                FreeSlot::Restored => {
+                FreeSlot::Unconfirmed(tides) => {
                     let mut progress = self.progress.clone();
-                    let moved = progress.wait_for(|now| now.header.tide > at.header.tide);
-                    let now = timeout(HEARTBEAT, moved).await.ok()?.ok()?.clone();
+                    // Tides are stored in any order, so one may have no copy and be in no slot.
+                    let consecutive = tides.iter().zip(at.header.tide + 1..);
+                    let last = consecutive.take_while(|(id, tide)| id.tide == *tide).last()?.1;
+                    store_from_copies(&self.bucket, tides).await.ok()?;
+                    let is_at_end =
+                        |now: &Progress| now.header.tide >= last && now.silence.is_some();
+                    let moved = timeout(READ_BACK_TIMEOUT, progress.wait_for(is_at_end));
+                    let now = moved.await.ok()?.ok()?.clone();
                     at = (now.term == at.term).then_some(now)?;
                 }
-                FreeSlot::Filled | FreeSlot::Covered(_) | FreeSlot::Lost => return None,
+                FreeSlot::Filled | FreeSlot::Restored | FreeSlot::Covered(_) | FreeSlot::Lost => {
+                    return None;
+                }
             }
         }
     }
