@@ -199,6 +199,11 @@ impl OwnLog {
         }
     }
 
+    /// The last segment that is known to be in the bucket, with all before it.
+    pub fn saved(&self) -> Seq {
+        self.saved
+    }
+
     pub fn has_saved(&self, position: Position) -> bool {
         position.log == self.id && position.seq <= self.saved
     }

@@ -9,7 +9,7 @@ use futures::{FutureExt, Stream, StreamExt, stream};
 use tidemark_bucket::format::{Join, Seal};
 use tidemark_bucket::log::{Holder, fill};
 use tidemark_bucket::{Bucket, Error, Folder, Key, Nonce, Result};
-use tidemark_crdt::{LogId, Position, TideNo};
+use tidemark_crdt::{LogId, Position, Seq, TideNo};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::OwnLog;
@@ -34,8 +34,9 @@ pub(crate) async fn push_for_ever(shared: Arc<Shared>) {
             let (log, nonce) = join(&shared).await?;
             let join = [Key::Join(nonce)];
             // Left lying, the join could be admitted a second time.
-            futures::join!(Pusher::new(&shared).run(), shared.bucket.delete(&join).map(drop));
-            Some(log)
+            let (saved, _) =
+                futures::join!(Pusher::new(&shared).run(), shared.bucket.delete(&join));
+            Some(Position { log, seq: saved })
         };
         let mut life = std::pin::pin!(life);
         let ended = loop {
@@ -45,7 +46,7 @@ pub(crate) async fn push_for_ever(shared: Arc<Shared>) {
                 Some(()) = tidying.next() => {}
             }
         };
-        tidying.extend(ended.map(|log| delete_seals(&shared, log)));
+        tidying.extend(ended.map(|last_saved| delete_seals(&shared, last_saved)));
     }
     tidying.count().await;
 }
@@ -101,8 +102,9 @@ impl<'a> Pusher<'a> {
         LONGEST_HEARTBEAT.min(shared.settings.retire_after / 6)
     }
 
-    /// Returns when the log has ended, and no write of it will ever be acknowledged again.
-    async fn run(mut self) {
+    /// Returns when the log has ended, and no write of it will ever be acknowledged again. The
+    /// result is the last segment that was.
+    async fn run(mut self) -> Seq {
         let (shared, bucket) = (self.shared, &self.shared.bucket);
         let mut storing = FuturesOrdered::new();
         let mut mending = std::pin::pin!(mend_for_ever(shared));
@@ -185,9 +187,12 @@ fn on_stored(shared: &Shared, position: Position, holder: Holder) -> bool {
 }
 
 /// Takes no more writes into a log that has ended, and tells the waiting ones what can be known.
-/// `stored` yields what holds each of the slots in flight, in order.
-async fn wind_up(shared: &Shared, mut stored: impl Stream<Item = (Position, Holder)> + Unpin) {
-    let Some(mut own) = take_own_log(shared) else { return };
+/// `stored` yields what holds each of the slots in flight, in order. Returns the last one saved.
+async fn wind_up(
+    shared: &Shared,
+    mut stored: impl Stream<Item = (Position, Holder)> + Unpin,
+) -> Seq {
+    let Some(mut own) = take_own_log(shared) else { return 0 };
     tracing::warn!(log = own.id(), "this replica's log was sealed");
     own.refuse_from(own.next_position().seq);
     let settle = async {
@@ -205,6 +210,7 @@ async fn wind_up(shared: &Shared, mut stored: impl Stream<Item = (Position, Hold
         }
     };
     timeout(WIND_UP_WITHIN, settle).await.ok();
+    own.saved()
 }
 
 fn take_own_log(shared: &Shared) -> Option<OwnLog> {
@@ -227,19 +233,25 @@ async fn seals_of(bucket: &Bucket, log: LogId) -> Result<Vec<Key>> {
     Ok(objects.iter().filter(|object| object.size <= Seal::SIZE).map(|seal| seal.key).collect())
 }
 
-async fn seal_own_log(shared: &Shared) {
-    let Some(own) = take_own_log(shared) else { return };
+async fn seal_own_log(shared: &Shared) -> Seq {
+    let Some(own) = take_own_log(shared) else { return 0 };
     let key = Key::Segment(own.next_position());
     fill(&shared.bucket, key, Seal::FINAL.encode(key)).await;
+    own.saved()
 }
 
 /// A seal is there to stop the log's owner, so only the owner can tell when it is needed no more:
 /// once it has stopped acknowledging, and the gatherer has read the seal.
-async fn delete_seals(shared: &Shared, log: LogId) {
+async fn delete_seals(shared: &Shared, last_saved: Position) {
+    let log = last_saved.log;
     shared.wait(|state| state.header.vector.is_retired(log).then_some(())).await;
     let bucket = &shared.bucket;
-    let attempt = async || {
+    let mut is_checked = false;
+    let mut attempt = async || {
         let seals = seals_of(bucket, log).await?;
+        if !std::mem::replace(&mut is_checked, true) {
+            check_end(last_saved, &seals);
+        }
         // A truncated segment is as small as a seal, and is not ours to sweep.
         if !bucket.manifest().await?.value.header.vector.is_retired(log) {
             for &key in &seals {
@@ -250,6 +262,16 @@ async fn delete_seals(shared: &Shared, log: LogId) {
     };
     while attempt().await.is_err() {
         sleep(Duration::from_secs(1)).await;
+    }
+}
+
+/// Raises an alarm unless a retired log has a seal after its last saved segment. Without one, the
+/// bucket has lost a segment that nothing showed to exist, or the seal that should have stopped us.
+fn check_end(last_saved: Position, seals: &[Key]) {
+    let key = Key::Segment(last_saved);
+    if seals.iter().all(|&seal| seal <= key) {
+        let why = "the bucket lost an object of its log, which may have been retired without it";
+        Error::corrupt(key, why).raise_alarm();
     }
 }
 
