@@ -16,8 +16,8 @@ use crate::memory::{Demand, Priority, charge_or_stop};
 use crate::state::State;
 use crate::{Answer, Call, Error, Replica};
 
-/// How many large rows of one batch are read at once.
-const CONCURRENT_ROWS: usize = 16;
+/// The readers of one batch's large rows hold about this much memory at once.
+const BATCH_READER_MEMORY: usize = 16 * READER_MEMORY;
 /// A page of a row takes no further element once it has this many bytes.
 const MAX_PAGE_SIZE: usize = 4 << 20;
 /// About the memory for the parts that a reader of one row holds: a few in each of a few layers.
@@ -106,9 +106,12 @@ impl<'a> LargeRows<'a> {
         if sizes.filter(|&size| size <= max_size).sum::<usize>() > max_total {
             return Ok(None);
         }
+        // Each row takes several round trips, so the smaller the rows, the more are read at once.
+        let largest = rows.iter().map(|row| row.parts_size() as usize).max().unwrap_or(0);
+        let concurrency = BATCH_READER_MEMORY / largest.clamp(1, READER_MEMORY);
         let reads: Vec<_> =
             self.keys.iter().zip(rows).map(|(key, row)| Found::read(key, row, max_size)).collect();
-        let mut reads = stream::iter(reads).buffered(CONCURRENT_ROWS);
+        let mut reads = stream::iter(reads).buffered(concurrency);
         let (mut all, mut total) = (Vec::new(), 0);
         while let Some(found) = reads.next().await.transpose()? {
             total += found.row().map_or(0, RowValue::json_size);
