@@ -58,6 +58,18 @@ pub(super) struct TrueTide {
     pub header: Arc<Header>,
     /// When it, and all before it, had been stored.
     pub stored: Instant,
+    /// The header with which `repair` made it again, after it was lost. It has the same writes.
+    pub rebuilt: Option<Arc<Header>>,
+}
+
+impl TrueTide {
+    pub fn new(header: Arc<Header>) -> Self {
+        Self { header, stored: Instant::now(), rebuilt: None }
+    }
+
+    pub fn headers(&self) -> impl Iterator<Item = &Arc<Header>> {
+        std::iter::once(&self.header).chain(&self.rebuilt)
+    }
 }
 
 fn undecodable(error: tidemark_bucket::Error) -> Broken {
@@ -170,6 +182,8 @@ impl Oracle {
             match self.tide_slots.get(&Key::Tide(term, self.newest_tide().tide + 1)).cloned() {
                 Some(TideSlot::Filled(header)) => self.rise(header)?,
                 Some(TideSlot::Sealed(seal)) => {
+                    let is_new = !self.terms.contains(&seal.successor);
+                    ensure!(is_new, Tides, "the seal of {term} leads back to an earlier term");
                     self.terms.push(seal.successor);
                     self.tally.terms += 1;
                 }
@@ -208,7 +222,7 @@ impl Oracle {
                 self.gathered(write, &last, &header)?;
             }
         }
-        self.tides.push(TrueTide { header, stored: Instant::now() });
+        self.tides.push(TrueTide::new(header));
         self.tally.tides += 1;
         Ok(())
     }
@@ -224,6 +238,7 @@ impl Oracle {
             let forward = *generation == old.generation + 1
                 && *epoch >= old.epoch
                 && header.tide >= old.header.tide;
+            self.tally.epochs += u64::from(*epoch > old.epoch);
             // A copy may be older than the lost manifest, but must not use its numbers again.
             let restored = was_lost && *generation > old.generation && *epoch > old.epoch;
             ensure!(
@@ -234,15 +249,15 @@ impl Oracle {
             );
         } else {
             self.terms.push(header.term);
-            self.tides.push(TrueTide { header: header.clone(), stored: Instant::now() });
+            self.tides.push(TrueTide::new(header.clone()));
         }
-        let is_true = self.tide(header.tide).is_some_and(|tide| tide.header == *header);
+        let is_true =
+            self.tide(header.tide).is_some_and(|tide| tide.headers().any(|it| it == header));
         ensure!(is_true, Tides, "generation {generation} has another tide {}", header.tide);
         for key in new.files().map(|file| file.key()) {
             let was_stored = objects.contains(key) || self.losses.missing.contains(&key);
             ensure!(was_stored, Manifest, "it names {key}, which is not there");
         }
-        self.tally.epochs = *epoch;
         self.tally.partial_merges += u64::from(new.runs.iter().any(|it| it.keys != KeyRange::ALL));
         self.manifest = Some(Arc::new(new));
         Ok(())

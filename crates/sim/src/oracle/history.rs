@@ -70,6 +70,10 @@ impl Oracle {
         self.history.is_mixed
     }
 
+    pub(super) fn was_replaced(&self) -> bool {
+        self.history.first_process > 0
+    }
+
     /// Whether `process` started before the bucket's contents were last replaced.
     pub fn is_outdated(&self, process: &Process) -> bool {
         process.number < self.history.first_process

@@ -3,7 +3,8 @@
 //! | Lost | May cost |
 //! |---|---|
 //! | A join, a second copy, or a segment that a tide includes | Nothing. |
-//! | A tide or a term's seal, even with its copy | Nothing. The same history goes on. |
+//! | A tide or a term's seal | Nothing. The same history goes on. |
+//! | A tide and its copy | Readers wait there until a snapshot covers it, `repair` makes it again with the same writes, or it is put back. |
 //! | The manifest | Every process stops until `repair` has put it back. No write is lost. |
 //! | A snapshot file | Reads of its rows fail until it is put back. |
 //! | A segment that no tide includes | Strong reads may miss the writes from there on while it is missing. `repair` may put an empty segment there, which loses its own writes. Or its log may end there, and lose them all. |
@@ -19,7 +20,7 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use tidemark_bucket::Key;
-use tidemark_bucket::format::{Seal, Slot, Tide};
+use tidemark_bucket::format::{Header, Seal, Slot, Tide};
 use tidemark_crdt::{LogId, Position, Seq};
 use tokio::time::Instant;
 
@@ -91,7 +92,7 @@ impl Oracle {
         self.logs.get(&at.log).is_some_and(|log| at.seq < log.end())
     }
 
-    /// Whether the rest of the bucket shows that `key` was stored.
+    /// Whether the rest of the bucket holds a copy of `key`, or shows that it was stored.
     pub fn is_attested(&self, key: Key, objects: &Objects) -> bool {
         let has_copy = |term, tide| objects.contains(Key::TideCopy(tide, term));
         match (key, self.tide_slots.get(&key)) {
@@ -107,7 +108,21 @@ impl Oracle {
             (Key::Tide(term, tide), _) => {
                 self.tide(tide).is_some_and(|it| it.header.term == term) && has_copy(term, tide)
             }
+            (Key::Manifest, _) => {
+                let is_copy = |key: &Key| matches!(key, Key::ManifestCopy(_));
+                let newest_lost = self.losses.missing.iter().copied().filter(is_copy).max();
+                objects.keys().into_iter().filter(is_copy).max() > newest_lost
+            }
             _ => true,
+        }
+    }
+
+    /// Whether the bucket proves that `key` was stored. A tide's own copy does not: its gatherer
+    /// may have died between the two PUTs.
+    pub fn is_proven(&self, key: Key, objects: &Objects) -> bool {
+        match self.tide_slots.get(&key) {
+            Some(TideSlot::Filled(_)) => self.is_attested_by_later_copy(key, objects),
+            _ => self.is_attested(key, objects),
         }
     }
 
@@ -135,23 +150,33 @@ impl Oracle {
             && self.would_fork(key, bytes)
     }
 
-    /// Whether `bytes` would put something else in a lost slot of the tides that is still needed.
+    /// Whether `bytes` in the lost slot `key` would show a reader another history.
     fn would_fork(&self, key: Key, bytes: &Bytes) -> bool {
         let Some(first) = self.tide_slots.get(&key) else { return false };
-        let is_needed = matches!(key, Key::Tide(_, tide) if tide > self.manifest().header.tide);
-        is_needed
-            && match (first, Slot::<Tide>::decode(key, bytes.clone())) {
-                (TideSlot::Filled(first), Ok(Slot::Filled(new))) => {
-                    first.vector != new.header.vector
-                }
-                (TideSlot::Sealed(first), Ok(Slot::Sealed(new))) => *first != new,
-                _ => true,
+        let is_covered = matches!(key, Key::Tide(_, tide) if tide <= self.manifest().header.tide);
+        let writes = |header: &Header| self.writes_where(|write| self.is_in(&header.vector, write));
+        match (first, Slot::<Tide>::decode(key, bytes.clone())) {
+            (TideSlot::Filled(first), Ok(Slot::Filled(new))) => {
+                writes(first) != writes(&new.header)
             }
+            (TideSlot::Sealed(first), Ok(Slot::Sealed(new))) if *first == new => false,
+            // Such a seal leads to a term with no tides, and from there to the snapshot.
+            (_, Ok(Slot::Sealed(_))) => !is_covered,
+            (TideSlot::Sealed(first), _) => self.terms.contains(&first.successor),
+            (TideSlot::Filled(_), Err(_)) => true,
+        }
     }
 
     /// Takes in that `bytes` were stored in place of the lost object `key`.
     pub(super) fn refilled(&mut self, key: Key, bytes: &Bytes) -> Result<(), Broken> {
         ensure!(!self.would_fork(key, bytes), Loss, "{key} was lost, and now holds something else");
+        if let Key::Tide(term, number) = key
+            && let Ok(Slot::Filled(new)) = Slot::<Tide>::decode(key, bytes.clone())
+            && let Some(tide) = self.tides.get_mut(number as usize - 1)
+            && tide.header.term == term
+        {
+            tide.rebuilt = Some(new.header);
+        }
         if let Key::Segment(at) = key {
             self.losses.holes.entry(at).and_modify(|filled| *filled = Some(Instant::now()));
             self.refilled_segment(at, bytes);
@@ -225,6 +250,15 @@ impl Oracle {
     /// Takes in that `repair` has given up the `slots` of `log`.
     pub fn repaired(&mut self, log: LogId, slots: RangeInclusive<Seq>) {
         self.losses.reported.push((log, slots));
+    }
+
+    /// Checks that no object was called corrupt or lost in a run in which none can have been.
+    pub fn check_alarms(&self, alarms: &[Key]) -> Result<(), Broken> {
+        // A file may also be a replica's own copy, on a damaged disk.
+        let named = alarms.iter().find(|key| !matches!(key, Key::File(_)));
+        let is_fair = named.is_none() || self.damage_done || self.was_replaced();
+        ensure!(is_fair, Available, "a false alarm names {named:?}");
+        Ok(())
     }
 
     /// Checks that no saved write was lost silently. `alarms` are the objects named in alarms.

@@ -29,9 +29,22 @@ impl Oracle {
     }
 
     fn writes_in(&self, number: TideNo, vector: &VersionVector) -> Result<WriteSet, Broken> {
-        let Some(tide) = self.tide(number).map(|tide| &tide.header.vector) else {
+        let Some(tide) = self.tide(number) else {
             bail!(Tides, "a read reports tide {number}, which does not exist");
         };
+        let results =
+            tide.headers().map(|header| self.check_vector(vector, number, &header.vector));
+        results.reduce(Result::or).transpose()?;
+        Ok(self.writes_where(|write| self.is_in(vector, write)))
+    }
+
+    /// Checks that `vector` is that of the `tide`, plus stored segments of at most one log.
+    fn check_vector(
+        &self,
+        vector: &VersionVector,
+        number: TideNo,
+        tide: &VersionVector,
+    ) -> Result<(), Broken> {
         let same_logs = vector.next_log == tide.next_log && vector.logs.keys().eq(tide.logs.keys());
         let own: Vec<_> =
             vector.logs.iter().filter(|&(log, seq)| tide.logs.get(log) != Some(seq)).collect();
@@ -41,7 +54,7 @@ impl Oracle {
             let stored = self.logs.get(log).map_or(0, |log| log.segments.len());
             ensure!(seq <= stored as u64, Saved, "a read shows {log}/{seq}, which is not saved");
         }
-        Ok(self.writes_where(|write| self.is_in(vector, write)))
+        Ok(())
     }
 
     /// Checks that `answer` is new enough, and is what `expect` makes of the writes in its version.
@@ -113,7 +126,7 @@ mod tests {
     fn a_version_may_not_name_a_log_that_its_tide_lacks() {
         let header = Manifest::new(Nonce(1), Nonce(2), Settings::default()).header;
         let mut vector = header.vector.clone();
-        let tides = vec![TrueTide { header, stored: Instant::now() }];
+        let tides = vec![TrueTide::new(header)];
         let oracle = Oracle { tides, ..Oracle::default() };
         assert!(oracle.writes_in(1, &vector).is_ok());
 

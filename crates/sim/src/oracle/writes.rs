@@ -17,7 +17,7 @@ const UNNOTICED_FREEZE: Duration = Duration::from_secs(2);
 pub(crate) type WriteId = usize;
 
 /// Some of the writes.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct WriteSet(Vec<bool>);
 
 impl WriteSet {

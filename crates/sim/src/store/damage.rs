@@ -35,15 +35,6 @@ impl Network {
         self.referee.oracle().lost(key);
     }
 
-    /// Puts back the lost snapshot files that are still needed, as from a versioned bucket.
-    pub fn put_back_lost_files(&self) {
-        let needed = self.referee.oracle().needed_losses();
-        needed
-            .into_iter()
-            .filter(|key| matches!(key, Key::File(_)))
-            .for_each(|key| self.put_back(key));
-    }
-
     /// Undoes the loss of a slot of the tides, if `sender` may still be competing for that slot.
     ///
     /// The slot's contents are all that stops a rival who decided long ago to write there. No
@@ -54,7 +45,8 @@ impl Network {
         }
     }
 
-    fn put_back(&self, key: Key) {
+    /// Puts a lost object back, as from a versioned bucket.
+    pub fn put_back(&self, key: Key) {
         tracing::info!("{key} is put back");
         let object = self.lost.lock().remove(&key).expect("only what was lost is put back");
         self.objects.lock().0.insert(key, object);

@@ -1,7 +1,7 @@
 //! Storms in which the bucket loses objects.
 //!
 //! One loss is overcome before the next is drawn, since two can destroy each other's evidence. A
-//! tide or a term's seal is lost only once its copy, or a later one, shows that it was stored.
+//! tide, a term's seal or the manifest is lost only once a copy has been stored that shows it.
 
 use std::time::Duration;
 
@@ -94,8 +94,7 @@ impl Target {
                     node.freeze();
                     held.push(node);
                 } else {
-                    node.kill();
-                    node.start();
+                    node.restart();
                 }
             }
         }
@@ -111,7 +110,7 @@ impl Target {
             (Self::TideAndCopy, Key::Tide(_, tide)) => {
                 is_recent(tide) && world.is_attested_by_later_copy(key)
             }
-            (_, Key::Tide(..)) if !world.is_attested(key) => false,
+            (_, Key::Tide(..) | Key::Manifest) if !world.is_attested(key) => false,
             (Self::RecentTide, Key::Tide(_, tide)) => is_recent(tide),
             (Self::TermSeal, Key::Tide(_, tide)) => is_recent(tide) && world.is_seal(key),
             (Self::LogSeal, Key::Segment(_)) => world.is_seal(key),

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{Node, World};
 use crate::oracle::ensure;
-use crate::{Broken, Promise, Region, ReplicaPlan};
+use crate::{Broken, Promise, Region, ReplicaPlan, trace};
 
 const CONVERGENCE: Duration = Duration::from_secs(10);
 /// Beyond what the settings call for, compacting and sweeping get this long.
@@ -134,7 +134,7 @@ impl World {
         self.within(CONVERGENCE, Promise::Convergence, is_up).await?;
         self.shows_everything(&newcomer, Pull::Recent).await?;
         newcomer.kill();
-        Ok(())
+        self.stage.referee.oracle().check_alarms(&trace::alarmed_keys())
     }
 
     /// Many files earn more time than `limit`, but only for as long as merges keep replacing them.

@@ -2,9 +2,10 @@
 //!
 //! `oracle::losses` says what each kind of loss may cost.
 
+use tidemark_admin::repair::Remedy;
 use tidemark_bucket::Key;
 
-use super::World;
+use super::{Node, World};
 use crate::oracle::ensure;
 use crate::{Broken, trace};
 
@@ -40,7 +41,10 @@ impl World {
     /// it was stored. Says whether `verify` ran to its end, as it need not while there are faults.
     pub async fn verify_names_losses(&self) -> Result<bool, Broken> {
         let mut evident = self.needed_losses();
-        evident.retain(|&key| self.is_attested(key) || self.is_attested_by_later_copy(key));
+        evident.retain(|&key| {
+            let objects = self.stage.network.objects.lock();
+            self.stage.referee.oracle().is_proven(key, &objects)
+        });
         let Ok(problems) = self.verify().await else { return Ok(false) };
         // A damaged answer, or an earlier loss, can hide the objects that come after it.
         let is_blocked = problems.iter().any(|it| matches!(it.key, Key::Manifest | Key::Tide(..)));
@@ -54,10 +58,10 @@ impl World {
     }
 
     /// Does what the runbook says about the losses that the processes cannot overcome by
-    /// themselves: puts snapshot files back, and runs `repair`. All faults must have ended.
+    /// themselves: puts objects back, and runs `repair`. All faults must have ended.
     pub async fn recover_from_losses(&self) -> Result<(), Broken> {
         ensure!(self.verify_names_losses().await?, Loss, "verify fails on a healthy store");
-        self.stage.network.put_back_lost_files();
+        self.put_back_what_repair_cannot_rebuild().await;
         let needs_repair = |&key: &Key| match key {
             Key::Segment(at) => !self.newest_tide().vector.includes(at),
             Key::Tide(..) => !self.is_attested(key),
@@ -77,7 +81,27 @@ impl World {
             .as_ref()
             .is_ok_and(|findings| findings.iter().all(|finding| !finding.is_open()));
         ensure!(is_cured, Loss, "repair does not overcome the loss of {losses:?}: {findings:?}");
+        // A replica may still be reading parts of the lost tide, whose bytes were different.
+        if findings.iter().flatten().any(|finding| finding.remedy == Remedy::Rebuild) {
+            self.replicas.iter().for_each(Node::restart);
+        }
         Ok(())
+    }
+
+    /// That is a snapshot file, or a tide whose writes the other objects do not determine.
+    async fn put_back_what_repair_cannot_rebuild(&self) {
+        let plans = self.plan_repair().await.unwrap_or_default();
+        for key in self.needed_losses() {
+            let remedy = plans.iter().find(|it| it.problem.key == key).map(|it| &it.remedy);
+            let gives_up = matches!(remedy, Some(Remedy::Truncate { .. } | Remedy::Blocked(_)));
+            match key {
+                Key::File(_) => self.stage.network.put_back(key),
+                Key::Tide(..) if gives_up && !self.is_attested(key) => {
+                    self.stage.network.put_back(key)
+                }
+                _ => {}
+            }
+        }
     }
 
     /// Demands that every saved write that a loss has cost was reported. Logs must have settled.

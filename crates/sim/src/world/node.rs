@@ -85,6 +85,12 @@ impl Node {
         }
     }
 
+    /// Kills its program, and starts it in a new process.
+    pub fn restart(&self) {
+        self.kill();
+        self.start();
+    }
+
     /// Ends its program cleanly, as `SIGTERM` does. Dropping the future kills it.
     pub async fn shut_down(&self) {
         let Some(mut life) = self.0.life.lock().take() else { return };

@@ -40,6 +40,11 @@ impl World {
         Ok(())
     }
 
+    /// Runs the real `repair`, which only says what it would do.
+    pub async fn plan_repair(&self) -> tidemark_admin::Result<Vec<Finding>> {
+        self.run_command(|bucket| async move { repair(&bucket, false, Arc::new(())).await }).await
+    }
+
     /// Runs the real `repair --accept-loss`, and tells the oracle what it has given up.
     pub async fn repair(&self) -> tidemark_admin::Result<Vec<Finding>> {
         let command = |bucket| async move { repair(&bucket, true, Arc::new(())).await };

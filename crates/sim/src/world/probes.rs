@@ -20,6 +20,7 @@ use crate::Broken;
 use crate::oracle::{bail, ensure};
 
 const WRITE_INTERVAL: Duration = Duration::from_millis(300);
+const ROWS_PER_READ: usize = 16;
 /// The time that the processes get to notice what has happened, or to get past a repair.
 const SETTLE_TIME: Duration = Duration::from_secs(20);
 
@@ -55,10 +56,12 @@ impl Probes {
                 rows.retain(|row| !lost.rows.contains(row));
             }
         }
-        for replica in &world.replicas {
+        let rows = Vec::from_iter(rows);
+        let batches = |replica| rows.chunks(ROWS_PER_READ).map(move |rows| (replica, rows));
+        for (replica, rows) in world.replicas.iter().flat_map(batches) {
             let (name, mut client) = (replica.name(), world.client());
             client.timeout = SETTLE_TIME;
-            let answer = client.read(replica, rows.iter().cloned().collect(), Pull::Strong).await;
+            let answer = client.read(replica, rows.to_vec(), Pull::Strong).await;
             let Ok(answer) = answer else {
                 bail!(History, "verify finds nothing, but {name} answers {:?}", answer.err());
             };

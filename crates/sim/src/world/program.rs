@@ -44,8 +44,7 @@ pub(super) async fn supervise(node: Node, process: Arc<Process>) {
     let simulator = machine.stage.simulator.clone();
     let restart = async move {
         if process.is_alive() {
-            node.kill();
-            node.start();
+            node.restart();
         }
     };
     simulator.spawn(restart.boxed());

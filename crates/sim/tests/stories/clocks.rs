@@ -4,7 +4,7 @@ use tidemark_replica::Pull;
 use tidemark_sim::{Broken, Node, Plan, World};
 use tokio::time::sleep;
 
-use crate::{all_ready, key, regions, restart, secs, set, tell};
+use crate::{all_ready, key, regions, secs, set, tell};
 
 const TEN_YEARS_MS: i64 = 10 * 365 * 86_400_000;
 
@@ -27,7 +27,7 @@ fn one_write_from_a_clock_years_ahead_does_not_spoil_the_order_of_later_ones() {
         let [_, london, _] = regions(world);
         all_ready(world).await?;
         london.skew_clock(TEN_YEARS_MS);
-        restart(london);
+        london.restart();
         all_ready(world).await?;
         world.client().write(london, set("other", "booked")).await.unwrap();
         london.shut_down().await;

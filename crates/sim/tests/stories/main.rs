@@ -9,10 +9,13 @@ mod disk;
 mod gathering;
 mod histories;
 mod large_tides;
+mod lost_segments;
+mod lost_tides;
 mod outages;
 mod paused_replica;
 mod sessions;
 mod sleepers;
+mod slowness;
 mod storms;
 
 use std::num::NonZero;
@@ -95,12 +98,6 @@ async fn expect(
 ) -> Result<(), Broken> {
     let holds = || if holds() { Ok(()) } else { Err(format!("it is still not so that {what}")) };
     world.within(limit, Promise::Available, holds).await
-}
-
-/// Starts `node` in a new process, which has read nothing yet.
-fn restart(node: &Node) {
-    node.kill();
-    node.start();
 }
 
 async fn all_ready(world: &World) -> Result<(), Broken> {

@@ -1,0 +1,125 @@
+//! The bucket loses a tide, a term's seal or the manifest. The same history must go on.
+
+use tidemark_bucket::Key;
+use tidemark_bucket::format::Settings;
+use tidemark_replica::Pull;
+use tidemark_sim::{Broken, Node, Plan, Workload, World};
+use tokio::time::sleep;
+
+use crate::{all_ready, brisk, expect, gatherer, key, millis, regions, secs, set, shows, tell};
+
+/// No snapshot comes to the rescue within the story.
+fn rare_snapshots() -> Plan {
+    Plan { settings: Settings { snapshot_every: secs(120), ..brisk().settings }, ..brisk() }
+}
+
+/// Writes a row, and returns the slot of a tide that every replica has applied since.
+async fn applied_tide(world: &World) -> Result<Key, Broken> {
+    let [us_east, ..] = regions(world);
+    all_ready(world).await?;
+    let saved = world.client().write(us_east, set("S1", "booked")).await.unwrap();
+    let is_gathered = || world.newest_tide().vector.includes(saved.position);
+    expect(world, secs(2), "the write is in a tide", is_gathered).await?;
+    let tide = world.newest_tide().id().key();
+    sleep(millis(600)).await;
+    Ok(tide)
+}
+
+#[test]
+fn a_replica_that_starts_at_a_lost_tide_does_not_fork_the_history() {
+    tell(rare_snapshots(), async |world| {
+        let [_, london, _] = regions(world);
+        let clients = Workload::default().start(world);
+        let lost = applied_tide(world).await?;
+        let terms = world.tally().terms;
+        world.lose(lost);
+        world.verify_names_losses().await?;
+
+        london.restart();
+        all_ready(world).await?;
+        world.flows_within(secs(3)).await?;
+        assert_eq!(world.tally().terms, terms);
+        assert!(world.has_alarm_about(lost));
+        drop(clients);
+        world.converge().await
+    });
+}
+
+#[test]
+fn a_lost_last_tide_of_a_dead_gatherer_is_not_sealed_by_a_new_compactor() {
+    tell(Plan { compactors: 1, ..rare_snapshots() }, async |world| {
+        let ([us_east, london, _], compactor) = (regions(world), &world.compactors[0]);
+        all_ready(world).await?;
+        let saved = world.client().write(us_east, set("S1", "booked")).await.unwrap();
+        let is_gathered = || world.newest_tide().vector.includes(saved.position);
+        expect(world, secs(2), "the write is in a tide", is_gathered).await?;
+        compactor.kill();
+        sleep(secs(1)).await;
+        assert!(shows(world, london, "S1").await);
+
+        world.lose(world.newest_tide().id().key());
+        compactor.start();
+        world.flows_within(secs(5)).await?;
+        world.converge().await
+    });
+}
+
+#[test]
+fn a_lost_seal_between_two_terms_is_put_back() {
+    tell(rare_snapshots(), async |world| {
+        all_ready(world).await?;
+        let (old_gatherer, old_term) = (gatherer(world), world.newest_tide().term);
+        old_gatherer.kill();
+        world.flows_within(secs(4)).await?;
+        let is_last_seal = |key: &Key| {
+            matches!(key, Key::Tide(term, _) if *term == old_term) && world.is_seal(*key)
+        };
+        let seal = world.objects().into_iter().find(is_last_seal).unwrap();
+        world.lose(seal);
+        world.verify_names_losses().await?;
+
+        world.nodes().for_each(Node::restart);
+        all_ready(world).await?;
+        assert!(world.is_seal(seal) && world.has_alarm_about(seal));
+        world.converge().await
+    });
+}
+
+#[test]
+fn a_tide_that_is_lost_with_its_copy_is_not_sealed_but_waits_for_repair() {
+    tell(rare_snapshots(), async |world| {
+        let [_, london, _] = regions(world);
+        let lost @ Key::Tide(term, tide) = applied_tide(world).await? else { unreachable!() };
+        sleep(secs(3)).await;
+        world.nodes().for_each(Node::kill);
+        world.lose(lost);
+        world.lose(Key::TideCopy(tide, term));
+
+        world.nodes().for_each(Node::start);
+        sleep(secs(20)).await;
+        assert!(world.has_alarm_about(lost) && !world.objects().contains(&lost));
+        let read = world.client().read(london, vec![key("S1")], Pull::Strong).await;
+        assert!(read.is_err());
+
+        world.recover_from_losses().await?;
+        world.converge().await?;
+        assert!(shows(world, london, "S1").await);
+        world.is_sound().await
+    });
+}
+
+#[test]
+fn a_lost_manifest_stops_every_process_until_repair_puts_it_back() {
+    tell(brisk(), async |world| {
+        let clients = Workload::default().start(world);
+        sleep(secs(8)).await;
+        world.lose(Key::Manifest);
+        sleep(secs(10)).await;
+        assert!(!world.replicas.iter().any(Node::is_ready));
+
+        world.recover_from_losses().await?;
+        drop(clients);
+        world.settle().await?;
+        world.is_sound().await
+    });
+}

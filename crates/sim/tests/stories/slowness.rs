@@ -1,0 +1,82 @@
+//! Large writes, little bandwidth, slow CPUs and a throttled bucket.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tidemark_sim::{Broken, CpuCost, Latency, Partition, Plan, Workload, World, large_write};
+use tokio::time::sleep;
+
+use crate::{all_ready, brisk, check_each, key, millis, regions, secs, tell};
+
+/// Has US-East save writes of `size` bytes at once, and demands that they reach every replica
+/// within `limit` while other clients keep writing.
+fn large_writes_arrive(
+    writes: usize,
+    size: usize,
+    limit: Duration,
+    slow_down: impl Fn(&World) + Sync,
+) {
+    let mut plan = Plan { push_gap: Some(millis(500)), ..Plan::default() };
+    plan.effort.file_size = 4 << 20;
+    plan.replicas.iter_mut().for_each(|replica| replica.memory = 2 << 30);
+    let story = async |world: &World| -> Result<(), Broken> {
+        let [us_east, ..] = regions(world);
+        all_ready(world).await?;
+        slow_down(world);
+        let clients = Workload::default().start(world);
+        let write = async |number| {
+            let ops = large_write(&key(&format!("large-{number}")), size, world.dice());
+            let mut client = world.client();
+            client.timeout = secs(60);
+            client.write(us_east, ops).await.unwrap();
+        };
+        join_all((0..writes).map(write)).await;
+
+        world.catches_up_within(limit).await?;
+        drop(clients);
+        Ok(())
+    };
+    check_each(0..2, |seed| {
+        tidemark_sim::simulate(seed, plan.clone(), tidemark_sim::Level::INFO, &story)
+    });
+}
+
+#[test]
+fn a_burst_of_large_writes_gets_through_twenty_megabytes_a_second() {
+    large_writes_arrive(8, 4_000_000, secs(10), |world| {
+        world.nodes().for_each(|node| node.set_bandwidth(Some(20_000_000)));
+    });
+}
+
+#[test]
+fn a_tide_that_takes_longer_to_store_than_any_standby_waits_is_stored_in_the_end() {
+    large_writes_arrive(1, 4_000_000, secs(60), |world| {
+        world.nodes().for_each(|node| node.set_bandwidth(Some(1_500_000)));
+    });
+}
+
+#[test]
+fn a_segment_that_takes_every_gatherer_seconds_to_decode_is_gathered_in_the_end() {
+    large_writes_arrive(1, 4_000_000, secs(120), |world| {
+        let cost = CpuCost { per_byte: Duration::from_micros(2), ..CpuCost::default() };
+        world.nodes().for_each(|node| node.set_cpu_cost(cost));
+    });
+}
+
+#[test]
+fn a_cluster_on_a_store_like_s3_recovers_once_throttling_ends() {
+    tell(Plan { latency: Latency::Cloud, ..brisk() }, async |world| {
+        let clients = Workload::default().start(world);
+        sleep(secs(5)).await;
+        world.flows_within(secs(2)).await?;
+        world.throttle(Partition { writes: 5, reads: 30 });
+        sleep(secs(15)).await;
+        assert!(world.tally().throttled > 100);
+
+        world.heal();
+        sleep(secs(10)).await;
+        world.flows_within(secs(2)).await?;
+        drop(clients);
+        world.settle().await
+    });
+}
