@@ -9,17 +9,16 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
+use futures::future::try_join_all;
 use tidemark_crdt::Position;
 
+use super::copies::{TideCopy, read_tide_copy, restore};
 use super::read_slot;
-use crate::format::{Entry, Header, Manifest, Seal, Segment, Slot, Tide, TideId};
-use crate::{Bucket, Error, Folder, Key, Listed, Nonce, Result};
+use crate::format::{Header, Manifest, Seal, Segment, Slot, Tide, TideId};
+use crate::{Bucket, Error, Folder, Key, Nonce, Result};
 
 /// More objects than any log has in flight, so that the last of them knows about the first.
 const MAX_EXAMINED: usize = 64;
-/// A copy that fails its checksum is read until the same bytes come twice, at most this often.
-const MAX_READS: usize = 4;
 
 /// Whether the free slot at `position` once held a segment that no snapshot covers.
 ///
@@ -54,7 +53,7 @@ pub enum FreeSlot {
     /// The slot has just been given the tide or the seal that it had lost.
     Restored,
     /// The gatherer has copied this slot's tide, and these later ones. Nothing shows whether it
-    /// stored them too, so they must be [stored](store_from_copies) before the term is sealed.
+    /// stored them too, so they must be [stored](super::store_from_copies) before the term is sealed.
     Unconfirmed(Vec<TideId>),
     /// This manifest covers the slot, so it may have been swept.
     Covered(Arc<Manifest>),
@@ -111,17 +110,17 @@ impl Examination<'_> {
         if !holder_of_last.may_be_tide() && manifest.header.tide < last.tide {
             self.restore_last().await?;
         }
+        let copies = TideCopy::among(&copies);
         if copies.is_empty() {
             return Ok(FreeSlot::End);
         }
         self.judge_by(&copies).await
     }
 
-    async fn judge_by(&self, copies: &[Listed]) -> Result<FreeSlot> {
-        let mut missing = self.copy_of(self.slot).await?.map(|(_, bytes)| bytes);
-        let mut was_stored = false;
-        for id in newest_of_each_term(copies) {
-            let Some((header, _)) = self.copy_of(id).await? else { continue };
+    async fn judge_by(&self, copies: &[TideCopy]) -> Result<FreeSlot> {
+        let (mut was_stored, mut missing) = (false, None);
+        let headers = newest_of_each_term(copies).into_iter().map(|copy| copy.header(self.bucket));
+        for header in try_join_all(headers).await?.into_iter().flatten() {
             if header.conflicts_with(self.last.id()) {
                 continue;
             }
@@ -136,6 +135,15 @@ impl Examination<'_> {
                 break;
             }
         }
+        let is_copied = copies.iter().any(|copy| copy.id == self.slot);
+        if !was_stored {
+            let of_this_term = copies.iter().map(|it| it.id).filter(|id| id.term == self.slot.term);
+            let unconfirmed = is_copied.then(|| FreeSlot::Unconfirmed(of_this_term.collect()));
+            return Ok(unconfirmed.unwrap_or(FreeSlot::End));
+        }
+        if missing.is_none() {
+            missing = read_tide_copy(self.bucket, self.slot).await?.map(|(_, bytes)| bytes);
+        }
         // In this order, and after the evidence: the slot may have been filled, and then swept.
         if self.is_filled().await? {
             return Ok(FreeSlot::Filled);
@@ -144,26 +152,15 @@ impl Examination<'_> {
         if manifest.header.tide >= self.slot.tide {
             return Ok(FreeSlot::Covered(manifest));
         }
-        if was_stored {
-            Error::lost(self.slot.key()).raise_alarm();
-        }
-        match missing {
-            Some(bytes) if was_stored => {
-                restore(self.bucket, self.slot.key(), bytes).await.map(|()| FreeSlot::Restored)
-            }
-            Some(_) => {
-                let of_this_term = copied_tides(copies).filter(|id| id.term == self.slot.term);
-                Ok(FreeSlot::Unconfirmed(of_this_term.collect()))
-            }
-            None if was_stored => Ok(FreeSlot::Lost),
-            None => Ok(FreeSlot::End),
-        }
+        Error::lost(self.slot.key()).raise_alarm();
+        let Some(bytes) = missing else { return Ok(FreeSlot::Lost) };
+        restore(self.bucket, self.slot.key(), bytes).await.map(|()| FreeSlot::Restored)
     }
 
     /// Puts the tide `last` back. Without it, another process could go on from the tide before.
     async fn restore_last(&self) -> Result<()> {
         let (id, key) = (self.last.id(), self.last.id().key());
-        let copy = self.copy_of(id).await?;
+        let copy = read_tide_copy(self.bucket, id).await?;
         if self.manifest().await?.header.tide >= id.tide {
             return Ok(());
         }
@@ -200,59 +197,13 @@ impl Examination<'_> {
         let manifest = self.bucket.manifest().await?.value;
         check_same_chain(self.last, &manifest.header).map(|()| manifest)
     }
-
-    async fn copy_of(&self, id: TideId) -> Result<Option<(Header, Bytes)>> {
-        read_tide_copy(self.bucket, id).await
-    }
 }
 
-/// The header and bytes of the copy of the tide `id`, if there is an intact one. A copy shows what
-/// the gatherer tried to store in the slot, and not that it succeeded.
-pub async fn read_tide_copy(bucket: &Bucket, id: TideId) -> Result<Option<(Header, Bytes)>> {
-    let (key, mut damaged) = (Key::TideCopy(id.tide, id.term), None);
-    for _ in 0..MAX_READS {
-        let Some(bytes) = bucket.get(key).await? else { return Ok(None) };
-        match Tide::decode(id.key(), bytes.clone()) {
-            Ok(tide) => return Ok(Some((Header::clone(&tide.header), bytes))),
-            // Without the copy the slot may be sealed, so damage on the way must not hide it.
-            Err(Error::Corrupt { .. }) if damaged.as_ref() == Some(&bytes) => return Ok(None),
-            Err(Error::Corrupt { .. }) => damaged = Some(bytes),
-            Err(error) => return Err(error),
-        }
-    }
-    Err(Error::Unreachable(format!("{key} has different bytes each time that it is read")))
-}
-
-/// Stores the copies of `tides` in those of their slots that are free. A gatherer whose own PUTs
-/// are only slow will find its own bytes there.
-pub async fn store_from_copies(bucket: &Bucket, tides: Vec<TideId>) -> Result<()> {
-    let store = |id: TideId| async move {
-        match futures::try_join!(bucket.head(id.key()), read_tide_copy(bucket, id))? {
-            (None, Some((_, bytes))) => restore(bucket, id.key(), bytes).await,
-            _ => Ok(()),
-        }
-    };
-    futures::future::try_join_all(tides.into_iter().map(store)).await.map(drop)
-}
-
-/// Returns once the slot `key` is filled, with `bytes` or otherwise.
-async fn restore(bucket: &Bucket, key: Key, bytes: Bytes) -> Result<()> {
-    tracing::info!(%key, "filling a free slot from the copies of the tides");
-    bucket.create_or_get(key, &bytes).await.map(drop)
-}
-
-fn copied_tides(copies: &[Listed]) -> impl DoubleEndedIterator<Item = TideId> {
-    copies.iter().filter_map(|object| match object.key {
-        Key::TideCopy(tide, term) => Some(TideId { term, tide }),
-        _ => None,
-    })
-}
-
-fn newest_of_each_term(copies: &[Listed]) -> Vec<TideId> {
-    let mut newest: Vec<TideId> = Vec::new();
-    for id in copied_tides(copies).rev() {
-        if newest.iter().all(|other| other.term != id.term) {
-            newest.push(id);
+fn newest_of_each_term(copies: &[TideCopy]) -> Vec<TideCopy> {
+    let mut newest: Vec<TideCopy> = Vec::new();
+    for &copy in copies.iter().rev() {
+        if newest.iter().all(|other| other.id.term != copy.id.term) {
+            newest.push(copy);
         }
     }
     newest

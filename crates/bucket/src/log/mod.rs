@@ -15,6 +15,7 @@
 //!
 //! A [`Tail`] reads one log in order. A [`Follower`] reads the tides, from term to term.
 
+mod copies;
 mod delay;
 mod follower;
 mod holes;
@@ -25,10 +26,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+pub use self::copies::{read_tide_copy, store_from_copies};
 pub use self::follower::{CatchUp, Follower, Progress, StalledTerms, Step, tides_after};
-pub use self::holes::{
-    FreeSlot, examine_free_slot, is_lost_segment, read_tide_copy, store_from_copies,
-};
+pub use self::holes::{FreeSlot, examine_free_slot, is_lost_segment};
 pub use self::tail::{Found, Log, Tail, read_slot};
 use crate::format::Seal;
 use crate::{Bucket, Key};

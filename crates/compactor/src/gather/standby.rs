@@ -129,10 +129,12 @@ impl Standby {
                 FreeSlot::End => return Some(at),
                 FreeSlot::Unconfirmed(tides) => {
                     let mut progress = self.progress.clone();
-                    // Tides are stored in any order, so one may have no copy and be in no slot.
-                    let consecutive = tides.iter().zip(at.header.tide + 1..);
-                    let last = consecutive.take_while(|(id, tide)| id.tide == *tide).last()?.1;
-                    store_from_copies(&self.bucket, tides).await.ok()?;
+                    let filled = store_from_copies(&self.bucket, &tides).await.ok()?;
+                    // The term ends at the first tide that has no intact copy and is in no slot.
+                    let slots = tides.iter().zip(filled).zip(at.header.tide + 1..);
+                    let stored =
+                        slots.take_while(|&((id, filled), tide)| filled && id.tide == tide);
+                    let Some((_, last)) = stored.last() else { return Some(at) };
                     let is_at_end =
                         |now: &Progress| now.header.tide >= last && now.silence.is_some();
                     let moved = timeout(READ_BACK_TIMEOUT, progress.wait_for(is_at_end));

@@ -37,7 +37,7 @@ fn large_writes_arrive(
         Ok(())
     };
     check_each(0..2, |seed| {
-        tidemark_sim::simulate(seed, plan.clone(), tidemark_sim::Level::INFO, &story)
+        tidemark_sim::simulate(seed, plan.clone(), tidemark_sim::Level::INFO, story)
     });
 }
 
