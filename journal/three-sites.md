@@ -77,7 +77,7 @@ between 71 and 334. Afterwards each missed one.
 **The first guess was wrong.** It was that bursts of cold reads took the connections that the tides
 needed, so tides and segments were given pools of their own. That did not move the median. The pools
 stayed, so that a tide never lands on a connection whose window is still narrow, but that benefit
-has not been measured by itself.
+has not been measured by itself. [A pool of our own](connections.md) has since replaced them.
 
 **BBR seems to have been the rest.** With the rhythm mended, a few replicas still got tides 120 ms
 late, with no miss. The machines used BBR, which paces each connection by what it has lately carried.

@@ -1,10 +1,13 @@
 //! The operator's commands as a person runs them: backup and restore, finding damage, upgrading.
 
 use std::fs;
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::path::PathBuf;
 use std::process::{Child, Command, Output, Stdio};
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant, SystemTime};
 
 use object_store::aws::AmazonS3Builder;
 use object_store::prefix::PrefixStore;
@@ -256,4 +259,64 @@ fn a_feature_is_switched_on_only_once_every_process_understands_it() {
         assert!(fs::read_to_string(&old.log).unwrap().contains("upgrade Tidemark"));
     }
     assert!(site.fails("export --bucket s3://b/db", "").contains("upgrade Tidemark"));
+}
+
+/// An instance metadata service. Its tokens have under five minutes left, so they are due for refresh.
+/// It counts the requests that it refuses, which it does once the count is above zero.
+fn metadata_service() -> (String, Arc<AtomicUsize>) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (url, refused) = (format!("http://{}", listener.local_addr().unwrap()), Arc::default());
+    let count: Arc<AtomicUsize> = Arc::clone(&refused);
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+            let head = String::from_iter(lines.take_while(|line| !line.is_empty()));
+            let expires = humantime::format_rfc3339(SystemTime::now() + Duration::from_secs(290));
+            let token = serde_json::json!({
+                "AccessKeyId": "test", "SecretAccessKey": "test", "Token": "test",
+                "Expiration": expires.to_string(),
+            });
+            let body = if head.contains("/role ") { token.to_string() } else { "role".into() };
+            let is_down = count.load(Ordering::SeqCst) > 0;
+            count.fetch_add(is_down.into(), Ordering::SeqCst);
+            let status = if is_down { "500 Down" } else { "200 OK" };
+            write!(stream, "HTTP/1.1 {status}\r\nconnection: close\r\n\r\n{body}").ok();
+        }
+    });
+    (url, refused)
+}
+
+#[test]
+fn a_replica_saves_writes_while_its_credentials_cannot_be_refreshed() {
+    let site = Site::start();
+    site.succeeds("init --bucket s3://b/db", "");
+    let (metadata, refused) = metadata_service();
+    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let line =
+        format!("replica --bucket s3://b/db --name r --region r --data r --listen {address}");
+    let mut command = site.command(&line);
+    command.env_remove("AWS_ACCESS_KEY_ID").env_remove("AWS_SECRET_ACCESS_KEY");
+    let log = site.folder.path().join("r.log");
+    command.env("AWS_METADATA_ENDPOINT", metadata).stderr(fs::File::create(&log).unwrap());
+    let _replica =
+        Server { child: command.spawn().unwrap(), url: format!("http://{address}"), log };
+    let saves = || {
+        let write = r#"{"ops":[{"op":"incr","table":"t","key":"k","field":"n","by":1}]}"#;
+        let mut answer = String::new();
+        let exchange = TcpStream::connect(address).and_then(|mut stream| {
+            write!(
+                stream,
+                "POST /v1/write HTTP/1.1\r\nhost: {address}\r\nconnection: close\r\n\
+                 content-type: application/json\r\ncontent-length: {}\r\n\r\n{write}",
+                write.len()
+            )?;
+            stream.read_to_string(&mut answer)
+        });
+        exchange.is_ok() && answer.starts_with("HTTP/1.1 200")
+    };
+    wait_until("a write was saved", saves);
+
+    refused.store(1, Ordering::SeqCst);
+    wait_until("a refresh failed", || refused.load(Ordering::SeqCst) > 1);
+    wait_until("a write was saved with the old token", saves);
 }

@@ -1,0 +1,104 @@
+# Connections to the store
+
+## The problem
+
+On `--latency cloud`, as on S3, a new connection costs two round trips, starts with a congestion window
+of 14 KB, and is closed after 100 requests or 20 s of silence. A 60 KB tide on a new connection from
+Sydney takes five round trips, or a second, where a warm connection needs one.
+
+One request in a hundred is the first on its connection, whatever the pool does. With 100 replicas in
+Sydney, most tides are therefore late on some replica, and a write is visible only when the last has it.
+
+The standard client made it worse. It opens a connection only when a request needs one, and it closes
+the connection of every cancelled request. So each hedge cost a handshake, and the slow request on the
+replacement was hedged in turn. Version one had three such clients, to keep tides, segments and other
+requests apart. That did not help with either problem.
+
+## The design
+
+`crates/bucket/src/store/http` is a pool on hyper's connections, behind `object_store`'s `HttpService`.
+
+| Decision | Reason |
+|---|---|
+| Each of three classes keeps its usual peak of requests, a sixteenth more, and 2 to 4 spares. | The peak is averaged over about a second, so that one burst opens no spares. |
+| A replacement is opened 15 requests before the store's limit, and the old connection is used to its end. | Opening and warming up take about ten round trips, and a connection serves at most one request in each. So one number suits every distance. |
+| The most recently used connection goes first. | Connections then reach the limit one after another, and the surplus expires. A spare that has been idle for 8 s gets the next real request, which keeps it open for nothing. |
+| A spare for tides repeats a recent tide GET until its estimated window is 5/4 of a tide. | Only received bytes raise the window. The request is already signed, so this works on every cloud. |
+| Warm-ups start only once slow start has been seen to cost 20 ms, and earn 3% of the tide requests. | None is sent near the store, in an idle fleet, or while the store is slow or throttling. |
+| A request without a warm connection waits half a round trip for a freed one, then takes any. | With eight requests in flight, one ends every 30 ms. It does not wait if there are more waiters than busy connections. |
+| A cancelled request of up to 1 MiB is finished in the background. | Its connection is worth more than its bytes. |
+| After 1.5 s without any answer, all idle connections are closed. | A NAT that has lost one has probably lost all, and each would cost a hedge. |
+| A class may open 1,536 connections at once while the store is healthy, and otherwise 32, then 8 a second. | A takeover and a slow store both ask for many connections. Only the store's answers tell them apart. |
+| A connection has no task. The request that holds it does its I/O. | Fewer task switches for each request. |
+
+## Measurements
+
+All were taken on a shared machine with a load average of 40 to 130 on 32 cores. "Before" is the same
+build with the standard client, one for each class. Most pairs ran at the same time. They are single runs.
+
+One process against the store, with hedging as usual. The first 10 s of 50 are left out of the times.
+
+| | p99, ms | Over 400 ms | Connections |
+|---|---|---|---|
+| Sydney, 25 GETs of 60 KB a second | 1,012 → 283 | 32 → 0 of 1,000 | 53 → 25 |
+| London, the same | 409 → 165 | 19 → 0 of 1,000 | 63 → 20 |
+| Sydney, 10 small PUTs a second | 336 → 310 | 4 → 0 of 400 | 24 → 10 |
+| Sydney, a step to 4,000 ranged GETs a second, all 12 s | 2,469 → 734 | | 6,661 → 1,950 |
+
+At 2,000 ranged GETs a second from us-east, requests per core-second went from 5,037 and 5,597 to 6,145
+and 6,327. That includes signing, hedging and the test's own timers.
+
+The benchmark with 15 replicas on `cloud`. Large writes made the tides large.
+
+| A replica downloads | Visible p50 / p99 | Saved p99, Sydney | New connections a second | GETs a second |
+|---|---|---|---|---|
+| 0.45 MiB/s | 518 / 1,114 → 465 / 594 | 696 → 379 | 56 → 11 | 1,011 → 1,000 |
+| 0.9 MiB/s | 573 / 1,270 → 510 / 651 | 725 → 403 | 46 → 10 | 741 → 767 |
+
+In the second run, the five replicas in Sydney had 39 tide requests wait for a handshake and 23 for a
+window, all in the first 11 s. In the next 50 s, while 62 connections were replaced, none did, and no
+segment PUT waited at any time. Those replicas sent 0.4 warm-ups a second each.
+
+Other runs with the pool, on `cloud`:
+
+- Three replicas that started in Sydney used 31, 39 and 35 connections.
+- With the gatherer of 30 replicas killed, and later frozen, visible was 1.8 s at worst.
+- An idle fleet sent no warm-up, and its first write from Sydney was saved in 266 ms.
+
+On `standard`, where connections are free, the two were alike: visible p99 868 ms for both, saved p99
+221 / 291 / 414 before and 226 / 299 / 416 after, and no warm-up was sent.
+
+## Alternatives
+
+These were rejected by reasoning, and not built.
+
+- **Round robin** keeps every connection open without a special rule. But they all reach the limit
+  together, and a surplus never expires.
+- **One warm-up for each connection.** A 60 KB answer arrives as 14, 29 and 17 KB, which leaves a window
+  of 58 KB. The next tide would still need a second round trip.
+- **Requests that keep idle connections open** cost money. Opening a new one every 15 s is free.
+- **Taking a new connection as soon as `connect` returns.** The development store accepts at once and
+  delays the first request, and so does a transparent proxy. The new connection would always win against
+  a freed one, and be 400 ms slower.
+
+## Credentials
+
+`max_retries: 0` does apply to the refresh of credentials, but retries would not have been the cure.
+`object_store` refreshes five minutes before expiry, makes every request wait for that, and fails them
+if it fails. With a fake metadata service that answered 500 while the token had five minutes left, a
+replica saved 0 writes of 10 and called the service 821 times. Now the refresh runs in the background,
+and the old token is used for up to 220 s. The replica saved 10 of 10, with 2 calls.
+
+## Not known, or not good
+
+- Nothing here has met a real cloud. In particular Linux shrinks the window of a connection that has been
+  idle for a few hundred milliseconds (`tcp_slow_start_after_idle`). If S3 does so, a warmed-up spare is
+  narrow again when it is needed. The development store does not model that.
+- The upload window is not tracked. A gatherer that is far from the store pays for slow start on its PUTs.
+- The pool does not shed load. In one run of the step to 4,000 GETs a second, the machine was so busy
+  that the process fell behind. It had a p99 of 5 s, and 1% failed. The standard client failed 94%.
+- The pool alone did not make one replica in Sydney pass a step to 2,000 cold reads a second. In two runs
+  on a full machine, 44% and 28% of the reads failed. Under a tenth of its GETs waited for a connection.
+  Its GETs took four seconds to pass 1,000 a second, which points to its own limit on fetches, and it
+  was short of CPU.
+- With a proxy, the standard client is used, and none of this applies.
