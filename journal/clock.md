@@ -15,7 +15,7 @@ longer won, and that would have lasted ten years.
   store it is again one machine, and expiry will delete rows by this clock.
 - *Have the gatherer lower bad timestamps.* The writer has already shown its write with the original
   timestamp, so one version would have two meanings.
-- **A majority clock in each tide.** A replica whose wall clock is more than 3 s from it stamps with
+- **A majority clock in each tide.** A replica whose wall clock is more than 1 s from it stamps with
   the database's clock instead. This was built.
 
 Limiting a wrong clock to "the database's clock and 3 s" was the first version on paper. It would keep
@@ -33,3 +33,9 @@ With one replica ten years ahead, the later of two writes now wins 20 times in 2
 If most voters are ahead at one moment, the clock jumps and stays there. All replicas then stamp by it,
 and concurrent writes are ordered to within the time that a tide takes to arrive. A lone replica with
 no compactor is such a majority.
+
+At first that was not so. The clock stands still between two terms, and once it is ahead no report
+moves it on. Replicas that had lived through the gap stayed ahead of newer ones for good, and in 8 of 500
+simulated storms a write lost to one from 1.5 s earlier. A replica whose estimate has led the tides'
+clock for 3 s now follows it back, which left 2 in 600. Those came from the tolerance, which was 3 s:
+a replica within it uses its own clock, so it also bounds how well writes are ordered. With 1 s none failed.

@@ -4,25 +4,47 @@
 //! would order all concurrent register writes by chance for years. A wall clock that is far from
 //! the database's clock is therefore not used.
 
+use std::time::Duration;
+
 use tidemark_bucket::RunningClock;
 use tidemark_bucket::format::Header;
 use tidemark_crdt::{HybridClock, Timestamp};
+use tokio::time::Instant;
 
-/// Far more than the time that a tide takes to arrive, by which the estimate lags.
-const MAX_SKEW_MS: u64 = 3000;
+/// More than the time that a segment and a tide take to arrive, by which the estimate lags. It is
+/// also how far the stamps of two replicas can be apart, so it must not be much more.
+const MAX_SKEW_MS: u64 = 1000;
+/// The estimate may lead the tides' clock by more than this for [`CATCH_UP_TIMEOUT`].
+const MAX_LEAD_MS: u64 = 500;
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) struct StampClock {
     hybrid: HybridClock,
     /// The database's clock, as far as the tides show.
     database: RunningClock,
+    leading_since: Option<Instant>,
 }
 
 impl StampClock {
     pub fn new(header: &Header) -> Self {
-        Self { hybrid: HybridClock::default(), database: RunningClock::new(header.clock_ms) }
+        Self {
+            hybrid: HybridClock::default(),
+            database: RunningClock::new(header.clock_ms),
+            leading_since: None,
+        }
     }
 
     pub fn observe(&mut self, header: &Header) {
+        // The database's clock stands still between two terms, and catches up when most replicas
+        // have reported. If it is ahead of their clocks it never does, so follow it back.
+        if self.database.now_ms() > header.clock_ms + MAX_LEAD_MS {
+            let since = *self.leading_since.get_or_insert_with(Instant::now);
+            if since.elapsed() > CATCH_UP_TIMEOUT {
+                self.database = RunningClock::new(header.clock_ms);
+            }
+        } else {
+            self.leading_since = None;
+        }
         self.database.advance_to(header.clock_ms);
     }
 
@@ -37,5 +59,24 @@ impl StampClock {
         let is_plausible = wall_clock_ms.abs_diff(database_ms) <= MAX_SKEW_MS;
         let now_ms = if is_plausible { wall_clock_ms } else { database_ms };
         self.hybrid.stamp(now_ms, header.tide, header.highest)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_bucket::Nonce;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn it_follows_a_database_clock_that_has_lost_time_for_good() {
+        let header = |clock_ms| Header { clock_ms, ..Header::first(Nonce(1)) };
+        let mut clock = StampClock::new(&header(1_000_000));
+        tokio::time::sleep(Duration::from_secs(20)).await;
+        for second in 0..=5 {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            clock.observe(&header(1_000_000 + 1000 * second));
+        }
+        assert_eq!(clock.stamp(0, &header(1_005_000)), 1_005_000);
     }
 }
