@@ -152,14 +152,21 @@ impl Oracle {
 
     /// Whether `bytes` in the lost slot `key` would show a reader another history.
     fn would_fork(&self, key: Key, bytes: &Bytes) -> bool {
-        let Some(first) = self.tide_slots.get(&key) else { return false };
-        let is_covered = matches!(key, Key::Tide(_, tide) if tide <= self.manifest().header.tide);
+        let (Key::Tide(_, tide), Some(first)) = (key, self.tide_slots.get(&key)) else {
+            return false;
+        };
+        let is_covered = tide <= self.manifest().header.tide;
+        let true_term = self.tide(tide).map(|tide| tide.header.term);
         let writes = |header: &Header| self.writes_where(|write| self.is_in(&header.vector, write));
         match (first, Slot::<Tide>::decode(key, bytes.clone())) {
             (TideSlot::Filled(first), Ok(Slot::Filled(new))) => {
                 writes(first) != writes(&new.header)
             }
             (TideSlot::Sealed(first), Ok(Slot::Sealed(new))) if *first == new => false,
+            // A seal that is put back leaves out the terms that stored nothing.
+            (TideSlot::Sealed(_), Ok(Slot::Sealed(new))) if Some(new.successor) == true_term => {
+                false
+            }
             // Such a seal leads to a term with no tides, and from there to the snapshot.
             (_, Ok(Slot::Sealed(_))) => !is_covered,
             (TideSlot::Sealed(first), _) => self.terms.contains(&first.successor),

@@ -7,6 +7,8 @@ use std::fmt::Debug;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use tidemark_bucket::Task;
 use tidemark_crdt::{Batch, Op, RowKey, RowValue};
 use tidemark_replica::{
@@ -30,7 +32,7 @@ pub struct Client {
     pub timeout: Duration,
     /// Whether the replica notices when it gives up. If not, the call stays in the socket.
     pub hangs_up: bool,
-    abandoned: Vec<Box<dyn Send + Sync>>,
+    abandoned: Vec<BoxFuture<'static, ()>>,
 }
 
 impl World {
@@ -177,8 +179,10 @@ impl Client {
     async fn wait<T: Send + 'static>(&mut self, mut serving: Task<T>) -> Option<T> {
         let answer = timeout(self.timeout + GRACE, &mut serving).await.ok();
         if answer.is_none() && !self.hangs_up {
-            self.abandoned.push(Box::new(serving));
+            self.abandoned.push(serving.map(drop).boxed());
         }
+        // An answer holds memory of its replica until it is dropped.
+        self.abandoned.retain_mut(|call| call.now_or_never().is_none());
         answer
     }
 }

@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 use tidemark_admin::repair::Remedy;
 use tidemark_bucket::Task;
 use tidemark_crdt::{Change, Op, RowKey};
-use tidemark_replica::Pull;
-use tokio::time::sleep;
+use tidemark_replica::{Error, Pull};
+use tokio::time::{Instant, sleep};
 
 use super::World;
 use crate::Broken;
@@ -61,7 +61,14 @@ impl Probes {
         for (replica, rows) in world.replicas.iter().flat_map(batches) {
             let (name, mut client) = (replica.name(), world.client());
             client.timeout = SETTLE_TIME;
-            let answer = client.read(replica, rows.to_vec(), Pull::Strong).await;
+            let deadline = Instant::now() + SETTLE_TIME;
+            let answer = loop {
+                match client.read(replica, rows.to_vec(), Pull::Strong).await {
+                    // The other clients are still at work.
+                    Err(Error::Overloaded) if Instant::now() < deadline => {}
+                    answer => break answer,
+                }
+            };
             let Ok(answer) = answer else {
                 bail!(History, "verify finds nothing, but {name} answers {:?}", answer.err());
             };

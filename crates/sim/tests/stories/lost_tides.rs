@@ -57,8 +57,13 @@ fn a_lost_last_tide_of_a_dead_gatherer_is_not_sealed_by_a_new_compactor() {
         sleep(secs(1)).await;
         assert!(shows(world, london, "S1").await);
 
+        // The replicas have applied that tide, and would put it back themselves.
+        world.replicas.iter().for_each(Node::freeze);
         world.lose(world.newest_tide().id().key());
         compactor.start();
+        sleep(secs(4)).await;
+        world.heal();
+        all_ready(world).await?;
         world.flows_within(secs(5)).await?;
         world.converge().await
     });

@@ -1,7 +1,7 @@
 //! Random storms. `tidemark-sim --seeds N --trace` replays any of them.
 
 use parking_lot::Mutex;
-use tidemark_sim::{Level, Tally, storm};
+use tidemark_sim::{Kind, Level, Tally, storm};
 
 use crate::check_each;
 
@@ -22,6 +22,49 @@ fn storms_break_no_promise() {
     let Tally { terms, epochs, partial_merges, retired_logs, ghosts, .. } = total;
     assert!(terms > 250 && epochs > 200 && retired_logs > 150, "{total:?}");
     assert!(partial_merges > 200 && ghosts > 1_000, "{total:?}");
+}
+
+/// Runs the first `seeds` storms of `kind`, and says how much happened in them.
+fn tally_of(kind: Kind, seeds: u64) -> Tally {
+    let total = Mutex::new(Tally::default());
+    check_each(0..seeds, |seed| {
+        let report = kind.run(seed, Level::INFO);
+        *total.lock() += report.tally;
+        report
+    });
+    total.into_inner()
+}
+
+#[test]
+fn slow_storms_break_no_promise() {
+    let total = tally_of(Kind::Slow, 40);
+    assert!(total.saved > 1_000 && total.throttled > 1_000, "{total:?}");
+}
+
+#[test]
+fn lost_objects_cost_no_more_than_they_must() {
+    let total @ Tally { lost_objects, named_losses, repairs, .. } = tally_of(Kind::Loss, 100);
+    assert!(lost_objects > 80 && named_losses > 15 && repairs > 10, "{total:?}");
+}
+
+#[test]
+fn a_replaced_bucket_never_forks_silently() {
+    let total = tally_of(Kind::Restore, 40);
+    assert!(total.saved > 500 && total.halts > 15, "{total:?}");
+}
+
+#[test]
+fn a_minority_of_wrong_clocks_leaves_writes_in_order() {
+    assert!(tally_of(Kind::Clocks, 30).saved > 500);
+}
+
+#[test]
+fn a_seed_with_an_operator_replays_exactly() {
+    check_each(0..12, |seed| {
+        let [first, second] = [(); 2].map(|()| Kind::Loss.run(seed, Level::DEBUG));
+        assert!(first.trace == second.trace, "seed {seed}");
+        first
+    });
 }
 
 #[test]
