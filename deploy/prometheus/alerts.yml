@@ -132,6 +132,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is turning requests away."
 
+      - alert: TidemarkShortOfCpu
+        expr: avg_over_time(tidemark_cpu_pressure[5m]) > 0.5
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is short of CPU, and is slowing down or refusing requests."
+
+      - alert: TidemarkColdReadsLimited
+        expr: rate(tidemark_throttled_reads_total[5m]) > 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is refusing cold reads, because the store is throttling."
+
       - alert: TidemarkStoreErrors
         expr: |
           sum without (kind) (rate(tidemark_store_failures_total[5m]))

@@ -1,9 +1,6 @@
 //! The replica's fetch limiter loses no wake-up when turns end and waiters give up at the same time.
-//!
-//! This has no test harness, which would also run the source file's own tests with Shuttle's locks.
 
-#[allow(unused, reason = "the source file's own tests are left out")]
-#[path = "../../replica/src/layers/turnstile.rs"]
+#[path = "../../replica/src/layers/limiter/concurrency.rs"]
 mod source;
 
 use std::future::{pending, ready};
@@ -16,22 +13,25 @@ use futures::future::BoxFuture;
 use shuttle::future::block_on;
 use shuttle::{check_random_with_seed, thread};
 
-use self::source::Turnstile;
+use self::source::ConcurrencyLimit;
 
-/// The limiter's initial limit.
+/// The limiter's highest limit.
 const TURNS: usize = 24;
 const SCHEDULES: usize = 5000;
+/// So far that no fetch is ever overdue.
+const DISTANCE: Duration = Duration::from_secs(3600);
 
-fn fetch(
-    limiter: &Arc<Turnstile>,
-    work: BoxFuture<'static, Result<(), ()>>,
-) -> BoxFuture<'static, ()> {
+fn fetch(limiter: &Arc<ConcurrencyLimit>, work: BoxFuture<'static, ()>) -> BoxFuture<'static, ()> {
     let limiter = limiter.clone();
-    async move { limiter.pass(Duration::MAX / 2, work).await.unwrap_or(()) }.boxed()
+    let fetch = async move {
+        let _permit = limiter.acquire(DISTANCE, 0).await;
+        work.await;
+    };
+    fetch.boxed()
 }
 
 /// A fetch that never ends, and has either taken a turn or joined the queue.
-fn stuck_fetch(limiter: &Arc<Turnstile>) -> BoxFuture<'static, ()> {
+fn stuck_fetch(limiter: &Arc<ConcurrencyLimit>) -> BoxFuture<'static, ()> {
     let mut fetch = fetch(limiter, pending().boxed());
     assert!(fetch.poll_unpin(&mut Context::from_waker(Waker::noop())).is_pending());
     fetch
@@ -40,10 +40,9 @@ fn stuck_fetch(limiter: &Arc<Turnstile>) -> BoxFuture<'static, ()> {
 /// Only one turn becomes free, so each wake-up must be passed on. Shuttle reports a deadlock if a
 /// waiter is left behind.
 fn one_free_turn_serves_every_waiter() {
-    let limiter = Arc::new(Turnstile::new());
+    let limiter = Arc::new(ConcurrencyLimit::new(TURNS));
     let mut turns: Vec<_> = (0..TURNS).map(|_| stuck_fetch(&limiter)).collect();
-    // A fetch that fails does not raise the limit, which would wake another waiter.
-    let waiters = [(); 2].map(|()| fetch(&limiter, ready(Err(())).boxed()));
+    let waiters = [(); 2].map(|()| fetch(&limiter, ready(()).boxed()));
     let waiters = waiters.map(|fetch| thread::spawn(|| block_on(fetch)));
     let impatient = thread::spawn(move || drop(stuck_fetch(&limiter)));
     turns.pop();

@@ -18,7 +18,8 @@ pub enum Error {
     /// `if_exists` named a row that is not there.
     #[error("the row {0:?} does not exist; leave out `if_exists` to create it")]
     NoSuchRow(RowKey),
-    /// Too many writes are waiting, or the memory for answers is used up.
+    /// Too many writes are waiting, the memory for answers or the CPU is used up, or the store is
+    /// throttling and the rows would have to be fetched.
     #[error("this replica has too much work in progress; retry shortly, or use another")]
     Overloaded,
     /// The replica is cut off.

@@ -18,6 +18,7 @@
 //! - `keep` moves on to newer snapshots, and maintains the copy on disk of `--hold all`.
 //! - `disk` keeps the files of `layers` and `keep` within `--disk`.
 //! - `watch` turns tides into a stream of changed rows.
+//! - `load` keeps pulling and pushing going, and refuses requests, when the CPU is short.
 //! - `memory` bounds what reads and watches hold while they are answered.
 //!
 //! Every replica also stands by to gather, in case no compactor is alive.
@@ -29,6 +30,7 @@ mod error;
 mod health;
 mod keep;
 mod layers;
+mod load;
 mod memory;
 mod pull;
 mod read;
@@ -50,6 +52,7 @@ use tidemark_compactor::gather::{self, Gathering};
 pub use self::call::{Answer, Call, Pull, Version};
 pub use self::config::{Config, Hold};
 pub use self::error::{Error, Outcome, WriteError};
+pub use self::load::Work;
 pub use self::memory::{AnswerBudget, Reservation};
 pub use self::read::{Digest, Page, RowPage, Scan};
 pub use self::session::Session;
@@ -74,7 +77,7 @@ pub struct Replica {
 struct Tasks {
     gathering: Gathering,
     pushing: Mutex<Option<Task<()>>>,
-    _others: [Task<()>; 4],
+    _others: [Task<()>; 5],
 }
 
 impl Replica {
@@ -127,6 +130,7 @@ impl Replica {
             _others: [
                 env.spawn(pull::pull_for_ever(shared.clone(), follower)),
                 env.spawn(keeper.run()),
+                env.spawn(shared.cpu.clone().probe_for_ever()),
                 env.spawn(read::wade_for_ever(shared.clone())),
                 env.spawn(health::tick_for_ever(shared.clone())),
             ],

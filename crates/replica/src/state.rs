@@ -13,6 +13,7 @@ use tokio::time::Instant;
 use crate::config::Budget;
 use crate::health::Health;
 use crate::layers::{Barrens, Caches, Layers, RowCache, Snapshot};
+use crate::load::CpuLoad;
 use crate::write::{OwnLog, StampClock};
 use crate::{AnswerBudget, Call, Config, Error, Session, Version};
 
@@ -26,6 +27,7 @@ pub(crate) struct Shared {
     pub database: Nonce,
     pub settings: Settings,
     pub caches: Arc<Caches>,
+    pub cpu: Arc<CpuLoad>,
     pub answers: Arc<AnswerBudget>,
     state: Mutex<State>,
     changed: Notify,
@@ -61,7 +63,8 @@ pub(crate) struct State {
 impl Shared {
     pub fn new(bucket: Bucket, disk: Bucket, config: Config, manifest: Arc<Manifest>) -> Self {
         let budget = Budget::of(config.memory);
-        let caches = Arc::new(Caches::new(bucket.clone(), disk, &config, budget));
+        let cpu = CpuLoad::new();
+        let caches = Arc::new(Caches::new(bucket.clone(), disk, &config, budget, cpu.clone()));
         Self {
             answers: AnswerBudget::new(config.answer_memory),
             bucket,
@@ -84,6 +87,7 @@ impl Shared {
                 closing: false,
             }),
             caches,
+            cpu,
             changed: Notify::new(),
             push_wanted: Notify::new(),
             upkeep_wanted: Notify::new(),

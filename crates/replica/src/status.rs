@@ -163,6 +163,10 @@ impl Shared {
         metrics::gauge!("tidemark_tidemark_lag_tides").set((header.tide - header.tidemark) as f64);
         metrics::gauge!("tidemark_live_logs").set(header.owners.len() as f64);
         metrics::gauge!("tidemark_cached_rows").set(state.rows.len() as f64);
+        metrics::gauge!("tidemark_scheduling_delay_seconds").set(self.cpu.delay());
+        metrics::gauge!("tidemark_cpu_pressure").set(f64::from(self.cpu.is_under_pressure()));
+        let rate_limit = self.caches.limiter.rate_limit().unwrap_or(f64::INFINITY);
+        metrics::gauge!("tidemark_fetch_rate_limit").set(rate_limit);
         metrics::counter!("tidemark_overruled_writes_total").absolute(state.overruled);
     }
 }

@@ -128,7 +128,12 @@ impl Bucket {
         self.0.sender.monitor().is_throttling(false)
     }
 
-    /// The same for PUTs and deletes.
+    /// How many reads the store has turned away so far, counting those that were then retried.
+    pub fn throttled_reads(&self) -> u64 {
+        self.0.sender.monitor().throttled_reads()
+    }
+
+    /// As [`Self::is_throttling_reads`], for PUTs and deletes.
     pub fn is_throttling_writes(&self) -> bool {
         self.0.sender.monitor().is_throttling(true)
     }

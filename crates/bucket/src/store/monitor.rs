@@ -73,6 +73,7 @@ pub(super) struct Monitor {
     last_outlier: Option<Instant>,
     hedge_tokens: f64,
     last_hedge: Option<Instant>,
+    throttled_reads: u64,
 }
 
 impl Monitor {
@@ -88,6 +89,7 @@ impl Monitor {
             last_outlier: None,
             hedge_tokens: HEDGES_SAVED,
             last_hedge: None,
+            throttled_reads: 0,
         }
     }
 
@@ -109,6 +111,10 @@ impl Monitor {
 
     pub fn last_read(&self) -> Option<Instant> {
         self.directions[0].last_answer
+    }
+
+    pub fn throttled_reads(&self) -> u64 {
+        self.throttled_reads
     }
 
     pub fn is_erratic(&self) -> bool {
@@ -150,6 +156,7 @@ impl Monitor {
     }
 
     pub fn throttled(&mut self, class: RequestClass) {
+        self.throttled_reads += u64::from(!class.is_write());
         self.directions[usize::from(class.is_write())].throttled.add(Instant::now());
     }
 

@@ -9,16 +9,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
-use tidemark_bucket::Task;
+use futures::future::{join, join_all};
 use tidemark_bucket::table::Source;
+use tidemark_bucket::{Result, Task};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
-use crate::layers::{Handle, Parts, Snapshot};
+use crate::layers::{FetchLimiter, Handle, Parts, Snapshot};
 use crate::state::Shared;
 
-const LOADS_AT_ONCE: usize = 12;
+/// A load that the store throttled is tried again after this long.
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// So many bytes of filters come with their indexes, in the same requests.
 const FILTERS_AT_ONCE: usize = 512 << 10;
 /// The rest come at this pace, which is about that of the tides at 30,000 writes a second.
@@ -37,10 +38,11 @@ impl Warming {
         let (tell, indexed) = oneshot::channel();
         let at_once = if snapshot.on_disk { usize::MAX } else { FILTERS_AT_ONCE };
         let missing = ration(tables(shared, snapshot), shared.budget.indexes);
+        let caches = shared.caches.clone();
         let load = async move {
-            let filters_left = load_indexes(missing, at_once).await;
+            let filters_left = load_indexes(&caches.limiter, missing, at_once).await;
             tell.send(()).ok();
-            trickle(filters_left).await;
+            trickle(&caches.limiter, filters_left).await;
         };
         Self { indexed, _task: shared.bucket.env().spawn(load) }
     }
@@ -76,6 +78,7 @@ fn ration(tables: Vec<Arc<Handle>>, mut budget: usize) -> Vec<(Arc<Handle>, Part
 
 /// Loads the indexes, and `allowance` bytes of filters. Returns the tables whose filters must wait.
 async fn load_indexes(
+    limiter: &FetchLimiter,
     missing: Vec<(Arc<Handle>, Parts)>,
     mut allowance: usize,
 ) -> Vec<Arc<Handle>> {
@@ -89,18 +92,35 @@ async fn load_indexes(
         }
         if index || with_filter {
             // Whoever needs an index that failed to load will try for themselves.
-            loads.push(async move { table.load(with_filter).await.ok() });
+            loads.push(async move {
+                in_background(limiter, &table, || table.load(with_filter)).await;
+            });
         }
     }
-    futures::stream::iter(loads).buffer_unordered(LOADS_AT_ONCE).count().await;
+    join_all(loads).await;
     filters_left
 }
 
-async fn trickle(tables: Vec<Arc<Handle>>) {
+async fn trickle(limiter: &FetchLimiter, tables: Vec<Arc<Handle>>) {
     for table in tables {
         let pause = Duration::from_secs_f64(filter_size(&table) as f64 / FILTER_BYTES_A_SECOND);
         // One that fails is tried again with the next snapshot.
-        futures::future::join(table.load_filter(), sleep(pause)).await.0.ok();
+        join(in_background(limiter, &table, || table.load_filter()), sleep(pause)).await;
+    }
+}
+
+/// Runs `load` within the limits on background fetches, and again for as long as it is throttled.
+async fn in_background<T, F: Future<Output = Result<T>>>(
+    limiter: &FetchLimiter,
+    table: &Handle,
+    load: impl Fn() -> F,
+) {
+    loop {
+        let _permit = limiter.background_permit(!table.is_on_disk()).await;
+        if !Box::pin(load()).await.is_err_and(|error| error.is_throttled()) {
+            return;
+        }
+        sleep(RETRY_INTERVAL).await;
     }
 }
 

@@ -25,7 +25,7 @@ const FURTHEST_BEHIND: u64 = 1500;
 /// Downloading stops this often, so that reads can move on to a newer snapshot.
 const DOWNLOAD_FOR: Duration = Duration::from_secs(3);
 const BYTES_AT_ONCE: u64 = 32 << 20;
-const FILES_AT_ONCE: usize = 16;
+const FILES_AT_ONCE: usize = 12;
 const FOLD_EVERY: Duration = Duration::from_secs(10);
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// No compactor has this epoch, so the files written here cannot clash with those downloaded.
@@ -102,8 +102,7 @@ impl LocalCopy {
             });
             let batch;
             (batch, missing) = missing.split_at(fits.count().max(1));
-            let fetches: Vec<_> =
-                batch.iter().map(|file| fetch(&self.shared.bucket, file)).collect();
+            let fetches: Vec<_> = batch.iter().map(|file| fetch(&self.shared, file)).collect();
             for (file, bytes) in batch.iter().zip(try_join_all(fetches).await?) {
                 if let Err(error) = self.disk.put(file.key(), bytes).await {
                     return Ok(Err(error));
@@ -221,9 +220,10 @@ async fn is_in_history(bucket: &Bucket, header: &Header, manifest: &Manifest) ->
         && matches!(bucket.head(header.id().key()).await, Ok(Some(size)) if size > Seal::SIZE)
 }
 
-async fn fetch(bucket: &Bucket, file: &File) -> Result<bytes::Bytes> {
+async fn fetch(shared: &Shared, file: &File) -> Result<bytes::Bytes> {
+    let _permit = shared.caches.limiter.background_permit(true).await;
     let check = |bytes| file.check(&bytes).map(|()| bytes);
-    file.table().fetch(bucket, 0..file.size(), check).await
+    file.table().fetch(&shared.bucket, 0..file.size(), check).await
 }
 
 async fn delete_all(disk: &Bucket, folder: Folder, unwanted: impl Fn(&Key) -> bool) {

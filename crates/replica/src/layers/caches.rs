@@ -19,9 +19,10 @@ use tidemark_bucket::{Bucket, Error, Key, Result};
 use xxhash_rust::xxh3::Xxh3DefaultBuilder;
 
 use super::disk_cache::DiskCache;
-use super::turnstile::Turnstile;
+use super::limiter::FetchLimiter;
 use crate::Config;
 use crate::config::Budget;
+use crate::load::CpuLoad;
 
 /// How many blocks are remembered as having been asked for once.
 const ASKED_ONCE: usize = 8192;
@@ -34,7 +35,7 @@ pub(crate) struct Caches {
     pub disk: Bucket,
     pub disk_cache: DiskCache,
     memory: Mutex<MemoryCache>,
-    fetches: Turnstile,
+    pub limiter: FetchLimiter,
     /// Set when the copy of the database on disk has failed a reader.
     pub copy_is_damaged: AtomicBool,
 }
@@ -56,15 +57,25 @@ pub(crate) async fn noting_fetches<T>(read: impl Future<Output = T>) -> (T, bool
     FETCHED.scope(Cell::new(false), async { (read.await, FETCHED.with(Cell::get)) }).await
 }
 
+pub(super) fn note_fetch() {
+    FETCHED.try_with(|fetched| fetched.set(true)).ok();
+}
+
 impl Caches {
-    pub fn new(bucket: Bucket, disk: Bucket, config: &Config, budget: Budget) -> Self {
+    pub fn new(
+        bucket: Bucket,
+        disk: Bucket,
+        config: &Config,
+        budget: Budget,
+        cpu: Arc<CpuLoad>,
+    ) -> Self {
         let (blocks, asked_once) = (LinkedHashMap::new(), vec![0; ASKED_ONCE]);
         Self {
+            limiter: FetchLimiter::new(bucket.clone(), cpu),
             bucket,
             disk_cache: DiskCache::new(disk.clone(), config),
             disk,
             memory: Mutex::new(MemoryCache { blocks, size: 0, budget: budget.blocks, asked_once }),
-            fetches: Turnstile::new(),
             copy_is_damaged: AtomicBool::new(false),
         }
     }
@@ -126,7 +137,7 @@ impl Caches {
                 Error::Gone(table.key)
             });
         }
-        FETCHED.try_with(|fetched| fetched.set(true)).ok();
-        self.fetches.pass(self.bucket.distance(), table.fetch(&self.bucket, range, decode)).await
+        note_fetch();
+        self.limiter.run(range.end - range.start, table.fetch(&self.bucket, range, decode)).await
     }
 }

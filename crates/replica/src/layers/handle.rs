@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -14,8 +14,9 @@ use tidemark_bucket::table::{
 };
 use tidemark_bucket::{Error, Result};
 use tidemark_crdt::{ElementRange, Row, RowKey};
+use tokio::sync::OnceCell;
 
-use super::Caches;
+use super::caches::{Caches, note_fetch};
 use crate::memory::charge_or_stop;
 
 /// A read of more blocks than this is sweeping through, and would only flush the caches.
@@ -44,6 +45,8 @@ struct Held {
     resident: Option<Arc<Resident>>,
     index: Option<Arc<Index>>,
     filter: Option<Filter>,
+    /// The blocks that lookups are fetching, by number.
+    fetching: BTreeMap<usize, Weak<OnceCell<Arc<Block>>>>,
 }
 
 impl Handle {
@@ -53,12 +56,22 @@ impl Handle {
 
     pub fn of_tide(rows: Arc<Resident>, caches: &Arc<Caches>) -> Arc<Self> {
         let (index, filter) = (Some(rows.resident_index().clone()), rows.filter().unwrap_or(None));
-        Self::new(rows.table().clone(), false, caches, Held { resident: Some(rows), index, filter })
+        let table = rows.table().clone();
+        Self::new(
+            table,
+            false,
+            caches,
+            Held { resident: Some(rows), index, filter, ..Held::default() },
+        )
     }
 
     fn new(table: Table, on_disk: bool, caches: &Arc<Caches>, held: Held) -> Arc<Self> {
         let (caches, held) = (caches.clone(), Mutex::new(held));
         Arc::new(Self { table, on_disk, caches, held, loading: Default::default() })
+    }
+
+    pub fn is_on_disk(&self) -> bool {
+        self.on_disk
     }
 
     /// The memory that holding the whole object takes, with its aids; 0 if it is not held.
@@ -176,19 +189,42 @@ impl Handle {
         }
         // Each block is dropped as soon as its rows are decoded.
         let fetch = |(block, wanted): (usize, Vec<(usize, &'a RowKey)>)| async move {
-            let blocks = self.blocks(index, block..block + 1).await?;
+            let block = self.shared_block(index, block).await?;
             let mut rows = Vec::new();
             for (at, key) in wanted {
-                if let Some(value) = blocks[0].get(key.as_bytes()) {
+                if let Some(value) = block.get(key.as_bytes()) {
                     rows.push((at, Delta::decode(key.as_bytes(), value, tables)?));
                 }
             }
-            drop(blocks);
+            drop(block);
             charge_or_stop(rows.iter().map(|(_, delta)| delta.memory()).sum()).await;
             Ok::<_, Error>(rows)
         };
         let fetches: Vec<_> = by_block.into_iter().map(fetch).collect();
         Ok(try_join_all(fetches).await?.into_iter().flatten().collect())
+    }
+
+    /// One block. Readers who want it at the same time share one fetch. If that fails, or its
+    /// reader gives up, the next of them fetches.
+    async fn shared_block(&self, index: &Index, number: usize) -> Result<Arc<Block>> {
+        let fetch = || async { Ok(self.blocks(index, number..number + 1).await?.remove(0)) };
+        if self.on_disk || self.resident_size() > 0 {
+            return fetch().await;
+        }
+        let cell = {
+            let fetching = &mut self.held.lock().fetching;
+            fetching.get(&number).and_then(Weak::upgrade).unwrap_or_else(|| {
+                let cell = Arc::new(OnceCell::new());
+                fetching.insert(number, Arc::downgrade(&cell));
+                cell
+            })
+        };
+        if Arc::strong_count(&cell) > 1 {
+            note_fetch();
+        }
+        let block = cell.get_or_try_init(fetch).await.cloned();
+        self.held.lock().fetching.remove(&number);
+        block
     }
 
     async fn load_blocks(&self, index: &Index, blocks: Range<usize>) -> Result<Vec<Arc<Block>>> {

@@ -7,15 +7,16 @@
 //! 3. The [`Caches`] have blocks of snapshot files, in memory and on disk.
 //! 4. With the files' indexes and filters in memory, the rest is one round of parallel ranged GETs.
 //!
-//! A [`Handle`] hides which of the last three a table's bytes come from.
+//! A [`Handle`] hides which of the last three a table's bytes come from. The [`FetchLimiter`] decides
+//! when the GETs may be sent.
 
 mod barrens;
 mod caches;
 mod disk_cache;
 mod handle;
+mod limiter;
 mod row_cache;
 mod snapshot;
-mod turnstile;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -29,11 +30,13 @@ use tokio::time::Instant;
 pub(crate) use self::barrens::Barrens;
 pub(crate) use self::caches::{Caches, noting_fetches};
 pub(crate) use self::handle::{Handle, Parts};
+pub(crate) use self::limiter::{FetchLimiter, with_admission};
 pub(crate) use self::row_cache::{CachedRow, RowCache};
 pub(crate) use self::snapshot::{Snapshot, View};
 
 /// Tides that the snapshot covers stay this long, within this share of the memory for tides. They
-/// let watches resume, and bring slow fetches up to date.
+/// let watches resume, and bring slow fetches up to date. They may use all of that memory while
+/// they make up whole runs, since they then save GETs.
 const HISTORY: Duration = Duration::from_secs(300);
 const HISTORY_SHARE: usize = 2;
 
@@ -110,6 +113,10 @@ impl Layers {
     pub fn install(&mut self, snapshot: Arc<Snapshot>, newest: TideNo) -> bool {
         let fits = (self.known_after..=newest).contains(&snapshot.tide);
         if fits {
+            snapshot.link_tides(|span| {
+                let tides = self.tides_after(span.after)?.take_while(|(it, _)| *it <= span.upto);
+                Some(tides.map(|(_, tide)| Arc::downgrade(tide)).collect())
+            });
             self.snapshot = snapshot;
         }
         fits
@@ -119,8 +126,9 @@ impl Layers {
     /// oldest tides that are still needed to be read from the bucket.
     pub fn shed(&mut self, budget: usize) {
         while let Some(oldest) = self.tides.pop_front_if(|oldest| {
-            let unwanted =
-                self.memory > budget / HISTORY_SHARE || oldest.arrived.elapsed() > HISTORY;
+            let starts_run = self.snapshot.has_run_starting_in(self.known_after..oldest.number);
+            let allowed = if starts_run { budget } else { budget / HISTORY_SHARE };
+            let unwanted = self.memory > allowed || oldest.arrived.elapsed() > HISTORY;
             oldest.number <= self.snapshot.tide && (unwanted || self.released > 0)
         }) {
             self.known_after = oldest.number;

@@ -1,26 +1,52 @@
 //! A snapshot that can be read, and a view of it with its tides.
+//!
+//! Rows that are read have often been written lately, so they are in several young runs, and each
+//! run would cost a GET. But a run is the join of its tides, and the replica has downloaded those.
+//! While they are in memory, a lookup that passes the run's filter goes to them instead.
 
 use std::borrow::Cow;
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock, Weak};
 
 use futures::future::join_all;
 use tidemark_bucket::Result;
 use tidemark_bucket::format::{Manifest, Run};
 use tidemark_bucket::table::{Joined, KeyHash, Layer, Source};
-use tidemark_crdt::{Row, RowKey, TideNo};
+use tidemark_crdt::{Row, RowKey, Span, TideNo};
 
 use super::{Caches, Handle};
 use crate::memory::cooperate;
+
+/// A row is read from a run's tides if at most this many may have it. Each costs the decompression
+/// of a block, so for a row that changes in nearly every tide one GET is cheaper.
+const MAX_TIDES_PER_LOOKUP: usize = 12;
 
 /// The runs of a snapshot, either in the bucket or on this replica's disk.
 pub(crate) struct Snapshot {
     /// The last tide in it.
     pub tide: TideNo,
     pub on_disk: bool,
-    /// Oldest first. The layer's sources are the same handles.
-    runs: Vec<(Vec<Arc<Handle>>, Layer)>,
+    /// Oldest first.
+    runs: Vec<OpenRun>,
 }
+
+struct OpenRun {
+    span: Span,
+    files: Vec<Arc<Handle>>,
+    /// Its sources are the same handles as `files`.
+    layer: Layer,
+    /// The tides with rows that were folded into it, if the replica had them all when it began to
+    /// use the snapshot. They are not kept alive from here.
+    tides: OnceLock<Vec<Weak<Handle>>>,
+}
+
+/// A key, and its place in the list of keys that are being read.
+type Wanted<'a> = (usize, &'a RowKey);
+
+/// A table, the tables from it to the end of its layer, and the keys to look for.
+type Lookup<'a> = (Arc<Handle>, Cow<'a, [Arc<dyn Source>]>, Vec<Wanted<'a>>);
 
 impl Snapshot {
     /// The snapshot that `manifest` names. What is known of the files of `previous` is kept.
@@ -46,15 +72,80 @@ impl Snapshot {
                 })
                 .collect();
             let sources = files.iter().map(|file| file.clone() as Arc<dyn Source>).collect();
-            (files, Layer { sources, keys: run.keys.clone() })
+            let layer = Layer { sources, keys: run.keys.clone() };
+            OpenRun { span: run.span, files, layer, tides: OnceLock::new() }
         };
         Self { tide, on_disk, runs: runs.iter().map(open).collect() }
     }
 
     /// Oldest run first.
     pub fn files(&self) -> impl DoubleEndedIterator<Item = &Arc<Handle>> {
-        self.runs.iter().flat_map(|(files, _)| files)
+        self.runs.iter().flat_map(|run| &run.files)
     }
+
+    /// Lets reads use tides in place of the runs that were made of them. `tides_in` gives the tides
+    /// with rows in a span, if it knows them all.
+    pub(super) fn link_tides(&self, tides_in: impl Fn(Span) -> Option<Vec<Weak<Handle>>>) {
+        for run in self.replaceable_runs() {
+            if let Some(tides) = tides_in(run.span) {
+                run.tides.set(tides).ok();
+            }
+        }
+    }
+
+    /// Whether a run that tides can replace begins just after one of `tides`.
+    pub(super) fn has_run_starting_in(&self, tides: Range<TideNo>) -> bool {
+        self.replaceable_runs().any(|run| tides.contains(&run.span.after))
+    }
+
+    /// The bottom run may have imported rows, and a run on disk costs no request.
+    fn replaceable_runs(&self) -> impl Iterator<Item = &OpenRun> {
+        self.runs.iter().filter(|run| !self.on_disk && !run.span.is_bottom())
+    }
+}
+
+impl OpenRun {
+    /// Adds the lookups that find what the run has for `keys`, oldest table first.
+    fn plan<'a>(&'a self, keys: &[&'a RowKey], hashes: &[KeyHash], out: &mut Vec<Lookup<'a>>) {
+        let (mut by_file, mut by_tide) =
+            (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
+        let tides = LazyCell::new(|| self.resident_tides());
+        for (at, key) in keys.iter().copied().enumerate() {
+            let file = self.files.partition_point(|it| *it.table().meta.last < *key.as_bytes());
+            let may_contain = |table: &Arc<Handle>| table.may_contain(key, hashes[at]);
+            if !self.layer.keys.contains(key.as_bytes())
+                || !self.files.get(file).is_some_and(may_contain)
+            {
+                continue;
+            }
+            let candidates = tides.as_ref().map(|tides| {
+                let all = (0..tides.len()).filter(|&tide| may_contain(&tides[tide]));
+                all.take(MAX_TIDES_PER_LOOKUP + 1).collect::<Vec<_>>()
+            });
+            match candidates.filter(|it| it.len() <= MAX_TIDES_PER_LOOKUP) {
+                Some(it) => {
+                    it.iter().for_each(|&it| by_tide.entry(it).or_default().push((at, key)))
+                }
+                None => by_file.entry(file).or_default().push((at, key)),
+            }
+        }
+        for (file, wanted) in by_file {
+            out.push((self.files[file].clone(), self.layer.sources[file..].into(), wanted));
+        }
+        for (tide, wanted) in by_tide {
+            out.extend(tides.as_ref().map(|tides| tide_lookup(&tides[tide], wanted)));
+        }
+    }
+
+    /// The run's tides, if all are still in memory.
+    fn resident_tides(&self) -> Option<Vec<Arc<Handle>>> {
+        let resident = |tide: &Weak<Handle>| tide.upgrade().filter(|it| it.resident_size() > 0);
+        self.tides.get()?.iter().map(resident).collect()
+    }
+}
+
+fn tide_lookup<'a>(tide: &Arc<Handle>, wanted: Vec<Wanted<'a>>) -> Lookup<'a> {
+    (tide.clone(), vec![tide.clone() as Arc<dyn Source>].into(), wanted)
 }
 
 /// The whole database at the end of one tide. It pins nothing in the bucket.
@@ -66,7 +157,7 @@ pub(crate) struct View {
 impl View {
     /// Oldest first.
     pub fn layers(&self) -> Vec<Layer> {
-        let runs = self.snapshot.runs.iter().map(|(_, layer)| layer.clone());
+        let runs = self.snapshot.runs.iter().map(|run| run.layer.clone());
         runs.chain(self.tides.iter().map(|tide| Layer::of_table(tide.clone()))).collect()
     }
 
@@ -77,23 +168,12 @@ impl View {
         let hashes: Vec<_> = keys.iter().map(|key| KeyHash::of(key.as_bytes())).collect();
         let numbered = || keys.iter().copied().enumerate();
         let mut lookups = Vec::new();
-        for (files, layer) in &self.snapshot.runs {
-            let mut by_file: BTreeMap<usize, Vec<_>> = BTreeMap::new();
-            for (at, key) in numbered().filter(|(_, key)| layer.keys.contains(key.as_bytes())) {
-                let file = files.partition_point(|file| *file.table().meta.last < *key.as_bytes());
-                if files.get(file).is_some_and(|file| file.may_contain(key, hashes[at])) {
-                    by_file.entry(file).or_default().push((at, key));
-                }
-            }
-            for (file, wanted) in by_file {
-                lookups.push((&files[file], Cow::Borrowed(&layer.sources[file..]), wanted));
-            }
-        }
+        self.snapshot.runs.iter().for_each(|run| run.plan(keys, &hashes, &mut lookups));
         for tide in &self.tides {
             let wanted: Vec<_> =
                 numbered().filter(|&(at, key)| tide.may_contain(key, hashes[at])).collect();
             if !wanted.is_empty() {
-                lookups.push((tide, vec![tide.clone() as Arc<dyn Source>].into(), wanted));
+                lookups.push(tide_lookup(tide, wanted));
             }
         }
 

@@ -32,7 +32,7 @@ pub use self::large::RowPage;
 pub use self::scan::{Page, Scan};
 pub(crate) use self::walk::wade_for_ever;
 use crate::health::RECENT;
-use crate::layers::{View, noting_fetches};
+use crate::layers::{View, noting_fetches, with_admission};
 use crate::memory::{Demand, Priority, charge, cooperate};
 use crate::state::{Shared, State};
 use crate::{Answer, Call, Error, Replica};
@@ -200,6 +200,8 @@ impl Shared {
     }
 
     /// Runs `read`, which reads from `view`. `None` means that it should be tried with a new view.
+    ///
+    /// Each try that needs the bucket must be admitted, so retries stay within the limits too.
     async fn read_view<T>(
         &self,
         view: &View,
@@ -209,9 +211,10 @@ impl Shared {
         let hopeless = !view.snapshot.on_disk && self.is_cut_off(&mut self.lock());
         let limit =
             if hopeless { deadline.min(Instant::now() + PATIENCE_WHEN_CUT_OFF) } else { deadline };
-        let error = match timeout_at(limit, read).await {
-            Ok(Ok(value)) => return Ok(Some(value)),
-            Ok(Err(error)) => error,
+        let error = match timeout_at(limit, with_admission(read)).await {
+            Ok((Ok(value), _)) => return Ok(Some(value)),
+            Ok((Err(_), true)) => return Err(Error::Overloaded),
+            Ok((Err(error), false)) => error,
             Err(_) if !view.snapshot.on_disk && self.is_cut_off(&mut self.lock()) => {
                 return Err(Error::Unavailable("the bucket cannot be reached".into()));
             }

@@ -162,7 +162,7 @@ impl<'a> Pusher<'a> {
         let conditions = Conditions {
             is_far: bucket.is_far(),
             jitter: bucket.segment_jitter(),
-            is_pressed: bucket.is_throttling_writes(),
+            is_pressed: bucket.is_throttling_writes() || self.shared.cpu.is_under_pressure(),
             min_gap: own.min_push_gap,
         };
         let pulse = if own.has_full_segment() {

@@ -3,6 +3,7 @@
 //! The oracle checks every answer in every story, so a story asserts only what is particular to it.
 
 mod clocks;
+mod cold_reads;
 mod compactors;
 mod damage;
 mod disk;

@@ -34,7 +34,7 @@ use hyper::body::Body as _;
 use parking_lot::Mutex;
 use tidemark_compactor::Compactor;
 use tidemark_origin::OriginPolicy;
-use tidemark_replica::{Error, Replica};
+use tidemark_replica::{Error, Replica, Work};
 use tokio::time::Instant;
 
 use self::input::Input;
@@ -143,6 +143,13 @@ impl Api {
     }
 
     async fn dispatch(&self, route: Route<'_>, mut input: Input<'_>) -> Result<Response, Problem> {
+        // A request with a body is admitted once that is read, since a refusal would otherwise cost
+        // the connection. A scan that the caches can answer still costs far more than a row.
+        match route.endpoint {
+            Endpoint::Get | Endpoint::Fields => self.replica()?.admit(Work::Read).await?,
+            Endpoint::Scan | Endpoint::Digest => self.replica()?.admit(Work::ColdRead).await?,
+            _ => {}
+        }
         match route.endpoint {
             Endpoint::Write => write::write(self.replica()?, &mut input).await,
             Endpoint::Get => read::get(self.replica()?, route, &input).await,

@@ -4,7 +4,7 @@ use http::{HeaderName, HeaderValue};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Deserialize, Serialize, Serializer};
 use tidemark_crdt::{ElementKey, RowKey, RowValue, Text, limits};
-use tidemark_replica::{Answer, Error, Replica, Scan, Session, Version};
+use tidemark_replica::{Answer, Error, Replica, Scan, Session, Version, Work};
 use utoipa::ToSchema;
 
 use super::input::{Input, Object};
@@ -201,6 +201,7 @@ struct RowsAnswer<'a> {
 pub async fn read(replica: &Replica, input: &mut Input<'_>) -> Result<Response, Problem> {
     let params = input.params()?;
     let (request, _bytes) = input.json::<ReadRequest>(LONGEST_READ, &params).await?;
+    replica.admit(Work::Read).await?;
     let answer = replica.read(&keys(request)?, &input.call(&params)?).await?;
     reply(replica, answer, params.vector, |rows, facts| json(&RowsAnswer { rows, facts })).await
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidemark_crdt::{Batch, JsonOp, Op, Position, limits};
-use tidemark_replica::{Error, Replica, Session, WriteError};
+use tidemark_replica::{Error, Replica, Session, Work, WriteError};
 use utoipa::ToSchema;
 
 use super::input::{Input, Object};
@@ -50,6 +50,7 @@ struct WriteAnswer {
 pub async fn write(replica: &Replica, input: &mut Input<'_>) -> Result<Response, Problem> {
     let params = input.params()?;
     let (request, _bytes) = input.json::<WriteRequest>(limits::WRITE, &params).await?;
+    replica.admit(Work::Write).await?;
     let batch = batch(request.ops)?;
     let call = input.call(&params)?;
 

@@ -16,6 +16,12 @@ const GAUGES: &[(&str, &str)] = &[
     ("tidemark_lag_tides", "How far the tidemark is behind the last tide."),
     ("live_logs", "Replicas whose logs have not been retired."),
     ("cached_rows", "Rows in the replica's memory."),
+    ("scheduling_delay_seconds", "How long a request waits for the CPU before it begins."),
+    ("cpu_pressure", "Whether the replica is short of CPU, and asks the fleet to slow down."),
+    (
+        "fetch_rate_limit",
+        "GETs a second allowed for cold reads. Infinite unless the store throttles.",
+    ),
     ("gathering", "Whether this process is the gatherer."),
     ("tide_spread_seconds", "How much later than usual the slowest recent tides were stored."),
     (
@@ -35,6 +41,7 @@ const GAUGES: &[(&str, &str)] = &[
 
 const COUNTERS: &[(&str, &str)] = &[
     ("http_requests_total", "Requests answered, by call and by `ok` or the problem's code."),
+    ("shed_requests_total", "Requests refused because the CPU was short, by kind of work."),
     ("watches_ended_total", "Watches that ended because they could not stay current, by reason."),
     ("store_requests_total", "Requests to the bucket, counting retries and hedges."),
     ("store_bytes_total", "Bytes sent to the bucket and fetched from it."),
@@ -60,6 +67,7 @@ const RARE_COUNTERS: &[(&str, &str)] = &[
     ("http_unknown_writes_total", "Writes answered with the outcome `unknown`."),
     ("http_evicted_connections_total", "Connections closed for room before they showed a token."),
     ("abandoned_writes_total", "Writes left unstamped because their client had hung up."),
+    ("throttled_reads_total", "Cold reads refused because the store was throttling."),
     ("leaps_total", "Times the replica started over from the snapshot."),
     ("local_copy_failures_total", "Failures to keep the replica's copy on disk."),
     ("takeovers_total", "Times this process took over gathering."),

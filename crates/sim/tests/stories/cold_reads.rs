@@ -1,0 +1,106 @@
+//! What reads of rows that are not cached ask of the bucket.
+
+use futures::future::join_all;
+use tidemark_bucket::format::Settings;
+use tidemark_compactor::tree::{Effort, Policy};
+use tidemark_replica::{Error, Hold, Pull};
+use tidemark_sim::{Broken, Partition, Plan, Region, ReplicaPlan, World};
+use tokio::time::{Instant, sleep};
+
+use crate::{all_ready, expect, key, millis, secs, set, tell};
+
+/// Waits until every replica reads from a snapshot that has all writes saved so far.
+async fn folded(world: &World) -> Result<(), Broken> {
+    sleep(secs(1)).await;
+    let tide = world.newest_tide().tide;
+    expect(world, secs(10), "all is folded", || world.manifest().header.tide >= tide).await?;
+    sleep(secs(3)).await;
+    Ok(())
+}
+
+/// One replica in each region, with `memory` bytes for its caches and no disk. Only the first
+/// fold goes into the bottom run.
+fn hot_replicas(memory: u64) -> Plan {
+    let replica = |region| ReplicaPlan { region, hold: Hold::Hot, memory, disk: 0 };
+    let replicas = [Region::UsEast, Region::London, Region::Sydney].map(replica).into();
+    let policy = Policy { bottom_ratio: f64::MAX, tidy_rate: 0, ..Policy::DEFAULT };
+    let settings = Settings { snapshot_every: secs(1), ..Settings::default() };
+    Plan { replicas, settings, effort: Effort { policy, ..Effort::COMPACTOR }, ..Plan::default() }
+}
+
+#[test]
+fn a_row_in_young_runs_is_read_from_the_tides_in_memory() {
+    tell(hot_replicas(64 << 20), async |world| {
+        let (writer, reader, mut client) = (&world.replicas[0], &world.replicas[2], world.client());
+        all_ready(world).await?;
+        // The bottom run ends with the first row, so the second does not need it.
+        for (row, status) in [("old", "lost"), ("young", "booked"), ("young", "sailing")] {
+            client.write(writer, set(row, status)).await.unwrap();
+            folded(world).await?;
+        }
+        assert!(!client.read(reader, vec![key("young")], Pull::None).await.unwrap().cold);
+        assert!(client.read(reader, vec![key("old")], Pull::None).await.unwrap().cold);
+        Ok(())
+    });
+}
+
+#[test]
+fn concurrent_readers_of_one_row_share_a_fetch() {
+    tell(hot_replicas(64 << 20), async |world| {
+        all_ready(world).await?;
+        world.client().write(&world.replicas[0], set("a", "booked")).await.unwrap();
+        folded(world).await?;
+        world.throttle(Partition { writes: 1000, reads: 200 });
+        let read =
+            async |_| world.client().read(&world.replicas[2], vec![key("a")], Pull::None).await;
+        assert!(join_all((0..400).map(read)).await.into_iter().all(|it| it.unwrap().cold));
+        assert_eq!(world.tally().throttled, 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn cold_reads_leave_room_for_tides_when_the_store_throttles() {
+    const READS_A_SECOND: u64 = 600;
+    // No block fits in the caches.
+    tell(hot_replicas(20_000), async |world| {
+        all_ready(world).await?;
+        // These take a hundred blocks. They are sent together, to be in the same fold.
+        let fill = async |first| {
+            let row = |row| set(&format!("row{row:03}"), &"x".repeat(16_000));
+            let rows = (first..first + 20).flat_map(row).collect();
+            world.client().write(&world.replicas[0], rows).await.unwrap();
+        };
+        join_all((0..200).step_by(20).map(fill)).await;
+        folded(world).await?;
+        world.throttle(Partition { writes: 1000, reads: 250 });
+
+        let read = async |number: u64| {
+            sleep(millis(number * 1000 / READS_A_SECOND)).await;
+            let (replica, began) = (&world.replicas[number as usize % 3], Instant::now());
+            let row = key(&format!("row{:03}-{number}", number * 37 % 199));
+            let result = world.client().read(replica, vec![row], Pull::None).await;
+            (result.err(), began.elapsed())
+        };
+        let write = async |number: u64| {
+            sleep(millis(100 * number)).await;
+            world.client().write(&world.replicas[2], set("z", "sailing")).await.unwrap();
+            world.tally().throttled
+        };
+        let (reads, throttled) = tokio::join!(
+            join_all((0..15 * READS_A_SECOND).map(read)),
+            join_all((0..150).map(write))
+        );
+
+        let throttled = throttled[149] - throttled[50];
+        let settled = &reads[5 * READS_A_SECOND as usize..];
+        let count =
+            |holds: fn(&(Option<Error>, _)) -> bool| settled.iter().filter(|it| holds(it)).count();
+        let served = count(|(error, _)| error.is_none());
+        let refused =
+            count(|(error, took)| *error == Some(Error::Overloaded) && *took < millis(10));
+        assert!(served > 800 && served + refused > settled.len() * 99 / 100, "{served}, {refused}");
+        assert!(throttled < 125, "{throttled} of about 2,500 GETs were throttled");
+        world.converge().await
+    });
+}

@@ -1,0 +1,52 @@
+# Limits on the GETs of cold reads
+
+## The problem
+
+Cold reads share the store with tides and segments, and can harm them in two ways: by opening
+thousands of connections to a store that is slow, and by using up a partition's 5,500 GETs a second.
+
+The first limiter knew only about connections. It called an answer slow at 1.25 times the quickest plus
+20 ms, and lowered its limit for each one. With S3's service times that is a large share of all
+answers, so it fell to 16 and stayed there: 35% of 2,000 cold reads a second were served in Sydney. It
+also served the newest fetch first, and a watch needs its oldest first.
+
+## Fetches in flight
+
+`layers/limiter/concurrency.rs` turns the rule round. The limit starts at its highest, which is what
+6,500 fetches a second need at the bucket's distance, up to 1,536. A limit that must first grow loses
+a round trip for each doubling, and a p99 of 1 s leaves no time for that. It falls only while a quarter
+of recent fetches are *overdue*: later than four round trips plus 250 ms, which neither jitter nor a
+new connection explains. While nothing at all is answered, it is 16 at once.
+
+The queue is first in, first out, until its oldest entry has waited 2 s. Then it is last in, first
+out, so that it clears after an outage.
+
+## Fetches a second
+
+A near replica's share of one partition is 8 GETs a second, a quarter of a request in flight. No limit
+on concurrency can express that, so `rate.rs` has a rate too. There is none until the store throttles.
+Then each throttled read of the process cuts it by 15%, at most by half in a round trip, and it grows
+by 2% and 0.15 GETs each second, faster the longer nothing is throttled.
+
+- **Every throttled read counts**, also that of a tide, and also one that was retried with success. At
+  the target of 2% a replica sees one in three seconds. That is too rare for `is_throttling_reads`, which
+  therefore only starts the limit.
+- **A read is admitted whole**, when it first needs the bucket. Its further GETs become a debt that
+  later reads wait out. Refusing GET by GET would spend most of the allowance on reads that fail.
+- **One read may wait, and the others are refused.** At first all were refused, and the simulator
+  found a lone digest turned away 10 s after a storm of 503s had ended.
+- **The limit is suspended after 9 s without a cut**, and the next throttled read restores it. At first
+  it lasted 20 s, and in the simulator a batch then timed out after the 10 s allowed for convergence.
+  With 7 s, lucky replicas ran free often enough to take the throttled share to 3.0%.
+- **Indexes, filters and copies** are never refused. They go 12 at a time, with half of the rate.
+
+The unit tests have a model of 300 replicas that each make 10 GETs a second for tides, on a store that
+serves 5,500:
+
+| Cold GETs wanted by each replica | Throttled, from 2 to 8 s | From 10 to 60 s | Cold GETs served a second |
+|---|---|---|---|
+| 25 a second | 2.0% | 1.8% | 2,562 |
+| 200 a second | 1.5% | 2.0% | 2,558 |
+
+A known limit: the debt is capped at 3 s of the rate, so that the next read does not time out. A client
+that reads batches of 1,000 cold rows can therefore take more than its replica's share.
