@@ -19,7 +19,9 @@ pub async fn check(store: &Store) -> Result<()> {
     macro_rules! rules {
         ($($rule:ident,)*) => {$(
             let name = stringify!($rule);
-            $rule(&store.connect(name)?, &store.connect(name)?).await.context(name)?;
+            // These rules need no manifest to take a database's id from.
+            let connect = || store.connect(name).map(|it| it.for_database(Bucket::PRIVATE));
+            $rule(&connect()?, &connect()?).await.context(name)?;
         )*};
     }
     rules![
@@ -33,9 +35,9 @@ pub async fn check(store: &Store) -> Result<()> {
         a_reader_never_sees_half_an_object,
         ranges_are_exact,
         listings_are_whole_across_pages,
-        the_manifest_is_never_served_from_a_cache,
     ];
-    Ok(())
+    let (writer, reader) = (store.connect("manifest")?, store.connect("manifest")?);
+    the_manifest_is_never_served_from_a_cache(&writer, &reader).await.context("the manifest")
 }
 
 const KEY: Key = Key::Scratch(1);
