@@ -22,6 +22,7 @@ const MIN_GAP: Ms = 8.0;
 /// Added to the owner's jitter, for the reader's own.
 const READER_JITTER: Ms = 6.0;
 const MAX_PROBES_IN_FLIGHT: usize = 6;
+const MIN_CONGESTION_WINDOW: f64 = 2.0;
 const SLOTS_PER_CALIBRATION: u64 = 6;
 /// After this many calibration probes in a row have found their entries, the next is sent so early
 /// that it must miss, unless the reader has fallen behind.
@@ -61,6 +62,8 @@ pub(super) struct Schedule {
     slots: BTreeMap<u64, SlotProbes>,
     window: u64,
     max_window: u64,
+    /// Limits the window after failures, as TCP's congestion window does.
+    congestion_window: f64,
     paused_until: Ms,
     /// The end of the log must be seen by a probe sent after this.
     end_wanted_at: Ms,
@@ -82,6 +85,7 @@ impl Schedule {
             slots: BTreeMap::new(),
             window: 1,
             max_window,
+            congestion_window: max_window as f64,
             paused_until: Ms::NEG_INFINITY,
             end_wanted_at: Ms::NEG_INFINITY,
             end_seen_at: Ms::NEG_INFINITY,
@@ -116,7 +120,8 @@ impl Schedule {
             return Some(self.paused_until);
         }
         let mut wake = Ms::INFINITY;
-        let window = if self.has_stopped() { 1 } else { self.window };
+        let window =
+            if self.has_stopped() { 1 } else { self.window.min(self.congestion_window as u64) };
         for slot in self.head..self.head + window {
             match self.next_calibration(slot, now) {
                 Some(at) if at > now => wake = wake.min(at),
@@ -244,6 +249,7 @@ impl Schedule {
         if let Some(probes) = self.slots.get_mut(&slot) {
             (probes.sent, probes.in_flight) = ([None; 2], probes.in_flight - 1);
             self.paused_until = retry_at;
+            self.congestion_window = MIN_CONGESTION_WINDOW.max(self.congestion_window / 2.0);
         }
     }
 
@@ -265,6 +271,7 @@ impl Schedule {
         }
         self.delay.record(probes.last_miss.map(|missed| missed - sent), found - sent);
 
+        self.congestion_window = (self.congestion_window + 0.5).min(self.max_window as f64);
         let is_behind = self.head_absent_until().is_none_or(|until| until + self.gap() <= found);
         self.window = match (pulse.steady, is_behind && probes.last_miss.is_none()) {
             (true, _) => self.max_window,

@@ -17,7 +17,7 @@ use crate::error::twice_if_corrupt;
 use crate::format::{Entry, Seal, Slot};
 use crate::{Bucket, Error, Key, Nonce, Result};
 
-const RETRY_UNREACHABLE: Ms = 200.0;
+const RETRY_UNREACHABLE: Duration = Duration::from_millis(200);
 const RETRY_CORRUPT: Ms = 1000.0;
 
 /// Names a sealed log.
@@ -200,7 +200,8 @@ impl<T: Entry> Tail<T> {
             }
             Answer::Fetched { slot, result: Err(error) } => {
                 tracing::debug!(log = ?self.log, slot, %error, "a probe failed");
-                self.schedule.failed(slot, self.now() + RETRY_UNREACHABLE);
+                let pause = self.bucket.env().jittered(RETRY_UNREACHABLE);
+                self.schedule.failed(slot, self.now() + pause.as_secs_f64() * 1000.0);
             }
         }
         None

@@ -188,13 +188,17 @@ impl Sender {
             self.count(class, |it| &it.throttled, 1);
             monitor.throttled(class);
         }
-        let pause = match monitor.is_throttling(class.is_write()) {
+        let is_throttled = error.is_throttled() && monitor.is_throttling(class.is_write());
+        let (max_failures, first_pause_ms) = match (is_throttled, class) {
+            (false, _) => (MAX_FAILURES, 4),
             // The capacity that is left goes to tides and segments.
-            true if class == RequestClass::RangeRead && error.is_throttled() => return None,
-            true => Duration::from_millis(20) * 3u32.pow(failures - 1),
-            false => Duration::from_millis(4) * 4u32.pow(failures - 1),
+            (true, RequestClass::RangeRead) => (1, 0),
+            // Their reader retries too, and it slows down as it does.
+            (true, RequestClass::TideRead | RequestClass::SegmentRead) => (2, 30),
+            (true, _) => (MAX_FAILURES, 30),
         };
-        (failures < MAX_FAILURES).then(|| self.env.jittered(pause))
+        let pause = Duration::from_millis(first_pause_ms) * 4u32.pow(failures - 1);
+        (failures < max_failures).then(|| self.env.jittered(pause))
     }
 
     /// Gives `request`, which carries `size` bytes, its time. That time grows on a slow link.

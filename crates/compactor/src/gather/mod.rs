@@ -15,6 +15,7 @@ mod clock;
 mod grace;
 mod joins;
 mod ledger;
+mod pressure;
 mod reader;
 mod reign;
 mod rhythm;

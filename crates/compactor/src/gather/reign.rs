@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep_until};
 use super::grace::{Grace, LARGE_TIDE};
 use super::joins::{Joins, watch_joins};
 use super::ledger::Ledger;
+use super::pressure::Shortage;
 use super::reader::{Readers, Report};
 use super::rhythm::{HEARTBEAT, Rhythm};
 use super::standby::Standby;
@@ -161,8 +162,8 @@ impl<'a> Reign<'a> {
     }
 
     fn on_beat(&mut self) {
-        let is_pressed = self.is_pressed();
-        let beat = self.rhythm.step(self.readers.by_log.len(), is_pressed);
+        let shortage = self.shortage();
+        let beat = self.rhythm.step(self.readers.by_log.len(), shortage);
         self.mend();
         if self.storing.len() >= PIPELINE {
             return;
@@ -189,12 +190,16 @@ impl<'a> Reign<'a> {
     }
 
     /// Whether the store or the fleet needs fewer tides and segments.
-    fn is_pressed(&mut self) -> bool {
+    fn shortage(&mut self) -> Shortage {
         self.pressed.retain(|_, reported| reported.elapsed() < PRESSURE_LIFETIME);
         let bucket = &self.process.bucket;
-        self.pressed.len() * PRESSED_ONE_IN > self.readers.by_log.len()
-            || bucket.is_throttling_reads()
-            || bucket.is_throttling_writes()
+        if bucket.is_throttling_reads() || bucket.is_throttling_writes() {
+            Shortage::Store
+        } else if self.pressed.len() * PRESSED_ONE_IN > self.readers.by_log.len() {
+            Shortage::Replicas
+        } else {
+            Shortage::None
+        }
     }
 
     /// Admits whoever is waiting, and says whether anyone was.

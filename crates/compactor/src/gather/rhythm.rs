@@ -6,6 +6,8 @@ use tidemark_bucket::LatencyWindow;
 use tidemark_bucket::format::Pulse;
 use tokio::time::Instant;
 
+use super::pressure::{Pressure, Shortage};
+
 /// With nothing to gather, an empty tide this often shows that the gatherer is alive.
 pub(super) const HEARTBEAT: Duration = Duration::from_secs(1);
 pub(super) const SHORTEST_GAP: Duration = Duration::from_millis(70);
@@ -18,12 +20,8 @@ const LINGER: Duration = Duration::from_secs(2);
 const IDLE_AFTER: Duration = Duration::from_secs(8);
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_millis(330);
 
-/// Under pressure the gap doubles, at most this many times and up to this length.
-const MAX_PRESSURE: u8 = 2;
+/// The gap is not stretched beyond this.
 const MAX_STRETCHED_GAP: Duration = Duration::from_millis(320);
-/// The least time at one gap before it doubles again, and without pressure before it halves.
-const STRETCH_INTERVAL: Duration = Duration::from_millis(400);
-const RELAX_INTERVAL: Duration = Duration::from_millis(1500);
 
 /// Readers wait for the slowest tides but this share.
 const LATE_SHARE: f64 = 0.01;
@@ -47,10 +45,7 @@ pub(super) struct Rhythm {
     last_tide: Option<Instant>,
     last_news: Instant,
     steady_until: Instant,
-    /// How many times the gap is doubled, when that last rose, and when it was last needed.
-    pressure: u8,
-    stretched_at: Instant,
-    pressed_at: Instant,
+    pressure: Pressure,
     /// From each recent tide's beat to its acknowledgement.
     store_times: LatencyWindow,
     /// The last gatherer's spread, which stands until this one has measured its own.
@@ -69,9 +64,7 @@ impl Rhythm {
             last_tide: None,
             last_news: now,
             steady_until: now,
-            pressure: last.pressure.min(MAX_PRESSURE),
-            stretched_at: now,
-            pressed_at: now,
+            pressure: Pressure::new(last.pressure),
             store_times: LatencyWindow::new(STORE_TIME_SAMPLES),
             inherited_spread: Duration::from_millis(last.spread_ms.into()),
         }
@@ -83,27 +76,14 @@ impl Rhythm {
     }
 
     /// Moves on from the beat that has come. Those lost to a stall are skipped.
-    ///
-    /// `is_pressed` says whether the store is throttling, or the replicas are short of CPU.
-    pub fn step(&mut self, live_logs: usize, is_pressed: bool) -> Instant {
+    pub fn step(&mut self, live_logs: usize, shortage: Shortage) -> Instant {
         let missed = self.beat.elapsed().div_duration_f64(self.gap) as u32;
         let current = self.beat + self.gap * missed;
-        self.adjust_pressure(current, is_pressed);
+        self.pressure.update(current, shortage);
         let usual = self.fixed_gap.unwrap_or(gap_for(live_logs));
-        self.gap = (usual * (1 << self.pressure)).min(MAX_STRETCHED_GAP.max(usual));
+        self.gap = (usual * (1 << self.pressure.level())).min(MAX_STRETCHED_GAP.max(usual));
         self.beat = current + self.gap;
         current
-    }
-
-    fn adjust_pressure(&mut self, now: Instant, is_pressed: bool) {
-        if is_pressed {
-            self.pressed_at = now;
-            if self.pressure < MAX_PRESSURE && now - self.stretched_at >= STRETCH_INTERVAL {
-                (self.pressure, self.stretched_at) = (self.pressure + 1, now);
-            }
-        } else if self.pressure > 0 && now - self.pressed_at >= RELAX_INTERVAL {
-            (self.pressure, self.pressed_at) = (self.pressure - 1, now);
-        }
     }
 
     /// Whether a tide is owed at `beat` even if there is nothing to put in it.
@@ -122,7 +102,7 @@ impl Rhythm {
 
     /// The least time between two probes of a replica's log that is not steady.
     pub fn quiet_probe_interval(&self) -> Duration {
-        match (self.is_idle(), self.pressure) {
+        match (self.is_idle(), self.pressure.level()) {
             (true, _) => IDLE_PROBE_INTERVAL,
             (false, 0) => Duration::ZERO,
             (false, _) => self.gap,
@@ -141,7 +121,7 @@ impl Rhythm {
             gap_ms: gap.as_millis().try_into().unwrap_or(u16::MAX),
             steady: beat < self.steady_until,
             spread_ms: self.spread().min(MAX_SPREAD).as_millis() as u16,
-            pressure: self.pressure,
+            pressure: self.pressure.level(),
         }
     }
 
@@ -155,35 +135,5 @@ impl Rhythm {
     fn spread(&self) -> Duration {
         let own = self.store_times.jitter(1.0 - LATE_SHARE);
         if self.store_times.is_full() { own } else { own.max(self.inherited_spread) }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tokio::time::sleep_until;
-
-    use super::*;
-
-    /// The gap in ms after `duration` of beats.
-    async fn gap_after(rhythm: &mut Rhythm, duration: Duration, is_pressed: bool) -> u16 {
-        let until = Instant::now() + duration;
-        loop {
-            sleep_until(rhythm.beat()).await;
-            let beat = rhythm.step(300, is_pressed);
-            rhythm.note_news(beat);
-            let pulse = rhythm.pulse(beat, true);
-            if beat >= until {
-                return pulse.gap_ms;
-            }
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn the_gap_stretches_within_a_second_and_returns_within_four() {
-        let mut rhythm = Rhythm::new(None, Pulse::default());
-        assert_eq!(gap_after(&mut rhythm, Duration::from_secs(5), false).await, 80);
-        assert_eq!(gap_after(&mut rhythm, Duration::from_secs(1), true).await, 320);
-        assert_eq!(gap_after(&mut rhythm, Duration::from_secs(1), false).await, 320);
-        assert_eq!(gap_after(&mut rhythm, Duration::from_millis(2500), false).await, 80);
     }
 }

@@ -10,7 +10,7 @@ use tidemark_bucket::log::{
 };
 use tidemark_bucket::{Bucket, Key, Nonce};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Config;
 use super::reader::Readers;
@@ -19,9 +19,9 @@ use super::rhythm::{HEARTBEAT, SHORTEST_GAP};
 
 /// A compactor takes over when a tide is overdue by this and two gaps. A needless takeover costs
 /// only a few hundred milliseconds.
-const COMPACTOR_PATIENCE: Duration = Duration::from_millis(400);
-/// A compactor starts to read the logs this long before it would take over, so that its first tide
-/// can follow its seal at once. Reading them all the time would cost 5% more.
+const COMPACTOR_PATIENCE: Duration = Duration::from_millis(450);
+/// A standby prepares this long before it would take over, so that a compactor's first tide can
+/// follow its seal at once. Reading the logs all the time would cost 5% more.
 const PREPARATION_TIME: Duration = Duration::from_millis(350);
 /// A replica waits until any compactor has had its turn, and then for a random part of `STAGGER`.
 const REPLICA_PATIENCE: Duration = Duration::from_millis(3000);
@@ -47,14 +47,12 @@ pub(super) struct Standby {
 impl Standby {
     pub async fn run(self) {
         loop {
-            let (silent, readers) = self.wait_for_silence().await;
-            let Some(silent) = self.find_end(silent).await else { continue };
+            let silent = self.wait_for_silence().await;
+            let Some((silent, readers)) = self.prepare(silent).await else { continue };
             let Some(term) = self.seal(&silent).await else { continue };
             tracing::info!(%term, after_tide = silent.header.tide, "gathering");
             metrics::counter!("tidemark_takeovers_total").increment(1);
             self.set_active(true);
-            let readers =
-                readers.filter(|readers| readers.last_cut.borrow().id() == silent.header.id());
             let readers = readers.unwrap_or_else(|| Readers::start(&self.bucket, &silent.header));
             let why = Reign::new(&self, term, silent, readers).run().await;
             self.set_active(false);
@@ -67,27 +65,19 @@ impl Standby {
         metrics::gauge!("tidemark_gathering").set(f64::from(active));
     }
 
-    /// Also returns the readers that were started meanwhile.
-    async fn wait_for_silence(&self) -> (Progress, Option<Readers>) {
+    /// Waits until it is time to [prepare](Self::prepare) a takeover.
+    async fn wait_for_silence(&self) -> Progress {
         let role = self.config.gatherer.role;
         let look_every = Duration::from_millis(if role == Role::Compactor { 25 } else { 250 });
         let luck = (self.bucket.env().random() % 1000) as f64 / 1000.0;
-        let (mut next_request, mut readers) = (Instant::now(), None::<Readers>);
+        let mut next_request = Instant::now();
         loop {
             sleep(look_every).await;
             let at = self.progress.borrow().clone();
             // Silence is what answered probes report. Being cut off is not silence.
-            let remaining = at
-                .silence
-                .map(|(first, last)| self.patience(&at, luck).saturating_sub(last - first));
-            let is_soon =
-                role == Role::Compactor && remaining.is_some_and(|it| it <= PREPARATION_TIME);
-            readers.take_if(|readers| !is_soon || readers.last_cut.borrow().id() != at.header.id());
-            if remaining == Some(Duration::ZERO) {
-                return (at, readers);
-            }
-            if is_soon {
-                readers.get_or_insert_with(|| Readers::start(&self.bucket, &at.header));
+            let wait = self.patience(&at, luck).saturating_sub(PREPARATION_TIME);
+            if at.silence.is_some_and(|(first, last)| last - first >= wait) {
+                return at;
             }
             let replica_gathers =
                 at.header.gatherer.role == Role::Replica && at.term == at.header.term;
@@ -121,6 +111,23 @@ impl Standby {
         }
     }
 
+    /// Finds where the silent term ends, and has a compactor start on the logs. Gives up if the term
+    /// goes on within the rest of the wait.
+    async fn prepare(&self, silent: Progress) -> Option<(Progress, Option<Readers>)> {
+        let deadline = Instant::now() + self.patience(&silent, 0.0).min(PREPARATION_TIME);
+        // Hundreds of replicas may be preparing at once, and only one of them will need readers.
+        let is_compactor = self.config.gatherer.role == Role::Compactor;
+        let start = |at: &Progress| is_compactor.then(|| Readers::start(&self.bucket, &at.header));
+        let (readers, known) = (start(&silent), silent.header.id());
+        let end = self.find_end(silent).await?;
+        let readers = if end.header.id() == known { readers } else { start(&end) };
+
+        let mut progress = self.progress.clone();
+        let goes_on = |now: &Progress| now.header.tide > end.header.tide || now.term != end.term;
+        let is_silent = timeout_at(deadline, progress.wait_for(goes_on)).await.is_err();
+        is_silent.then_some((end, readers))
+    }
+
     /// Checks that the silent term really ends where `at` says, and stores the last tides of which
     /// its gatherer stored only the copies. Returns where it ends.
     async fn find_end(&self, mut at: Progress) -> Option<Progress> {
@@ -139,7 +146,8 @@ impl Standby {
                         |now: &Progress| now.header.tide >= last && now.silence.is_some();
                     let moved = timeout(READ_BACK_TIMEOUT, progress.wait_for(is_at_end));
                     let now = moved.await.ok()?.ok()?.clone();
-                    at = (now.term == at.term).then_some(now)?;
+                    // A tide beyond those shows that the gatherer is alive.
+                    at = (now.term == at.term && now.header.tide == last).then_some(now)?;
                 }
                 FreeSlot::Filled | FreeSlot::Restored | FreeSlot::Covered(_) | FreeSlot::Lost => {
                     return None;
