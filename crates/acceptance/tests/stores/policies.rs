@@ -67,7 +67,9 @@ async fn no_role_can_do_more() -> Result<()> {
     let segment = Key::Segment(Position { log: 1, seq: 1 });
     let (tide, file) = (Key::Tide(Nonce(1), 1), Key::File(FileName { epoch: 1, id: Nonce(1) }));
     let everything = [Key::Manifest, segment, tide, file];
-    let owner = store.connect(PREFIX)?;
+    // The manifest here is no real one, so each client is told the database's id.
+    let database = Nonce(0xdb);
+    let owner = store.connect(PREFIX)?.for_database(database);
     for key in everything {
         owner.put(key, "precious".into()).await?;
     }
@@ -79,7 +81,7 @@ async fn no_role_can_do_more() -> Result<()> {
         ("compactor", &[Key::Join(Nonce(1))], &[Key::Manifest]),
         ("operator", &[Key::Join(Nonce(1))], &[Key::Manifest, segment, tide]),
     ] {
-        let bucket = store.connect_as(role, PREFIX)?;
+        let bucket = store.connect_as(role, PREFIX)?.for_database(database);
         ensure!(bucket.get(Key::Manifest).await?.is_some());
         for &key in may_not_put {
             ensure!(bucket.put(key, "junk".into()).await.is_err(), "a {role} can write {key}");

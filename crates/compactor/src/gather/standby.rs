@@ -19,10 +19,10 @@ use super::rhythm::{HEARTBEAT, SHORTEST_GAP};
 
 /// A compactor takes over when a tide is overdue by this and two gaps. A needless takeover costs
 /// only a few hundred milliseconds.
-const COMPACTOR_PATIENCE: Duration = Duration::from_millis(450);
+const COMPACTOR_PATIENCE: Duration = Duration::from_millis(400);
 /// A standby prepares this long before it would take over, so that a compactor's first tide can
 /// follow its seal at once. Reading the logs all the time would cost 5% more.
-const PREPARATION_TIME: Duration = Duration::from_millis(350);
+const PREPARATION_TIME: Duration = Duration::from_millis(400);
 /// A replica waits until any compactor has had its turn, and then for a random part of `STAGGER`.
 const REPLICA_PATIENCE: Duration = Duration::from_millis(3000);
 const STAGGER: Duration = Duration::from_millis(1500);
@@ -47,8 +47,8 @@ pub(super) struct Standby {
 impl Standby {
     pub async fn run(self) {
         loop {
-            let silent = self.wait_for_silence().await;
-            let Some((silent, readers)) = self.prepare(silent).await else { continue };
+            let (silent, deadline) = self.wait_for_silence().await;
+            let Some((silent, readers)) = self.prepare(silent, deadline).await else { continue };
             let Some(term) = self.seal(&silent).await else { continue };
             tracing::info!(%term, after_tide = silent.header.tide, "gathering");
             metrics::counter!("tidemark_takeovers_total").increment(1);
@@ -65,8 +65,8 @@ impl Standby {
         metrics::gauge!("tidemark_gathering").set(f64::from(active));
     }
 
-    /// Waits until it is time to [prepare](Self::prepare) a takeover.
-    async fn wait_for_silence(&self) -> Progress {
+    /// Waits until it is time to [prepare](Self::prepare) a takeover, and says when to take over.
+    async fn wait_for_silence(&self) -> (Progress, Instant) {
         let role = self.config.gatherer.role;
         let look_every = Duration::from_millis(if role == Role::Compactor { 25 } else { 250 });
         let luck = (self.bucket.env().random() % 1000) as f64 / 1000.0;
@@ -75,9 +75,11 @@ impl Standby {
             sleep(look_every).await;
             let at = self.progress.borrow().clone();
             // Silence is what answered probes report. Being cut off is not silence.
-            let wait = self.patience(&at, luck).saturating_sub(PREPARATION_TIME);
-            if at.silence.is_some_and(|(first, last)| last - first >= wait) {
-                return at;
+            let patience = self.patience(&at, luck);
+            if let Some((first, last)) = at.silence
+                && last - first + PREPARATION_TIME >= patience
+            {
+                return (at, first + patience);
             }
             let replica_gathers =
                 at.header.gatherer.role == Role::Replica && at.term == at.header.term;
@@ -112,9 +114,12 @@ impl Standby {
     }
 
     /// Finds where the silent term ends, and has a compactor start on the logs. Gives up if the term
-    /// goes on within the rest of the wait.
-    async fn prepare(&self, silent: Progress) -> Option<(Progress, Option<Readers>)> {
-        let deadline = Instant::now() + self.patience(&silent, 0.0).min(PREPARATION_TIME);
+    /// goes on before `deadline`.
+    async fn prepare(
+        &self,
+        silent: Progress,
+        deadline: Instant,
+    ) -> Option<(Progress, Option<Readers>)> {
         // Hundreds of replicas may be preparing at once, and only one of them will need readers.
         let is_compactor = self.config.gatherer.role == Role::Compactor;
         let start = |at: &Progress| is_compactor.then(|| Readers::start(&self.bucket, &at.header));

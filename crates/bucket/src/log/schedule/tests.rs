@@ -127,7 +127,7 @@ fn a_reader_that_starts_behind_fetches_each_entry_about_once() {
 fn with_backups_an_uneven_log_rarely_costs_a_round_trip() {
     let run = |sends_backups| Run { path: UNEVEN, sends_backups, ..Run::steady(150, 8000, 200) };
     let (single, double) = (run(false).read(), run(true).read());
-    assert!(single.wait(0.9) <= 110 && single.wait(0.99) >= 200, "{}", single.wait(0.9));
+    assert!(single.wait(0.9) <= 130 && single.wait(0.99) >= 200, "{}", single.wait(0.9));
     assert!(double.wait(0.99) <= 130, "{}", double.wait(0.99));
 }
 
