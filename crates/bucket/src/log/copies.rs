@@ -73,6 +73,16 @@ pub async fn store_from_copies(bucket: &Bucket, tides: &[TideId]) -> Result<Vec<
     try_join_all(tides.iter().map(store)).await
 }
 
+/// Puts back the tide `id`, which the caller has applied and has just found missing, unless it was
+/// swept. Followers that have passed it would never notice the loss.
+pub async fn restore_if_lost(bucket: &Bucket, id: TideId) -> Result<()> {
+    if bucket.manifest().await?.value.header.tide < id.tide {
+        Error::lost(id.key()).raise_alarm();
+        store_from_copies(bucket, &[id]).await?;
+    }
+    Ok(())
+}
+
 /// Returns once the slot `key` is filled, with `bytes` or otherwise.
 pub(super) async fn restore(bucket: &Bucket, key: Key, bytes: Bytes) -> Result<()> {
     tracing::info!(%key, "filling a free slot from the copies of the tides");

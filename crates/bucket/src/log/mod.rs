@@ -26,7 +26,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-pub use self::copies::{read_tide_copy, store_from_copies};
+pub use self::copies::{read_tide_copy, restore_if_lost, store_from_copies};
 pub use self::follower::{CatchUp, Follower, Progress, StalledTerms, Step, tides_after};
 pub use self::holes::{FreeSlot, examine_free_slot, is_lost_segment};
 pub use self::tail::{Found, Log, Tail, read_slot};

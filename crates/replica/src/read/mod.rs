@@ -21,6 +21,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidemark_bucket::Key;
+use tidemark_bucket::format::TideId;
+use tidemark_bucket::log::restore_if_lost;
 use tidemark_crdt::{RowKey, RowValue, limits};
 use tokio::time::{Instant, timeout_at};
 
@@ -221,7 +224,13 @@ impl Shared {
             Err(_) => return Err(Error::Timeout),
         };
         match error {
-            tidemark_bucket::Error::Gone(_) => self.upkeep_wanted.notify_one(),
+            tidemark_bucket::Error::Gone(key) => {
+                self.upkeep_wanted.notify_one();
+                if let Key::Tide(term, tide) = key {
+                    let restore = restore_if_lost(&self.bucket, TideId { term, tide });
+                    timeout_at(limit, Box::pin(restore)).await.ok();
+                }
+            }
             tidemark_bucket::Error::Corrupt { .. } => {
                 return Err(Error::Corrupt(error.to_string()));
             }

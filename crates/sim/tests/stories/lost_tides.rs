@@ -46,6 +46,22 @@ fn a_replica_that_starts_at_a_lost_tide_does_not_fork_the_history() {
 }
 
 #[test]
+fn a_replica_that_is_too_small_to_keep_its_tides_puts_a_lost_one_back() {
+    let mut plan = Plan { compactors: 0, ..brisk() };
+    plan.replicas[1].memory = 1;
+    plan.replicas[1].disk = 1;
+    tell(plan, async |world| {
+        let [_, london, _] = regions(world);
+        let lost = applied_tide(world).await?;
+        sleep(secs(3)).await;
+        world.lose(lost);
+        assert!(shows(world, london, "S1").await);
+        assert!(world.has_alarm_about(lost));
+        world.converge().await
+    });
+}
+
+#[test]
 fn a_lost_last_tide_of_a_dead_gatherer_is_not_sealed_by_a_new_compactor() {
     tell(Plan { compactors: 1, ..rare_snapshots() }, async |world| {
         let ([us_east, london, _], compactor) = (regions(world), &world.compactors[0]);
