@@ -1,13 +1,16 @@
 //! The backup file: an export between a header line and a trailer line.
 //!
 //! ```text
-//! {"tidemark_backup":1,"database":"5f0c9a1e7b3d2c48","tide":1234}
+//! {"tidemark_backup":1,"database":"5f0c9a1e7b3d2c48","tide":1234,"clock":1800000000}
 //! {"table":"shipments","key":"S1","registers":{"status":"booked"},"counters":{},"sets":{}}
 //! {"tidemark_backup_end":1,"rows":1,"xxh3":"9b1f0e6c2d7a4853"}
 //! ```
 //!
 //! The checksum covers every byte before the trailer. Plain JSON Lines that were cut at the end
 //! of a line look complete. The header tells an import that a trailer must follow.
+//!
+//! A backup has no receipts. `clock` is a Unix second after all its writes, so that the imported
+//! database can turn away the idempotency keys that were born by then.
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Cursor, Read, Write};
@@ -79,11 +82,12 @@ impl BackupWriter {
     }
 
     /// Writes the header, and returns a writer for the rows.
-    pub fn begin(&self, database: Nonce, tide: TideNo) -> io::Result<Appender> {
+    pub fn begin(&self, database: Nonce, tide: TideNo, clock: u64) -> io::Result<Appender> {
         let file = self.file.as_file().try_clone()?;
         let mut rows = Appender { file, summary: self.summary.clone() };
-        let header =
-            format!("{HEADER_START}{VERSION},\"database\":\"{database}\",\"tide\":{tide}}}\n");
+        let header = format!(
+            "{HEADER_START}{VERSION},\"database\":\"{database}\",\"tide\":{tide},\"clock\":{clock}}}\n"
+        );
         rows.write_all(header.as_bytes())?;
         Ok(rows)
     }
@@ -111,18 +115,19 @@ impl Write for Appender {
 
 /// Calls `consume` with the rows in `input`, which is a backup or plain JSON Lines.
 ///
-/// `consume` must read to the end: that is where a backup is checked.
+/// `consume` must read to the end: that is where a backup is checked. Its result is returned with
+/// the backup's `clock`, if there is one.
 pub(crate) fn read_rows<T>(
     input: impl Read,
     consume: impl FnOnce(&mut dyn Read) -> Result<T>,
-) -> Result<T> {
+) -> Result<(T, Option<u64>)> {
     let (mut input, mut first) = (BufReader::new(input), Vec::new());
     input.by_ref().take(MAX_HEADER).read_until(b'\n', &mut first).map_err(Error::Input)?;
     if first.is_empty() {
         return Err(Error::EmptyInput);
     }
     if !first.starts_with(HEADER_START.as_bytes()) && !HEADER_START.as_bytes().starts_with(&first) {
-        return consume(&mut Cursor::new(first).chain(input));
+        return Ok((consume(&mut Cursor::new(first).chain(input))?, None));
     }
     if !first.ends_with(b"\n") {
         return Err(Error::BadBackup(TRUNCATED));
@@ -133,6 +138,8 @@ pub(crate) fn read_rows<T>(
     let mut reader = BackupReader::after_header(&first, input);
     // An empty line in place of the header keeps the line numbers in error messages right.
     let consumed = consume(&mut b"\n".chain(&mut reader));
+    let header: Option<serde_json::Value> = serde_json::from_slice(&first).ok();
+    let consumed = consumed.map(|value| (value, header.and_then(|it| it["clock"].as_u64())));
     match reader.verdict {
         Some(Err(why)) => Err(Error::BadBackup(why)),
         Some(Ok(())) => consumed,

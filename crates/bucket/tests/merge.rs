@@ -12,7 +12,7 @@ use tidemark_crdt::{Change, Json, Op, RowKey, Write, gather};
 fn layer(numbers: impl Iterator<Item = u32>, change: &Change) -> Layer {
     let row = |number| RowKey::new("t", &format!("{number:04}")).unwrap();
     let ops = numbers.map(|number| Op { row: row(number), change: change.clone() }).collect();
-    let (header, write) = (Header::first(Nonce(1)), Write { seen: 0, timestamp: 1, ops });
+    let (header, write) = (Header::first(Nonce(1)), Write::new(0, 1, ops));
     let bytes = Tide::encode(&header, Pulse::default(), gather(header.tide, [(1, &write)]));
     let tide = Tide::decode(Key::Tide(header.term, header.tide), bytes).unwrap();
     Layer::of_table(tide.rows.unwrap() as Arc<dyn Source>)

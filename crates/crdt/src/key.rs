@@ -13,6 +13,8 @@ pub type Text = compact_str::CompactString;
 
 /// Sorts before every character of a table name, so that a table's rows lie together.
 const SEPARATOR: char = '\0';
+/// Starts the row of every receipt. No table can have this name, and it sorts after all that do.
+const RECEIPTS: &str = "~\0";
 
 /// A table and a key, as one string whose byte order is the order of all stored rows.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -35,6 +37,18 @@ impl RowKey {
         text.push(SEPARATOR);
         text.push_str(prefix);
         Ok(Self(text))
+    }
+
+    /// Sorts after every row of a table, and before every receipt.
+    pub const FIRST_RECEIPT: &[u8] = RECEIPTS.as_bytes();
+
+    pub(crate) fn of_receipt(key: fmt::Arguments<'_>) -> Self {
+        Self(compact_str::format_compact!("{RECEIPTS}{key}"))
+    }
+
+    /// Whether the stored `key` names a receipt, which no read returns.
+    pub fn is_receipt(key: &[u8]) -> bool {
+        key.starts_with(Self::FIRST_RECEIPT)
     }
 
     /// The inverse of [`Self::as_bytes`].

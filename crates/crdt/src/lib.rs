@@ -33,12 +33,14 @@ mod fields;
 mod json;
 mod key;
 mod op;
+mod receipt;
 mod register;
 mod row;
 mod set;
 mod sorted;
 mod value;
 mod version;
+mod write_key;
 
 pub use causality::{Span, Tombstone};
 pub use clock::HybridClock;
@@ -46,12 +48,16 @@ pub use element::{Element, ElementKey, ElementRange, FieldKind};
 pub use json::Json;
 pub use key::{RowKey, Text, check_name};
 pub use op::{Batch, Change, JsonOp, Op, OpKind, Write};
+pub use receipt::{Admission, Decision, Dot, Receipt};
 pub use row::{Row, Undecodable, gather};
 pub use value::RowValue;
 pub use version::{Position, VersionVector};
+pub use write_key::{FAST_PATH_MS, KeyWindow, WriteKey};
 
 /// Names one life of one replica. Never reused.
 pub type LogId = u32;
+/// The log in which accepted proposals are saved. Its segments are the tides.
+pub const GATHERER_LOG: LogId = 0;
 /// The number of a segment in its log, from 1.
 pub type Seq = u64;
 /// The number of a tide. Numbers run on from one gatherer to the next.
@@ -65,6 +71,8 @@ pub mod limits {
     pub const NAME: usize = 64;
     /// Bytes in a key or a set member.
     pub const KEY: usize = 1024;
+    /// Characters in the name of an idempotency key.
+    pub const WRITE_KEY: usize = 128;
     /// Bytes in a register value, as compact JSON.
     pub const VALUE: usize = 65_536;
     /// Operations in one write.

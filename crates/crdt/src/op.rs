@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::key::check_length;
-use crate::{Invalid, Json, RowKey, Text, TideNo, Timestamp, check_name, limits};
+use crate::{Admission, Invalid, Json, RowKey, Text, TideNo, Timestamp, check_name, limits};
 
 /// What an operation does to its row.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,9 +104,14 @@ impl Batch {
         self.0.iter().map(Op::size).sum()
     }
 
+    /// The operations, in order.
+    pub fn into_ops(self) -> Vec<Op> {
+        self.0
+    }
+
     /// Fixes the batch's place in history.
     pub fn stamp(self, seen: TideNo, timestamp: Timestamp) -> Write {
-        Write { seen, timestamp, ops: self.0 }
+        Write::new(seen, timestamp, self.0)
     }
 }
 
@@ -119,6 +124,16 @@ pub struct Write {
     pub timestamp: Timestamp,
     /// The operations, in order.
     pub ops: Vec<Op>,
+    /// A segment stores it separately, so that an ordinary write pays nothing for it.
+    #[serde(skip)]
+    pub admission: Admission,
+}
+
+impl Write {
+    /// An ordinary write.
+    pub fn new(seen: TideNo, timestamp: Timestamp, ops: Vec<Op>) -> Self {
+        Self { seen, timestamp, ops, admission: Admission::default() }
+    }
 }
 
 /// The `op` of a [`JsonOp`].

@@ -169,22 +169,28 @@ impl From<RowValue> for Row {
 /// Joins `writes` into the layer of one `tide`, and yields its rows in key order.
 ///
 /// Each log's writes must come in their order. How the logs are interleaved makes no difference
-/// to any read.
+/// to any read. All of them count: the caller has removed the proposals that do not.
 pub fn gather<'a>(
     tide: TideNo,
     writes: impl IntoIterator<Item = (LogId, &'a Write)>,
 ) -> impl Iterator<Item = (&'a RowKey, Row)> {
+    let mut receipts = Vec::new();
     let mut ops: Vec<_> = (writes.into_iter())
+        .inspect(|(_, write)| receipts.extend(&write.admission.receipt))
         .flat_map(|(log, write)| write.ops.iter().map(move |op| (op, write, log)))
         .collect();
     ops.sort_by_key(|(op, ..)| &op.row);
     let mut ops = ops.into_iter().peekable();
-    std::iter::from_fn(move || {
+    let rows = std::iter::from_fn(move || {
         let key = &ops.peek()?.0.row;
         let mut row = Row::default();
         while let Some((op, write, log)) = ops.next_if(|(op, ..)| op.row == *key) {
             row.apply(&op.change, write, log, tide, tide - 1);
         }
         Some((key, row))
-    })
+    });
+    receipts.sort_by_key(|(key, _)| key);
+    // A table cannot hold a key twice, so a faulty log must not be able to ask for that.
+    receipts.dedup_by_key(|(key, _)| key);
+    rows.chain(receipts.into_iter().map(move |(key, receipt)| (key, receipt.to_row(tide))))
 }

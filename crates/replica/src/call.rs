@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidemark_bucket::format::Header;
-use tidemark_crdt::{LogId, Position, Seq, TideNo, VersionVector};
+use tidemark_crdt::{GATHERER_LOG, LogId, Position, Seq, TideNo, VersionVector};
 use tokio::time::Instant;
 
 use crate::{Reservation, Session};
@@ -89,14 +89,15 @@ impl Version {
         self.header.tide
     }
 
-    /// The version vector.
+    /// The version vector. It lists log 0, where proposals are saved, at the number of the tide.
     pub fn vector(&self) -> VersionVector {
         let mut vector = self.header.vector.clone();
+        vector.logs.insert(GATHERER_LOG, self.header.tide);
         vector.logs.extend(self.plus.map(|plus| (plus.log, plus.seq)));
         vector
     }
 
-    /// `{"tide":1234,"next_log":9,"logs":{"3":88,"7":42}}`
+    /// `{"tide":1234,"next_log":9,"logs":{"0":1234,"3":88,"7":42}}`
     pub fn full(&self) -> impl Serialize + use<> {
         #[derive(Serialize)]
         struct Full {

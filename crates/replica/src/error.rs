@@ -18,6 +18,15 @@ pub enum Error {
     /// `if_exists` named a row that is not there.
     #[error("the row {0:?} does not exist; leave out `if_exists` to create it")]
     NoSuchRow(RowKey),
+    /// The database no longer knows whether a write with this idempotency key took effect.
+    #[error(
+        "this idempotency key is older than the database remembers, so the write may or may not \
+         have taken effect earlier; read its rows to find out"
+    )]
+    KeyExpired,
+    /// A different write has this idempotency key.
+    #[error("a different write has used this idempotency key; give each write a key of its own")]
+    KeyReused,
     /// Too many writes are waiting, the memory for answers or the CPU is used up, or the store is
     /// throttling and the rows would have to be fetched.
     #[error("this replica has too much work in progress; retry shortly, or use another")]
@@ -68,4 +77,14 @@ pub struct WriteError {
     pub outcome: Outcome,
     /// Why.
     pub error: Error,
+}
+
+impl WriteError {
+    pub(crate) fn refused(error: Error) -> Self {
+        Self { outcome: Outcome::Refused, error }
+    }
+
+    pub(crate) fn unknown(error: Error) -> Self {
+        Self { outcome: Outcome::Unknown, error }
+    }
 }

@@ -48,6 +48,7 @@ use parking_lot::Mutex;
 use tidemark_bucket::format::{Gatherer, Role};
 use tidemark_bucket::{Bucket, Env, Task};
 use tidemark_compactor::gather::{self, Gathering};
+use tidemark_crdt::LogId;
 
 pub use self::call::{Answer, Call, Pull, Version};
 pub use self::config::{Config, Hold};
@@ -59,7 +60,7 @@ pub use self::session::Session;
 use self::state::Shared;
 pub use self::status::{LogStatus, SnapshotStatus, Status};
 pub use self::watch::{Bookmark, Event, Watch};
-pub use self::write::Saved;
+pub use self::write::{KeyedAnswer, Saved};
 
 /// A clean shutdown is a courtesy to the others, and is given up after this long.
 const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(4);
@@ -141,6 +142,16 @@ impl Replica {
     /// Whether it is caught up and taking writes.
     pub fn is_ready(&self) -> bool {
         self.shared.may_write(&mut self.shared.lock(), tokio::time::Instant::now()).is_ok()
+    }
+
+    /// The id of its log, unless it is joining. A key with this home takes the fast path here.
+    pub fn home(&self) -> Option<LogId> {
+        self.shared.lock().own.as_ref().map(write::OwnLog::id)
+    }
+
+    /// The database's clock in milliseconds since 1970, as far as this replica can tell.
+    pub fn clock_ms(&self) -> u64 {
+        self.shared.lock().clock.database_ms()
     }
 
     /// The memory that answers in progress share.

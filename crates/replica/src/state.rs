@@ -6,7 +6,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tidemark_bucket::format::{Header, Manifest, Settings};
 use tidemark_bucket::table::KeyRange;
 use tidemark_bucket::{Bucket, Nonce};
-use tidemark_crdt::{Row, RowKey};
+use tidemark_crdt::{Position, Row, RowKey, TideNo};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
 
@@ -14,7 +14,7 @@ use crate::config::Budget;
 use crate::health::Health;
 use crate::layers::{Barrens, Caches, Layers, RowCache, Snapshot};
 use crate::load::CpuLoad;
-use crate::write::{OwnLog, StampClock};
+use crate::write::{OwnLog, RecentKeys, StampClock};
 use crate::{AnswerBudget, Call, Config, Error, Session, Version};
 
 /// A digest reads every row, so only this many run at once.
@@ -53,6 +53,7 @@ pub(crate) struct State {
     /// The own log, from when a tide retires it until its waiting writes are seen to.
     pub retired: Option<OwnLog>,
     pub clock: StampClock,
+    pub keys: RecentKeys,
     pub health: Health,
     /// The newest manifest seen, and when. It may be ahead of `header`, or behind `layers`.
     pub manifest: (Arc<Manifest>, Instant),
@@ -81,6 +82,7 @@ impl Shared {
                 own: None,
                 retired: None,
                 clock: StampClock::new(&manifest.header),
+                keys: RecentKeys::default(),
                 health: Health::new(),
                 manifest: (manifest, Instant::now()),
                 overruled: 0,
@@ -125,6 +127,11 @@ impl Shared {
         tokio::time::timeout_at(deadline, self.wait(check)).await.ok()
     }
 
+    /// Waits for a tide after `tide`, giving up at `deadline`.
+    pub async fn next_tide(&self, tide: TideNo, deadline: Instant) -> Option<()> {
+        self.wait_until(deadline, |state| (state.header.tide > tide).then_some(())).await
+    }
+
     pub fn is_cut_off(&self, state: &mut State) -> bool {
         state.health.is_cut_off(self.bucket.last_read())
     }
@@ -167,11 +174,14 @@ impl State {
     /// Whether the replica has all that `session` has been shown.
     pub fn has_reached(&self, session: Option<Session>) -> bool {
         let Some(session) = session else { return true };
-        let has = |position| {
-            self.header.vector.includes(position)
-                || self.own.as_ref().is_some_and(|own| own.has_saved(position))
-        };
+        let has = |position| self.has_saved(position);
         !self.header.rules_out(session.tide) && session.plus.is_none_or(has)
+    }
+
+    /// Whether reads show the segment at `position`, if there is one.
+    pub fn has_saved(&self, position: Position) -> bool {
+        self.header.vector.includes(position)
+            || self.own.as_ref().is_some_and(|own| own.has_saved(position))
     }
 
     /// Forgets all but the own log, and goes on from `snapshot`, whose last tide has `header`.
@@ -194,6 +204,7 @@ impl State {
             own.on_tide(&header);
         }
         self.clock.observe(&header);
+        self.keys.advance_to(header.clock_ms);
         self.header = header;
     }
 }

@@ -30,4 +30,4 @@ pub use run::{Report, for_each_in_parallel, simulate};
 pub use store::{Cut, Damage, Latency, Partition, Request, Weather};
 pub use storm::{Kind, Workload, large_write, storm};
 pub use tracing::Level;
-pub use world::{Backup, Client, Node, Probes, Watcher, World};
+pub use world::{Backup, Client, KeyedWrite, Node, Probes, Watcher, World};

@@ -6,7 +6,7 @@ use std::ops::{ControlFlow, Range};
 use std::process::ExitCode;
 use std::time::Instant;
 
-use clap::Parser;
+use clap::{Parser, ValueEnum};
 use parking_lot::Mutex;
 use tidemark_sim::{Kind, Level, Report, Tally, for_each_in_parallel};
 
@@ -65,7 +65,8 @@ impl Totals {
         }
         if report.broken.is_some() {
             self.failures += 1;
-            let (kind, seed) = (format!("{:?}", flags.kind).to_lowercase(), report.seed);
+            let kind = flags.kind.to_possible_value().expect("it came from the command line");
+            let (kind, seed) = (kind.get_name(), report.seed);
             println!("{report}\n  to replay it: tidemark-sim --kind {kind} --seeds {seed} --trace");
         }
         if self.seeds.is_multiple_of(PROGRESS_EVERY) {

@@ -71,6 +71,8 @@ pub struct Plan {
     pub effort: Effort,
     /// How long the store takes over a request.
     pub latency: Latency,
+    /// The share of a workload's writes that have an idempotency key.
+    pub keyed_writes: f64,
 }
 
 /// Default settings, two compactors and a replica in each region, of which London's holds only hot
@@ -86,6 +88,7 @@ impl Default for Plan {
             tide_gap: None,
             effort: Effort { file_size: 400, ..Effort::COMPACTOR },
             latency: Latency::Standard,
+            keyed_writes: 0.0,
         }
     }
 }
@@ -101,6 +104,7 @@ impl Plan {
                 retire_after: millis(&[3_000, 3_000, 5_000, 10_000]),
                 snapshot_every: millis(&[300, 1_000, 1_000, 3_000]),
                 keep: millis(&[0, 0, 1_000, 5_000]),
+                ..Settings::DEFAULT
             },
             replicas: (0..dice.pick(&[1, 2, 2, 3, 3, 4])).map(|_| ReplicaPlan::any(dice)).collect(),
             compactors: dice.pick(&[1, 1, 2, 2, 3]),
@@ -118,6 +122,7 @@ impl Plan {
                 },
             },
             latency: Latency::Standard,
+            keyed_writes: 0.0,
         }
     }
 }

@@ -25,6 +25,8 @@ pub(super) struct Version {
     pub database: Nonce,
     /// The last tide in it.
     pub tide: TideNo,
+    /// The database's clock when the last keyed write in it was stamped, or later.
+    pub clock_ms: u64,
     /// The segments in it, some of which may be in no tide.
     pub vector: VersionVector,
     /// Oldest first.
@@ -75,12 +77,12 @@ pub(super) async fn capture(
             }
         }
         if chase.round(bucket, &manifest, progress, fetch).await? {
-            let Ungathered { writes, vector, damage } = rest;
+            let Ungathered { writes, vector, clock_ms, damage } = rest;
             let (mut layers, lost) = runs(&manifest, &chase);
             let span = Span { after: manifest.header.tide, upto: tide };
             layers.extend(tides.finish(span, writes).await?);
             let stopped_at = damage.iter().map(|problem| problem.key).collect();
-            return Ok(Version { database, tide, vector, layers, lost, stopped_at });
+            return Ok(Version { database, tide, clock_ms, vector, layers, lost, stopped_at });
         }
     }
 }

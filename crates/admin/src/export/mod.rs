@@ -87,7 +87,9 @@ pub async fn export_to_file(
 ) -> Result<Exported> {
     let backup = BackupWriter::create(path).map_err(Error::Output)?;
     let version = capture::capture(bucket, options, &*progress).await?;
-    let out = backup.begin(version.database, version.tide).map_err(Error::Output)?;
+    let out = backup
+        .begin(version.database, version.tide, version.clock_ms / 1000)
+        .map_err(Error::Output)?;
     let exported = write_rows(bucket, version, out, options, &*progress).await?;
     crate::compute(|| backup.finish()).await.map_err(Error::Output)?;
     Ok(exported)

@@ -106,6 +106,7 @@ async fn render(
             texts.send(std::mem::take(text)).await.ok();
         }
     };
+    let keys = keys.intersect(&KeyRange::without_receipts());
     let mut merge = Merge::open(&env, layers, &keys, WHOLE_PIECE).await?;
     let (mut text, mut rows) = (Vec::new(), 0);
     while let Some(versions) = merge.next().await? {

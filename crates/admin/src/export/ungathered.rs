@@ -35,6 +35,8 @@ pub(super) struct Ungathered {
     pub writes: Vec<(LogId, Arc<Write>)>,
     /// The vector of the last tide, extended by the segments of those writes.
     pub vector: VersionVector,
+    /// The clock of the last tide, or the timestamp of the last keyed write among those.
+    pub clock_ms: u64,
     /// The damaged or missing objects at which reading had to stop.
     pub damage: Vec<Problem>,
 }
@@ -51,7 +53,12 @@ enum Found {
 impl Ungathered {
     /// Nothing beyond the tide with this `header`.
     pub fn none(header: &Header) -> Self {
-        Self { writes: Vec::new(), vector: header.vector.clone(), damage: Vec::new() }
+        Self {
+            writes: Vec::new(),
+            vector: header.vector.clone(),
+            clock_ms: header.clock_ms,
+            damage: Vec::new(),
+        }
     }
 }
 
@@ -118,7 +125,12 @@ impl Listing {
             let problem = match slots.get(&position) {
                 Some(Found::Segment(segment)) => match walk.ancestry_of(segment.applied) {
                     Ancestry::Shared => {
-                        ungathered.writes.extend(segment.writes.iter().map(|it| (log, it.clone())));
+                        // A proposal is saved only once a tide has accepted it.
+                        let saved = segment.writes.iter().filter(|write| !write.is_proposal());
+                        let keyed = saved.clone().filter(|write| write.admission.receipt.is_some());
+                        ungathered.clock_ms =
+                            keyed.map(|it| it.timestamp).fold(ungathered.clock_ms, u64::max);
+                        ungathered.writes.extend(saved.map(|it| (log, it.clone())));
                         ungathered.vector.logs.insert(log, position.seq);
                         continue;
                     }

@@ -61,14 +61,16 @@ impl<'a> Claim<'a> {
         now.generation == self.manifest.value.generation
     }
 
-    /// Makes `files` the bottom run.
-    pub async fn publish(&self, files: Vec<File>) -> Result<()> {
+    /// Makes `files` the bottom run. If they come from a backup, they may hold the effects of keyed
+    /// writes that were born up to `backup_clock`, so those keys are turned away from now on.
+    pub async fn publish(&self, files: Vec<File>, backup_clock: Option<u64>) -> Result<()> {
         self.check().await?;
         if files.is_empty() {
             return Ok(());
         }
         let mut new = Manifest::clone(&self.manifest.value);
         new.runs[0].files = files;
+        new.settings.keys.first_born = backup_clock.map_or(0, |clock| clock.saturating_add(1));
         for _ in 0..ATTEMPTS {
             if let Ok(Some(_)) = self.bucket.swap_manifest(&self.manifest, new.clone()).await {
                 return Ok(());

@@ -76,12 +76,12 @@ pub async fn import(
     let claim = Claim::make(bucket).await?;
 
     progress.begin("sorting", size);
-    let spills = {
+    let (spills, backup_clock) = {
         let (scratch, options, progress) = (scratch.clone(), options.clone(), progress.clone());
         crate::compute(move || {
-            let spills =
+            let (spills, clock) =
                 backup::read_rows(input, |rows| parse::sort(rows, &scratch, &options, &*progress))?;
-            merge::thin_out(spills, &scratch, &options)
+            merge::thin_out(spills, &scratch, &options).map(|spills| (spills, clock))
         })
         .await?
     };
@@ -94,7 +94,7 @@ pub async fn import(
             files: files.len(),
             bytes: files.iter().map(|file| file.size()).sum(),
         };
-        claim.publish(files).await.map(|()| imported)
+        claim.publish(files, backup_clock).await.map(|()| imported)
     };
     match stored.await {
         Err(error) if !matches!(error, Error::Unknown(_)) => {

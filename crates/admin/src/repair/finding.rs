@@ -60,6 +60,8 @@ pub enum Remedy {
         after: TideNo,
         /// The last tide that is given up.
         last: TideNo,
+        /// The proposals that those tides may have accepted. They are not gathered again.
+        proposals: usize,
     },
     /// Delete what is left of a lost history.
     Discard {
@@ -149,10 +151,11 @@ impl fmt::Display for Finding {
                 "  Lost: nothing.\n{action}put back the manifest's copy, of generation {generation}."
             ),
             Remedy::RestoreTide => write!(f, "  Lost: nothing.\n{action}put its copy back."),
-            Remedy::Truncate { after, last } => write!(
+            Remedy::Truncate { after, last, proposals } => write!(
                 f,
                 "  Lost: tides {} to {last}. Their writes are gathered again where the segments \
-                 still exist, but lose their order across logs.\n  \
+                 still exist, but lose their order across logs. Up to {proposals} keyed writes that \
+                 were saved in log 0 are lost; it is safe to send them again.\n  \
                  Every replica and compactor must be stopped first, and none may be only frozen.\n\
                  {action}begin a new term after tide {after}, and delete the later tides.",
                 after + 1

@@ -5,7 +5,8 @@
 //! replicas may have read the tide while it was whole.
 //!
 //! If the header survives, it says so. If not, the tides on either side bound the answer, and the
-//! rows of the later one show where each log was cut between the two.
+//! rows of the later one show where each log was cut between the two. Which proposals a tide dropped
+//! is told beside its own header, and beside the next one's.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,7 +14,7 @@ use bytes::Bytes;
 use tidemark_bucket::format::{Entry, Header, Pulse, Segment, Slot, Tide, TideId, Timing};
 use tidemark_bucket::log::{read_slot, read_tide_copy};
 use tidemark_bucket::{Bucket, Error as BucketError, Key};
-use tidemark_crdt::{ElementRange, LogId, Position, Row, RowKey, TideNo, Write, gather};
+use tidemark_crdt::{Dot, ElementRange, LogId, Position, Row, RowKey, TideNo, Write, gather};
 
 use crate::Result;
 use crate::walk::Walk;
@@ -25,16 +26,16 @@ const TRIES: usize = 256;
 pub(super) async fn rebuild(bucket: &Bucket, walk: &Walk, damaged: &[u8]) -> Result<Option<Bytes>> {
     let key = walk.end();
     if let Ok((header, timing)) = Tide::decode_header(key, damaged) {
-        let logs = read_between(bucket, &walk.head, &header).await?;
+        let logs = read_between(bucket, &walk.head, &header, &timing.dropped).await?;
         return Ok(logs.and_then(|logs| from_header(&header, &timing, damaged, &logs)));
     }
     let Some(next) = next_tide(bucket, walk).await? else { return Ok(None) };
     let rows = decode_rows(&next)?;
-    let logs = read_between(bucket, &walk.head, &next.header).await?;
+    let logs = read_between(bucket, &walk.head, &next.header, &next.timing.dropped).await?;
     Ok(logs.and_then(|logs| from_neighbours(walk, &next.header, &rows, &logs)))
 }
 
-/// The segments of one log between two tides.
+/// The segments of one log between two tides, without the proposals that are known to be dropped.
 struct Stretch {
     log: LogId,
     segments: Vec<Segment>,
@@ -43,15 +44,25 @@ struct Stretch {
     ends_surely: bool,
 }
 
-async fn read_between(bucket: &Bucket, from: &Header, to: &Header) -> Result<Option<Vec<Stretch>>> {
+async fn read_between(
+    bucket: &Bucket,
+    from: &Header,
+    to: &Header,
+    dropped: &[Dot],
+) -> Result<Option<Vec<Stretch>>> {
     let logs = from.vector.logs.keys().copied().chain(from.vector.next_log..to.vector.next_log);
     let read = async |log: LogId| {
         let first = from.vector.logs.get(&log).map_or(1, |seq| seq + 1);
         let last = to.vector.logs.get(&log).copied();
         let mut stretch = Stretch { log, segments: Vec::new(), ends_surely: true };
         for seq in first..=last.unwrap_or(u64::MAX) {
-            match read_slot(bucket, Key::Segment(Position { log, seq })).await {
-                Ok(Some(Slot::Filled(segment))) => stretch.segments.push(segment),
+            let position = Position { log, seq };
+            match read_slot::<Segment>(bucket, Key::Segment(position)).await {
+                Ok(Some(Slot::Filled(mut segment))) => {
+                    let mut dots = (0..).map(|index| Dot { position, index });
+                    segment.writes.retain(|_| dots.next().is_some_and(|it| !dropped.contains(&it)));
+                    stretch.segments.push(segment);
+                }
                 Ok(end) if last.is_none() => {
                     stretch.ends_surely = end.is_some();
                     break;
@@ -149,6 +160,9 @@ fn from_neighbours(
 
     let earlier = || logs.iter().zip(&cuts).map(|(it, &cut)| (it.log, &it.segments[..cut]));
     let writes = orders(earlier()).next().unwrap_or_default();
+    if next.term != walk.term() && writes.iter().any(|(_, write)| write.is_proposal()) {
+        return None;
+    }
     // The tidemark, the floors and the drain stay as they were. Too low is always safe.
     let mut header = match walk.term() {
         term if term == walk.head.term => Header::clone(&walk.head),
@@ -175,7 +189,7 @@ fn possible_cuts(stretch: &Stretch, tide: TideNo, rows: &BTreeMap<RowKey, Row>) 
     let segments = &stretch.segments;
     let fits_earlier = |segment: &Segment| segment.writes.iter().all(|write| write.seen < tide);
     let fits_later = |segment: &Segment| {
-        segment.writes.iter().flat_map(|write| &write.ops).all(|op| rows.contains_key(&op.row))
+        segment.writes.iter().flat_map(|write| write.rows()).all(|row| rows.contains_key(row))
     };
     (0..=segments.len())
         // It makes no difference to any row on which side an empty segment falls.

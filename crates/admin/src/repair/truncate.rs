@@ -4,6 +4,9 @@
 //! are still in the logs, because a segment is swept only once the snapshot has it, and the next
 //! gatherer takes them from there. The exception is a bucket that was put back to an old copy.
 //!
+//! Proposals are lost, since the next gatherer drops all that are older than its term. So are their
+//! receipts, which makes it safe to send those writes again.
+//!
 //! The repair writes the first tide of the new term itself. That tide admits the logs that the lost
 //! tides had admitted, so that their writes are gathered and their ids are not given out again.
 
@@ -16,6 +19,7 @@ use tidemark_bucket::{Folder, Key, Nonce, Versioned};
 
 use super::{Outcome, Remedy, Round, replace};
 use crate::Result;
+use crate::verify::Content;
 
 /// A process that is beyond the lost tide writes a tide within this time: either it gathers
 /// already, or it takes over.
@@ -27,7 +31,15 @@ impl Round<'_> {
         let (bucket, history, walk) = (self.bucket, self.history, &self.history.walk);
         let later = history.later_headers().map(|header| header.tide);
         let last = later.fold(history.last_stored_tide().max(walk.head.tide + 1), u64::max);
-        let remedy = Remedy::Truncate { after: walk.head.tide, last };
+        let ungathered = history.segments.iter().map(|(key, content)| match (key, content) {
+            (Key::Segment(at), Content::Segment { proposals, .. })
+                if !walk.head.vector.includes(*at) =>
+            {
+                *proposals
+            }
+            _ => 0,
+        });
+        let remedy = Remedy::Truncate { after: walk.head.tide, last, proposals: ungathered.sum() };
         if !self.act {
             return Ok((remedy, false));
         }

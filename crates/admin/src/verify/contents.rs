@@ -21,6 +21,8 @@ pub(crate) enum Content {
         acknowledged: Seq,
         floor: TideNo,
         writes: usize,
+        /// How many of those are proposals.
+        proposals: usize,
     },
     /// The header of a tide or of its copy, without the live logs, which take much memory.
     Tide(Box<Header>),
@@ -47,7 +49,8 @@ impl Content {
 
     fn of_segment(segment: Segment) -> Self {
         let Segment { applied, acknowledged, floor, .. } = segment;
-        Self::Segment { applied, acknowledged, floor, writes: segment.writes.len() }
+        let proposals = segment.writes.iter().filter(|write| write.is_proposal()).count();
+        Self::Segment { applied, acknowledged, floor, writes: segment.writes.len(), proposals }
     }
 
     fn of_tide(tide: Tide) -> Result<Self, BucketError> {

@@ -5,10 +5,10 @@
 
 use tidemark_bucket::format::{Header, Manifest};
 use tidemark_bucket::table::{
-    Continuation, Directory, KeyHash, Resident, RowSize, Source, TableMeta, Value,
+    Continuation, Directory, Filter, KeyHash, Resident, RowSize, Source, TableMeta, Value,
 };
 use tidemark_bucket::{Error, Result};
-use tidemark_crdt::{ElementKey, RowKey};
+use tidemark_crdt::{ElementKey, RowKey, WriteKey};
 
 fn require(holds: bool, otherwise: &str) -> Result<(), String> {
     if holds { Ok(()) } else { Err(otherwise.into()) }
@@ -66,6 +66,7 @@ pub(super) fn succession(before: &Header, next: &Header) -> Result<(), String> {
     require(next.descends_from(before.id()), "its lineage does not have the tide before it")?;
     require(next.vector.descends_from(&before.vector), "its version vector goes backward")?;
     require(next.tidemark >= before.tidemark, "its tidemark falls")?;
+    require(next.clock_ms >= before.clock_ms, "its clock falls")?;
     require(next.highest >= before.highest, "its highest timestamp falls")
 }
 
@@ -84,7 +85,8 @@ pub(super) fn table(table: &Resident) -> Result<()> {
         let block = table.decode(number..number + 1)?.remove(0);
         for (key, encoded) in block.entries() {
             count(&mut found, table, key, encoded).map_err(corrupt)?;
-            let admitted = filter.as_ref().is_none_or(|it| it.may_contain(KeyHash::of(key)));
+            let admitted = !Filter::covers(object, key)
+                || filter.as_ref().is_none_or(|it| it.may_contain(KeyHash::of(key)));
             require(admitted, "its filter denies a key that it has").map_err(corrupt)?;
         }
         let indexed = [0, block.count() - 1].iter().all(|&at| index.find(block.key(at)) == number);
@@ -106,8 +108,10 @@ fn count(
         require(*found.last < *key, "its keys are out of order")?;
     }
     key.clone_into(&mut found.last);
-    let valid =
-        RowKey::from_bytes(key).is_ok_and(|key| RowKey::new(key.table(), key.key()).is_ok());
+    let valid = RowKey::from_bytes(key).is_ok_and(|row| match RowKey::is_receipt(key) {
+        true => row.key().parse().is_ok_and(|it: WriteKey| *it.receipt_row() == row),
+        false => RowKey::new(row.table(), row.key()).is_ok(),
+    });
     require(valid, "it holds a key that is not valid")?;
     let (tombstone, is_bare) = match Value::decode(encoded).map_err(|why| why.to_string())? {
         Value::Whole(row) => (row.tombstone(), row.is_bare()),

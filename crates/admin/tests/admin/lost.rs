@@ -146,7 +146,7 @@ async fn the_writes_of_tides_that_cannot_be_rebuilt_are_gathered_again() {
     assert_eq!(stage.named().await, lost);
 
     let remedies = stage.repaired().await;
-    assert_eq!(remedies[0], Remedy::Truncate { after, last: after + 4 });
+    assert_eq!(remedies[0], Remedy::Truncate { after, last: after + 4, proposals: 0 });
     let is_lowered = |it: &Remedy| matches!(it, Remedy::Restamp { tide, .. } if *tide == after);
     assert!(remedies.len() == 4 && remedies[1..].iter().all(is_lowered), "{remedies:?}");
     assert!(stage.export().await.unwrap() == stage.expected());

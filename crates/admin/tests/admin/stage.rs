@@ -101,7 +101,7 @@ impl Stage {
     /// Stores a segment of one write, which the gatherer will not take.
     pub async fn store_segment(&self, key: Key, seen: u64, ops: Vec<Op>) -> Arc<Write> {
         let Key::Segment(position) = key else { panic!("{key} is not in a replica's log") };
-        let write = Arc::new(Write { seen, timestamp: seen, ops });
+        let write = Arc::new(Write::new(seen, seen, ops));
         let applied =
             TideId { term: self.header.term_of(seen).unwrap_or(self.header.term), tide: seen };
         let segment = Segment {

@@ -20,10 +20,12 @@ pub struct Features(pub u64);
 impl Features {
     /// The format as first released.
     pub const NONE: Self = Self(0);
+    /// Proposals and receipts, on which keyed writes and expiry rest.
+    pub const KEYED_WRITES: Self = Self(1);
     /// Changes nothing in the format. Only tests of upgrades switch it on.
     pub const TEST: Self = Self(1 << 63);
     /// The features that this version of the program implements.
-    const IMPLEMENTED: Self = Self::NONE;
+    const IMPLEMENTED: Self = Self::KEYED_WRITES;
 
     /// The features that this process understands.
     pub fn known() -> Self {
@@ -66,7 +68,11 @@ impl Features {
 impl fmt::Display for Features {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let bits = (0..u64::BITS).filter(|bit| self.0 >> bit & 1 == 1);
-        let names: Vec<_> = bits.map(|bit| format!("feature {bit}")).collect();
+        let name = |bit: u32| match Self(1 << bit) {
+            Self::KEYED_WRITES => "keyed writes and expiry".into(),
+            _ => format!("feature {bit}"),
+        };
+        let names: Vec<String> = bits.map(name).collect();
         if names.is_empty() { f.write_str("none") } else { f.write_str(&names.join(", ")) }
     }
 }

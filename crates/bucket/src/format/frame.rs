@@ -34,6 +34,27 @@ const MIGRATE_FROM_VERSION_ONE: &str = "this database has the format of Tidemark
 /// Optional additions to a packed value, each under a tag. A reader skips tags that it does not know.
 pub(crate) type Extensions = BTreeMap<u16, Vec<u8>>;
 
+/// Stores `value` under `tag`, unless it is the default.
+pub(crate) fn put_extension<T: Serialize + Default + PartialEq>(
+    extensions: &mut Extensions,
+    tag: u16,
+    value: &T,
+) {
+    if *value != T::default() {
+        extensions.insert(tag, postcard::to_stdvec(value).expect("a vector takes any bytes"));
+    }
+}
+
+/// What the object at `key` has under `tag`, or else the default.
+pub(crate) fn get_extension<T: DeserializeOwned + Default>(
+    key: Key,
+    extensions: &Extensions,
+    tag: u16,
+) -> Result<T> {
+    let Some(bytes) = extensions.get(&tag) else { return Ok(T::default()) };
+    postcard::from_bytes(bytes).map_err(|why| Error::corrupt(key, why))
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 #[repr(u8)]
 pub(crate) enum Kind {

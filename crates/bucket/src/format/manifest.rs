@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_crdt::{Span, TideNo};
+use tidemark_crdt::{KeyWindow, Span, TideNo};
 
 use super::frame::{self, Extensions, Kind, Unpacked};
 use super::{Features, Header, Retention};
@@ -14,6 +14,8 @@ use crate::{FileName, Key, Nonce, Result};
 
 /// The tag of the extension that holds [`Manifest::retention`].
 const RETENTION: u16 = 1;
+/// The tag of the extension that holds [`Settings::keys`], if they are not the default.
+const KEY_WINDOW: u16 = 2;
 
 /// What every process of a database agrees on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,12 +26,24 @@ pub struct Settings {
     pub snapshot_every: Duration,
     /// How long absorbed tides and replaced files stay, to save readers work.
     pub keep: Duration,
+    /// Which idempotency keys it knows about.
+    #[serde(skip)]
+    pub keys: KeyWindow,
+}
+
+impl Settings {
+    /// What `init` chooses unless it is told otherwise.
+    pub const DEFAULT: Self = Self {
+        retire_after: Duration::from_secs(60),
+        snapshot_every: Duration::from_secs(10),
+        keep: Duration::from_secs(300),
+        keys: KeyWindow::DEFAULT,
+    };
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        let [retire_after, snapshot_every, keep] = [60, 10, 300].map(Duration::from_secs);
-        Self { retire_after, snapshot_every, keep }
+        Self::DEFAULT
     }
 }
 
@@ -123,19 +137,19 @@ impl Manifest {
     /// The object to store.
     pub fn encode(&self) -> Bytes {
         let mut extensions = Extensions::new();
-        if self.retention != Retention::default() {
-            let retention = postcard::to_stdvec(&self.retention).expect("a vector takes any bytes");
-            extensions.insert(RETENTION, retention);
-        }
+        frame::put_extension(&mut extensions, RETENTION, &self.retention);
+        frame::put_extension(&mut extensions, KEY_WINDOW, &self.settings.keys);
         frame::pack(Key::Manifest, Kind::Manifest, self.features, self, &extensions)
     }
 
     /// Checks and decodes the object.
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        let Unpacked { value, extensions, .. } =
+        let Unpacked::<Self> { value: mut manifest, extensions, .. } =
             frame::unpack(Key::Manifest, Kind::Manifest, bytes)?;
-        let retention = extensions.get(&RETENTION).and_then(|it| postcard::from_bytes(it).ok());
-        Ok(Self { retention: retention.unwrap_or_default(), ..value })
+        manifest.retention =
+            frame::get_extension(Key::Manifest, &extensions, RETENTION).unwrap_or_default();
+        manifest.settings.keys = frame::get_extension(Key::Manifest, &extensions, KEY_WINDOW)?;
+        Ok(manifest)
     }
 }
 

@@ -4,12 +4,17 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_crdt::{Op, Position, Seq, Text, TideNo, Write};
+use tidemark_crdt::{Admission, LogId, Position, RowKey, Seq, Text, TideNo, Write};
 
-use super::frame::{self, Extensions, Kind};
+use super::frame::{self, Extensions, Kind, Unpacked};
 use super::{Entry, Features, Pulse, TideId};
 use crate::table::LONGEST_KEY;
 use crate::{Error, Key, Nonce, Result};
+
+/// The tag of the extension that holds each write's [`Admission`]. It needs [`Features::KEYED_WRITES`].
+const ADMISSIONS: u16 = 1;
+/// The tag of the extension that holds [`Segment::awaited_homes`].
+const AWAITED_HOMES: u16 = 2;
 
 /// The writes that a replica took since its last segment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +33,9 @@ pub struct Segment {
     pub wants_drain: bool,
     /// In the order in which they were stamped.
     pub writes: Vec<Arc<Write>>,
+    /// Resent writes are waiting for these logs to raise their floors, or to be retired.
+    #[serde(skip)]
+    pub awaited_homes: Vec<LogId>,
 }
 
 impl Segment {
@@ -41,22 +49,44 @@ impl Segment {
             floor: applied.tide,
             wants_drain: false,
             writes: Vec::new(),
+            awaited_homes: Vec::new(),
         }
     }
 
     /// The object to store at `position`.
     pub fn encode(&self, position: Position) -> Bytes {
-        frame::pack(Key::Segment(position), Kind::Segment, Features::NONE, self, &Extensions::new())
+        let (mut required, mut extensions) = (Features::NONE, Extensions::new());
+        if self.writes.iter().any(|write| write.admission != Admission::default()) {
+            let admissions: Vec<_> = self.writes.iter().map(|write| &write.admission).collect();
+            frame::put_extension(&mut extensions, ADMISSIONS, &admissions);
+            required = Features::KEYED_WRITES;
+        }
+        frame::put_extension(&mut extensions, AWAITED_HOMES, &self.awaited_homes);
+        frame::pack(Key::Segment(position), Kind::Segment, required, self, &extensions)
     }
 }
 
 impl Entry for Segment {
     fn decode(key: Key, bytes: Bytes) -> Result<Self> {
-        let segment: Self = frame::unpack(key, Kind::Segment, &bytes)?.value;
+        let Unpacked::<Self> { value: mut segment, extensions, .. } =
+            frame::unpack(key, Kind::Segment, &bytes)?;
+        segment.awaited_homes = frame::get_extension(key, &extensions, AWAITED_HOMES)?;
+        let admissions: Vec<Admission> = frame::get_extension(key, &extensions, ADMISSIONS)?;
+        for (write, admission) in segment.writes.iter_mut().zip(admissions) {
+            Arc::make_mut(write).admission = admission;
+        }
         // No table can hold such a key, so it would bring down one gatherer after another.
-        let fits = |op: &Op| (1..=LONGEST_KEY).contains(&op.row.as_bytes().len());
-        if !segment.writes.iter().flat_map(|write| &write.ops).all(fits) {
+        let fits = |row: &RowKey| (1..=LONGEST_KEY).contains(&row.as_bytes().len());
+        if !segment.writes.iter().flat_map(|write| write.rows()).all(fits) {
             return Err(Error::corrupt(key, "it holds a key that is empty or too long"));
+        }
+        // Nor can it hold keys out of order, and receipts are put after all other rows.
+        let is_in_order = |write: &Arc<Write>| {
+            write.ops.iter().all(|op| op.row.as_bytes() < RowKey::FIRST_RECEIPT)
+                && write.admission.receipt.iter().all(|(row, _)| RowKey::is_receipt(row.as_bytes()))
+        };
+        if !segment.writes.iter().all(is_in_order) {
+            return Err(Error::corrupt(key, "it mistakes a receipt for a row, or a row for one"));
         }
         Ok(segment)
     }

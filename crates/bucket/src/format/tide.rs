@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_crdt::{LogId, Row, RowKey};
+use tidemark_crdt::{Dot, LogId, Row, RowKey};
 
 use super::frame::{self, Extensions, Kind, Unpacked};
 use super::{Entry, Features, Header, Pulse};
@@ -13,6 +13,10 @@ use crate::{Error, Key, Result};
 
 /// The tag of the extension that holds [`Timing::waits`].
 const WAITS: u16 = 1;
+/// The tag of the extension that holds [`Timing::awaited_homes`].
+const AWAITED_HOMES: u16 = 2;
+/// The tag of the extension that holds [`Timing::dropped`].
+const DROPPED: u16 = 3;
 
 /// The header, the pulse, and the table's description and checksum if it has any rows.
 type Front<H> = (H, Pulse, Option<(TableMeta, u32)>);
@@ -28,13 +32,18 @@ pub struct Tide {
     pub rows: Option<Arc<Resident>>,
 }
 
-/// The part of a tide that only ever affects when others send their requests.
+/// The part of a tide that no read depends on. Mostly it affects when others send their requests.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Timing {
     /// When it was sent.
     pub pulse: Pulse,
     /// For each live log in order, the milliseconds of [`Tide::wait_of`] plus one, or else 0.
     waits: Vec<u8>,
+    /// These logs should raise their floors at once, because resent writes are waiting for that.
+    pub awaited_homes: Vec<LogId>,
+    /// The proposals that this tide has dropped, and those that the tide before it has if that is of
+    /// the same term. With them, `repair` can make either tide again from the logs.
+    pub dropped: Vec<Dot>,
 }
 
 impl Timing {
@@ -42,17 +51,23 @@ impl Timing {
     pub fn new(pulse: Pulse, header: &Header, wait_of: impl Fn(LogId) -> Option<Duration>) -> Self {
         let byte = |wait: Duration| u8::try_from(wait.as_millis() + 1).ok();
         let logs = header.vector.logs.keys();
-        Self { pulse, waits: logs.map(|&log| wait_of(log).and_then(byte).unwrap_or(0)).collect() }
+        let waits = logs.map(|&log| wait_of(log).and_then(byte).unwrap_or(0)).collect();
+        Self { waits, ..pulse.into() }
     }
 
-    fn decode(pulse: Pulse, mut extensions: Extensions) -> Self {
-        Self { pulse, waits: extensions.remove(&WAITS).unwrap_or_default() }
+    fn decode(key: Key, pulse: Pulse, mut extensions: Extensions) -> Result<Self> {
+        Ok(Self {
+            pulse,
+            waits: extensions.remove(&WAITS).unwrap_or_default(),
+            awaited_homes: frame::get_extension(key, &extensions, AWAITED_HOMES)?,
+            dropped: frame::get_extension(key, &extensions, DROPPED)?,
+        })
     }
 }
 
 impl From<Pulse> for Timing {
     fn from(pulse: Pulse) -> Self {
-        Self { pulse, waits: Vec::new() }
+        Self { pulse, waits: Vec::new(), awaited_homes: Vec::new(), dropped: Vec::new() }
     }
 }
 
@@ -63,15 +78,19 @@ impl Tide {
         timing: impl Into<Timing>,
         rows: impl Iterator<Item = (&'a RowKey, Row)>,
     ) -> Bytes {
-        let Timing { pulse, waits } = timing.into();
+        let Timing { pulse, waits, awaited_homes, dropped } = timing.into();
         let key = Key::Tide(header.term, header.tide);
         let mut writer = TableWriter::new(key, TableOptions::TIDE);
         rows.for_each(|(key, row)| writer.push(key.as_bytes(), &row));
         let (meta, body) = writer.finish().unzip();
         let body = body.unwrap_or_default();
+        let has_receipts = meta.as_ref().is_some_and(|meta| RowKey::is_receipt(&meta.last));
+        let required = if has_receipts { Features::KEYED_WRITES } else { Features::NONE };
         let front: Front<_> = (header, pulse, meta.map(|meta| (meta, frame::checksum(&body, 0))));
-        let extensions = Extensions::from([(WAITS, waits)]);
-        let envelope = frame::pack(key, Kind::Tide, Features::NONE, &front, &extensions);
+        let mut extensions = Extensions::from([(WAITS, waits)]);
+        frame::put_extension(&mut extensions, AWAITED_HOMES, &awaited_homes);
+        frame::put_extension(&mut extensions, DROPPED, &dropped);
+        let envelope = frame::pack(key, Kind::Tide, required, &front, &extensions);
         [&envelope[..], &body].concat().into()
     }
 
@@ -79,7 +98,7 @@ impl Tide {
     pub fn decode_header(key: Key, bytes: &[u8]) -> Result<(Header, Timing)> {
         let Unpacked { value: (header, pulse, _), extensions, .. } =
             frame::unpack::<Front<_>>(key, Kind::Tide, bytes)?;
-        Ok((header, Timing::decode(pulse, extensions)))
+        Ok((header, Timing::decode(key, pulse, extensions)?))
     }
 
     /// The description of the rows, if there are any. It lies beside the header.
@@ -113,7 +132,7 @@ impl Entry for Tide {
         };
         Ok(Self {
             header: Arc::new(header),
-            timing: Timing::decode(pulse, extensions),
+            timing: Timing::decode(key, pulse, extensions)?,
             rows: rows.map(Arc::new),
         })
     }

@@ -1,6 +1,9 @@
 //! Filters, which spare a reader the tables that do not have its key.
 
+use tidemark_crdt::RowKey;
 use xorf::{BinaryFuse8, Descriptor, Filter as _};
+
+use crate::Key;
 
 /// A key, hashed once for all the filters that it will be shown to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -18,8 +21,19 @@ impl KeyHash {
 pub struct Filter(BinaryFuse8);
 
 impl Filter {
+    /// Whether the filter of a table in `object` says anything about `key`.
+    ///
+    /// Most receipts are left out. In a snapshot they would fill the replicas' memory, although a
+    /// fresh key lies beyond the files anyway. A key with a home is looked up only if it is resent.
+    pub fn covers(object: Key, key: &[u8]) -> bool {
+        !RowKey::is_receipt(key) || matches!(object, Key::Tide(..)) && !key.contains(&b'@')
+    }
+
     /// Appends a filter of `keys`, or nothing in the vanishingly rare case that none can be built.
     pub(super) fn encode(mut keys: Vec<KeyHash>, out: &mut Vec<u8>) {
+        if keys.is_empty() {
+            return;
+        }
         keys.sort_unstable();
         keys.dedup();
         let Ok(filter) = BinaryFuse8::try_from_iterator(keys.iter().map(|key| key.0)) else {

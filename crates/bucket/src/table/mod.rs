@@ -32,6 +32,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tidemark_crdt::RowKey;
 
 pub use self::block::Block;
 pub(crate) use self::block::LONGEST_KEY;
@@ -60,6 +61,11 @@ pub struct KeyRange {
 impl KeyRange {
     /// Every key.
     pub const ALL: Self = Self { from: Vec::new(), until: None };
+
+    /// The keys of every table's rows: all but the receipts.
+    pub fn without_receipts() -> Self {
+        Self { from: Vec::new(), until: Some(RowKey::FIRST_RECEIPT.to_vec()) }
+    }
 
     /// The keys that start with `prefix`, which is UTF-8.
     pub fn with_prefix(prefix: &[u8]) -> Self {

@@ -1,6 +1,6 @@
 //! Writing a table.
 
-use tidemark_crdt::{ElementKey, Row};
+use tidemark_crdt::{ElementKey, Row, RowKey};
 
 use super::block::{BlockWriter, shared_length};
 use super::part::{self, Continuation, Directory, Part, RowSize, Splitter};
@@ -33,6 +33,7 @@ impl TableOptions {
 
 /// Builds a table in memory from rows in rising key order.
 pub struct TableWriter {
+    object: Key,
     salt: u32,
     options: TableOptions,
     out: Vec<u8>,
@@ -60,6 +61,7 @@ impl TableWriter {
     /// Starts a table that will be stored in the object `key`, and is valid nowhere else.
     pub fn new(key: Key, options: TableOptions) -> Self {
         Self {
+            object: key,
             salt: key.salt(),
             options,
             out: Vec::new(),
@@ -199,6 +201,10 @@ impl TableWriter {
     }
 
     fn push_entry(&mut self, key: &[u8], value: &[u8]) {
+        // Receipts start a block of their own, which most readers need not decode.
+        if RowKey::is_receipt(key) && !RowKey::is_receipt(&self.block.last_key) {
+            self.finish_block();
+        }
         let last = &self.block.last_key[..];
         assert!(key > last, "keys must rise");
         assert!(self.meta.continuation.is_none(), "a continuation has one row");
@@ -209,7 +215,7 @@ impl TableWriter {
             self.divider = key[..=shared_length(last, key)].to_vec();
         }
         self.meta.rows += 1;
-        if self.options.filter {
+        if self.options.filter && Filter::covers(self.object, key) {
             self.hashes.push(KeyHash::of(key));
         }
         self.block.push(key, value);

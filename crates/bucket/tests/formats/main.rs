@@ -128,7 +128,7 @@ fn a_stored_name_has_the_id_of_its_database() {
 fn a_segment_with_a_key_that_no_table_can_hold_is_corrupt() {
     for size in [0, 70_000] {
         let row = RowKey::from_bytes(&vec![b'k'; size]).unwrap();
-        let write = Write { seen: 1, timestamp: 1, ops: vec![Op { row, change: Change::Delete }] };
+        let write = Write::new(1, 1, vec![Op { row, change: Change::Delete }]);
         let position = Position { log: 1, seq: 1 };
         let segment =
             Segment { writes: vec![write.into()], ..Segment::empty(Header::first(Nonce(1)).id()) };

@@ -24,6 +24,7 @@ pub fn encoded() -> [Bytes; 9] {
     let rows = |tide| gather(tide, [2, 5, 2].into_iter().zip(&writes));
     let shared = writes.iter().cloned().map(Arc::new).collect();
     let segment = Segment {
+        awaited_homes: Vec::new(),
         pulse: PULSE,
         wall_clock_ms: 1_800_000_000_050,
         acknowledged: 15,
@@ -89,7 +90,7 @@ fn manifest(bottom: File, upper: File) -> Manifest {
         compactor: "compactor-0".into(),
         compactor_understands: Features(9),
         opened: true,
-        settings: Settings { retire_after, snapshot_every, keep },
+        settings: Settings { retire_after, snapshot_every, keep, ..Settings::DEFAULT },
         header: Arc::new(header(40)),
         runs: vec![
             Run {
@@ -141,7 +142,7 @@ fn writes() -> [Write; 3] {
     };
     let write = |seen, status| {
         let ops = changes(status).map(|change| op("S1", change)).into();
-        Write { seen, timestamp: 1_800_000_000_000 + seen, ops }
+        Write::new(seen, 1_800_000_000_000 + seen, ops)
     };
     let delete = Write { ops: vec![op("S2", Change::Delete)], ..write(39, "") };
     [write(37, "booked"), write(39, "loaded"), delete]

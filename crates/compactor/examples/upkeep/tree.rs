@@ -99,7 +99,7 @@ fn tide(shipments: &mut Shipments, number: TideNo) -> Result<Tide> {
     let write = |log: u64| {
         let seen = number.saturating_sub(3 + log % 5).max(1);
         let timestamp = 1_800_000_000_000 + 100 * number + rand::random_range(0..100);
-        (log as LogId, Write { seen, timestamp, ops: shipments.write() })
+        (log as LogId, Write::new(seen, timestamp, shipments.write()))
     };
     let writes: Vec<_> = (0..WRITES_PER_TIDE).map(|index| index / 10).map(write).collect();
     let tidemark = number.saturating_sub(LAG).max(1);

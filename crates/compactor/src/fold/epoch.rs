@@ -57,8 +57,9 @@ impl<'a> Epoch<'a> {
     ) -> Self {
         stall.on_claim();
         let Folding { bulk_bucket, effort, board, .. } = process;
-        let Manifest { epoch, header, runs, .. } = &*claimed.value;
-        let tree = Tree::new(bulk_bucket.clone(), *epoch, header.clone(), runs.clone(), *effort);
+        let Manifest { epoch, header, runs, settings, .. } = &*claimed.value;
+        let tree = Tree::new(bulk_bucket.clone(), *epoch, header.clone(), runs.clone(), *effort)
+            .dropping_receipts(settings.keys);
         Self {
             process,
             sweeper: Sweeper::start(bulk_bucket, claimed.value.clone(), tree.holdings(), board),

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use tidemark_bucket::Nonce;
 use tidemark_bucket::format::{Header, Join, Owner, Role, Segment};
-use tidemark_crdt::{LogId, TideNo};
+use tidemark_crdt::{LogId, Position, TideNo};
 
 use super::Config;
 use super::clock::MajorityClock;
+use super::homes::AwaitedHomes;
 use super::rhythm::SHORTEST_GAP;
 
 /// A listing of joins can be older than a retirement, so a retired nonce is not admitted again for
@@ -28,6 +29,7 @@ pub(super) struct Ledger {
     retired: BTreeMap<Nonce, Duration>,
     drain: Option<Drain>,
     clock: MajorityClock,
+    pub homes: AwaitedHomes,
 }
 
 /// A round of reading every log to its end.
@@ -55,6 +57,7 @@ impl Ledger {
             admitted: last.owners.values().map(|owner| owner.nonce).collect(),
             retired: BTreeMap::new(),
             drain: None,
+            homes: AwaitedHomes::default(),
             clock: MajorityClock::new(last.clock_ms, last.owners.keys().copied()),
         }
     }
@@ -74,12 +77,13 @@ impl Ledger {
         Some(log)
     }
 
-    /// Includes the next segment of `log`.
-    pub fn include(&mut self, log: LogId, segment: &Segment) {
+    /// Includes the next segment of `log`, and says which that is.
+    pub fn include(&mut self, log: LogId, segment: &Segment) -> Position {
         *self.next.vector.logs.get_mut(&log).expect("only live logs are read") += 1;
         let owner = self.next.owners.get_mut(&log).expect("every live log has an owner");
         if segment.floor > owner.floor {
             owner.floor = segment.floor;
+            self.homes.forget(log);
             self.still_for.insert(log, Duration::ZERO);
         }
         self.clock.report(log, segment.wall_clock_ms);
@@ -88,6 +92,9 @@ impl Ledger {
         if segment.wants_drain {
             self.next.drain_asked = self.next.tide;
         }
+        let is_live = |home: &&LogId| self.next.owners.contains_key(home);
+        segment.awaited_homes.iter().filter(is_live).for_each(|&home| self.homes.name(home));
+        Position { log, seq: self.next.vector.logs[&log] }
     }
 
     /// Drops `log`, all of which up to its seal has been included.
@@ -95,6 +102,7 @@ impl Ledger {
         self.next.vector.logs.remove(&log);
         self.still_for.remove(&log);
         self.clock.retire(log);
+        self.homes.forget(log);
         if let Some(Owner { nonce, .. }) = self.next.owners.remove(&log) {
             self.admitted.remove(&nonce);
             self.retired.insert(nonce, Duration::ZERO);
@@ -106,6 +114,7 @@ impl Ledger {
     /// `elapsed` more.
     pub fn tide_stored(&mut self, elapsed: Duration) {
         self.next.acknowledged += 1;
+        self.homes.tide_stored(elapsed);
         self.still_for
             .values_mut()
             .chain(self.retired.values_mut())
@@ -113,9 +122,11 @@ impl Ledger {
         self.retired.retain(|_, age| *age < RETIRED_REMEMBERED);
     }
 
-    /// Whether `log` has held the tidemark back for `retire_after`, and should be sealed.
+    /// Whether `log` has held the tidemark back for `retire_after`, or a resent write for a few
+    /// seconds, and should be sealed.
     pub fn is_overdue(&self, log: LogId, retire_after: Duration) -> bool {
         self.still_for.get(&log).is_some_and(|&still_for| still_for >= retire_after)
+            || self.homes.is_overdue(log)
     }
 
     /// Begins a drain if one is wanted and none is under way. Returns the last tide cut.
@@ -135,9 +146,10 @@ impl Ledger {
         }
     }
 
-    /// Whether a strong read is waiting for the next tide.
+    /// Whether a strong read or a resent write is waiting for the next tide.
     pub fn is_awaited(&self) -> bool {
         self.next.drain_asked == self.next.tide
+            || self.homes.wants_tide()
             || self.drain.as_ref().is_some_and(|drain| drain.unread.is_empty())
     }
 

@@ -10,12 +10,15 @@
 //! - `reign` is one term's work: cutting a tide at each beat, and storing it.
 //! - `reader` tails one log, and seals it when told to. `joins` lists who wants a log.
 //! - `ledger` decides what the next header says, with the help of `clock` and `grace`. No I/O.
+//! - `proposals` decides which of them count, and `homes` which logs hold resent writes up. No I/O.
 
 mod clock;
 mod grace;
+mod homes;
 mod joins;
 mod ledger;
 mod pressure;
+mod proposals;
 mod reader;
 mod reign;
 mod rhythm;

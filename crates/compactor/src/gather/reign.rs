@@ -10,7 +10,7 @@ use futures::{FutureExt, StreamExt};
 use tidemark_bucket::format::{Role, Tide, TideId, Timing};
 use tidemark_bucket::log::{Holder, Progress, fill};
 use tidemark_bucket::{Bucket, Key, Nonce, Task};
-use tidemark_crdt::{LogId, Op, TideNo, Write, gather};
+use tidemark_crdt::{Dot, LogId, Op, TideNo, Write, gather};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
@@ -18,6 +18,7 @@ use super::grace::{Grace, LARGE_TIDE};
 use super::joins::{Joins, watch_joins};
 use super::ledger::Ledger;
 use super::pressure::Shortage;
+use super::proposals::Proposals;
 use super::reader::{Readers, Report};
 use super::rhythm::{HEARTBEAT, Rhythm};
 use super::standby::Standby;
@@ -42,6 +43,7 @@ pub(super) struct Reign<'a> {
     first_tide: TideNo,
     began: Instant,
     ledger: Ledger,
+    proposals: Proposals,
     rhythm: Rhythm,
     readers: Readers,
     /// The logs whose last segment reported pressure, and when it came.
@@ -82,7 +84,7 @@ struct Collected {
 /// What goes into a tide.
 #[derive(Default)]
 struct Haul {
-    writes: Vec<(LogId, Arc<Write>)>,
+    writes: Vec<(Dot, Arc<Write>)>,
     /// When the last segment of each steady log came.
     arrivals: BTreeMap<LogId, Instant>,
     any_log_ended: bool,
@@ -99,6 +101,7 @@ impl<'a> Reign<'a> {
             first_tide: after.header.tide + 1,
             began: Instant::now(),
             ledger: Ledger::new(&after.header, term, config),
+            proposals: Proposals::new(after.header.tide),
             rhythm: Rhythm::new(config.tide_gap, after.pulse),
             readers,
             pressed: BTreeMap::new(),
@@ -243,7 +246,7 @@ impl<'a> Reign<'a> {
         for (log, report) in reports {
             match report {
                 Report::Segment(segment, arrived) => {
-                    self.ledger.include(log, &segment);
+                    let position = self.ledger.include(log, &segment);
                     match segment.pulse.pressure {
                         0 => self.pressed.remove(&log),
                         _ => self.pressed.insert(log, arrived),
@@ -252,7 +255,8 @@ impl<'a> Reign<'a> {
                         true => haul.arrivals.insert(log, arrived),
                         false => haul.arrivals.remove(&log),
                     };
-                    haul.writes.extend(segment.writes.into_iter().map(|write| (log, write)));
+                    let dots = (0..).map(|index| Dot { position, index });
+                    haul.writes.extend(dots.zip(segment.writes));
                 }
                 Report::ReadToEnd(after) => self.ledger.read_to_end(log, after),
                 Report::Sealed => {
@@ -271,12 +275,14 @@ impl<'a> Reign<'a> {
         haul
     }
 
-    fn cut(&mut self, beat: Instant, Haul { writes, arrivals, is_large, .. }: Haul) {
+    fn cut(&mut self, beat: Instant, Haul { mut writes, arrivals, is_large, .. }: Haul) {
         let (bucket, env) = (self.process.bucket.clone(), self.process.bucket.env());
         let header = Arc::new(self.ledger.cut(env.wall_clock_ms(), self.grace.grace_ms()));
         self.readers.last_cut.send_replace(header.clone());
         let pulse = self.rhythm.pulse(beat, !writes.is_empty());
-        let timing = Timing::new(pulse, &header, |log| Some(beat - *arrivals.get(&log)?));
+        let mut timing = Timing::new(pulse, &header, |log| Some(beat - *arrivals.get(&log)?));
+        timing.dropped = self.proposals.decide(&mut writes);
+        timing.awaited_homes = self.ledger.homes.take_announcements();
         metrics::counter!("tidemark_tides_total").increment(1);
         metrics::counter!("tidemark_gathered_writes_total").increment(writes.len() as u64);
         metrics::gauge!("tidemark_tide_gap_seconds").set(f64::from(pulse.gap_ms) / 1000.0);
@@ -284,8 +290,8 @@ impl<'a> Reign<'a> {
 
         let id = header.id();
         let encode = async move {
-            let rows = gather(header.tide, writes.iter().map(|(log, write)| (*log, &**write)));
-            Tide::encode(&header, timing, rows)
+            let writes = writes.iter().map(|(dot, write)| (dot.position.log, &**write));
+            Tide::encode(&header, timing, gather(header.tide, writes))
         };
         let encoded =
             if is_large { env.spawn_bulk(encode).boxed() } else { encode.boxed() }.shared();

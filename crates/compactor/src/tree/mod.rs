@@ -27,6 +27,7 @@ mod job;
 mod large_rows;
 mod output;
 mod plan;
+mod receipts;
 mod slice;
 mod tier;
 
@@ -38,7 +39,7 @@ use futures::future::OptionFuture;
 use tidemark_bucket::format::{Header, Run};
 use tidemark_bucket::table::{KeyRange, Readahead, TideInterval};
 use tidemark_bucket::{Bucket, Result};
-use tidemark_crdt::Span;
+use tidemark_crdt::{KeyWindow, Span};
 use tokio::time::{Instant, sleep_until};
 
 pub use self::effort::Effort;
@@ -47,6 +48,7 @@ use self::job::Job;
 use self::large_rows::LargeRows;
 use self::output::{Output, Piece, Workshop};
 pub use self::plan::{Ages, Policy};
+use self::receipts::ExpiredReceipts;
 use self::slice::Slice;
 use self::tier::Tier;
 
@@ -110,6 +112,7 @@ impl Tree {
                 effort,
                 holdings,
                 large_rows: Arc::new(LargeRows::of(&runs)),
+                expired: ExpiredReceipts::default(),
             },
             header,
             tiers: Tier::group(runs.clone()),
@@ -119,6 +122,12 @@ impl Tree {
             bottom_merged_at: Instant::now(),
             totals: Totals::default(),
         }
+    }
+
+    /// The same tree, which also drops the receipts of the keys that have left `window`.
+    pub fn dropping_receipts(mut self, window: KeyWindow) -> Self {
+        self.shop.expired = ExpiredReceipts::new(window, &self.header);
+        self
     }
 
     /// That of the last tide in the runs.
@@ -220,7 +229,8 @@ impl Tree {
         while start < self.tiers.len() {
             let free = self.tiers[start..].iter().take_while(is_free);
             let free: Vec<_> = free.map(|tier| &tier.run).collect();
-            let Some(chosen) = policy.plan(&free, file_size, ages) else {
+            let chosen = policy.plan(&free, file_size, ages);
+            let Some(chosen) = chosen.or_else(|| self.shop.expired.plan(&free)) else {
                 start += free.len() + 1;
                 continue;
             };
@@ -263,6 +273,7 @@ impl Tree {
                 self.count_fold(&tides);
                 self.tiers.pop_if(|top| top.run.span.after == run.span.after);
                 self.tiers.push(Tier::whole(Run { files, ..run }));
+                self.shop.expired.advance_to(&header);
                 self.header = header;
             }
             Worker::Tier(at) => {

@@ -11,6 +11,7 @@ use tidemark_crdt::{ElementKey, Row, Span, TideNo};
 
 use super::holdings::Drafts;
 use super::large_rows::LargeRows;
+use super::receipts::ExpiredReceipts;
 use super::{Effort, Holdings};
 
 /// What every job of a tree works with.
@@ -22,6 +23,8 @@ pub(super) struct Workshop {
     pub holdings: Holdings,
     /// Those of the tree when the job began.
     pub large_rows: Arc<LargeRows>,
+    /// The receipts that no reader of the tree can need any more.
+    pub expired: ExpiredReceipts,
 }
 
 /// What a job has made: the next files of a run.
@@ -69,6 +72,9 @@ impl Output {
         let env = self.shop.bucket.env();
         let mut merge = Merge::open(env, layers.to_vec(), keys, readahead).await?;
         while let Some(versions) = merge.next().await? {
+            if self.shop.expired.contains(versions.key()) {
+                continue;
+            }
             if let Some(bare) = versions.only_bare() {
                 self.writer().push_bare(versions.key(), bare);
             } else {

@@ -104,7 +104,9 @@ impl Slice {
         let trimmed = !self.target.span.is_bottom()
             || files.iter().all(|file| file.meta.unsettled == 0)
             || run.span.is_bottom() && run.tidemark == self.target.tidemark;
-        trimmed && (files.len() > 1 || files[0].size() >= self.shop.effort.dust() as u64)
+        trimmed
+            && !self.shop.expired.may_be_in(&files[0])
+            && (files.len() > 1 || files[0].size() >= self.shop.effort.dust() as u64)
     }
 
     /// `files`, unless another input has a key between their first and last.

@@ -58,7 +58,7 @@ impl History {
         // Skewed, but above all that it has seen, as a hybrid clock would be.
         let (seen, ops) = (self.seen[log], vec![Op { row: key(row), change }]);
         let own = self.writes.len() as u64 + 10_000 * self.newest();
-        self.writes.push((log as LogId, Write { seen, timestamp: own + 1_000 * log as u64, ops }));
+        self.writes.push((log as LogId, Write::new(seen, own + 1_000 * log as u64, ops)));
     }
 
     pub fn cut_tide(&mut self) {

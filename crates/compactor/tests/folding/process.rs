@@ -20,6 +20,7 @@ pub const BRISK: Settings = Settings {
     retire_after: Duration::from_secs(5),
     snapshot_every: Duration::from_secs(1),
     keep: Duration::from_secs(2),
+    ..Settings::DEFAULT
 };
 /// For stories in which the scribe must not be retired.
 pub const PATIENT: Settings = Settings { retire_after: Duration::from_secs(600), ..BRISK };

@@ -47,7 +47,7 @@ impl Scribe {
         let applied = self.progress.borrow().header.id();
         let seen = applied.tide;
         let ops: Vec<_> = rows.map(|row| Op { row: key(row), change: change(row) }).collect();
-        let write = (!ops.is_empty()).then(|| Write { seen, timestamp: self.position.seq, ops });
+        let write = (!ops.is_empty()).then(|| Write::new(seen, self.position.seq, ops));
         let writes = write.into_iter().map(Into::into).collect();
         let segment = Segment { writes, ..Segment::empty(applied) };
         let holder = fill(&self.bucket, Key::Segment(self.position), segment.encode(self.position));

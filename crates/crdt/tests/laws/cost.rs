@@ -12,7 +12,7 @@ fn key() -> RowKey {
 }
 
 fn write(seen: TideNo, timestamp: u32, change: Change) -> Write {
-    Write { seen, timestamp: timestamp.into(), ops: vec![Op { row: key(), change }] }
+    Write::new(seen, timestamp.into(), vec![Op { row: key(), change }])
 }
 
 /// Names that sort in the opposite order of their numbers, so that each new one goes first.

@@ -20,6 +20,7 @@ const SETTINGS: Settings = Settings {
     retire_after: Duration::from_secs(5),
     snapshot_every: Duration::from_millis(250),
     keep: Duration::from_millis(500),
+    ..Settings::DEFAULT
 };
 /// Files of a few rows, so that merges have several slices.
 const EFFORT: Effort = Effort {

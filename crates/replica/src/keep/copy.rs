@@ -119,7 +119,8 @@ impl LocalCopy {
         let shared = self.shared.clone();
         let (header, runs) = (held.header.clone(), held.runs.clone());
         let mut tree =
-            Tree::new(self.disk.clone(), LOCAL_EPOCH, header, runs, shared.config.effort);
+            Tree::new(self.disk.clone(), LOCAL_EPOCH, header, runs, shared.config.effort)
+                .dropping_receipts(shared.settings.keys);
         let (mut fits, mut last_fold) = (self.publish(&held, &tree).await?, Instant::now());
         let mut next_look = Instant::now() + LOOK_EVERY;
         while fits {

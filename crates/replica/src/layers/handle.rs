@@ -137,7 +137,8 @@ impl Handle {
 
     /// False only if the table does not have `key`.
     pub fn may_contain(&self, key: &RowKey, hash: KeyHash) -> bool {
-        self.held.lock().filter.as_ref().is_none_or(|filter| filter.may_contain(hash))
+        (self.held.lock().filter.as_ref().is_none_or(|filter| filter.may_contain(hash))
+            || !Filter::covers(self.table.key, key.as_bytes()))
             && self.table.meta.spans(key.as_bytes())
     }
 

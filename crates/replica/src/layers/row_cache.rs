@@ -65,7 +65,8 @@ impl RowCache {
 
     /// `row` must be the state at the end of the last tide applied.
     pub fn insert(&mut self, key: RowKey, row: Arc<Row>) {
-        if self.inserts_paused {
+        // A receipt is rarely read twice.
+        if self.inserts_paused || RowKey::is_receipt(key.as_bytes()) {
             return;
         }
         let weight = weigh(key.as_bytes(), &row);
@@ -195,7 +196,7 @@ mod tests {
     /// What `tide` has for the row `key`: it adds one to a counter.
     fn increment(key: &RowKey, tide: TideNo) -> Vec<u8> {
         let op = Op { row: key.clone(), change: Change::Incr { field: "n".into(), by: 1 } };
-        let write = Write { seen: tide - 1, timestamp: tide, ops: vec![op] };
+        let write = Write::new(tide - 1, tide, vec![op]);
         let mut encoded = Vec::new();
         gather(tide, [(1, &write)]).for_each(|(_, row)| row.encode(&mut encoded));
         encoded

@@ -13,12 +13,13 @@ use tidemark_bucket::Error;
 use tidemark_bucket::format::{Manifest, Tide};
 use tidemark_bucket::log::{CatchUp, Follower, Step};
 use tidemark_bucket::table::{Block, Resident, Value};
-use tidemark_crdt::Tombstone;
+use tidemark_crdt::{RowKey, Tombstone};
 
 use self::staging::Staged;
 use crate::Hold;
 use crate::layers::{Handle, Snapshot};
 use crate::state::{Shared, State};
+use crate::write::OwnLog;
 
 /// A tide whose blocks take more memory than this is staged on a bulk thread. A smaller one is not
 /// worth the change of threads.
@@ -53,13 +54,13 @@ pub(crate) async fn pull_for_ever(shared: Arc<Shared>, mut follower: Follower) {
             Step::Leap(manifest) => leap(&shared, &manifest),
             Step::Current => {}
         }
-        let log_ended = {
+        let wakes_pusher = {
             let mut state = shared.lock();
             state.health.pulled(progress.borrow().current_at);
-            state.own.is_none()
+            state.own.as_ref().is_none_or(OwnLog::is_awaited)
         };
         shared.announce();
-        if log_ended {
+        if wakes_pusher {
             shared.push_wanted.notify_one();
         }
         tokio::task::consume_budget().await;
@@ -91,8 +92,9 @@ async fn apply(shared: &Arc<Shared>, tide: Tide) {
     if state.layers.push(tide.header.tide, handle) > shared.budget.tides {
         state.layers.shed(shared.budget.tides);
     }
-    if let Some(own) = &mut state.own {
+    if let State { own: Some(own), keys, .. } = &mut *state {
         own.hear(&tide);
+        keys.note_dropped(&tide, own.id());
     }
     match prepared {
         Ok(Prepared::Inline(blocks)) => blocks.iter().for_each(|it| apply_block(&mut state, it)),
@@ -111,6 +113,10 @@ async fn apply(shared: &Arc<Shared>, tide: Tide) {
 async fn prepare(shared: &Arc<Shared>, rows: &Arc<Resident>) -> tidemark_bucket::Result<Prepared> {
     let (mut blocks, mut memory) = (Vec::new(), 0);
     for number in 0..rows.resident_index().blocks() {
+        // No cache holds receipts, so blocks that have nothing else are not even decoded.
+        if rows.resident_index().divider(number)[..] >= RowKey::FIRST_RECEIPT[..1] {
+            break;
+        }
         let block = rows.decode(number..number + 1)?.remove(0);
         memory += block.memory();
         if memory > MAX_INLINE_TIDE {

@@ -39,8 +39,8 @@ impl Replica {
             }
         };
         let call = &Call { timeout: deadline - Instant::now(), ..*call };
-        let answer =
-            self.shared.walk(&KeyRange::ALL, FAR_AHEAD, None, call, Hasher::default).await?;
+        let rows = KeyRange::without_receipts();
+        let answer = self.shared.walk(&rows, FAR_AHEAD, None, call, Hasher::default).await?;
         let finish = |Hasher { hash, rows, .. }| Digest {
             digest: format!("{:032x}", hash.digest128()),
             rows,

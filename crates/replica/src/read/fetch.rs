@@ -25,6 +25,10 @@ pub(crate) struct Fetched {
 }
 
 impl Fetched {
+    pub(crate) fn into_row(self) -> Arc<Row> {
+        self.row
+    }
+
     pub(super) fn is_whole(&self) -> bool {
         self.range.is_none()
     }

@@ -48,6 +48,11 @@ impl StampClock {
         self.database.advance_to(header.clock_ms);
     }
 
+    /// The database's clock, as far as the tides show.
+    pub fn database_ms(&self) -> u64 {
+        self.database.now_ms()
+    }
+
     /// How far `wall_clock_ms` is ahead of the database's clock.
     pub fn skew_ms(&self, wall_clock_ms: u64) -> f64 {
         wall_clock_ms as f64 - self.database.now_ms() as f64

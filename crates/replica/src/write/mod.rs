@@ -8,24 +8,30 @@
 //! A write is stamped once or never. One that cannot be stamped now is refused rather than queued,
 //! and one whose log ends is failed rather than moved to the next log: with a fresh stamp it would
 //! have "seen" deletes made since its client sent it, and would bring their rows back.
+//!
+//! `keyed` adds what a write with an idempotency key needs in order to take effect only once.
 
 mod cadence;
 mod clock;
+mod keyed;
 mod overlay;
 mod own_log;
 mod push;
+mod recent_keys;
 
-use tidemark_crdt::{Batch, Position, RowKey};
+use tidemark_crdt::{Admission, Batch, Op, Position, RowKey};
 use tokio::time::{Instant, timeout_at};
 
 pub(crate) use self::clock::StampClock;
+pub use self::keyed::KeyedAnswer;
 pub(crate) use self::overlay::OwnOp;
 pub(crate) use self::own_log::OwnLog;
-use self::own_log::{Fate, Receipt};
+use self::own_log::{Fate, Stamped};
 pub(crate) use self::push::push_for_ever;
+pub(crate) use self::recent_keys::RecentKeys;
 use crate::health::CAUGHT_UP;
 use crate::state::{Shared, State};
-use crate::{Call, Error, Outcome, Replica, Session, WriteError};
+use crate::{Call, Error, Replica, Session, WriteError};
 
 /// A write that is durably in the bucket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,36 +66,92 @@ impl Replica {
         abandoned: impl Fn() -> bool,
     ) -> Result<Saved, WriteError> {
         let shared = &*self.shared;
-        let deadline = call.deadline();
-        let failed = |outcome, error| WriteError { outcome, error };
-        let Receipt { position, seen, fate } =
-            (shared.admit(batch, if_exists, call, deadline, abandoned).await)
-                .map_err(|error| failed(Outcome::Refused, error))?;
-        match timeout_at(deadline, fate).await {
+        let request = Request::new(&batch, if_exists, call, abandoned);
+        let stamped = shared.admit(batch, &request).await.map_err(WriteError::refused)?;
+        stamped.saved(shared, request.deadline).await
+    }
+}
+
+/// The circumstances of a write that has yet to be stamped.
+struct Request<'a, F> {
+    call: &'a Call,
+    arrived: Instant,
+    deadline: Instant,
+    /// The rows that must exist.
+    required: Vec<RowKey>,
+    /// Whether its client has hung up.
+    abandoned: F,
+}
+
+impl<'a, F> Request<'a, F> {
+    fn new(batch: &Batch, if_exists: bool, call: &'a Call, abandoned: F) -> Self {
+        let mut required: Vec<RowKey> = Vec::new();
+        if if_exists {
+            required.extend(batch.ops().iter().map(|op| op.row.clone()));
+            required.sort_unstable();
+            required.dedup();
+        }
+        Self { call, arrived: Instant::now(), deadline: call.deadline(), required, abandoned }
+    }
+
+    /// Whether `if_exists` cannot be judged yet. A write has seen the earlier proposals of its log
+    /// that count, and one of those may turn out to have taken a required row away.
+    fn waits_for_proposals(&self, state: &State) -> bool {
+        let Some(own) = &state.own else { return false };
+        self.required.iter().any(|row| own.has_proposal_to_remove_from(row))
+    }
+}
+
+impl Stamped {
+    /// Waits until the write's segment is in the bucket.
+    async fn saved(self, shared: &Shared, deadline: Instant) -> Result<Saved, WriteError> {
+        let position = self.dot.position;
+        match timeout_at(deadline, self.fate).await {
             Ok(Ok(Fate::Saved)) => {
                 let session =
-                    Session { database: shared.database, tide: seen, plus: Some(position) };
+                    Session { database: shared.database, tide: self.seen, plus: Some(position) };
                 Ok(Saved { position, session })
             }
-            Ok(Ok(Fate::Refused)) => Err(failed(Outcome::Refused, Error::NotReady)),
-            Ok(Err(_)) => Err(failed(Outcome::Unknown, Error::NotReady)),
-            Err(_) => Err(failed(Outcome::Unknown, shared.why_too_slow())),
+            Ok(Ok(Fate::Refused)) => Err(WriteError::refused(Error::NotReady)),
+            Ok(Err(_)) => Err(WriteError::unknown(Error::NotReady)),
+            Err(_) => Err(WriteError::unknown(shared.why_too_slow())),
         }
     }
 }
 
 impl Shared {
-    /// Catches up with the session, and stamps the write.
+    /// Catches up with the session, and stamps an ordinary write.
     async fn admit(
         &self,
         batch: Batch,
-        if_exists: bool,
-        call: &Call,
-        deadline: Instant,
-        abandoned: impl Fn() -> bool,
-    ) -> Result<Receipt, Error> {
-        let arrived = Instant::now();
-        self.check_session(call)?;
+        request: &Request<'_, impl Fn() -> bool>,
+    ) -> Result<Stamped, Error> {
+        self.check_session(request.call)?;
+        let mut ops = batch.into_ops();
+        loop {
+            let stamp = |state: &mut State, missing: Option<&RowKey>| match missing {
+                _ if request.waits_for_proposals(state) => Ok(Err(state.header.tide)),
+                Some(key) => Err(Error::NoSuchRow(key.clone())),
+                None => {
+                    let ops = std::mem::take(&mut ops);
+                    self.stamp(state, request, ops, |_| Admission::default()).map(Ok)
+                }
+            };
+            match self.when_writable(request, stamp).await? {
+                Ok(stamped) => return Ok(stamped),
+                Err(tide) => self.next_tide(tide, request.deadline).await.ok_or(Error::Timeout)?,
+            }
+        }
+    }
+
+    /// Catches up with the session. Then calls `finish` under the lock, at a moment when the write
+    /// may be stamped, with one of its required rows that does not exist, if there is one.
+    async fn when_writable<T>(
+        &self,
+        request: &Request<'_, impl Fn() -> bool>,
+        finish: impl FnOnce(&mut State, Option<&RowKey>) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let Request { call, arrived, deadline, .. } = *request;
         let can_stamp = |state: &mut State| match self.may_write(state, arrived) {
             Ok(()) if !state.has_reached(call.session) => Err(Error::BehindSession),
             Ok(()) if Instant::now() >= deadline => Err(Error::Timeout),
@@ -99,35 +161,37 @@ impl Shared {
             |state: &mut State| Some(can_stamp(state)).filter(|v| *v != Err(Error::BehindSession));
         self.wait_until(deadline, settled).await.unwrap_or(Err(Error::BehindSession))?;
 
-        let mut required: Vec<RowKey> = Vec::new();
-        if if_exists {
-            required.extend(batch.ops().iter().map(|op| op.row.clone()));
-            required.sort_unstable();
-            required.dedup();
-        }
         // The check and the stamp share one hold of the lock, so they see exactly the same past.
-        let stamp = |state: &mut State, missing: Option<&RowKey>| {
+        let finish = |state: &mut State, missing: Option<&RowKey>| {
             can_stamp(state)?;
-            let State { own: Some(own), header, clock, .. } = state else {
-                return Err(Error::NotReady);
-            };
-            if let Some(key) = missing {
-                return Err(Error::NoSuchRow(key.clone()));
-            }
-            if !own.has_room_for(&batch, self.budget.own_writes) {
-                return Err(Error::Overloaded);
-            }
-            if abandoned() {
-                metrics::counter!("tidemark_abandoned_writes_total").increment(1);
-                return Err(Error::Timeout);
-            }
-            if !own.has_unsent() {
-                self.push_wanted.notify_one();
-            }
-            let timestamp = clock.stamp(self.bucket.env().wall_clock_ms(), header);
-            Ok(own.append(batch, header, timestamp))
+            finish(state, missing)
         };
-        self.check_existence(&required, deadline, stamp).await?
+        self.check_existence(&request.required, deadline, finish).await?
+    }
+
+    /// Adds `ops` to the own log, as having seen `state`.
+    fn stamp(
+        &self,
+        state: &mut State,
+        request: &Request<'_, impl Fn() -> bool>,
+        ops: Vec<Op>,
+        admission: impl FnOnce(Position) -> Admission,
+    ) -> Result<Stamped, Error> {
+        let State { own: Some(own), header, clock, .. } = state else {
+            return Err(Error::NotReady);
+        };
+        if !own.has_room_for(&ops, self.budget.own_writes) {
+            return Err(Error::Overloaded);
+        }
+        if (request.abandoned)() {
+            metrics::counter!("tidemark_abandoned_writes_total").increment(1);
+            return Err(Error::Timeout);
+        }
+        if !own.has_unsent() {
+            self.push_wanted.notify_one();
+        }
+        let timestamp = clock.stamp(self.bucket.env().wall_clock_ms(), header);
+        Ok(own.append(ops, admission, header, timestamp))
     }
 
     /// Whether a write that came to light at `arrived` may be stamped now.

@@ -26,7 +26,12 @@ impl OwnOp {
         &self.write.ops[self.index].change
     }
 
-    /// `ops` alone, as a layer that goes on top of `tide`.
+    /// False for a proposal, which only a tide may show.
+    fn is_certain(&self) -> bool {
+        !self.write.is_proposal()
+    }
+
+    /// `ops` alone, without the proposals, as a layer that goes on top of `tide`.
     pub fn layer<'a>(ops: impl IntoIterator<Item = &'a Self>, tide: TideNo) -> Row {
         let mut layer = Row::default();
         ops.into_iter().for_each(|op| op.add_to(&mut layer, tide));
@@ -34,7 +39,9 @@ impl OwnOp {
     }
 
     fn add_to(&self, layer: &mut Row, tide: TideNo) {
-        layer.apply(self.change(), &self.write, self.position.log, tide + 1, tide);
+        if self.is_certain() {
+            layer.apply(self.change(), &self.write, self.position.log, tide + 1, tide);
+        }
     }
 }
 
@@ -102,12 +109,13 @@ impl Overlay {
         self.layers.get_mut().clear();
     }
 
-    /// The same operations, for each row within `keys` that has any.
+    /// The same operations, for each row within `keys` that has any. Proposals are left out.
     pub fn rows(&self, keys: &KeyRange, after: Seq, upto: Seq) -> Vec<(RowKey, Vec<OwnOp>)> {
         (self.rows.range::<[u8], _>((Bound::Included(&keys.from[..]), Bound::Unbounded)))
             .take_while(|(key, _)| !keys.ends_before(key.as_bytes()))
-            .filter(|(_, ops)| between(ops, after, upto).next().is_some())
-            .map(|(key, ops)| (key.clone(), between(ops, after, upto).cloned().collect()))
+            .map(|(key, ops)| (key, between(ops, after, upto).filter(|op| op.is_certain())))
+            .filter(|(_, ops)| ops.clone().next().is_some())
+            .map(|(key, ops)| (key.clone(), ops.cloned().collect()))
             .collect()
     }
 }

@@ -13,7 +13,8 @@ use bytes::Bytes;
 use tidemark_bucket::format::{Header, Pulse, Segment, Tide, TideId};
 use tidemark_bucket::table::KeyRange;
 use tidemark_crdt::{
-    Batch, Change, LogId, Op, Position, Row, RowKey, Seq, TideNo, Timestamp, Tombstone, Write,
+    Admission, Change, Dot, LogId, Op, Position, Row, RowKey, Seq, TideNo, Timestamp, Tombstone,
+    Write,
 };
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -38,8 +39,9 @@ pub(crate) enum Fate {
     Refused,
 }
 
-pub(crate) struct Receipt {
-    pub position: Position,
+/// A write that is in the own log.
+pub(crate) struct Stamped {
+    pub dot: Dot,
     pub seen: TideId,
     pub fate: oneshot::Receiver<Fate>,
 }
@@ -78,10 +80,16 @@ pub(crate) struct OwnLog {
     /// The unsent segment after those, which takes new writes.
     open: OwnSegment,
     wants_drain: bool,
+    /// The homes for the next segment to name.
+    awaited_homes: Vec<LogId>,
+    /// Whether a tide has named this log as an awaited home since the last segment.
+    is_awaited: bool,
     covered: Seq,
     saved: Seq,
     /// The last saved segment that had any writes.
     last_with_writes: Seq,
+    /// The last segment, sent or not, that has a proposal.
+    last_with_proposals: Seq,
     overlay: Overlay,
     uncovered_memory: usize,
     covered_memory: usize,
@@ -99,9 +107,12 @@ impl OwnLog {
             full: VecDeque::new(),
             open: OwnSegment::default(),
             wants_drain: false,
+            awaited_homes: Vec::new(),
+            is_awaited: false,
             covered: 0,
             saved: 0,
             last_with_writes: 0,
+            last_with_proposals: 0,
             overlay: Overlay::default(),
             uncovered_memory: 0,
             covered_memory: 0,
@@ -127,28 +138,40 @@ impl OwnLog {
         &mut self.segments[(seq - self.oldest) as usize]
     }
 
-    pub fn has_room_for(&self, batch: &Batch, budget: usize) -> bool {
-        self.uncovered_memory + memory_of(batch.ops()) <= budget
+    pub fn has_room_for(&self, ops: &[Op], budget: usize) -> bool {
+        self.uncovered_memory + memory_of(ops) <= budget
     }
 
-    /// Stamps `batch` as having seen the tide with the header `applied`, and adds it to the log.
-    pub fn append(&mut self, batch: Batch, applied: &Arc<Header>, timestamp: Timestamp) -> Receipt {
-        let size = batch.size() + STORED_OP_OVERHEAD * batch.ops().len();
+    /// Stamps `ops` as having seen the tide with the header `applied`, and adds them to the log.
+    /// `admission` is told their segment.
+    pub fn append(
+        &mut self,
+        ops: Vec<Op>,
+        admission: impl FnOnce(Position) -> Admission,
+        applied: &Arc<Header>,
+        timestamp: Timestamp,
+    ) -> Stamped {
+        let size = ops.iter().map(Op::size).sum::<usize>() + STORED_OP_OVERHEAD * ops.len().max(1);
         if self.open.size > 0 && self.open.size + size > MAX_SEGMENT_SIZE {
             self.full.push_back((std::mem::take(&mut self.open), applied.clone()));
         }
         let seq = self.next_position().seq + self.full.len() as Seq;
         let position = Position { log: self.id, seq };
-        let write = Arc::new(batch.stamp(applied.tide, timestamp));
+        let (dot, admission) =
+            (Dot { position, index: self.open.writes.len() }, admission(position));
+        let write = Arc::new(Write { seen: applied.tide, timestamp, ops, admission });
+        if write.is_proposal() {
+            self.last_with_proposals = seq;
+        }
         let (waiter, fate) = oneshot::channel();
         let memory = memory_of(&write.ops);
-        self.overlay.add(position, self.open.writes.len(), &write);
+        self.overlay.add(position, dot.index, &write);
         self.uncovered_memory += memory;
         self.open.memory += memory;
         self.open.size += size;
         self.open.writes.push(write);
         self.open.waiters.push(waiter);
-        Receipt { position, seen: applied.id(), fate }
+        Stamped { dot, seen: applied.id(), fate }
     }
 
     /// Has the next segment ask the gatherer for a drain, and says where that will be.
@@ -157,8 +180,21 @@ impl OwnLog {
         self.next_position()
     }
 
+    /// Has the next segment tell the gatherer that a resent write is waiting for `home`.
+    pub fn ask_for_home(&mut self, home: LogId) {
+        if !self.awaited_homes.contains(&home) {
+            self.awaited_homes.push(home);
+        }
+    }
+
+    /// Whether a resent write, at any replica, is waiting for this log to raise its floor.
+    pub fn is_awaited(&self) -> bool {
+        self.is_awaited
+    }
+
     pub fn has_unsent(&self) -> bool {
-        self.wants_drain || !self.open.writes.is_empty()
+        let has_request = self.wants_drain || !self.awaited_homes.is_empty();
+        has_request || self.is_awaited || !self.open.writes.is_empty()
     }
 
     /// Whether the unsent writes need more than one segment.
@@ -179,9 +215,19 @@ impl OwnLog {
             .unwrap_or_else(|| (std::mem::take(&mut self.open), applied.clone()));
         let (writes, wants_drain) = (segment.writes.clone(), std::mem::take(&mut self.wants_drain));
         let (applied, floor, acknowledged) = (applied.id(), floor.tide, self.saved);
-        let bytes =
-            Segment { pulse, wall_clock_ms, acknowledged, applied, floor, wants_drain, writes }
-                .encode(position);
+        let awaited_homes = std::mem::take(&mut self.awaited_homes);
+        self.is_awaited = false;
+        let bytes = Segment {
+            pulse,
+            wall_clock_ms,
+            acknowledged,
+            applied,
+            floor,
+            wants_drain,
+            writes,
+            awaited_homes,
+        }
+        .encode(position);
         segment.sent = Some((Instant::now(), bytes.clone()));
         self.segments.push_back(segment);
         (position, bytes)
@@ -231,6 +277,7 @@ impl OwnLog {
         self.note_landed(&tide.header);
         let tide_gap = Duration::from_millis(tide.timing.pulse.gap_ms.into());
         self.min_push_gap = if tide.timing.pulse.pressure > 0 { tide_gap } else { Duration::ZERO };
+        self.is_awaited |= tide.timing.awaited_homes.contains(&self.id);
         if let Some(waited) = tide.wait_of(self.id) {
             self.echo = Some(Echo { seq: self.covered, waited, tide_gap });
         }
@@ -293,6 +340,16 @@ impl OwnLog {
         self.overlay.layer(key, tide, self.covered, Seq::MAX)
     }
 
+    /// Whether a proposal that no tide has decided yet could leave the row `key` with no field.
+    pub fn has_proposal_to_remove_from(&self, key: &RowKey) -> bool {
+        let removes = |op: &OwnOp| {
+            matches!(op.change(), Change::Delete | Change::Unset { .. } | Change::Remove { .. })
+        };
+        let mut undecided =
+            self.overlay.ops(key.as_bytes(), self.covered, self.last_with_proposals);
+        undecided.any(|op| op.write.is_proposal() && removes(op))
+    }
+
     /// The rows for which [`Self::report_overruled`] may have something to report.
     pub fn written_rows(&self) -> impl Iterator<Item = &RowKey> {
         self.overlay.keys()
@@ -344,7 +401,8 @@ impl Drop for OwnLog {
 }
 
 fn memory_of(ops: &[Op]) -> usize {
-    ops.iter().map(|op| op.size() + OP_OVERHEAD).sum()
+    // A write with no operation still has a receipt.
+    ops.iter().map(|op| op.size() + OP_OVERHEAD).sum::<usize>().max(OP_OVERHEAD)
 }
 
 #[cfg(test)]

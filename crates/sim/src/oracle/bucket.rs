@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tidemark_bucket::Key;
 use tidemark_bucket::format::{Header, Manifest, Seal, Segment, Slot, Tide};
 use tidemark_bucket::table::KeyRange;
-use tidemark_crdt::{LogId, Position, Seq, TideNo};
+use tidemark_crdt::{Dot, LogId, Position, Seq, TideNo};
 use tokio::time::Instant;
 
 use super::losses::Replaced;
@@ -49,7 +49,8 @@ impl Log {
 /// What was first stored in a slot of a term's log.
 #[derive(Clone)]
 pub(super) enum TideSlot {
-    Filled(Arc<Header>),
+    /// A tide, and the proposals that it says were dropped.
+    Filled(Arc<Header>, Vec<Dot>),
     Sealed(Seal),
 }
 
@@ -77,6 +78,10 @@ fn undecodable(error: tidemark_bucket::Error) -> Broken {
 }
 
 impl Oracle {
+    pub fn has_database(&self) -> bool {
+        self.manifest.is_some()
+    }
+
     pub fn manifest(&self) -> &Arc<Manifest> {
         self.manifest.as_ref().expect("a world begins with a manifest")
     }
@@ -157,7 +162,13 @@ impl Oracle {
                 Slot::Filled(segment) => {
                     log.segments.push(Vec::new());
                     log.acknowledged = log.acknowledged.max(segment.acknowledged);
-                    segment.writes.into_iter().try_for_each(|write| self.count(position, write))?;
+                    for (index, write) in segment.writes.into_iter().enumerate() {
+                        let dot = Dot { position, index };
+                        match write.is_proposal() {
+                            true => drop(self.undecided.insert(dot, write)),
+                            false => drop(self.count(dot, write, None)?),
+                        }
+                    }
                 }
                 Slot::Sealed(_) => {
                     log.sealed = true;
@@ -169,10 +180,10 @@ impl Oracle {
 
     fn stored_tide(&mut self, key: Key, bytes: &Bytes) -> Result<(), Broken> {
         let slot = match Slot::<Tide>::decode(key, bytes.clone()).map_err(undecodable)? {
-            Slot::Filled(Tide { header, .. }) => {
+            Slot::Filled(Tide { header, timing, .. }) => {
                 let legitimate = self.terms.contains(&header.term);
                 ensure!(legitimate, Tides, "{key} is of a term that began with a false seal");
-                TideSlot::Filled(header)
+                TideSlot::Filled(header, timing.dropped)
             }
             Slot::Sealed(seal) => TideSlot::Sealed(seal),
         };
@@ -180,10 +191,12 @@ impl Oracle {
         loop {
             let term = *self.terms.last().expect("a world begins with a term");
             match self.tide_slots.get(&Key::Tide(term, self.newest_tide().tide + 1)).cloned() {
-                Some(TideSlot::Filled(header)) => self.rise(header)?,
+                Some(TideSlot::Filled(header, dropped)) => self.rise(header, &dropped)?,
                 Some(TideSlot::Sealed(seal)) => {
                     let is_new = !self.terms.contains(&seal.successor);
                     ensure!(is_new, Tides, "the seal of {term} leads back to an earlier term");
+                    let is_new = !self.terms.contains(&seal.successor);
+                    ensure!(is_new, Tides, "the seal of term {term} leads back to an earlier one");
                     self.terms.push(seal.successor);
                     self.tally.terms += 1;
                 }
@@ -193,9 +206,10 @@ impl Oracle {
     }
 
     /// Takes in the next tide.
-    fn rise(&mut self, header: Arc<Header>) -> Result<(), Broken> {
+    fn rise(&mut self, header: Arc<Header>, dropped: &[Dot]) -> Result<(), Broken> {
         let (last, tide) = (self.newest_tide().clone(), header.tide);
         ensure!(header.vector.descends_from(&last.vector), Tides, "tide {tide} forgets segments");
+        ensure!(header.clock_ms >= last.clock_ms, Tides, "tide {tide} sets the clock back");
         let marks = last.tidemark..=tide;
         ensure!(
             marks.contains(&header.tidemark),
@@ -221,6 +235,7 @@ impl Oracle {
             for write in log.segments[from..upto].concat() {
                 self.gathered(write, &last, &header)?;
             }
+            self.decide_proposals(id, dropped, &last, &header)?;
         }
         self.tides.push(TrueTide::new(header));
         self.tally.tides += 1;
@@ -277,7 +292,7 @@ impl Oracle {
                 (unread || counts && !header.vector.includes(position), counts)
             }
             Key::Tide(_, tide) => match self.tide_slots.get(&key) {
-                Some(TideSlot::Filled(_)) => (tide > header.tide, true),
+                Some(TideSlot::Filled(..)) => (tide > header.tide, true),
                 Some(TideSlot::Sealed(seal)) => (self.terms.contains(&seal.successor), false),
                 None => (false, false),
             },

@@ -121,7 +121,7 @@ impl Oracle {
     /// may have died between the two PUTs.
     pub fn is_proven(&self, key: Key, objects: &Objects) -> bool {
         match self.tide_slots.get(&key) {
-            Some(TideSlot::Filled(_)) => self.is_attested_by_later_copy(key, objects),
+            Some(TideSlot::Filled(..)) => self.is_attested_by_later_copy(key, objects),
             _ => self.is_attested(key, objects),
         }
     }
@@ -159,7 +159,7 @@ impl Oracle {
         let true_term = self.tide(tide).map(|tide| tide.header.term);
         let writes = |header: &Header| self.writes_where(|write| self.is_in(&header.vector, write));
         match (first, Slot::<Tide>::decode(key, bytes.clone())) {
-            (TideSlot::Filled(first), Ok(Slot::Filled(new))) => {
+            (TideSlot::Filled(first, _), Ok(Slot::Filled(new))) => {
                 writes(first) != writes(&new.header)
             }
             (TideSlot::Sealed(first), Ok(Slot::Sealed(new))) if *first == new => false,
@@ -170,7 +170,7 @@ impl Oracle {
             // Such a seal leads to a term with no tides, and from there to the snapshot.
             (_, Ok(Slot::Sealed(_))) => !is_covered,
             (TideSlot::Sealed(first), _) => self.terms.contains(&first.successor),
-            (TideSlot::Filled(_), Err(_)) => true,
+            (TideSlot::Filled(..), Err(_)) => true,
         }
     }
 
@@ -243,7 +243,7 @@ impl Oracle {
         let holes =
             self.losses.holes.iter().filter(|(_, filled)| filled.is_none_or(|at| at >= since));
         let hides = |write: &Counted, hole: &Position| {
-            hole.log == write.position.log && *hole <= write.position
+            hole.log == write.dot.position.log && *hole <= write.dot.position
         };
         self.writes_where(|write| holes.clone().any(|(hole, _)| hides(write, hole)))
     }

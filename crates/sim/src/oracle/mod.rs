@@ -7,11 +7,13 @@
 //!
 //! - `bucket` follows the logs, the tides and the manifest, and checks each as it is stored.
 //! - `writes` holds each write that counts against what its client sent and was told.
+//! - `keyed` does the same for the copies of a keyed write, and for proposals.
 //! - `rows` is the conflict rules, and `reads` checks answers by them.
 //! - `losses` and `history` say what it may cost when the bucket loses an object, or all of them.
 
 mod bucket;
 mod history;
+mod keyed;
 mod losses;
 mod promise;
 mod reads;
@@ -30,6 +32,7 @@ use tokio::sync::Notify;
 use self::bucket::{Log, TideSlot, TrueTide};
 use self::history::History;
 pub(crate) use self::history::Token;
+use self::keyed::Undecided;
 use self::losses::Losses;
 pub use self::promise::{Broken, Promise};
 pub(crate) use self::promise::{bail, ensure};
@@ -48,6 +51,14 @@ pub struct Tally {
     pub refused: u64,
     /// Writes that count, though their clients never heard so.
     pub saved_unknowingly: u64,
+    /// Proposals that a tide accepted.
+    pub accepted_proposals: u64,
+    /// Proposals that a tide dropped.
+    pub dropped_proposals: u64,
+    /// Copies of keyed writes that were given another copy's answer.
+    pub replayed: u64,
+    /// Copies that were turned away because their key was too old.
+    pub expired_keys: u64,
     /// Answers to reads, and events of watches, that were checked.
     pub answers: u64,
     /// Those among them that were strong reads.
@@ -85,6 +96,10 @@ impl std::ops::AddAssign for Tally {
         self.saved += other.saved;
         self.refused += other.refused;
         self.saved_unknowingly += other.saved_unknowingly;
+        self.accepted_proposals += other.accepted_proposals;
+        self.dropped_proposals += other.dropped_proposals;
+        self.replayed += other.replayed;
+        self.expired_keys += other.expired_keys;
         self.answers += other.answers;
         self.strong_answers += other.strong_answers;
         self.tides += other.tides;
@@ -110,6 +125,7 @@ pub(crate) struct Oracle {
     /// The operations of the writes that count, each after all that it has seen.
     events: BTreeMap<RowKey, Vec<Event>>,
     logs: BTreeMap<LogId, Log>,
+    undecided: Undecided,
     tide_slots: BTreeMap<Key, TideSlot>,
     /// From tide 1 on.
     tides: Vec<TrueTide>,

@@ -9,6 +9,8 @@ pub enum Promise {
     Saved,
     /// A refused write never appears.
     Refused,
+    /// A keyed write takes effect once, and every copy gets the same answer.
+    Once,
     /// A session reads its own writes, and never goes backward.
     Session,
     /// What a read returns is a function of the version that it reports.

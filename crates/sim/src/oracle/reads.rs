@@ -2,7 +2,7 @@
 
 use std::fmt::Debug;
 
-use tidemark_crdt::{RowKey, RowValue, TideNo, VersionVector};
+use tidemark_crdt::{GATHERER_LOG, RowKey, RowValue, TideNo, VersionVector};
 use tidemark_replica::{Answer, Call, Digest, Error, Page, Pull, Scan, Version};
 use tokio::time::Instant;
 use xxhash_rust::xxh3::Xxh3;
@@ -45,6 +45,9 @@ impl Oracle {
         number: TideNo,
         tide: &VersionVector,
     ) -> Result<(), Broken> {
+        let mut tide = tide.clone();
+        tide.logs.insert(GATHERER_LOG, number);
+        let tide = &tide;
         let same_logs = vector.next_log == tide.next_log && vector.logs.keys().eq(tide.logs.keys());
         let own: Vec<_> =
             vector.logs.iter().filter(|&(log, seq)| tide.logs.get(log) != Some(seq)).collect();
@@ -85,7 +88,7 @@ impl Oracle {
     pub fn check_error(&self, asked: &Asked, error: &Error) -> Result<(), Broken> {
         let fair = match error {
             Error::Invalid(_) => asked.has_lost_token,
-            Error::TooLarge | Error::NoSuchRow(_) => false,
+            Error::TooLarge | Error::NoSuchRow(_) | Error::KeyExpired | Error::KeyReused => false,
             Error::Corrupt(_) => self.damage_done,
             _ => true,
         };
@@ -126,6 +129,7 @@ mod tests {
     fn a_version_may_not_name_a_log_that_its_tide_lacks() {
         let header = Manifest::new(Nonce(1), Nonce(2), Settings::default()).header;
         let mut vector = header.vector.clone();
+        vector.logs.insert(GATHERER_LOG, 1);
         let tides = vec![TrueTide::new(header)];
         let oracle = Oracle { tides, ..Oracle::default() };
         assert!(oracle.writes_in(1, &vector).is_ok());

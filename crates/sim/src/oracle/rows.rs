@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidemark_crdt::{Change, Json, LogId, RowKey, RowValue, Text, Write};
+use tidemark_crdt::{Change, Dot, Json, RowKey, RowValue, Text, Write};
 
 use super::{Oracle, WriteId, WriteSet};
 
@@ -13,7 +13,7 @@ pub(super) struct Event {
     pub id: WriteId,
     /// Its place among the write's operations.
     pub index: usize,
-    pub log: LogId,
+    pub dot: Dot,
     pub write: Arc<Write>,
     pub past: Arc<WriteSet>,
 }
@@ -24,7 +24,10 @@ impl Event {
     }
 
     fn saw(&self, other: &Self) -> bool {
-        self.past.contains(other.id) || self.id == other.id && self.index > other.index
+        // `past` lacks the proposals of its own log that were undecided when it was stamped.
+        let is_later_in_log = self.dot.position.log == other.dot.position.log
+            && (self.dot, self.index) > (other.dot, other.index);
+        self.past.contains(other.id) || is_later_in_log
     }
 }
 
@@ -64,7 +67,7 @@ fn registers(events: &[&Event]) -> BTreeMap<Text, Json> {
     }
     let value = |rivals: Vec<&Event>| {
         let unseen = rivals.iter().filter(|event| !rivals.iter().any(|other| other.saw(event)));
-        match unseen.max_by_key(|event| (event.write.timestamp, event.log))?.change() {
+        match unseen.max_by_key(|event| (event.write.timestamp, event.dot.position.log))?.change() {
             Change::Set { field, value } => Some((field.clone(), value.clone())),
             _ => None,
         }

@@ -4,10 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_bucket::format::Header;
-use tidemark_crdt::{Change, Op, Position, RowKey, TideNo, VersionVector, Write};
+use tidemark_crdt::{
+    Change, Dot, GATHERER_LOG, Op, Position, RowKey, TideNo, VersionVector, Write,
+};
 use tidemark_replica::{Error, Outcome, Saved, WriteError};
 use tokio::time::Instant;
 
+use super::keyed::Copies;
 use super::rows::Event;
 use super::{Asked, Broken, Oracle, bail, ensure};
 
@@ -25,7 +28,7 @@ impl WriteSet {
         self.0.get(id).is_some_and(|&contained| contained)
     }
 
-    fn ids(&self) -> impl Iterator<Item = WriteId> {
+    pub(super) fn ids(&self) -> impl Iterator<Item = WriteId> {
         (0..self.0.len()).filter(|&id| self.0[id])
     }
 
@@ -51,13 +54,22 @@ impl WriteSet {
 
 #[derive(Clone)]
 pub(super) struct Sent {
-    ops: Vec<Op>,
-    if_exists: bool,
-    asked: Asked,
+    pub ops: Vec<Op>,
+    pub if_exists: bool,
+    pub asked: Asked,
+    /// Present if it has a key.
+    pub copies: Option<Copies>,
     /// When the replica first looked at it.
     arrived: Option<Instant>,
     told: Option<Told>,
     pub counted: Option<Counted>,
+}
+
+impl Sent {
+    /// The same keyed write, as it is before a copy of it counts.
+    pub fn again(&self) -> Self {
+        Self { told: None, counted: None, ..self.clone() }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -66,12 +78,15 @@ enum Told {
     Refused,
 }
 
-/// A write that is in a log, with no gap or seal before it. Nothing may stop it from appearing.
+/// A write that is in a log, with no gap or seal before it, or a proposal that a tide has accepted.
+/// Nothing may stop it from appearing.
 #[derive(Clone)]
 pub(super) struct Counted {
-    id: WriteId,
-    pub position: Position,
-    write: Arc<Write>,
+    pub id: WriteId,
+    pub dot: Dot,
+    /// Its segment. For a proposal, its tide in the gatherer's log.
+    pub saved_at: Position,
+    pub write: Arc<Write>,
     past: Arc<WriteSet>,
 }
 
@@ -83,8 +98,15 @@ impl Oracle {
     pub fn send(&mut self, mut ops: Vec<Op>, if_exists: bool, asked: Asked) -> (WriteId, Vec<Op>) {
         let (id, row) = (self.sent.len(), RowKey::new("ids", "sum").expect("it is a good key"));
         ops.push(Op { row, change: Change::Incr { field: "ids".into(), by: id as i64 + 1 } });
-        let sent =
-            Sent { ops: ops.clone(), if_exists, asked, arrived: None, told: None, counted: None };
+        let sent = Sent {
+            ops: ops.clone(),
+            if_exists,
+            asked,
+            copies: None,
+            arrived: None,
+            told: None,
+            counted: None,
+        };
         self.sent.push(sent);
         (id, ops)
     }
@@ -105,10 +127,11 @@ impl Oracle {
     /// Whether `vector` includes `write`. It includes no forfeited write once their log is retired
     /// or their segment emptied.
     pub(super) fn is_in(&self, vector: &VersionVector, write: &Counted) -> bool {
+        let position = write.dot.position;
         let is_gone = self.forfeited.contains(write.id)
-            && (vector.is_retired(write.position.log)
-                || self.losses.skipped.contains(&write.position));
-        vector.includes(write.position) && !is_gone
+            && (vector.is_retired(position.log) || self.losses.skipped.contains(&position));
+        // A header's vector does not list the gatherer's log. The segment then decides.
+        vector.includes(position) && vector.includes(write.saved_at) && !is_gone
     }
 
     /// The writes that have been reported saved.
@@ -122,34 +145,53 @@ impl Oracle {
         Some(self.writes_where(|write| self.is_in(vector, write)))
     }
 
-    /// Takes in the next write of a log.
-    pub(super) fn count(&mut self, position: Position, write: Arc<Write>) -> Result<(), Broken> {
-        let id = self.identify(&write)?;
+    /// Takes in the next ordinary write of a log, or a proposal that was `accepted_by` a tide.
+    pub(super) fn count(
+        &mut self,
+        dot: Dot,
+        write: Arc<Write>,
+        accepted_by: Option<TideNo>,
+    ) -> Result<WriteId, Broken> {
+        let position = dot.position;
+        let id = match &write.admission.receipt {
+            Some((row, _)) => self.identify_copy(row, &write, position)?,
+            None => self.identify(&write)?,
+        };
         let sent = &self.sent[id];
         ensure!(sent.counted.is_none(), Saved, "write {id} is stored again, at {position:?}");
         let may_appear = sent.told != Some(Told::Refused) || self.is_behind_lost_seal(position);
         ensure!(may_appear, Refused, "write {id} is at {position:?}");
 
-        let past = Arc::new(self.check_stamp(id, position, &write)?);
+        let past = Arc::new(self.check_stamp(id, dot, &write)?);
         if let Some(unseen) = sent.asked.known.without(&self.forfeited).missing_from(&past) {
             bail!(Session, "write {id} has not seen {unseen}, which its session has");
         }
-        for Op { row, .. } in write.ops.iter().filter(|_| sent.if_exists) {
-            ensure!(self.row(row, &past).is_some(), IfExists, "write {id} did not see {row:?}");
-        }
 
         for (index, op) in write.ops.iter().enumerate() {
-            let event =
-                Event { id, index, log: position.log, write: write.clone(), past: past.clone() };
+            let event = Event { id, index, dot, write: write.clone(), past: past.clone() };
             self.events.entry(op.row.clone()).or_default().push(event);
         }
         let log = self.logs.entry(position.log).or_default();
-        log.segments.last_mut().expect("its segment counts").push(id);
+        if accepted_by.is_none() {
+            log.segments.last_mut().expect("its segment counts").push(id);
+        }
         if position.seq >= log.end() {
             self.forfeit(id);
         }
-        self.sent[id].counted = Some(Counted { id, position, write, past });
-        self.tally.saved_unknowingly += 1;
+        self.tally.saved_unknowingly += u64::from(!write.ops.is_empty());
+        let saved_at = accepted_by.map_or(position, |seq| Position { log: GATHERER_LOG, seq });
+        self.sent[id].counted = Some(Counted { id, dot, saved_at, write, past });
+        self.check_if_exists(id).map(|()| id)
+    }
+
+    /// With `if_exists`, write `id` must have seen each of its rows.
+    pub(super) fn check_if_exists(&self, id: WriteId) -> Result<(), Broken> {
+        let Sent { if_exists: true, counted: Some(it), .. } = &self.sent[id] else { return Ok(()) };
+        let is_earlier = |dot: Dot| dot.position.log == it.dot.position.log && dot < it.dot;
+        let past = self.writes_where(|other| it.past.contains(other.id) || is_earlier(other.dot));
+        for Op { row, .. } in &it.write.ops {
+            ensure!(self.row(row, &past).is_some(), IfExists, "write {id} did not see {row:?}");
+        }
         Ok(())
     }
 
@@ -164,18 +206,20 @@ impl Oracle {
     }
 
     /// Returns the write's causal past.
-    fn check_stamp(&self, id: WriteId, at: Position, write: &Write) -> Result<WriteSet, Broken> {
+    fn check_stamp(&self, id: WriteId, at: Dot, write: &Write) -> Result<WriteSet, Broken> {
         let (Sent { asked, arrived, if_exists, .. }, seen) = (&self.sent[id], write.seen);
         // Only catching up with a session, or fetching rows, may come between arrival and stamp.
         let may_wait = *if_exists || asked.call.session.is_some();
         let wait = if may_wait { asked.call.timeout } else { Duration::ZERO };
         let latest = arrived.map(|arrived| arrived.min(asked.at + UNNOTICED_FREEZE) + wait);
-        let Some(tide) = self.tide(seen).filter(|tide| Some(tide.stored) <= latest) else {
+        // A keyed write may wait for its home, and any of its copies may be the one that counts.
+        let is_in_time = |stored| self.sent[id].copies.is_some() || Some(stored) <= latest;
+        let Some(tide) = self.tide(seen).filter(|tide| is_in_time(tide.stored)) else {
             bail!(Stamp, "write {id} has seen tide {seen}, from after it arrived");
         };
 
         let in_tides = |other: &Counted| self.is_in(&tide.header.vector, other);
-        let in_log = |other: &Counted| other.position.log == at.log;
+        let in_log = |other: &Counted| other.dot.position.log == at.position.log && other.dot < at;
         let outranks = self.writes_where(|other| match (in_log(other), in_tides(other)) {
             (true, _) => other.write.timestamp > write.timestamp,
             (false, seen) => seen && other.write.timestamp >= write.timestamp,
@@ -183,13 +227,14 @@ impl Oracle {
         if let Some(other) = outranks.ids().next() {
             bail!(Stamp, "write {id} has seen {other}, and is not stamped above it");
         }
-        Ok(self.writes_where(|other| in_tides(other) || in_log(other)))
+        Ok(self
+            .writes_where(|other| in_tides(other) || in_log(other) && !other.write.is_proposal()))
     }
 
     /// Takes in that write `id` is in the tide `this`, which follows `last`.
     pub(super) fn gathered(&self, id: WriteId, last: &Header, this: &Header) -> Result<(), Broken> {
         let counted = self.sent[id].counted.as_ref().expect("only what counts is gathered");
-        if self.losses.skipped.contains(&counted.position) {
+        if self.losses.skipped.contains(&counted.dot.position) {
             return Ok(());
         }
         let (Write { seen, timestamp, .. }, mark) = (&*counted.write, last.tidemark);
@@ -205,15 +250,11 @@ impl Oracle {
         answer: &Result<Saved, WriteError>,
     ) -> Result<Option<WriteSet>, Broken> {
         let counted = self.sent[id].counted.as_ref();
-        let at = counted.map(|counted| counted.position);
+        let at = counted.map(|counted| counted.saved_at);
         match answer {
             Ok(Saved { position, .. }) => {
                 ensure!(at == Some(*position), Saved, "write {id} is at {at:?}, not {position:?}");
-                let known = counted.map(|counted| WriteSet::clone(&counted.past).with(id));
-                self.sent[id].told = Some(Told::Saved);
-                self.tally.saved += 1;
-                self.tally.saved_unknowingly -= 1;
-                return Ok(known);
+                return Ok(Some(self.told_saved(id)));
             }
             Err(WriteError { outcome: Outcome::Refused, error }) => {
                 let is_fair = at.is_none_or(|at| self.is_behind_lost_seal(at));
@@ -227,9 +268,19 @@ impl Oracle {
         Ok(None)
     }
 
+    /// Takes in that write `id`, which counts, was reported saved. Returns all that its session now
+    /// knows of.
+    pub(super) fn told_saved(&mut self, id: WriteId) -> WriteSet {
+        if self.sent[id].told.replace(Told::Saved).is_none() {
+            self.tally.saved += 1;
+            self.tally.saved_unknowingly -= 1;
+        }
+        WriteSet::clone(&self.sent[id].counted.as_ref().expect("it counts").past).with(id)
+    }
+
     /// A refused write has no stamp to judge it by. But a row must exist for it if its session has
     /// seen the row, and nothing that the session has not seen could have taken it away.
-    fn check_refusal(&self, id: WriteId, error: &Error) -> Result<(), Broken> {
+    pub(super) fn check_refusal(&self, id: WriteId, error: &Error) -> Result<(), Broken> {
         let Sent { if_exists, asked, .. } = &self.sent[id];
         let Error::NoSuchRow(row) = error else { return self.check_error(asked, error) };
         let known = &asked.known.without(&self.forfeited);

@@ -5,6 +5,7 @@
 
 mod clocks;
 mod faults;
+mod keyed;
 mod loss;
 mod restore;
 mod slow;
@@ -38,14 +39,26 @@ pub enum Kind {
     Restore,
     /// A minority of the wall clocks are wrong by years.
     Clocks,
+    /// Most writes have a key, and are sent many times.
+    Keyed,
+    /// The same, in a storm of one of the four kinds above that.
+    KeyedMixed,
 }
 
 impl Kind {
     /// Runs the storm of this kind that `seed` picks.
     pub fn run(self, seed: u64, level: Level) -> Report {
         let dice = Dice::new(!seed);
-        let plan = Plan::any(&dice);
+        self.run_with(seed, Plan::any(&dice), dice, level)
+    }
+
+    fn run_with(self, seed: u64, plan: Plan, dice: Dice, level: Level) -> Report {
         match self {
+            Self::Keyed => simulate(seed, keyed::plan(plan, &dice), level, story),
+            Self::KeyedMixed => {
+                let kind = dice.pick(&[Self::Slow, Self::Loss, Self::Restore, Self::Clocks]);
+                kind.run_with(seed, keyed::plan(plan, &dice), dice, level)
+            }
             Self::Faults => simulate(seed, plan, level, story),
             Self::Slow => simulate(seed, slow::plan(plan, &dice), level, slow::story),
             Self::Loss => simulate(seed, plan, level, loss::story),
@@ -77,6 +90,7 @@ async fn story(world: &World) -> Result<(), Broken> {
     }
     drop(clients);
     world.converge().await?;
+    world.answers_every_key().await?;
     world.within(WATCH_CATCHES_UP_IN, Promise::Watch, || watcher.is_current()).await?;
     world.sweep().await
 }

@@ -7,6 +7,7 @@ use tidemark_crdt::{Change, Json, Op, RowKey, Text};
 use tidemark_replica::{Pull, Scan};
 use tokio::time::sleep;
 
+use super::keyed;
 use crate::{Client, Dice, Node, World};
 
 const TABLE: &str = "shipments";
@@ -65,6 +66,7 @@ impl Workload {
     async fn work(self, world: World) {
         let (dice, mut client) = (world.dice().fork(), world.client());
         let mut node = dice.pick(&world.replicas);
+        let (keyed_writes, mut strays) = (world.plan().keyed_writes, Vec::new());
         client.hangs_up = dice.chance(0.5);
         loop {
             sleep(dice.millis(1..=self.longest_pause_ms)).await;
@@ -72,7 +74,11 @@ impl Workload {
             if dice.chance(0.1) {
                 client.forget();
             }
-            let succeeded = self.call(&mut client, &node, &dice).await;
+            let succeeded = if keyed_writes > 0.0 && dice.chance(keyed_writes / 2.0) {
+                keyed::write(&world, &mut client, &node, self.any_write(&dice), &mut strays).await
+            } else {
+                self.call(&mut client, &node, &dice).await
+            };
             if !succeeded {
                 sleep(dice.millis(50..=400)).await;
             }

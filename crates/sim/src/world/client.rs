@@ -25,7 +25,7 @@ const GRACE: Duration = Duration::from_millis(200);
 /// Makes one call at a time, to any replica, carrying its session token.
 pub struct Client {
     referee: Arc<Referee>,
-    token: Option<Token>,
+    pub(super) token: Option<Token>,
     /// All that the session has written or been shown.
     pub(super) known: WriteSet,
     /// The time that it allows each call.
@@ -111,7 +111,7 @@ impl Client {
         self.send_read(node, pull, read, expect_digest).await
     }
 
-    fn ask(&self, pull: Pull) -> Asked {
+    pub(super) fn ask(&self, pull: Pull) -> Asked {
         let oracle = self.referee.oracle();
         let has_lost_token = self.token.is_some_and(|token| oracle.is_lost(&token));
         let session = self.token.map(|token| token.session);
@@ -176,7 +176,7 @@ impl Client {
         Ok(answer)
     }
 
-    async fn wait<T: Send + 'static>(&mut self, mut serving: Task<T>) -> Option<T> {
+    pub(super) async fn wait<T: Send + 'static>(&mut self, mut serving: Task<T>) -> Option<T> {
         let answer = timeout(self.timeout + GRACE, &mut serving).await.ok();
         if answer.is_none() && !self.hangs_up {
             self.abandoned.push(serving.map(drop).boxed());

@@ -6,6 +6,7 @@
 
 mod calm;
 mod client;
+mod keyed;
 mod losses;
 mod node;
 mod operator;
@@ -16,12 +17,14 @@ mod watcher;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidemark_bucket::format::{Header, Manifest, Seal};
 use tidemark_bucket::{Bucket, Key, Nonce, Task};
 use tidemark_crdt::LogId;
 use tokio::time::{Instant, sleep};
 
 pub use self::client::Client;
+pub use self::keyed::KeyedWrite;
 pub use self::node::Node;
 pub use self::operator::Backup;
 pub use self::probes::Probes;
@@ -43,6 +46,7 @@ struct Stage {
     network: Arc<Network>,
     /// Runs the simulator's own tasks, and never fails.
     simulator: Arc<Process>,
+    keyed_writes: Mutex<Vec<KeyedWrite>>,
 }
 
 impl Stage {
@@ -80,7 +84,9 @@ impl World {
         let simulator = Process::start("·", scheduler.clone(), WallClock::new(), dice.fork());
         let network =
             Arc::new(Network::new(simulator.clone(), referee.clone(), plan.latency, dice.fork()));
-        let stage = Arc::new(Stage { plan, dice, scheduler, referee, network, simulator });
+        let keyed_writes = Mutex::default();
+        let stage =
+            Arc::new(Stage { plan, dice, scheduler, referee, network, simulator, keyed_writes });
         stage.create_database();
         let replica = |(at, &plan)| Node::new(&stage, format!("replica-{at}"), Some(plan));
         let compactor = |at| Node::new(&stage, format!("compactor-{at}"), None);
@@ -167,6 +173,11 @@ impl World {
     /// What is in the bucket.
     pub fn objects(&self) -> Vec<Key> {
         self.stage.network.objects.lock().keys()
+    }
+
+    /// False between emptying the bucket and initialising it again.
+    pub fn has_database(&self) -> bool {
+        self.stage.referee.oracle().has_database()
     }
 
     /// The manifest.

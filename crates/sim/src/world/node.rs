@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_bucket::Task;
+use tidemark_crdt::LogId;
 use tidemark_replica::{Hold, Replica};
 
 use super::Stage;
@@ -212,6 +213,11 @@ impl Node {
     /// Whether it is a replica that takes writes.
     pub fn is_ready(&self) -> bool {
         self.replica().is_some_and(|(_, replica)| replica.is_ready())
+    }
+
+    /// Its log, if it is a replica that has one.
+    pub fn home(&self) -> Option<LogId> {
+        self.replica()?.1.home()
     }
 
     /// What it says of itself, if it is a running replica.

@@ -9,6 +9,7 @@ mod damage;
 mod disk;
 mod gathering;
 mod histories;
+mod keyed;
 mod large_tides;
 mod lost_segments;
 mod lost_tides;
@@ -60,7 +61,12 @@ fn check_each(numbers: Range<u64>, run: impl Fn(u64) -> Report + Sync) {
 
 /// The default cluster, in a hurry to retire, fold and sweep.
 fn brisk() -> Plan {
-    let settings = Settings { retire_after: secs(5), snapshot_every: secs(1), keep: secs(0) };
+    let settings = Settings {
+        retire_after: secs(5),
+        snapshot_every: secs(1),
+        keep: secs(0),
+        ..Settings::DEFAULT
+    };
     Plan { settings, ..Plan::default() }
 }
 

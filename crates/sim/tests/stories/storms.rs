@@ -68,6 +68,14 @@ fn a_seed_with_an_operator_replays_exactly() {
 }
 
 #[test]
+fn keyed_writes_take_effect_once_in_storms() {
+    let total = tally_of(Kind::Keyed, 100);
+    let Tally { accepted_proposals, dropped_proposals, replayed, expired_keys, .. } = total;
+    assert!(accepted_proposals > 500 && dropped_proposals > 300, "{total:?}");
+    assert!(replayed > 1_000 && expired_keys > 500, "{total:?}");
+}
+
+#[test]
 fn a_seed_replays_exactly_however_much_is_traced() {
     check_each(0..12, |seed| {
         let [first, second] = [(); 2].map(|()| storm(seed, Level::TRACE));

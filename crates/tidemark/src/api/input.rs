@@ -11,6 +11,7 @@ use hyper::body::Incoming;
 use serde::de::value::MapAccessDeserializer;
 use serde::de::{DeserializeOwned, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
+use tidemark_crdt::WriteKey;
 use tidemark_replica::Call;
 use tokio::time::Instant;
 
@@ -18,6 +19,7 @@ use super::params::Params;
 use crate::http::{Budget, Peer, Problem, Share, read_body};
 
 const SESSION: HeaderName = HeaderName::from_static("tidemark-session");
+const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 
 /// However long a `timeout_ms` the client asks for, it may not dawdle for longer over its body.
 const BODY_PATIENCE: Duration = Duration::from_secs(30);
@@ -47,6 +49,19 @@ impl<'a> Input<'a> {
             timeout: params.timeout.saturating_sub(self.arrived.elapsed()),
             pull: params.pull,
         })
+    }
+
+    /// The write's idempotency key, if it has one.
+    pub fn write_key(&self) -> Result<Option<WriteKey>, Problem> {
+        let mut values = self.head.headers.get_all(IDEMPOTENCY_KEY).into_iter();
+        let Some(value) = values.next() else { return Ok(None) };
+        if values.next().is_some() {
+            return Err(Problem::invalid("a write may have only one `Idempotency-Key`"));
+        }
+        // The header's IETF draft puts the key in quotes.
+        let text = String::from_utf8_lossy(value.as_bytes());
+        let unquoted = text.strip_prefix('"').and_then(|rest| rest.strip_suffix('"'));
+        Ok(Some(unquoted.unwrap_or(&text).parse()?))
     }
 
     /// A header's value, unless it is missing or empty. `advice` is for one that does not parse.

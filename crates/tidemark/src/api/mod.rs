@@ -239,6 +239,8 @@ impl From<Error> for Problem {
             Error::Invalid(_) => Code::Invalid,
             Error::TooLarge => Code::TooLarge,
             Error::NoSuchRow(_) => Code::NoSuchRow,
+            Error::KeyExpired => Code::KeyExpired,
+            Error::KeyReused => Code::KeyReused,
             Error::Overloaded => Code::Overloaded,
             Error::BucketUnreachable => Code::BucketUnreachable,
             Error::NotReady => Code::NotReady,

@@ -115,6 +115,19 @@ pub struct SessionHeader {
 }
 
 #[derive(IntoParams)]
+#[into_params(parameter_in = Header)]
+pub struct KeyHeader {
+    /// Makes the write take effect once, however often and wherever it is sent. A UUIDv7, or the
+    /// Unix second of its first sending, a dot, and up to 128 visible ASCII characters but `@`.
+    #[param(
+        rename = "Idempotency-Key",
+        nullable = false,
+        pattern = r"^[0-9]{1,10}\.[!-?A-~]{1,128}$|^[0-9a-fA-F]{8}-[0-9a-fA-F]{4}-7[0-9a-fA-F]{3}-[0-9a-fA-F]{4}-[0-9a-fA-F]{12}$"
+    )]
+    key: Option<String>,
+}
+
+#[derive(IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Timeout {
     /// How long the call may take.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use tidemark_bucket::Env;
 use tidemark_bucket::format::Settings;
+use tidemark_crdt::KeyWindow;
 
 use crate::flags::{self, BucketFlag};
 use crate::process;
@@ -28,12 +29,18 @@ pub struct Args {
     #[arg(long, env = "TIDEMARK_KEEP", default_value = "5m")]
     #[arg(value_name = "DURATION", value_parser = flags::duration)]
     keep: Duration,
+
+    /// How long after its first sending a keyed write can be sent again. It can never be changed
+    #[arg(long, env = "TIDEMARK_REMEMBER", default_value = "1h")]
+    #[arg(value_name = "DURATION", value_parser = flags::period)]
+    remember: Duration,
 }
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let Self { bucket, retire_after, snapshot_every, keep } = self;
-        let settings = Settings { retire_after, snapshot_every, keep };
+        let Self { bucket, retire_after, snapshot_every, keep, remember } = self;
+        let settings =
+            Settings { retire_after, snapshot_every, keep, keys: KeyWindow::of(remember) };
         process::run(1, async {
             tidemark_bucket::init(&bucket.connect(Env::system(1))?, settings)
                 .await

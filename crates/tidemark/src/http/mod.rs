@@ -28,7 +28,7 @@ pub use body::{Body, guarded, json, read_body, respond};
 pub use budget::{Budget, Share};
 pub use connection::Peer;
 pub use listener::Listener;
-pub use problem::{Code, Outcome, Problem};
+pub use problem::{Code, KeyedFields, Outcome, Problem};
 pub use slots::Slots;
 pub use tls::acceptor;
 pub use tokens::{Role, Tokens};

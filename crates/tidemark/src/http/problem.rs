@@ -18,6 +18,8 @@ pub enum Code {
     NotFound,
     MethodNotAllowed,
     NoSuchRow,
+    KeyExpired,
+    KeyReused,
     TooLarge,
     Overloaded,
     BucketUnreachable,
@@ -37,6 +39,8 @@ impl Code {
             Self::NotFound => StatusCode::NOT_FOUND,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Self::NoSuchRow => StatusCode::CONFLICT,
+            Self::KeyExpired => StatusCode::GONE,
+            Self::KeyReused => StatusCode::UNPROCESSABLE_ENTITY,
             Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::Overloaded => StatusCode::TOO_MANY_REQUESTS,
             Self::BucketUnreachable
@@ -71,6 +75,25 @@ pub struct Problem {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub outcome: Option<Outcome>,
+    #[serde(flatten)]
+    #[schema(inline, value_type = KeyedFields)]
+    pub keyed: Option<Box<KeyedFields>>,
+}
+
+/// What the answer to a keyed write has besides, whether it is a success or a failure.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct KeyedFields {
+    /// Present if this repeats the answer to another copy of a keyed write.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[schema(required = false)]
+    pub replayed: bool,
+    /// For a keyed write: the database's clock in Unix seconds, by which to date the next key.
+    #[schema(required = false)]
+    pub clock: f64,
+    /// For a keyed write: this replica's log, which client libraries name in their next key.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub home: Option<u32>,
 }
 
 impl Problem {
@@ -86,7 +109,7 @@ impl Problem {
         }
         let status = code.status();
         let title = status.canonical_reason().unwrap_or_default();
-        Self { title, status: status.as_u16(), code, detail, outcome: None }
+        Self { title, status: status.as_u16(), code, detail, outcome: None, keyed: None }
     }
 
     /// The input breaks a rule.

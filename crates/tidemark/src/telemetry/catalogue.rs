@@ -53,6 +53,7 @@ const COUNTERS: &[(&str, &str)] = &[
     ("store_connection_waits_total", "Requests that found no warm connection, by class and cause."),
     ("tides_total", "Tides that this process has gathered."),
     ("gathered_writes_total", "Writes in those tides."),
+    ("proposals_total", "Keyed writes and purges that this gatherer has accepted or dropped."),
     ("compactions_total", "Folds and merges finished."),
     ("folded_bytes_total", "Bytes of tides folded into the snapshot."),
     ("compaction_written_bytes_total", "Bytes of snapshot files written."),

@@ -7,6 +7,7 @@ mod clock;
 mod dev;
 mod hostile;
 mod input;
+mod keyed;
 mod large_rows;
 mod lifecycle;
 mod memory;

@@ -13,10 +13,14 @@ fn row() -> RowKey {
 }
 
 /// Sets `values` registers of 50 kB.
-fn batch(values: usize) -> Batch {
+fn ordinary(_: Position) -> Admission {
+    Admission::default()
+}
+
+fn batch(values: usize) -> Vec<Op> {
     let value = Json::of(&"v".repeat(50_000)).unwrap();
     let change = Change::Set { field: "f".into(), value };
-    Batch::new(vec![Op { row: row(), change }; values]).unwrap()
+    vec![Op { row: row(), change }; values]
 }
 
 fn cut(log: &mut OwnLog, applied: TideNo) -> (Seq, Segment) {
@@ -28,8 +32,9 @@ fn cut(log: &mut OwnLog, applied: TideNo) -> (Seq, Segment) {
 fn a_burst_is_split_into_segments_whose_floors_hold_for_all_later_writes() {
     let mut log = OwnLog::new(1);
     let sizes_and_tides = [(10, 3), (10, 4), (1, 4), (80, 5), (1, 6), (1, 7)];
-    let seqs = sizes_and_tides
-        .map(|(values, seen)| log.append(batch(values), &header(seen), 0).position.seq);
+    let seqs = sizes_and_tides.map(|(values, seen)| {
+        log.append(batch(values), ordinary, &header(seen), 0).dot.position.seq
+    });
     assert_eq!(seqs, [1, 1, 2, 3, 4, 4]);
 
     for (seq, writes, floor) in [(1, 2, 4), (2, 1, 5), (3, 1, 6), (4, 2, 9)] {
@@ -44,7 +49,7 @@ fn a_burst_is_split_into_segments_whose_floors_hold_for_all_later_writes() {
 fn every_unsent_segment_is_refused_when_the_log_ends() {
     let mut log = OwnLog::new(1);
     let [mut sent, mut full, mut open] =
-        [(); 3].map(|()| log.append(batch(20), &header(1), 0).fate);
+        [(); 3].map(|()| log.append(batch(20), ordinary, &header(1), 0).fate);
     cut(&mut log, 1);
     drop(log);
     assert!(sent.try_recv().is_err(), "its outcome is unknown");
@@ -58,7 +63,7 @@ fn each_of_many_overruled_writes_is_reported_once() {
     let (mut log, applied) = (OwnLog::new(1), header(1));
     let op = Op { row: row(), change: Change::Incr { field: "n".into(), by: 1 } };
     for write in 0..WRITES {
-        log.append(Batch::new(vec![op.clone(); 2]).unwrap(), &applied, 0);
+        log.append(vec![op.clone(); 2], ordinary, &applied, 0);
         if write == 1000 {
             cut(&mut log, 1);
         }
@@ -76,7 +81,7 @@ fn a_row_that_is_read_after_each_of_many_writes() {
     let (mut log, applied) = (OwnLog::new(1), header(1));
     let op = Op { row: row(), change: Change::Incr { field: "n".into(), by: 1 } };
     for written in 1..=WRITES {
-        log.append(Batch::new(vec![op.clone()]).unwrap(), &applied, 0);
+        log.append(vec![op.clone()], ordinary, &applied, 0);
         if written % 1000 == 0 {
             let (seq, _) = cut(&mut log, 1);
             log.acknowledge(seq);

@@ -1,0 +1,73 @@
+//! Writes with an `Idempotency-Key`.
+
+use std::time::SystemTime;
+
+use serde_json::{Value, json};
+use tidemark_lab::cluster::Cluster;
+
+use crate::client::{Answer, Client};
+use crate::{SECOND, start};
+
+fn now() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs()
+}
+
+fn incr(by: i64) -> Value {
+    json!({"op": "incr", "table": "t", "key": "k", "field": "n", "by": by})
+}
+
+/// Sends `body` until the answer is more than "try again", as a client should.
+async fn send(client: &Client, key: &str, body: Value) -> Answer {
+    loop {
+        let answer = client.with("Idempotency-Key", key).post("/v1/write", body.to_string()).await;
+        if answer.status < 500 {
+            return answer;
+        }
+    }
+}
+
+async fn two_replicas() -> (Cluster, Client, Client) {
+    let (cluster, first) = start(2, &[]).await;
+    let second = Client::of(&cluster, SECOND);
+    (cluster, first, second)
+}
+
+#[tokio::test]
+async fn a_repeat_gets_the_first_answer_from_any_replica() {
+    let (_cluster, first, second) = two_replicas().await;
+    let millis = format!("{:012x}", now() * 1000);
+    let uuid = format!("{}-{}-7cc3-98c4-dc0c0c07398f", &millis[..8], &millis[8..]);
+    for key in [format!("{}.order-17", now()), uuid] {
+        let saved = send(&first, &key, json!({"ops": [incr(500)]})).await.ok();
+        let again = send(&second, &key, json!({"ops": [incr(500)]})).await.ok();
+        assert_eq!((&again["saved"], &again["replayed"]), (&saved["saved"], &json!(true)));
+        let read = second.after(&again).get("/v1/tables/t/rows/k").await.ok();
+        assert!(read["version"]["logs"]["0"].as_u64() >= saved["saved"]["seq"].as_u64());
+        send(&second, &key, json!({"ops": [incr(1)]})).await.refused(422, "key_reused");
+    }
+    let read = first.get("/v1/tables/t/rows/k?pull=strong&timeout_ms=60000").await.ok();
+    assert_eq!(read["row"]["counters"]["n"], 1000);
+    assert_eq!(first.get("/v1/digest").await.ok()["rows"], 1);
+}
+
+#[tokio::test]
+async fn a_failed_if_exists_stays_failed() {
+    let (_cluster, first, second) = two_replicas().await;
+    let (key, body) = (format!("{}.x", now()), json!({"ops": [incr(1)], "if_exists": true}));
+    send(&first, &key, body.clone()).await.refused(409, "no_such_row");
+    let created = second.write(&[incr(10)]).await.ok();
+    let again = send(&second.after(&created), &key, body).await;
+    assert_eq!(again.problem(409, "no_such_row")["replayed"], true);
+}
+
+#[tokio::test]
+async fn a_key_must_carry_a_time_that_the_database_remembers() {
+    let (_cluster, client) = start(1, &[]).await;
+    let write = async |key: &str| send(&client, key, json!({"ops": [incr(1)]})).await;
+    let expired = write(&format!("{}.x", now() - 7200)).await;
+    assert_eq!(expired.problem(410, "key_expired")["outcome"], "unknown");
+    for key in ["", "order-17", &format!("{}.x", now() + 7200), &format!("{}.a@b", now())] {
+        write(key).await.refused(400, "invalid");
+    }
+    assert!(client.keys().await.is_empty());
+}
