@@ -38,4 +38,4 @@ At first that was not so. The clock stands still between two terms, and once it 
 moves it on. Replicas that had lived through the gap stayed ahead of newer ones for good, and in 8 of 500
 simulated storms a write lost to one from 1.5 s earlier. A replica whose estimate has led the tides'
 clock for 3 s now follows it back, which left 2 in 600. Those came from the tolerance, which was 3 s:
-a replica within it uses its own clock, so it also bounds how well writes are ordered. With 1 s none failed.
+a replica within it uses its own clock, so it also bounds how well writes are ordered. With 1 s, 3 in 2,500 still fail.

@@ -105,6 +105,9 @@ A second reader found the first two more generous than they needed to be, and
 
 ## What it does not cover
 
+This describes the first kind of storm. [Four more kinds](simulating-losses.md) have since added lost
+objects, rollbacks, `verify`, `repair`, large writes and time for computing.
+
 Threads: a step runs from one `await` to the next, so a race inside one is out of reach. The HTTP
 layer, the S3 client and real disks. `import`, `export`, `verify` and `repair`; in a storm, damage to
 the bucket is undone at the end. Size: there are at most four replicas and a few hundred rows, and

@@ -8,7 +8,8 @@
 //! - `store` is the bucket, the network in front of it, and each node's disk.
 //! - `oracle` learns the truth from the bytes that reach the bucket, and judges every answer.
 //! - `world` is a cluster made of those, with clients, and the calm that ends every run.
-//! - `storm` is the random story: break everything for a while, then heal it.
+//! - `storm` is the random story: break everything for a while, then heal it. Each [`Kind`]
+//!   adds its own faults.
 //!
 //! [`simulate`] runs any story in a [`World`]. Those in `tests/stories` are written by hand.
 

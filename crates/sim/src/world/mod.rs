@@ -2,7 +2,8 @@
 //!
 //! A story starts, freezes, cuts off and kills [`Node`]s, and talks to them through [`Client`]s and
 //! [`Watcher`]s. It need not check what they are told: the oracle sees every answer. `calm` is how
-//! stories end, with everything healed, converged and swept.
+//! stories end, with everything healed, converged and swept. `losses`, `operator` and `probes` are
+//! for stories in which the bucket loses objects or is replaced.
 
 mod calm;
 mod client;

@@ -1,0 +1,79 @@
+# Simulating lost objects, replaced buckets, wrong clocks and slow machines
+
+## The problem
+
+Version one passed 200,000 storms and still had five ways to lose saved writes, and several to stop
+the whole fleet. All were outside what [the simulator](simulator.md) drew: its store never lost
+anything, had no bandwidth limit, and computing took no time. There are now five kinds of storm. The
+first is the old one, and the others add to its faults.
+
+| `--kind` | Adds | Demands |
+|---|---|---|
+| `faults` | | Also: no process stops itself, and no alarm is raised without damage. |
+| `slow` | Lognormal service times, a throttled partition, 2 to 20 MB/s, slow CPUs, writes of up to 3 MB | Every write becomes visible while the machines stay slow. |
+| `loss` | Any one object is lost, or a tide with its copy | The costs in `oracle/losses.rs`, and that the real `verify` names the object. |
+| `restore` | A rollback or a new `init`, with processes stopped, frozen and running | The costs in `oracle/history.rs`. Disks and session tokens are kept. |
+| `clocks` | A minority of wall clocks are wrong by years | Afterwards a write wins over one from 1.5 s earlier that it has not seen. |
+
+## Decisions
+
+**CPU time is estimated, not measured.** Measured time would make a seed unrepeatable. Counting
+allocations would follow the real work more closely, but caches and tracing change the count. So each
+of a process's two threads pays for its steps, and for the bytes that it sends and receives. This finds
+timeouts that never grow. It cannot find a quadratic join.
+
+**A loss has a stated cost, and the oracle stays on.** The writes that a loss may cost are marked as
+forfeited, and all other answers are judged as before. Each forfeited write that was reported saved
+must be in a report of `repair`, or else its owner must have died or raised an alarm.
+
+**A rollback under live processes is checked from outside.** Two histories then write to one set of
+keys, and an oracle for that would be as hard as the system. Instead, after `repair`, either `verify`
+still finds damage or every replica has every row that a new process saved. In 1,500 `restore` storms
+`verify` still found damage 61 times, which is why the runbook says to stop every process first.
+
+**The first check of write order was wrong.** It demanded that stamps 100 ms apart be in order during
+the storm, which the database's clock does not give just after an outage. Demanding seconds would have
+proved nothing, since by then a write has seen the earlier one. The storm now hides the tides from the
+second writer for 1.5 s.
+
+## What it found
+
+| Kind | What happened | Fix |
+|---|---|---|
+| `faults` | Each term that stored nothing doubled the standbys' wait. After a few crashes, recovery took over 10 s. | Four empty terms count as one. |
+| `faults` | A dead gatherer had stored copies but not their slots. Readers filled one slot at a time, and each restarted the standbys' wait. With the row above: 5 storms in 4,000. | Only the standby that takes over stores them, all at once. |
+| `slow` | A seal led back to an earlier term. The likely cause: anything not exactly a seal's size was taken for a tide. | Small objects are read and decoded. |
+| `slow` | While no tide came, every reader fetched a replaced term's large copy again and again. On slow CPUs nobody ever took over. | Only its header is read. |
+| `slow` | At 1.5 MB/s a tide, its copy and their hedges shared the line, and all timed out, in every term. | No hedge above 1 MiB, and upload timeouts grow. |
+| `loss` | One damaged answer hid the only copy that showed a lost seal, and a standby sealed the slot. | A copy is read until it is intact, or the same twice. |
+| `loss` | A 409 with nothing stored, while putting a tide back, stopped a healthy replica as diverged. | It is retried, as for any slot. |
+| `loss` | A frozen replica's last segment, or its log's seal, was lost. It woke, and never noticed that saved writes were gone. | It checks that its retired log has a seal after its last saved segment. |
+| `loss` | A replica short of memory needed a lost tide again that every follower had passed. | The read puts it back. |
+| `clocks` | Replicas disagreed about a database clock that had jumped ahead. | See [wrong clocks](clock.md). |
+
+Twelve bugs were planted in the new rules (`planted/loss.bugs`), and stories catch each. One escaped at
+first: the replicas put the lost last tide back before the new compactor could seal it. They are now
+frozen meanwhile.
+
+## Runs, and what still fails
+
+At `cd4f26f`. None gave a wrong answer, a fork or a silent loss.
+
+| Kind | Seeds | Failed |
+|---|--:|---|
+| `faults` | 4,000 | 0 |
+| `restore` | 1,500 | 0 |
+| `clocks` | 2,500 | 3 (1272, 2086, 2219): a write lost to one from 1.5 s earlier. The cause is not known. |
+| `loss` | over 3,000 | 6. One is the last `loss` row above. In five (515, 1579, 1867, 2036, 3154) a read of every row, or a digest, ran out of time; the four that were traced were in Sydney with 2 to 20 KB of memory. |
+| `slow` | 3,000 | 4. In three a digest ran out of time (1623, 1971, 2706). In 1995 a takeover came 13 s after the last fault, probably because the dead gatherer had asked for time for a large tide. |
+
+## What it cannot draw, and what no rule prevents
+
+- **A slot of the tides is lost while a rival still wants it.** A frozen gatherer or standby is stopped
+  only by what the slot holds, so its late PUT starts a second chain. The simulator undoes such a loss.
+  That leaves only processes that started later to test the rules for sealing.
+- **A tide is lost before any copy shows it,** or a second object is lost before the first is overcome.
+- **A tide and its copy are lost, and `repair` would have to give up tides.** The run puts the object
+  back instead, because the oracle cannot follow a chain that is cut short.
+- A strong read misses the writes behind a lost segment until its owner or the gatherer has noticed.
+- A listing is still one instant, connections cost nothing, and no row is too large to be read whole.
