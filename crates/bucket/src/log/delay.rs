@@ -15,6 +15,10 @@ use std::ops::RangeInclusive;
 pub(super) type Ms = f64;
 
 const MAX_SAMPLES: usize = 160;
+/// A reader sends no probe before the estimated time, so it cannot correct an estimate that is far
+/// too high. The older samples are dropped when they put it this far above the latest entry's delay.
+/// That happens after an entry was held up for long, or after the reader's clock has stood still.
+const MAX_OVERESTIMATE: Ms = 500.0;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct DelayEstimator {
@@ -38,6 +42,10 @@ impl DelayEstimator {
         let mut all: Vec<Ms> = self.bounds.iter().flatten().copied().collect();
         let (below, &mut upper, _) = all.select_nth_unstable_by(self.bounds.len(), Ms::total_cmp);
         let lower = below.iter().copied().fold(Ms::NEG_INFINITY, Ms::max);
+        if upper > found + MAX_OVERESTIMATE {
+            self.bounds.clear();
+            return self.record(missed, found);
+        }
         self.median = lower.is_finite().then_some(lower..=upper);
     }
 }

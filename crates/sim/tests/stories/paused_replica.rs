@@ -6,7 +6,9 @@ use tidemark_replica::{Hold, Pull};
 use tidemark_sim::{Broken, Plan, Request, Workload, World};
 use tokio::time::sleep;
 
-use crate::{all_ready, check_each, delete, expect, key, millis, regions, secs, set, shows};
+use crate::{
+    all_ready, check_each, delete, expect, gatherer, key, millis, regions, secs, set, shows, tell,
+};
 
 const DOOMED: [&str; 4] = ["cached", "in-flight", "in-hand", "in-socket"];
 
@@ -81,4 +83,32 @@ async fn story(world: &World) -> Result<(), Broken> {
     }
     let is_old = |object: &Key| matches!(object, Key::Segment(at) if at.log == old_log);
     expect(world, secs(60), "its old log is gone", || !world.objects().iter().any(is_old)).await
+}
+
+#[test]
+fn a_new_gatherer_keeps_up_with_a_replica_whose_first_segment_came_very_late() {
+    tell(Plan::default(), async |world| {
+        let [us_east, london, _] = regions(world);
+        all_ready(world).await?;
+        // The replica's log is steady when it freezes, with a segment that it has not sent yet.
+        let write_after = async |number: u64| {
+            sleep(millis(20 * number)).await;
+            world.client().write(us_east, set("busy", "booked")).await.ok();
+        };
+        let freeze = async {
+            sleep(secs(2)).await;
+            let is_segment = |it: &Request| matches!(it, Request::Put { key: Key::Segment(_), .. });
+            us_east.freeze_at(false, is_segment).await;
+        };
+        futures::join!(join_all((0..120).map(write_after)), freeze);
+        gatherer(world).kill();
+        sleep(secs(30)).await;
+
+        us_east.thaw();
+        sleep(secs(2)).await;
+        world.client().write(us_east, set("after", "booked")).await.unwrap();
+        sleep(secs(2)).await;
+        assert!(shows(world, london, "after").await);
+        world.settle().await
+    });
 }

@@ -29,6 +29,8 @@ struct Run {
     warm_up: usize,
     /// From the middle entry on, the owner's path is this much longer.
     detour: i64,
+    /// No entry lands before this beat.
+    outage_until: u64,
     sends_backups: bool,
 }
 
@@ -51,7 +53,15 @@ impl Outcome {
 impl Run {
     fn steady(one_way: u64, entries: u64, warm_up: usize) -> Self {
         let beats = (0..entries).collect();
-        Self { path: EVEN, one_way, beats, warm_up, detour: 0, sends_backups: false }
+        Self {
+            path: EVEN,
+            one_way,
+            beats,
+            warm_up,
+            detour: 0,
+            outage_until: 0,
+            sends_backups: false,
+        }
     }
 
     /// When each entry lands, by the reader's clock, and its pulse.
@@ -64,7 +74,7 @@ impl Run {
                 Pulse { at_ms: beat * GAP, gap_ms: GAP as u16, steady, spread_ms, pressure: 0 };
             let is_longer = (at > self.beats.len() / 2) == (self.detour > 0);
             let detour = u64::from(is_longer) * self.detour.unsigned_abs();
-            (SKEW + pulse.at_ms + (self.path.draw)(&mut rng) + detour, pulse)
+            (SKEW + beat.max(self.outage_until) * GAP + (self.path.draw)(&mut rng) + detour, pulse)
         };
         self.beats.iter().enumerate().map(entry).collect()
     }
@@ -155,5 +165,38 @@ fn a_reader_learns_that_the_path_has_grown_shorter() {
             let outcome = Run { detour, ..Run::steady(one_way, 2000, 1300) }.read();
             assert!(outcome.wait(0.9) <= 25, "{one_way} {detour}: {}", outcome.wait(0.9));
         }
+    }
+}
+
+#[test]
+fn a_first_entry_that_lands_very_late_does_not_delay_the_next_ones() {
+    let beats = [0].into_iter().chain(800..1000).collect();
+    let outcome = Run { beats, outage_until: 800, ..Run::steady(40, 0, 0) }.read();
+    assert!(outcome.wait(1.0) <= 500, "{}", outcome.wait(1.0));
+}
+
+#[test]
+fn a_reader_whose_clock_has_stood_still_goes_on_at_once_after_a_leap() {
+    let (mut schedule, mut now) = (Schedule::new(0, 1), 0.0);
+    let mut read = |schedule: &mut Schedule, at_ms| {
+        let (head, began) = (schedule.head(), now);
+        for is_present in [false, true] {
+            let mut is_sent = false;
+            while !is_sent {
+                now += 1.0;
+                schedule.poll(now, |probe| is_sent |= probe == Probe::Fetch(head));
+            }
+            schedule.answered(Probe::Fetch(head), now, is_present);
+        }
+        schedule.advance(Pulse { at_ms, gap_ms: GAP as u16, steady: true, ..Pulse::default() });
+        now - began
+    };
+    for beat in 0..20 {
+        read(&mut schedule, beat * GAP);
+    }
+    schedule.skip_to(10_000);
+    for beat in 10_000..10_020 {
+        let waited = read(&mut schedule, beat * GAP);
+        assert!(waited <= 500.0, "{waited}");
     }
 }
