@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use super::Fetched;
 use crate::error::twice_if_corrupt;
 use crate::format::Manifest;
-use crate::{Bucket, Error, Key, Result, Versioned};
+use crate::{Bucket, Error, Folder, Key, Result, Versioned};
 
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 
@@ -34,7 +34,14 @@ impl Bucket {
         let known = self.1.manifest.lock().as_ref().map(|(known, _)| known.clone());
         let if_none_match = known.as_ref().and_then(|known| known.revision.0.e_tag.clone());
         let options = GetOptions { if_none_match, ..GetOptions::default() };
-        let manifest = match (self.fetch(Key::Manifest, options).await?, known) {
+        let mut fetched = self.fetch(Key::Manifest, options.clone()).await?;
+        if matches!(fetched, Fetched::Missing) && known.is_some() {
+            // A gateway that has no route to the store answers every request with 404. A listing
+            // fails then, whereas it succeeds in a bucket that was emptied.
+            self.list(Folder::Copies, 1).await?;
+            fetched = self.fetch(Key::Manifest, options).await?;
+        }
+        let manifest = match (fetched, known) {
             (Fetched::Unchanged, Some(known)) => known,
             (Fetched::Found(Versioned { value, revision }), known) => {
                 let value = Arc::new(Manifest::decode(&value)?);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tidemark_bucket::format::{File, Gatherer, Manifest, Role, Seal, Settings};
 use tidemark_bucket::log::Follower;
-use tidemark_bucket::{FileName, Folder, Key, Nonce};
+use tidemark_bucket::{Error, FileName, Folder, Key, Nonce};
 use tidemark_compactor::gather::{self, Gathering};
 use tidemark_compactor::{Compactor, Config};
 use tidemark_crdt::{Change, Position};
@@ -251,4 +251,21 @@ async fn the_join_of_a_log_that_no_manifest_ever_listed_is_swept() {
     Scribe::join(&rig).await.seal().await;
     sleep(secs(25)).await;
     assert_eq!(rig.list(Folder::Joins).await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_answers_404_for_a_while_does_not_halt_a_compactor() {
+    let rig = database(PATIENT).await;
+    let (compactor, faults) = start(&rig, "a").await;
+    sleep(secs(3)).await;
+    faults.lock().has_no_route = true;
+    sleep(secs(10)).await;
+    faults.lock().has_no_route = false;
+    let before = manifest(&rig).await.header.tide;
+    let failed = tokio::time::timeout(secs(10), compactor.failed()).await;
+    assert!(failed.is_err(), "{failed:?}");
+    assert!(manifest(&rig).await.header.tide > before);
+
+    rig.bucket.delete(&[Key::Manifest]).await.unwrap();
+    assert!(matches!(compactor.failed().await, Error::Diverged(_)));
 }

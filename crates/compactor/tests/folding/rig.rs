@@ -145,6 +145,8 @@ pub struct Faults {
     pub break_listings_after: Option<usize>,
     /// Listings wait on their way to the store until then, while other requests pass.
     pub listings_held_until: Option<Instant>,
+    /// GETs and listings are answered with 404, as by a gateway that has no route to the store.
+    pub has_no_route: bool,
     /// How many times each folder was listed.
     pub listings: BTreeMap<String, usize>,
 }
@@ -166,6 +168,10 @@ impl Link {
 
 fn failure(why: &str) -> object_store::Error {
     object_store::Error::Generic { store: "link", source: why.into() }
+}
+
+fn not_found(path: &Path) -> object_store::Error {
+    object_store::Error::NotFound { path: path.to_string(), source: "no route".into() }
 }
 
 impl fmt::Display for Link {
@@ -192,6 +198,9 @@ impl ObjectStore for Link {
     async fn get_opts(&self, at: &Path, how: GetOptions) -> Result<GetResult> {
         let answer = self.clone().travel().await.get_opts(at, how).await;
         sleep(ONE_WAY).await;
+        if self.faults.lock().has_no_route {
+            return Err(not_found(at));
+        }
         answer
     }
 
@@ -214,6 +223,9 @@ impl ObjectStore for Link {
         let (prefix, after) = (prefix.cloned().unwrap_or_default(), after.clone());
         let folder = prefix.parts().next().map(|top| top.as_ref().to_string()).unwrap_or_default();
         *self.faults.lock().listings.entry(folder).or_default() += 1;
+        if self.faults.lock().has_no_route {
+            return futures::stream::iter([Err(not_found(&prefix))]).boxed();
+        }
         let limit = self.faults.lock().break_listings_after;
         let list = move |store: Arc<InMemory>| store.list_with_offset(Some(&prefix), &after);
         let held = sleep_until(self.faults.lock().listings_held_until.unwrap_or(Instant::now()));
