@@ -32,6 +32,9 @@ const LATE_FOR_PRESSURE: u32 = 6;
 const LATE_FOR_RELIEF: u32 = 2;
 /// Nothing is refused until pressure has lasted this long, so that longer gaps can help first.
 const SHED_AFTER: Duration = Duration::from_secs(2);
+/// Three probes in a row that are this late start pressure and refusals without those waits, since
+/// the backlog would by then take a long time to clear.
+const SEVERE: Duration = Duration::from_millis(300);
 /// Some writes are always taken, since the replica's reports of pressure travel with them.
 const MAX_WRITES_SHED: f64 = 0.9;
 
@@ -50,32 +53,31 @@ impl Work {
     /// The delays in ms at which the first of these requests is refused, and the last.
     fn shed_range(self) -> (f64, f64) {
         match self {
-            Self::ColdRead => (100.0, 200.0),
-            Self::Read => (200.0, 600.0),
-            Self::Write => (600.0, 1200.0),
+            Self::ColdRead => (80.0, 140.0),
+            Self::Read => (140.0, 300.0),
+            Self::Write => (400.0, 1000.0),
         }
     }
 
-    fn label(self) -> &'static str {
-        match self {
-            Self::ColdRead => "cold_read",
-            Self::Read => "read",
-            Self::Write => "write",
+    /// Counts a refusal unless the request `is_admitted`, and passes that on.
+    fn count_unless(self, is_admitted: bool) -> bool {
+        if !is_admitted {
+            let work = ["cold_read", "read", "write"][self as usize];
+            metrics::counter!("tidemark_shed_requests_total", "work" => work).increment(1);
         }
+        is_admitted
     }
 }
 
 impl Replica {
-    /// Waits until a request for `work` may begin, or refuses it at once because the CPU is short.
+    /// Waits until a request for `work` may begin, or refuses it because the CPU is short.
     ///
     /// A server should call this before each call that a client asks for, from a task that is never
     /// left unpolled. A read that turns out to be cold may still be refused later.
     pub async fn admit(&self, work: Work) -> Result<(), Error> {
-        if !self.shared.cpu.admits(work) {
-            return Err(Error::Overloaded);
-        }
-        self.shared.cpu.wait_for_turn().await;
-        Ok(())
+        let cpu = &self.shared.cpu;
+        let is_admitted = cpu.admits(work) && cpu.admits_after(work, cpu.wait_for_turn().await);
+        is_admitted.then_some(()).ok_or(Error::Overloaded)
     }
 }
 
@@ -103,31 +105,42 @@ impl CpuLoad {
         self.delays.lock().median()
     }
 
-    /// Decides about one request.
+    /// Decides about a request that has just arrived.
     pub fn admits(&self, work: Work) -> bool {
         let is_admitted = self.delays.lock().admits(work);
-        if !is_admitted {
-            metrics::counter!("tidemark_shed_requests_total", "work" => work.label()).increment(1);
-        }
-        is_admitted
+        work.count_unless(is_admitted)
+    }
+
+    /// Decides again after it has `waited`, so that a backlog from before the refusals began clears.
+    fn admits_after(&self, work: Work, waited: Duration) -> bool {
+        let mut delays = self.delays.lock();
+        delays.last_wait = waited;
+        work.count_unless(
+            !delays.is_shedding || waited.as_secs_f64() * 1000.0 < work.shed_range().1,
+        )
     }
 
     /// Requests pass one at a time, so those that wait are here and not in the runtime's queue.
-    async fn wait_for_turn(&self) {
+    /// Returns how long this one waited.
+    async fn wait_for_turn(&self) -> Duration {
+        let arrived = Instant::now();
         let _turn = self.turns.acquire().await;
         if self.requests.fetch_add(1, Ordering::Relaxed).is_multiple_of(REQUESTS_PER_TURN) {
             // This also lets the runtime look at its sockets and timers.
             tokio::task::yield_now().await;
         }
+        arrived.elapsed()
     }
 
-    /// Keeps measuring how long a request would wait.
+    /// Keeps measuring the delay: a timer's lateness, plus the latest request's wait for its turn.
+    /// A probe that queued with the requests would report least often when the delay is longest.
     pub async fn probe_for_ever(self: Arc<Self>) {
         loop {
             let due = Instant::now() + PROBE_INTERVAL;
             sleep_until(due).await;
-            drop(self.turns.acquire().await);
-            self.delays.lock().record(due.elapsed(), Instant::now());
+            let mut delays = self.delays.lock();
+            let delay = due.elapsed() + std::mem::take(&mut delays.last_wait);
+            delays.record(delay, Instant::now());
         }
     }
 }
@@ -136,6 +149,8 @@ impl CpuLoad {
 #[derive(Default)]
 struct Delays {
     latest: [Duration; 3],
+    /// How long the latest request since the last probe waited for its turn.
+    last_wait: Duration,
     /// One bit for each of the last eight probes, set if it was late.
     late: u8,
     pressure_since: Option<Instant>,
@@ -149,12 +164,15 @@ impl Delays {
         self.latest.rotate_right(1);
         self.latest[0] = delay;
         self.late = self.late << 1 | u8::from(delay >= LATE);
+        let is_severe = self.latest.iter().all(|&delay| delay >= SEVERE);
         match self.late.count_ones() {
+            _ if is_severe => drop(self.pressure_since.get_or_insert(now)),
             LATE_FOR_PRESSURE.. => drop(self.pressure_since.get_or_insert(now)),
             ..=LATE_FOR_RELIEF => self.pressure_since = None,
             _ => {}
         }
-        self.is_shedding = self.pressure_since.is_some_and(|since| now - since >= SHED_AFTER);
+        let must_shed = |since| self.is_shedding || is_severe || now - since >= SHED_AFTER;
+        self.is_shedding = self.pressure_since.is_some_and(must_shed);
     }
 
     fn median(&self) -> Duration {
@@ -198,7 +216,7 @@ mod tests {
     #[test]
     fn a_busy_machine_a_burst_and_a_freeze_cause_no_refusal() {
         let busy = [3, 45, 80, 25, 400, 30, 60, 9].repeat(20);
-        let (burst, freeze) = ([vec![0; 8], vec![300; 10]].concat(), vec![0, 0, 60_000, 900, 0]);
+        let (burst, freeze) = ([vec![0; 8], vec![150; 12]].concat(), vec![0, 0, 60_000, 900, 0]);
         for delays in [busy, burst, freeze] {
             assert!(refusals(delays).iter().all(|refused| *refused == [0; 3]));
         }
@@ -207,9 +225,10 @@ mod tests {
     #[test]
     fn sustained_delay_sheds_work_in_order_and_relief_ends_that() {
         let sustained = |delay| *refusals([delay; 30]).last().unwrap();
-        assert_eq!(sustained(150), [50, 0, 0]);
-        assert_eq!(sustained(400), [100, 50, 0]);
-        assert_eq!(sustained(900), [100, 100, 50]);
+        assert_eq!(sustained(110), [50, 0, 0]);
+        assert_eq!(sustained(220), [100, 50, 0]);
+        assert_eq!(sustained(700), [100, 100, 50]);
+        assert_eq!(refusals([0, 400, 700, 700]).last(), Some(&[100, 100, 50]));
         assert!(sustained(5000)[2] < 100);
         assert_eq!(refusals([[900; 30].as_slice(), &[1, 1]].concat()).last(), Some(&[0; 3]));
     }

@@ -95,8 +95,10 @@ impl LocalCopy {
             manifest.files().filter(|file| !self.files.contains_key(&file.key())).collect();
         let (mut missing, began) = (&missing[..], Instant::now());
         while !missing.is_empty() && began.elapsed() < DOWNLOAD_FOR {
-            let mut size = 0;
-            let fits = missing.iter().take(FILES_AT_ONCE).take_while(|file| {
+            // Rationed fetches are slow, and a whole batch of them would delay the next snapshot.
+            let is_rationed = self.shared.caches.limiter.rate_limit().is_some();
+            let (mut size, files) = (0, if is_rationed { 1 } else { FILES_AT_ONCE });
+            let fits = missing.iter().take(files).take_while(|file| {
                 size += file.size();
                 size <= BYTES_AT_ONCE
             });

@@ -91,9 +91,12 @@ impl FetchLimiter {
     /// Waits until a fetch that no read waits for may begin. Keep the permit until it has ended.
     pub async fn background_permit(&self, is_from_bucket: bool) -> SemaphorePermit<'_> {
         let permit = self.background.acquire().await.expect("the semaphore is never closed");
-        if is_from_bucket && let Some(rate) = self.rate_limit() {
+        if is_from_bucket && self.rate_limit().is_some() {
             let _one_at_a_time = self.background_pacing.lock().await;
-            sleep(Duration::from_secs_f64(1.0 / (rate * BACKGROUND_SHARE))).await;
+            // The limit may have risen or gone during that wait.
+            if let Some(rate) = self.rate_limit() {
+                sleep(Duration::from_secs_f64(1.0 / (rate * BACKGROUND_SHARE))).await;
+            }
         }
         permit
     }

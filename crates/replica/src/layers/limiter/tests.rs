@@ -143,6 +143,13 @@ async fn a_fleet_shares_what_tides_leave_of_a_partition() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_fleet_that_backed_off_too_far_recovers_without_swinging() {
+    let seconds = run_fleet(300, 130.0, &[[2000.0; 5].as_slice(), &[5500.0; 45]].concat());
+    assert!(throttled_share(&seconds[6..]) < 0.04, "{seconds:?}");
+    assert!(mean(&seconds[12..], |it| it.cold_served) > 2200.0, "{seconds:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_limit_goes_when_the_store_has_room_again() {
     let seconds = run_fleet(30, 100.0, &[[550.0; 20], [50_000.0; 20]].concat());
     assert!(mean(&seconds[30..], |it| it.cold_served) > 2900.0, "{seconds:?}");
