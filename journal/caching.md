@@ -34,6 +34,41 @@ only at its next bottom merge. Merging a key range out of turn would break the r
 covers one span of tides. So the replica remembers the stretch as empty instead, and each tide cuts
 the keys that it touches out of it.
 
+## Fewer GETs for a cold read
+
+At the peak, cold reads cost $0.20 for each million writes, which is 49 GETs a second on each replica.
+But a replica makes only 22 cold reads a second (11.1% of its reads, in the 60 s after the warm-up).
+Each needs the bottom run, and index loads are under one a second. So over half the GETs go to upper runs,
+and filters cannot help: the rows really are there. More than half of the cold reads are of rows in a
+working set, and each of those is written about every 15 s.
+
+An upper run is the join of some tides, and the replica downloaded those when they were new. So a
+lookup that passes a run's filter now goes to that run's tides, if they are all in memory.
+
+- **The run's filter is asked first.** Simply staying on an older snapshot would make every cold read ask
+  up to 700 filters of tides, and decompress three blocks for their false positives.
+- **A row that is in more than 12 of a run's tides is fetched.** A hub is in all of them.
+- **History may fill all the memory for tides while it makes up whole runs**, and otherwise half as
+  before. That is up to 28 MiB more at `--memory 256MiB`, and about a minute of the peak's tides.
+- **Readers of one block share a fetch.** A popular row was fetched once for every read in its first
+  round trip.
+
+Six replicas with 200 reads a second each, 20 million rows and 10,600 writes a second, for 90 s from
+cold caches. One run each, on a machine that was full:
+
+| | Cold reads a second | Snapshot GETs a second | GETs for each | Cores, all replicas | Median replica |
+|---|---|---|---|---|---|
+| Before | 197 | 269 | 1.37 | 0.9 | 268 MiB |
+| After | 183 | 187 | 1.02 | 1.0 | 287 MiB |
+
+A smaller fleet hides the problem: at 600 writes a second the upper runs are a few blocks, the cache
+holds them, and a cold read took 1.29 GETs. At the peak the oldest upper run outgrows the memory for
+tides, and arithmetic gives about 1.2 GETs. That has not been measured.
+
+Not built: a lower bottom ratio or a levelled tree rewrites far more for [a tenth of a GET](compaction-policy.md).
+Half-sized blocks would save 8% of a cold read's cost and double the indexes. Fetching a row when it
+is written would cost a GET for each of the 45% of writes that nobody reads.
+
 ## The allocator and the build
 
 At 300 requests a second a replica sleeps between nearly all of them, and wakes with cold caches, so

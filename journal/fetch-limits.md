@@ -25,8 +25,8 @@ out, so that it clears after an outage.
 
 A near replica's share of one partition is 8 GETs a second, a quarter of a request in flight. No limit
 on concurrency can express that, so `rate.rs` has a rate too. There is none until the store throttles.
-Then each throttled read of the process cuts it by 15%, at most by half in a round trip, and it grows
-by 2% and 0.15 GETs each second, faster the longer nothing is throttled.
+Then each throttled read of the process cuts it by 30%, at most by half in a round trip, and it grows
+by 1.5% and 0.12 GETs each second, and much faster once nothing has been throttled for 3 s.
 
 - **Every throttled read counts**, also that of a tide, and also one that was retried with success. At
   the target of 2% a replica sees one in three seconds. That is too rare for `is_throttling_reads`, which
@@ -38,15 +38,22 @@ by 2% and 0.15 GETs each second, faster the longer nothing is throttled.
 - **The limit is suspended after 9 s without a cut**, and the next throttled read restores it. At first
   it lasted 20 s, and in the simulator a batch then timed out after the 10 s allowed for convergence.
   With 7 s, lucky replicas ran free often enough to take the throttled share to 3.0%.
-- **Indexes, filters and copies** are never refused. They go 12 at a time, with half of the rate.
+- **Growth must find the capacity before the suspension does.** The first version grew with the square of
+  the quiet time. It passed the model, and on 30 real replicas it swung with a period of 11 s: all were
+  cut to the floor together, sat there, and were all set free together. 19% of GETs were throttled, and
+  cold reads got half of what there was. The model showed the same once it began with a dip in capacity.
+  Growth now goes with the fourth power.
+- **Indexes, filters and copies** are never refused. They go 12 at a time, with half of the rate. A
+  rationed copy goes one file at a time, because the simulator found a batch that kept a replica on a
+  swept snapshot for 12 s.
 
 The unit tests have a model of 300 replicas that each make 10 GETs a second for tides, on a store that
 serves 5,500:
 
 | Cold GETs wanted by each replica | Throttled, from 2 to 8 s | From 10 to 60 s | Cold GETs served a second |
 |---|---|---|---|
-| 25 a second | 2.0% | 1.8% | 2,562 |
-| 200 a second | 1.5% | 2.0% | 2,558 |
+| 25 a second | 1.4% | 2.0% | 2,574 |
+| 200 a second | 1.7% | 2.2% | 2,579 |
 
 A known limit: the debt is capped at 3 s of the rate, so that the next read does not time out. A client
 that reads batches of 1,000 cold rows can therefore take more than its replica's share.
