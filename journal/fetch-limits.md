@@ -26,7 +26,7 @@ out, so that it clears after an outage.
 A near replica's share of one partition is 8 GETs a second, a quarter of a request in flight. No limit
 on concurrency can express that, so `rate.rs` has a rate too. There is none until the store throttles.
 Then each throttled read of the process cuts it by 30%, at most by half in a round trip, and it grows
-by 1.5% and 0.12 GETs each second, and much faster once nothing has been throttled for 3 s.
+by 1% and 0.3 GETs each second, faster the longer nothing is throttled.
 
 - **Every throttled read counts**, also that of a tide, and also one that was retried with success. At
   the target of 2% a replica sees one in three seconds. That is too rare for `is_throttling_reads`, which
@@ -38,11 +38,12 @@ by 1.5% and 0.12 GETs each second, and much faster once nothing has been throttl
 - **The limit is suspended after 9 s without a cut**, and the next throttled read restores it. At first
   it lasted 20 s, and in the simulator a batch then timed out after the 10 s allowed for convergence.
   With 7 s, lucky replicas ran free often enough to take the throttled share to 3.0%.
-- **Growth must find the capacity before the suspension does.** The first version grew with the square of
-  the quiet time. It passed the model, and on 30 real replicas it swung with a period of 11 s: all were
+- **Growth must find the capacity before the suspension does.** The first version grew at half the
+  pace, and sped up later. It passed the model, and on 30 real replicas it swung with a period of 11 s: all were
   cut to the floor together, sat there, and were all set free together. 19% of GETs were throttled, and
   cold reads got half of what there was. The model showed the same once it began with a dip in capacity.
-  Growth now goes with the fourth power.
+  Growth with the fourth power of the quiet time overshot in step instead (7% throttled). The present
+  values were the best of 120 sets in the model.
 - **Indexes, filters and copies** are never refused. They go 12 at a time, with half of the rate. A
   rationed copy goes one file at a time, because the simulator found a batch that kept a replica on a
   swept snapshot for 12 s.

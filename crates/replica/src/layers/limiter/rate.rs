@@ -19,10 +19,10 @@ const MAX_CUT: f64 = 0.5;
 /// A round is the bucket's distance plus this. It is how long a cut takes to show.
 const ROUND_MARGIN: Duration = Duration::from_millis(100);
 /// The rate grows by this share each second, plus `GROWTH_STEP`.
-const GROWTH: f64 = 0.015;
-const GROWTH_STEP: f64 = 0.12;
-/// Growth is twice as fast after this long without a cut, and rises with the fourth power of that
-/// time. So a rate that was cut too far has recovered before the limit is suspended.
+const GROWTH: f64 = 0.01;
+const GROWTH_STEP: f64 = 0.3;
+/// Growth is twice as fast after this long without a cut, and rises with the square of that time.
+/// So a rate that was cut too far has recovered before the limit is suspended.
 const ACCELERATION_TIME: Duration = Duration::from_secs(3);
 /// The limit stops applying after this long without a cut, so that reads are normal within the
 /// 10 s that replicas have to converge. That much quiet can be luck, so the next throttled read
@@ -147,7 +147,7 @@ impl Limit {
     }
 
     fn grow(&mut self, now: Instant, elapsed: Duration) {
-        let speed = 1.0 + (now - self.last_cut).div_duration_f64(ACCELERATION_TIME).powi(4);
+        let speed = 1.0 + (now - self.last_cut).div_duration_f64(ACCELERATION_TIME).powi(2);
         self.rate += (GROWTH * self.rate + GROWTH_STEP) * speed * elapsed.as_secs_f64();
         let capacity = 1.0 + self.rate * BURST.as_secs_f64();
         self.tokens = capacity.min(self.tokens + self.rate * elapsed.as_secs_f64());
