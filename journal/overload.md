@@ -51,7 +51,35 @@ The benchmark runs the replicas at a lower priority than the store, the compacto
 (`--replica-niceness`). Those stand for other machines. When the store's thread waits behind 300
 replicas, a tide lands late, and every replica in Sydney misses it and loses 300 ms.
 
-## Still true
+## Shedding load when the CPU is short
 
-When the machine really is out of CPU, visible times go to seconds. Nothing sheds load on purpose:
-the gatherer does not slow its beat when replicas fall behind.
+Version one shed nothing on purpose. With 60% of the CPU that it wanted, visible times went to seconds
+and requests timed out. `replica/src/load.rs` now goes by *scheduling delay*, which rises whether the
+cause is a replica's own requests or its neighbours. CPU use would not do: a starved process uses little.
+
+1. **Requests take turns**, 16 at a time, and wait outside the runtime's queue. Pulling and pushing then
+   wait for 16 requests at most. A thread of their own would do as much, but every tide and every
+   acknowledgement would pay for waking another thread, also when nothing is short.
+2. **Pressure** is reported when six of the last eight probes were 20 ms late. The fleet's gaps stretch.
+3. **Refusals** begin 2 s later, or as soon as three probes in a row are 300 ms late. The share refused is
+   a function of the present delay, with a range for each kind of work. An integrating controller was
+   ruled out on paper: a refusal still costs the HTTP exchange, so it could wind up into refusing writes.
+
+Thirty replicas that wanted 1.6 to 1.8 cores were given one for 20 s, on a machine that was full. One
+run each:
+
+| | Writes served | Reads served | Failures other than 429 | Visible p99 |
+|---|---|---|---|---|
+| The probe queues with the requests | 78% | 76% | 9,200 | 7.7 s |
+| The probe is a timer, plus the latest request's wait | 96% | 94% | 0 | 2.9 s |
+
+The first version measured the right thing and failed all the same. Its probe waited in the queue, so
+with a backlog of seconds six probes took over ten seconds, and nothing reacted until then. It also
+left the requests that were already queued to be served late.
+
+In the second run all refusals fell in the first 5 s, where visible p99 was 2 to 3.9 s. From then on
+longer gaps were enough: nothing was refused, and visible p99 was 1.1 to 1.5 s. So the onset is what
+misses the target of 2 s. Reacting sooner would risk refusals in the burst of a cold start. With the
+present values a cold start of 30 replicas on a full machine refused nothing, with a visible p99 of 963 ms.
+
+After relief the refusals stop within two probes. The gaps take about 5 s to shrink again.
