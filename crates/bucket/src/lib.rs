@@ -29,13 +29,6 @@ pub mod log;
 mod store;
 pub mod table;
 
-/// Whether `TIDEMARK_TRY` names the alternative design `name`. For comparisons only.
-pub fn is_trying(name: &str) -> bool {
-    static NAMES: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("TIDEMARK_TRY").unwrap_or_default());
-    NAMES.split(',').any(|tried| tried == name)
-}
-
 pub use clock::RunningClock;
 pub use env::{Env, Host, Task};
 pub use error::{Error, Result};

@@ -143,7 +143,6 @@ impl<T: Entry> Tail<T> {
                 self.schedule.sends_backups = matches!(self.log, Log::Term(_))
                     && self.bucket.is_far()
                     && self.bucket.is_erratic()
-                    && !crate::is_trying("single-get")
                     && entry.pulse().pressure == 0;
                 let absent_until = self.schedule.head_absent_until();
                 let last_until = absent_until.and_then(|until| self.instant(until.min(sent)));

@@ -135,7 +135,6 @@ impl Sender {
             // Every replica waits for each tide's PUT, and there are few of them.
             let is_doubled = class == RequestClass::TideWrite
                 && monitor.is_erratic()
-                && !crate::is_trying("single-put")
                 && !monitor.is_throttling(true);
             let transfer = Duration::from_millis((size / HEDGED_BYTES_PER_MS) as u64);
             (monitor.hedge_delay(class) + transfer, is_doubled)

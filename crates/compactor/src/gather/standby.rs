@@ -121,8 +121,7 @@ impl Standby {
         deadline: Instant,
     ) -> Option<(Progress, Option<Readers>)> {
         // Hundreds of replicas may be preparing at once, and only one of them will need readers.
-        let is_compactor = self.config.gatherer.role == Role::Compactor
-            && !tidemark_bucket::is_trying("read-after-seal");
+        let is_compactor = self.config.gatherer.role == Role::Compactor;
         let start = |at: &Progress| is_compactor.then(|| Readers::start(&self.bucket, &at.header));
         let (readers, known) = (start(&silent), silent.header.id());
         let end = self.find_end(silent).await?;
