@@ -66,6 +66,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot delete what the snapshot has absorbed."
 
+      - alert: TidemarkGapsStretched
+        expr: max by (database) (tidemark_gap_doublings * tidemark_gathering) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.database }} is slowing down for a throttled store or busy replicas."
+
       - alert: TidemarkGathererFlapping
         expr: sum by (database) (increase(tidemark_takeovers_total[15m])) > 5
         labels: { severity: ticket }

@@ -285,7 +285,7 @@ impl<'a> Reign<'a> {
         timing.awaited_homes = self.ledger.homes.take_announcements();
         metrics::counter!("tidemark_tides_total").increment(1);
         metrics::counter!("tidemark_gathered_writes_total").increment(writes.len() as u64);
-        metrics::gauge!("tidemark_tide_gap_seconds").set(f64::from(pulse.gap_ms) / 1000.0);
+        metrics::gauge!("tidemark_gap_doublings").set(pulse.pressure);
         metrics::gauge!("tidemark_tide_spread_seconds").set(f64::from(pulse.spread_ms) / 1000.0);
 
         let id = header.id();

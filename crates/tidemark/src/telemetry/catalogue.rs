@@ -24,10 +24,7 @@ const GAUGES: &[(&str, &str)] = &[
     ),
     ("gathering", "Whether this process is the gatherer."),
     ("tide_spread_seconds", "How much later than usual the slowest recent tides were stored."),
-    (
-        "tide_gap_seconds",
-        "The time between tides. It stretches while the store or the fleet is behind.",
-    ),
+    ("gap_doublings", "How many times the gatherer has doubled the gaps, to ease a shortage."),
     ("compacting", "Whether this process folds and sweeps."),
     ("fold_backlog_tides", "Tides that are not in the snapshot yet."),
     ("snapshot_bytes", "The size of the snapshot."),

@@ -28,6 +28,8 @@ use crate::bench::preload::Preload;
 const LANES: usize = 12;
 const ROWS_PER_READ: usize = 250;
 const READ_ATTEMPTS: usize = 6;
+/// Replicas go on rationing cold reads for some seconds after the store has stopped throttling.
+const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// What the audit found.
 #[derive(Debug, Default)]
@@ -179,11 +181,14 @@ impl Audit {
     async fn read_anywhere(&self, turn: usize, ids: &[&RowId]) -> Result<Vec<Answer>> {
         let readers = &self.readers[..self.readers.len().min(LANES)];
         ensure!(!readers.is_empty(), "no replica caught up");
-        let mut attempt = 0;
+        let (mut attempt, began) = (0, tokio::time::Instant::now());
         loop {
             let result = self.read(readers[(turn + attempt) % readers.len()], ids).await;
             attempt += 1;
-            if result.is_ok() || attempt == READ_ATTEMPTS {
+            let is_overloaded = |error: &anyhow::Error| error.to_string().contains("overloaded");
+            let may_wait =
+                result.as_ref().is_err_and(is_overloaded) && began.elapsed() < OVERLOAD_TIMEOUT;
+            if result.is_ok() || attempt >= READ_ATTEMPTS && !may_wait {
                 return result;
             }
             tokio::time::sleep(Duration::from_millis(500)).await;
