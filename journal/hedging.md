@@ -1,5 +1,7 @@
 # Hedging slow requests
 
+This is the design of version one. [The estimator's entry](probe-estimator.md#hedges) says what has changed.
+
 ## The problem
 
 Before a write is visible everywhere, its segment is stored and fetched, its tide is stored, and

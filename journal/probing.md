@@ -1,5 +1,7 @@
 # When to ask for the next object
 
+This is the design of version one. [One estimator](probe-estimator.md) has replaced it.
+
 ## The problem
 
 A bucket cannot tell anyone that an object has arrived, so a reader has to ask. If it asks late, the

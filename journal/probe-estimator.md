@@ -1,0 +1,79 @@
+# One estimator for when to probe
+
+This replaces the design in [probing](probing.md) and the thresholds in [hedging](hedging.md).
+
+## The problem
+
+Version one had two ways to learn when an entry lands, and rules for lookouts, surprises, searching and
+held-up probes on top: 483 lines, all tuned on a store with a constant round trip. With S3's spread of
+service times its visible p99 was about 1,100 ms, and 1,250 with a slow tail. A starting replica fetched
+each tide up to nine times, because every tide that it found made the probes in flight look out of date.
+
+## The estimator
+
+A reader never sees when an entry landed. A miss gives a lower bound and a hit an upper bound, so the
+data are interval-censored. Three estimators were considered:
+
+- *A step up after a miss and a step down after a hit* (version one). A high quantile converges slowly,
+  a reader that starts ten seconds behind needs a separate search, and the delayed feedback makes large
+  steps overshoot. Most of the special cases came from those three.
+- *A histogram, for any quantile.* The tail is seen only by missing there, and one miss among 200 far
+  replicas delays every write in that tide. Not built.
+- **The median of all bounds of the last 160 entries.** Below it lie as many upper bounds as there are
+  lower bounds above it. It has no step size and assumes no distribution. With no miss among those
+  entries it is undefined, which is exactly the state "behind", so catching up needs no rule of its own.
+
+The reader learns only the median. The owner adds the width, since it sees how long its own PUTs take.
+One slot in six gets a HEAD near the median, at a slightly different time each, because probes at one
+fixed time cannot move the estimate. The gatherer and the replicas now use the same code, in 336 lines.
+
+One special case came back. If the path becomes seconds shorter, the median follows only when the old
+misses have aged out, and for those 13 s the reader would claim to be fresh. So after three calibration
+hits in a row, the next HEAD goes more than a gap early, and a hit there clears the estimate.
+
+## Sending twice
+
+A write is visible when the last of 100 replicas in Sydney has its tide, and tides are read in order. If
+one request in a hundred is slow, nearly every write meets one, and a hedge from Sydney costs another
+round trip. So while the store is erratic (0.4% of answers are 50 ms late), two requests are doubled
+before anything is known to be wrong: a far replica's GET of each tide, and the gatherer's PUT of it.
+On a store with constant latency neither is sent. Commit `1e7f9ec` has switches for both.
+
+```sh
+REPLICAS=45 ROWS=4000000 scripts/scenarios peak --latency cloud --reads 900 --warm-up 25s --seed 1 \
+  --compactor-args "--tide-gap 80ms TIDEMARK_TRY=single-get" --replica-args TIDEMARK_TRY=single-get
+```
+
+Each row had an 8-core virtual machine of its own, and seeds 1 to 3; two rows ran out of time for the
+third. The machines' speeds differ. No run had a wrong answer. Times are in ms.
+
+| | `cloud`: visible p99 | $ per million | `tail`: visible p99 | $ per million |
+|---|---|---|---|---|
+| **Both doubled** | 606, 614, 614 | 0.76 | 745, 713, 705 | 0.75 |
+| One GET | 643, 659 | 0.73 | 881, 864, 848 | 0.72 |
+| One PUT | 639, 639, 639 | 0.74 | 840, 811 | 0.73 |
+
+These fleets have 15 far replicas, and the gain from the second GET grows with their number. The second
+PUT costs the same in any fleet, which is 0.2 cents for each million writes at the peak.
+
+The estimator and the doubling alone left `cloud` at 1,028 ms. Nearly all of the rest was new
+[connections](connections.md): with the pool, the same run had 606.
+
+## Hedges
+
+A request is hedged once it is slower than 96% of the last 128 of its class, by 10 ms. The old rule
+capped the wait at 1.3 times the median, which a third of S3's GETs exceed, so the budget went on
+requests that were not slow. There are now two hedges in quick succession: with 200 readers, some
+replica has both its GET and its first hedge delayed about once in fifty tides. All classes share one
+budget, and cold reads may not use its last six tokens.
+
+## An idle fleet
+
+Three quarters of an idle fleet's $269 a day were probes that found nothing. Slowing each log's probes by
+its own silence was rejected: a replica that writes rarely in a busy fleet would wait 200 ms longer, and
+that is most replicas under uneven traffic. Instead the gatherer slows all probes to 330 ms when *nobody*
+has written for 8 s. With 300 replicas that measured $85 a day, and the first writes after a silence
+showed in 791, 919 and 948 ms.
+
+With five writes a second on each of 45 replicas, where no log is steady, the visible p99 was 631 ms for
+both versions. That case still waits up to a push gap for the gatherer's next probe.
