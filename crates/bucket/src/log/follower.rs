@@ -157,6 +157,7 @@ impl Follower {
     /// Waits for the next step. Safe to cancel.
     pub async fn next(&mut self) -> Step {
         loop {
+            self.tail.expect_large_entries(self.progress.borrow().header.grace_ms > 0);
             let verdict = OptionFuture::from(self.check.as_mut());
             let step = tokio::select! {
                 biased;

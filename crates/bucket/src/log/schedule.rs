@@ -72,6 +72,8 @@ pub(super) struct Schedule {
     pub min_interval: Ms,
     /// Whether each slot gets a second GET soon after the first, without waiting for its answer.
     pub sends_backups: bool,
+    /// Whether a slot gets only one GET at a time, since each that finds the entry downloads it.
+    pub expects_large_entries: bool,
 }
 
 impl Schedule {
@@ -91,6 +93,7 @@ impl Schedule {
             end_seen_at: Ms::NEG_INFINITY,
             min_interval: 0.0,
             sends_backups: false,
+            expects_large_entries: false,
         }
     }
 
@@ -198,7 +201,8 @@ impl Schedule {
     fn next_fetch(&self, slot: u64) -> Option<Ms> {
         let untouched = SlotProbes::default();
         let probes = self.slots.get(&slot).unwrap_or(&untouched);
-        if probes.is_fetched || probes.in_flight >= MAX_PROBES_IN_FLIGHT {
+        let max_in_flight = if self.expects_large_entries { 1 } else { MAX_PROBES_IN_FLIGHT };
+        if probes.is_fetched || probes.in_flight >= max_in_flight {
             return None;
         }
         let due = self.due(slot).unwrap_or(Ms::NEG_INFINITY);

@@ -108,6 +108,11 @@ impl<T: Entry> Tail<T> {
         self.schedule.min_interval = interval.as_secs_f64() * 1000.0;
     }
 
+    /// Says whether the next entries may be so large that none should be downloaded twice.
+    pub fn expect_large_entries(&mut self, are_large: bool) {
+        self.schedule.expects_large_entries = are_large;
+    }
+
     /// Goes on from the slot `head`.
     pub fn skip_to(&mut self, head: u64) {
         self.requests.clear();

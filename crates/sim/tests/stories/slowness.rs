@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use tidemark_replica::Pull;
 use tidemark_sim::{Broken, CpuCost, Latency, Partition, Plan, Workload, World, large_write};
 use tokio::time::sleep;
 
@@ -78,5 +79,27 @@ fn a_cluster_on_a_store_like_s3_recovers_once_throttling_ends() {
         world.flows_within(secs(2)).await?;
         drop(clients);
         world.settle().await
+    });
+}
+
+#[test]
+fn a_large_tide_after_a_quiet_time_is_downloaded_once() {
+    let mut plan = Plan::default();
+    plan.replicas.iter_mut().for_each(|replica| replica.memory = 2 << 30);
+    tell(plan, async |world| {
+        let [us_east, _, sydney] = regions(world);
+        all_ready(world).await?;
+        sleep(secs(3)).await;
+        // The tide has about 2 MB. Sydney's first probes miss it, and one download takes about 4 s.
+        world.compactors.iter().for_each(|node| node.set_bandwidth(Some(8_000_000)));
+        sydney.set_bandwidth(Some(500_000));
+        let ops = large_write(&key("large"), 3_000_000, world.dice());
+        let mut client = world.client();
+        client.timeout = secs(60);
+        client.write(us_east, ops).await.unwrap();
+        let began = tokio::time::Instant::now();
+        client.read(sydney, vec![key("small")], Pull::None).await.unwrap();
+        assert!(began.elapsed() < secs(7), "{:?}", began.elapsed());
+        Ok(())
     });
 }
