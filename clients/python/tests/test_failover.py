@@ -1,8 +1,9 @@
-"""Which writes are sent again, and which are not."""
+"""Failing over, and sending writes again."""
 
 import select
 import socket
 import threading
+import time
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from urllib.parse import urlsplit
 
@@ -48,7 +49,7 @@ def test_a_refused_write_goes_elsewhere_or_waits(cluster: Cluster, connect: type
     assert scans(db) == 2
 
 
-def test_a_write_whose_answer_is_lost_is_not_sent_again(
+def test_a_write_whose_answer_is_lost_is_sent_again_and_counts_once(
     cluster: Cluster, connect: type[Client]
 ) -> None:
     first, second = cluster.start(2)
@@ -57,18 +58,55 @@ def test_a_write_whose_answer_is_lost_is_not_sent_again(
     for index, instead in enumerate([b"", bad_gateway, cut_short]):
         row = RowId("shipments", f"S{index}")
         db = connect([lose_one_answer(first, instead), second])
-        with pytest.raises(WriteUnknown):
-            db.write([row.incr("scans")])
+        db.write([row.incr("scans")])
         assert scans(db, row) == 1
 
 
-def test_a_frozen_replica_costs_one_unknown_write(cluster: Cluster, connect: type[Client]) -> None:
-    db = connect(cluster.start(2))
-    cluster.freeze(0)
-    with pytest.raises(WriteUnknown):
-        db.write([S1.incr("scans", 100)])
-    db.write([S1.incr("scans")])
+def test_an_unknown_write_carries_the_key_with_which_to_send_it_again(
+    cluster: Cluster, connect: type[Client]
+) -> None:
+    first, second = cluster.start(2)
+    with pytest.raises(WriteUnknown) as unknown:
+        connect(lose_one_answer(first, b""), retry_for=0).write([S1.incr("scans")])
+    db, key = connect(second), unknown.value.idempotency_key
+    db.write([S1.incr("scans")], idempotency_key=key)
+    with pytest.raises(WriteRefused, match="key_reused"):
+        db.write([S1.incr("scans", 100)], idempotency_key=key)
     assert scans(db) == 1
+
+
+def test_a_frozen_replica_costs_no_write(cluster: Cluster, connect: type[Client]) -> None:
+    db = connect(cluster.start(2))
+    # From its second write on, a client names the replica as the home of its keys.
+    assert db.write([S1.incr("scans")]).log == 0
+    assert db.write([S1.incr("scans", 10)]).log != 0
+    cluster.freeze(0)
+    db.write([S1.incr("scans", 100)])
+    assert scans(db) == 111
+
+
+def test_a_wrong_clock_costs_no_write(
+    cluster: Cluster, connect: type[Client], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    urls, now = cluster.start(1), time.time()
+    for skew in (-86_400, 86_400):
+        monkeypatch.setattr(time, "time", lambda skew=skew: now + skew)
+        connect(urls).write([S1.incr("scans")])
+    assert scans(connect(urls)) == 2
+
+
+def test_a_reader_leaves_a_stale_replica_and_returns_when_that_is_ready(
+    cluster: Cluster, connect: type[Client]
+) -> None:
+    db = connect(cluster.start(2))
+    cluster.cut(0)
+    db.get(S1)
+    assert db.status()["name"] == "replica-1"
+    cluster.heal()
+    give_up_at = time.monotonic() + 60
+    while db.status()["name"] != "replica-0":
+        assert time.monotonic() < give_up_at
+        time.sleep(0.1)
 
 
 def test_a_token_that_a_ready_replica_never_reaches_moves_no_other_session(

@@ -31,7 +31,7 @@ impl Row {
 /// Where in the bucket a write was saved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Saved {
-    /// The log of the replica that took it.
+    /// The log of the replica that took it, or 0 if the gatherer had to accept it first.
     pub log: u32,
     /// The segment of that log.
     pub seq: u64,

@@ -9,18 +9,18 @@ use reqwest::{Method, RequestBuilder};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::fleet::{Attempt, Failure, Fleet, Kind, check_token};
-use crate::{
-    Answer, Digest, Error, Fields, Op, Options, Page, Row, RowId, Saved, Version, Watch, WriteError,
-};
+use crate::fleet::{Attempt, Fleet, Pace, check_token};
+use crate::{Answer, Digest, Error, Fields, Options, Page, Row, RowId, Version, Watch};
+
+const DIGEST: &str = "/v1/digest";
 
 /// One session with a database, on whichever of its replicas answers.
 ///
 /// Cloning is cheap. The clone has seen all that this session has, and goes its own way from there.
 #[derive(Clone, Debug)]
 pub struct Client {
-    fleet: Arc<Fleet>,
-    session: Option<String>,
+    pub(crate) fleet: Arc<Fleet>,
+    pub(crate) session: Option<String>,
 }
 
 /// How current a read must be. Each is at least as current as the session.
@@ -46,6 +46,7 @@ pub struct Scan {
     /// Rows in a page: 100 by default, and 1,000 at most.
     pub limit: Option<usize>,
     /// How current they must be.
+    #[serde(skip)]
     pub pull: Pull,
 }
 
@@ -75,22 +76,6 @@ impl Client {
         Self { fleet: self.fleet.clone(), session: Some(token.into()) }
     }
 
-    /// Saves operations in the bucket. They apply in order and become visible together.
-    ///
-    /// Dropping the future leaves the write's outcome unknown.
-    pub async fn write(&mut self, ops: impl IntoIterator<Item = Op>) -> Result<Saved, WriteError> {
-        self.save(ops.into_iter().collect(), false).await
-    }
-
-    /// As [`Self::write`], but refused with [`Code::NoSuchRow`](crate::Code::NoSuchRow) unless
-    /// every row that it names exists. It can never bring a deleted row back.
-    pub async fn write_if_exists(
-        &mut self,
-        ops: impl IntoIterator<Item = Op>,
-    ) -> Result<Saved, WriteError> {
-        self.save(ops.into_iter().collect(), true).await
-    }
-
     /// One row, or `None` if it does not exist.
     pub async fn get(&mut self, row: &RowId, pull: Pull) -> Result<Answer<Option<Row>>, Error> {
         // In a body and not in the path, where URL parsers would take the key `..` for a step up.
@@ -109,8 +94,7 @@ impl Client {
             rows: T,
         }
         let body = json_body(&Rows { rows });
-        let fill = |request| body(request).query(&[("pull", pull)]);
-        let answer: Answer<Rows<_>> = self.ask(Method::POST, "/v1/read", fill).await?;
+        let answer: Answer<Rows<_>> = self.ask(Method::POST, "/v1/read", pull, body).await?;
         Ok(answer.map(|found| found.rows))
     }
 
@@ -123,15 +107,17 @@ impl Client {
         limit: usize,
         pull: Pull,
     ) -> Result<Answer<Fields>, Error> {
-        let query =
-            (("key", &row.key), ("after", after.unwrap_or("")), ("limit", limit), ("pull", pull));
-        self.ask(Method::GET, &table_path(&row.table, "fields")?, |request| request.query(&query))
-            .await
+        let query = (("key", &row.key), ("after", after.unwrap_or("")), ("limit", limit));
+        self.ask(Method::GET, &table_path(&row.table, "fields")?, pull, |request| {
+            request.query(&query)
+        })
+        .await
     }
 
     /// One page of a table's rows, at one version.
     pub async fn page(&mut self, table: &str, scan: &Scan) -> Result<Answer<Page>, Error> {
-        self.ask(Method::GET, &table_path(table, "rows")?, |request| request.query(scan)).await
+        self.ask(Method::GET, &table_path(table, "rows")?, scan.pull, |request| request.query(scan))
+            .await
     }
 
     /// Every row that `scan` selects, in key order, fetched a page at a time. A later page is never
@@ -157,7 +143,7 @@ impl Client {
 
     /// A hash of every row. It reads the whole database, and needs an `admin` token.
     pub async fn digest(&mut self, pull: Pull) -> Result<Answer<Digest>, Error> {
-        self.ask(Method::GET, "/v1/digest", |request| request.query(&[("pull", pull)])).await
+        self.ask(Method::GET, DIGEST, pull, |request| request).await
     }
 
     /// The state of the replica that answers.
@@ -166,7 +152,7 @@ impl Client {
             let response = Attempt::send(attempt, attempt.request(Method::GET, "/v1/status", None));
             response.await?.json().await.map_err(|error| attempt.broken(&error))
         };
-        Ok(self.fleet.persist(Kind::Read, attempt).await?)
+        Ok(self.fleet.persist(Pace::Quick, attempt).await?.0)
     }
 
     /// Changes to the rows whose keys start with `prefix`, from the moment this returns.
@@ -185,29 +171,12 @@ impl Client {
         Watch::open(self.fleet.clone(), self.session.clone(), table, prefix, bookmark).await
     }
 
-    async fn save(&mut self, ops: Vec<Op>, if_exists: bool) -> Result<Saved, WriteError> {
-        #[derive(Serialize)]
-        struct Write {
-            ops: Vec<Op>,
-            if_exists: bool,
-        }
-        #[derive(Deserialize)]
-        struct Receipt {
-            saved: Saved,
-            session: String,
-        }
-        let body = json_body(&Write { ops, if_exists });
-        let decode = |bytes: &[u8]| serde_json::from_slice::<Receipt>(bytes);
-        let receipt = self.call(Kind::Write, Method::POST, "/v1/write", body, decode).await?;
-        self.session = Some(receipt.session);
-        Ok(receipt.saved)
-    }
-
     /// Makes a read, whose answer has a `T`'s fields beside those that every read has.
     async fn ask<T: DeserializeOwned>(
         &mut self,
         method: Method,
         path: &str,
+        pull: Pull,
         fill: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Answer<T>, Error> {
         #[derive(Deserialize)]
@@ -218,33 +187,31 @@ impl Client {
             session: String,
         }
         // Two passes, since `serde(flatten)` loses raw values and 128-bit counters.
-        let decode =
-            |bytes: &[u8]| Ok((serde_json::from_slice(bytes)?, serde_json::from_slice(bytes)?));
-        let (value, Common { version, stale, age_ms, session }) =
-            self.call(Kind::Read, method, path, fill, decode).await?;
-        self.session = Some(session);
-        Ok(Answer { value, version, stale, age_ms })
-    }
-
-    async fn call<T>(
-        &self,
-        kind: Kind,
-        method: Method,
-        path: &str,
-        fill: impl Fn(RequestBuilder) -> RequestBuilder,
-        decode: impl Fn(&[u8]) -> serde_json::Result<T> + Copy,
-    ) -> Result<T, Failure> {
-        check_token(self.session_token()).map_err(Failure::unsent)?;
+        let decode = |bytes: &[u8]| -> serde_json::Result<(T, Common)> {
+            Ok((serde_json::from_slice(bytes)?, serde_json::from_slice(bytes)?))
+        };
+        check_token(self.session_token())?;
         let attempt = |attempt| {
             let request = Attempt::request(attempt, method.clone(), path, self.session_token());
-            let request = fill(request);
+            let request = fill(request).query(&[("pull", pull)]);
             async move {
                 let body = attempt.send(request).await?.bytes().await;
                 let body = body.map_err(|error| attempt.broken(&error))?;
                 decode(&body).map_err(|error| attempt.broken(&error))
             }
         };
-        self.fleet.persist(kind, attempt).await
+        let pace = if pull == Pull::Strong || path == DIGEST { Pace::Slow } else { Pace::Quick };
+        let (mut answer, mut replica) = self.fleet.persist(pace, attempt).await?;
+        while self.fleet.note_freshness(replica, answer.1.stale) && pull == Pull::Recent {
+            match self.fleet.persist(pace, attempt).await {
+                Ok((other, from)) if from != replica => (answer, replica) = (other, from),
+                // No other replica answers, and a stale answer is better than none.
+                _ => break,
+            }
+        }
+        let (value, Common { version, stale, age_ms, session }) = answer;
+        self.session = Some(session);
+        Ok(Answer { value, version, stale, age_ms })
     }
 }
 
@@ -260,7 +227,9 @@ fn in_key_order(rows: Vec<Row>, too_large: Vec<String>) -> Vec<Result<Row, Error
 }
 
 /// Encodes a body once, for any number of attempts.
-fn json_body<T: Serialize>(body: &T) -> impl Fn(RequestBuilder) -> RequestBuilder + use<T> {
+pub(crate) fn json_body<T: Serialize>(
+    body: &T,
+) -> impl Fn(RequestBuilder) -> RequestBuilder + use<T> {
     let body = Bytes::from(serde_json::to_vec(body).expect("requests are plain data"));
     move |request| request.header(CONTENT_TYPE, "application/json").body(body.clone())
 }

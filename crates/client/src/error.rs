@@ -5,14 +5,19 @@ use serde::Deserialize;
 /// Why a write was not reported saved.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum WriteError {
-    /// It will never appear, so it is safe to send again. The client has already done so for as
-    /// long as that could help.
+    /// No copy that this call sent will ever appear. The client has sent it again for as long as that
+    /// could help.
     #[error("the write was refused and will never appear: {0}")]
     Refused(Error),
-    /// It may appear, once, and was not sent again. Repeating an increment could count it twice,
-    /// and repeating anything else could undo what others have written since.
-    #[error("the write's outcome is unknown, and it may still appear, once: {0}")]
-    Unknown(Error),
+    /// It may appear, once, and no replica said whether it has. Sending the same write again with
+    /// this [key](crate::WriteOptions::key) is safe.
+    #[error("the write's outcome is unknown, and it may still appear, once: {cause}")]
+    Unknown {
+        /// Its idempotency key.
+        key: String,
+        /// Why the last attempt failed.
+        cause: Error,
+    },
 }
 
 /// Why a call failed. After several attempts, this is why the last one did.
@@ -72,6 +77,10 @@ pub enum Code {
     Forbidden,
     /// A row that the write requires does not exist.
     NoSuchRow,
+    /// The write's idempotency key is older than the database remembers.
+    KeyExpired,
+    /// A different write has used this idempotency key.
+    KeyReused,
     /// The replica has too much in hand.
     Overloaded,
     /// The replica is cut off from the bucket.
@@ -102,11 +111,20 @@ impl Error {
 
     /// Whether another replica, or a later moment, could do better.
     pub fn is_transient(&self) -> bool {
-        use Code::{Forbidden, Invalid, NoSuchRow, TooLarge, Unauthenticated};
+        use Code::{
+            Forbidden, Invalid, KeyExpired, KeyReused, NoSuchRow, TooLarge, Unauthenticated,
+        };
         match self {
-            Self::Answered { code, .. } => {
-                !matches!(code, Invalid | TooLarge | Unauthenticated | Forbidden | NoSuchRow)
-            }
+            Self::Answered { code, .. } => !matches!(
+                code,
+                Invalid
+                    | TooLarge
+                    | Unauthenticated
+                    | Forbidden
+                    | NoSuchRow
+                    | KeyExpired
+                    | KeyReused
+            ),
             Self::Unreachable { .. } | Self::Unanswered { .. } => true,
             Self::RowTooLarge { .. } | Self::Usage(_) => false,
         }

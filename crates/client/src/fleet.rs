@@ -1,17 +1,20 @@
 //! The list of replicas: which one to ask, and whether to ask again.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
+mod attempt;
+
+use std::sync::Arc;
 use std::time::Duration;
 
-use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue, RETRY_AFTER};
-use reqwest::{Certificate, Method, RequestBuilder, Response, Url};
-use serde::Deserialize;
-use tokio::time::{Instant, sleep, timeout};
+use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
+use reqwest::{Certificate, Url};
+use tokio::time::{Instant, sleep};
 
-use crate::{Code, Error, Options, WriteError};
+use self::attempt::root_cause;
+pub(crate) use self::attempt::{Attempt, Failure};
+use crate::health::{Condition, Health};
+use crate::keys::Keys;
+use crate::{Error, Options};
 
-/// A replica answers at its deadline, with an outcome. That is worth waiting a little longer for.
-const GRACE: Duration = Duration::from_secs(1);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Less than a replica keeps an idle connection, so that it never closes one under a write.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -26,30 +29,18 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 pub(crate) struct Fleet {
     http: reqwest::Client,
     replicas: Vec<String>,
-    current: AtomicUsize,
+    health: Arc<Health>,
+    pub keys: Keys,
     options: Options,
 }
 
-/// Whether a request may be repeated when nobody knows what became of it.
+/// How soon a healthy replica answers a request.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Kind {
-    Read,
-    Write,
-}
-
-/// One try at one replica.
-#[derive(Clone, Copy)]
-pub(crate) struct Attempt<'a> {
-    fleet: &'a Fleet,
-    pub replica: usize,
-}
-
-/// Why an attempt failed.
-pub(crate) struct Failure {
-    pub error: Error,
-    /// Whether it is certain that the request had no effect.
-    refused: bool,
-    retry_after: Duration,
+pub(crate) enum Pace {
+    /// Within about a second. If it does not, another replica is tried before the full timeout.
+    Quick,
+    /// It may need the full timeout.
+    Slow,
 }
 
 impl Fleet {
@@ -57,169 +48,112 @@ impl Fleet {
         if replicas.is_empty() {
             return Err(Error::Usage("name at least one replica".into()));
         }
-        let replicas = replicas.iter().map(|url| base_url(url)).collect::<Result<_, _>>()?;
-        Ok(Self { http: connections(&options)?, replicas, current: AtomicUsize::new(0), options })
-    }
-
-    /// Goes round the replicas until an attempt succeeds, or until another would be useless or
-    /// unsafe.
-    pub async fn persist<'a, T, F: Future<Output = Result<T, Failure>>>(
-        &'a self,
-        kind: Kind,
-        attempt: impl Fn(Attempt<'a>) -> F,
-    ) -> Result<T, Failure> {
-        self.persist_from(self.current(), kind, attempt).await
+        let replicas: Vec<_> =
+            replicas.iter().map(|url| base_url(url)).collect::<Result<_, _>>()?;
+        let (health, keys) = (Arc::new(Health::new(replicas.len())), Keys::new(replicas.len()));
+        Ok(Self { http: connections(&options)?, replicas, health, keys, options })
     }
 
     /// The replica at which calls start.
     pub fn current(&self) -> usize {
-        self.current.load(Ordering::Relaxed)
+        self.health.order()[0]
     }
 
-    /// As [`Self::persist`], starting at the replica `first`.
-    pub async fn persist_from<'a, T, F: Future<Output = Result<T, Failure>>>(
+    /// Goes round the replicas until an attempt succeeds, or until another would be useless. Returns
+    /// the result and the replica that gave it.
+    pub async fn persist<'a, T, F: Future<Output = Result<T, Failure>>>(
         &'a self,
-        first: usize,
-        kind: Kind,
+        pace: Pace,
         attempt: impl Fn(Attempt<'a>) -> F,
-    ) -> Result<T, Failure> {
-        let began = Instant::now();
-        let (mut made, mut pause) = (0, FIRST_PAUSE);
+    ) -> Result<(T, usize), Error> {
+        self.persist_with(None, pace, attempt, |_, _| {}).await
+    }
+
+    /// As [`Self::persist`], starting at the replica `first` if there is one. `on_failure` sees each
+    /// failure before it is judged.
+    pub async fn persist_with<'a, T, F: Future<Output = Result<T, Failure>>>(
+        &'a self,
+        first: Option<usize>,
+        pace: Pace,
+        attempt: impl Fn(Attempt<'a>) -> F,
+        on_failure: impl Fn(usize, &mut Failure),
+    ) -> Result<(T, usize), Error> {
+        self.probe_nearer_replica();
+        let (count, began) = (self.replicas.len(), Instant::now());
+        let left = || self.options.retry_for.saturating_sub(began.elapsed());
+        let from = |first| (first..first + count).map(|replica| replica % count).collect();
+        let mut order: Vec<_> = first.map_or_else(|| self.health.order(), from);
+        let (mut round, mut made, mut pause) = (0, 0, FIRST_PAUSE);
         loop {
-            let replica = (first + made) % self.replicas.len();
-            let this = Attempt { fleet: self, replica };
-            let failure = match this.within_time(attempt(this)).await {
-                Ok(value) => return Ok(value),
-                Err(failure) if failure.error.is_transient() => failure,
-                Err(failure) => return Err(failure),
+            let (replica, full) = (order[made], self.options.timeout);
+            let timeout = match pace == Pace::Quick && count > 1 && !left().is_zero() {
+                true => full.min(self.health.short_timeout(replica) * (1 << round.min(8))),
+                false => full,
             };
-            if replica == self.current() && this.is_unfit(&failure.error).await {
-                self.move_on_from(replica);
+            let (this, sent) = (Attempt { fleet: self, replica, timeout }, Instant::now());
+            let mut failure = match this.within_time(attempt(this)).await {
+                Ok(value) => {
+                    if pace == Pace::Quick {
+                        self.health.note_latency(replica, sent.elapsed());
+                    }
+                    return Ok((value, replica));
+                }
+                Err(failure) => failure,
+            };
+            on_failure(replica, &mut failure);
+            if failure.is_final {
+                return Err(failure.error);
             }
-            if kind == Kind::Write && !failure.refused {
-                return Err(failure);
+            if let Some(condition) = this.condition_after(&failure.error).await {
+                self.leave(replica, condition);
             }
 
             made += 1;
-            let left = self.options.retry_for.saturating_sub(began.elapsed());
-            if left.is_zero() && made >= self.replicas.len() {
-                return Err(failure);
+            let was_cut_short = timeout < full && sent.elapsed() >= timeout;
+            if left().is_zero() && (round > 0 || made == count) && !was_cut_short {
+                return Err(failure.error);
             }
-            if made.is_multiple_of(self.replicas.len()) {
+            if made == order.len() {
                 // At random, so that the clients of a failed replica do not all return together.
                 let jittered = pause.mul_f64(rand::random_range(0.5..1.0));
-                sleep(jittered.max(failure.retry_after).min(left)).await;
-                pause = LONGEST_PAUSE.min(pause * 2);
+                sleep(jittered.max(failure.retry_after).min(left())).await;
+                (round, made, pause) = (round + 1, 0, LONGEST_PAUSE.min(pause * 2));
+                self.probe_nearer_replica();
+                order = self.health.order_without_silent();
             }
         }
     }
 
-    /// Starts later calls at the next replica, unless another session has moved on already.
-    fn move_on_from(&self, replica: usize) {
-        let next = (replica + 1) % self.replicas.len();
-        self.current.compare_exchange(replica, next, Ordering::Relaxed, Ordering::Relaxed).ok();
-    }
-}
-
-impl Attempt<'_> {
-    /// A request for `path` on this replica, within a session.
-    pub fn request(self, method: Method, path: &str, session: Option<&str>) -> RequestBuilder {
-        let request = self.fleet.http.request(method, self.url() + path);
-        let request = request.query(&[("timeout_ms", self.fleet.options.timeout.as_millis())]);
-        match session {
-            Some(token) => request.header("Tidemark-Session", token),
-            None => request,
+    /// Notes whether an answer of `replica` was `stale`. Says whether another may do better.
+    pub fn note_freshness(&self, replica: usize, stale: bool) -> bool {
+        match stale {
+            true => self.leave(replica, Condition::Unfit),
+            false => self.health.set(replica, Condition::Working),
         }
+        stale && self.health.is_any_working()
     }
 
-    /// Sends the request, and returns the answer if it is a success.
-    pub async fn send(self, request: RequestBuilder) -> Result<Response, Failure> {
-        match request.send().await {
-            Ok(response) if response.status().is_success() => Ok(response),
-            Ok(response) => Err(self.read_problem(response).await),
-            Err(error) if error.is_builder() => {
-                Err(Failure::unsent(Error::Usage(format!("bad request: {}", root_cause(&error)))))
+    /// Has every session prefer the other replicas, until this one is ready again.
+    fn leave(&self, replica: usize, condition: Condition) {
+        self.health.set(replica, condition);
+        self.keys.forget_home(replica);
+    }
+
+    /// Asks in the background whether a replica that was left is ready again.
+    fn probe_nearer_replica(&self) {
+        let Some(replica) = self.health.take_probe() else { return };
+        let (is_ready, health) = (self.is_ready(replica), self.health.clone());
+        tokio::spawn(async move {
+            if is_ready.await {
+                health.set(replica, Condition::Working);
             }
-            Err(error) if error.is_connect() => {
-                let (replica, why) = (self.url(), root_cause(&error));
-                Err(Failure::unsent(Error::Unreachable { replica, why }))
-            }
-            Err(error) => Err(self.broken(&error)),
-        }
+        });
     }
 
-    /// The connection or the answer broke, after the request may have arrived.
-    pub fn broken(self, error: &dyn std::error::Error) -> Failure {
-        self.unanswered(root_cause(error))
-    }
-
-    fn unanswered(self, why: String) -> Failure {
-        let error = Error::Unanswered { replica: self.url(), why };
-        Failure { error, refused: false, retry_after: Duration::ZERO }
-    }
-
-    /// Whether `error` shows that every session should leave this replica.
-    ///
-    /// One request can cause some errors by itself, for example with a forged session token. Those
-    /// count only if the replica also says that it is not ready.
-    async fn is_unfit(self, error: &Error) -> bool {
-        match error.code() {
-            None | Some(Code::NotReady | Code::BucketUnreachable) => true,
-            Some(Code::Overloaded) => false,
-            Some(_) if self.fleet.replicas.len() == 1 => false,
-            Some(_) => {
-                let ready =
-                    self.fleet.http.get(self.url() + "/readyz").timeout(READY_CHECK_TIMEOUT);
-                !ready.send().await.is_ok_and(|answer| answer.status().is_success())
-            }
-        }
-    }
-
-    async fn within_time<T>(
-        self,
-        exchange: impl Future<Output = Result<T, Failure>>,
-    ) -> Result<T, Failure> {
-        let limit = self.fleet.options.timeout.saturating_add(GRACE);
-        let silence = |_| Err(self.unanswered(format!("nothing came for {limit:?}")));
-        timeout(limit, exchange).await.unwrap_or_else(silence)
-    }
-
-    async fn read_problem(self, response: Response) -> Failure {
-        #[derive(Deserialize)]
-        struct Problem {
-            code: Code,
-            detail: String,
-            outcome: Option<String>,
-        }
-        let (status, retry_after) = (response.status(), retry_after(&response));
-        // Only a replica's own word makes a write refused. A proxy's 502 proves nothing.
-        let Ok(Problem { code, detail, outcome }) = response.json().await else {
-            return self.unanswered(format!("something else answered {status}"));
-        };
-        let error = Error::Answered { replica: self.url(), code, detail };
-        Failure { error, refused: outcome.as_deref() == Some("refused"), retry_after }
-    }
-
-    fn url(self) -> String {
-        self.fleet.replicas[self.replica].clone()
-    }
-}
-
-impl Failure {
-    pub fn unsent(error: Error) -> Self {
-        Self { error, refused: true, retry_after: Duration::ZERO }
-    }
-}
-
-impl From<Failure> for Error {
-    fn from(failure: Failure) -> Self {
-        failure.error
-    }
-}
-
-impl From<Failure> for WriteError {
-    fn from(failure: Failure) -> Self {
-        if failure.refused { Self::Refused(failure.error) } else { Self::Unknown(failure.error) }
+    fn is_ready(&self, replica: usize) -> impl Future<Output = bool> + use<> {
+        let request = self.http.get(format!("{}/readyz", self.replicas[replica]));
+        let answer = request.timeout(READY_CHECK_TIMEOUT).send();
+        async { answer.await.is_ok_and(|answer| answer.status().is_success()) }
     }
 }
 
@@ -263,17 +197,4 @@ fn connections(options: &Options) -> Result<reqwest::Client, Error> {
     }
     let no_tls = |error| Error::Usage(format!("cannot set up TLS: {}", root_cause(&error)));
     builder.build().map_err(no_tls)
-}
-
-fn retry_after(response: &Response) -> Duration {
-    let seconds = || response.headers().get(RETRY_AFTER)?.to_str().ok()?.parse().ok();
-    Duration::from_secs(seconds().unwrap_or(0))
-}
-
-/// The outer errors only say that a request failed. The innermost says why.
-fn root_cause(mut error: &dyn std::error::Error) -> String {
-    while let Some(source) = error.source() {
-        error = source;
-    }
-    error.to_string()
 }

@@ -18,10 +18,10 @@
 //! - **The session.** A [`Client`] sends the token of its last answer with its next request, so it
 //!   reads its own writes and never goes back in time. A session is a sequence, which is why calls
 //!   take `&mut self`. A clone is a session of its own, on the same connections.
-//! - **Failover.** It stays with one replica until that fails, and then tries the others in turn.
-//! - **Knowing when not to retry.** A refused write will never appear, so it is sent again. One
-//!   whose outcome is unknown may have been saved, and sending it again could count it twice. That
-//!   choice is the caller's: see [`WriteError`].
+//! - **Failover.** It uses the nearest replica that works. It leaves one that is frozen or stale
+//!   after a second or two, and returns when that is ready again.
+//! - **Exactly once.** Every write has an idempotency key, and is sent again until it has an answer.
+//!   If none comes, [`WriteError::Unknown`] has the key, with which it is safe to go on trying.
 //!
 //! To do without HTTP altogether, embed `tidemark-replica` instead.
 
@@ -30,9 +30,12 @@ mod client;
 mod error;
 mod events;
 mod fleet;
+mod health;
+mod keys;
 mod op;
 mod options;
 mod watch;
+mod write;
 
 pub use tidemark_crdt::Json;
 
@@ -42,3 +45,4 @@ pub use self::error::{Code, Error, WriteError};
 pub use self::op::{Op, RowId};
 pub use self::options::Options;
 pub use self::watch::{Change, Event, TooLarge, Watch};
+pub use self::write::WriteOptions;

@@ -10,7 +10,8 @@ pub struct Options {
     pub token: Option<String>,
     /// Certificates, as PEM, to trust in place of the system's.
     pub ca_pem: Option<Vec<u8>>,
-    /// How long one replica gets for one request. Five seconds by default.
+    /// The longest that one replica gets for one request. Five seconds by default. If there are other
+    /// replicas, it gets less at first.
     pub timeout: Duration,
     /// How long to keep going round the replicas. Each is tried once however short this is.
     /// Fifteen seconds by default, which outlasts a replica's recovery.

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::client::table_path;
 use crate::events::{Decoder, Message};
-use crate::fleet::{Attempt, Fleet, Kind, check_token};
+use crate::fleet::{Attempt, Fleet, Pace, check_token};
 use crate::{Error, Row, Version};
 
 /// A replica says something every five seconds. One that has missed two turns is frozen or gone.
@@ -201,7 +201,7 @@ impl Subject {
                 Ok((connection, start))
             }
         };
-        Ok(self.fleet.persist_from(first, Kind::Read, attempt).await?)
+        Ok(self.fleet.persist_with(Some(first), Pace::Slow, attempt, |_, _| {}).await?.0)
     }
 }
 

@@ -7,12 +7,12 @@
 {'scans': 1}
 
 A client is one session: it reads its own writes and never goes back in time, on whichever replica
-answers. A write ends in one of three ways. It is saved; or it raises `WriteRefused`, and will never
-appear; or it raises `WriteUnknown`, and may appear, once.
+answers. Every write has an idempotency key and is sent again until it has an answer, so it takes
+effect once. If no answer comes, `WriteUnknown` has the key, with which it is safe to go on trying.
 
 Every decision is made once, in code that does no I/O: `_calls` spells the requests, `_fleet` picks
-the replica and says whether to try again, and `_watch` keeps a stream's place. `_sync` and `_async`
-only carry out what those ask for.
+the replica and says whether to try again, with the help of `_health` and `_keys`, and `_watch`
+keeps a stream's place. `_sync` and `_async` only carry out what those ask for.
 """
 
 from ._async import AsyncClient, AsyncWatch

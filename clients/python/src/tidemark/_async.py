@@ -53,9 +53,11 @@ class AsyncClient:
         other._owns_connections = False
         return other
 
-    async def write(self, ops: Iterable[Op], *, if_exists: bool = False) -> Saved:
+    async def write(
+        self, ops: Iterable[Op], *, if_exists: bool = False, idempotency_key: str | None = None
+    ) -> Saved:
         """As `Client.write`. Cancelling it leaves the write's outcome unknown."""
-        return await self._call(_calls.write(ops, if_exists))
+        return await self._call(_calls.write(ops, if_exists, idempotency_key))
 
     async def get(self, row: RowId, *, pull: Pull = "recent") -> Answer[Row | None]:
         """One row, or `None` if it does not exist."""

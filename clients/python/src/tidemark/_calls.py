@@ -43,16 +43,24 @@ class Call(Generic[T]):
     headers: dict[str, str] = field(default_factory=dict)
     body: bytes | None = None
     is_write: bool = False
+    key: str | None = None
+    """A write's idempotency key, if the caller has chosen it."""
     is_stream: bool = False
 
+    @property
+    def is_quick(self) -> bool:
+        """Whether a healthy replica answers it within about a second."""
+        is_strong = self.params.get("pull") == "strong"
+        return not (self.is_stream or is_strong or self.path == "/v1/digest")
 
-def write(ops: Iterable[Op], if_exists: bool) -> Call[Saved]:
+
+def write(ops: Iterable[Op], if_exists: bool, key: str | None) -> Call[Saved]:
     def decode(response: httpx.Response) -> tuple[Saved, str]:
         body = response.json()
         return Saved(body["saved"]["log"], body["saved"]["seq"]), body["session"]
 
     body = _encode({"ops": [op.json for op in ops], "if_exists": if_exists})
-    return Call("/v1/write", decode, body=body, is_write=True)
+    return Call("/v1/write", decode, body=body, is_write=True, key=key)
 
 
 def get(row: RowId, pull: Pull) -> Call[Answer[Row | None]]:

@@ -41,9 +41,9 @@ class RowTooLarge(TidemarkError):
 
 
 class WriteRefused(TidemarkError):
-    """The write will never appear, so it is safe to send again.
+    """No copy of the write that this call sent will ever appear.
 
-    The client has already done so for as long as that could help.
+    The client has sent it again for as long as that could help.
     """
 
     _meaning = "the write was refused and will never appear"
@@ -54,10 +54,14 @@ class NoSuchRow(WriteRefused):
 
 
 class WriteUnknown(TidemarkError):
-    """The write may appear, once, and was not sent again.
+    """The write may appear, once, and no replica said whether it has.
 
-    Repeating an increment could count it twice, and repeating anything else could undo what others
-    have written since.
+    Sending the same write again with `idempotency_key` is safe.
     """
 
     _meaning = "the write's outcome is unknown, and it may still appear, once"
+
+    def __init__(self, code: str, detail: str, replica: str, idempotency_key: str) -> None:
+        super().__init__(code, detail, replica)
+        self.args = (code, detail, replica, idempotency_key)
+        self.idempotency_key = idempotency_key

@@ -9,13 +9,16 @@ import random
 import ssl
 import time
 from collections.abc import Generator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, TypeAlias, TypeVar
 
 import httpx
 
 from ._calls import MALFORMED, Call
 from ._errors import NoSuchRow, ReadFailed, TidemarkError, WriteRefused, WriteUnknown
+from ._health import Condition, Health
+from ._keys import Copies, Keys
+from ._model import Answer, Saved
 
 T = TypeVar("T")
 
@@ -31,14 +34,23 @@ SILENCE = 12.0
 # Less than a replica keeps an idle connection, so that it never closes one under a write.
 IDLE_TIMEOUT = 60.0
 READY_CHECK_TIMEOUT = 1.0
+# A call waits this long for a nearer replica that it had left to say that it is ready again.
+PROBE_TIMEOUT = 0.25
 # Far longer than any token, and far shorter than a replica's limit on headers.
 MAX_TOKEN_LENGTH = 1024
 FIRST_PAUSE = 0.05
 LONGEST_PAUSE = 1.0
 
 NEVER_SENT = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
-WRONG_EVERYWHERE = {"invalid", "too_large", "unauthenticated", "forbidden", "no_such_row"}
-REPLICA_FAULTS = {"unreachable", "unanswered", "not_ready", "bucket_unreachable"}
+# A receipt gives these answers, and they hold for every copy of the write.
+SETTLED = {"no_such_row", "key_reused"}
+WRONG_EVERYWHERE = {"invalid", "too_large", "unauthenticated", "forbidden", "key_expired", *SETTLED}
+REPLICA_FAULTS = {
+    "unreachable": Condition.SILENT,
+    "unanswered": Condition.SILENT,
+    "not_ready": Condition.UNFIT,
+    "bucket_unreachable": Condition.UNFIT,
+}
 
 
 @dataclass
@@ -61,15 +73,15 @@ class Failure:
     refused: bool = False
     """Whether it is certain that the request had no effect."""
     retry_after: float = 0.0
+    problem: dict[str, Any] = field(default_factory=dict)
+    """The replica's answer, if there was one."""
 
-    def as_error(self, call: Call[Any], replica: str) -> TidemarkError:
-        kind: type[TidemarkError]
-        if not call.is_write:
-            kind = ReadFailed
-        elif not self.refused:
-            kind = WriteUnknown
-        else:
-            kind = NoSuchRow if self.code == "no_such_row" else WriteRefused
+    def as_error(self, copies: Copies | None, replica: str) -> TidemarkError:
+        if copies is None:
+            return ReadFailed(self.code, self.detail, replica)
+        if copies.may_be_stored and self.code not in SETTLED:
+            return WriteUnknown(self.code, self.detail, replica, copies.key)
+        kind = NoSuchRow if self.code == "no_such_row" else WriteRefused
         return kind(self.code, self.detail, replica)
 
 
@@ -83,7 +95,8 @@ class Fleet:
         if not urls:
             raise ValueError("name at least one replica")
         self._replicas = [_base_url(url) for url in urls]
-        self._current = 0
+        self._health = Health(len(urls))
+        self._keys = Keys(len(urls))
         self._timeout = timeout
         self.retry_for = retry_for
         self._headers: dict[str, str] = {}
@@ -92,80 +105,139 @@ class Fleet:
             self._headers["Authorization"] = f"Bearer {token}"
 
     def plan(self, call: Call[T], session: Session, first: int | None = None) -> Plan[T]:
-        """Goes round the replicas until one answers, or another try would be useless or unsafe.
+        """Goes round the replicas until one answers, or another try would be useless.
 
-        It starts at the replica `first`, or else at the one that all sessions are using.
+        It starts at the replica `first`, or else at the nearest one that works.
         """
-        give_up_at = time.monotonic() + self.retry_for
-        first, count = self._current if first is None else first, len(self._replicas)
-        made, pause = 0, FIRST_PAUSE
+        if call.key is not None:
+            check_token("idempotency key", call.key)
+        result, token, index = yield from self._persist(call, session, first)
+        while self._note_freshness(index, result) and call.params["pull"] == "recent":
+            stale_index = index
+            try:
+                result, token, index = yield from self._persist(call, session, None)
+            except ReadFailed:
+                break
+            # No other replica answers, and a stale answer is better than none.
+            if index == stale_index:
+                break
+        session.token = token or session.token
+        return result
+
+    def _persist(
+        self, call: Call[T], session: Session, first: int | None
+    ) -> Plan[tuple[T, str | None, int]]:
+        """Gives the result, its session token, and the replica that answered."""
+        yield from self._probe_nearer_replica()
+        give_up_at, count = time.monotonic() + self.retry_for, len(self._replicas)
+        copies = Copies(self._keys, call.key) if call.is_write else None
+        order = self._health.order()
+        if first is not None:
+            order = [(first + step) % count for step in range(count)]
+        rounds, made, pause = 0, 0, FIRST_PAUSE
         while True:
-            index = (first + made) % count
-            made += 1
-            reply = yield self._request(self._replicas[index], call, session)
+            index, sent, timeout = order[made], time.monotonic(), self._timeout
+            if call.is_quick and count > 1 and sent < give_up_at:
+                timeout = min(timeout, self._health.short_timeout(index) * 2 ** min(rounds, 8))
+            key = copies.key_for(index) if copies else None
+            reply = yield self._request(self._replicas[index], call, session, timeout, key)
             assert reply is not None
+            elapsed = time.monotonic() - sent
             try:
                 if isinstance(reply, httpx.Response) and reply.is_success:
                     result, token = call.decode(reply)
-                    session.token = token or session.token
-                    return result
+                    if copies:
+                        self._keys.learn(index, reply.json())
+                    if call.is_quick:
+                        self._health.note_latency(index, elapsed)
+                    return result, token, index
                 failure = _failure(reply)
+                self._keys.learn(index, failure.problem)
             except MALFORMED:
                 # Only a replica's own word makes a write refused. A proxy's 502 proves nothing.
                 failure = Failure("unanswered", f"something else answered: {reply!r}")
 
-            error = failure.as_error(call, self._replicas[index])
-            if failure.code in WRONG_EVERYWHERE:
+            has_clock = "clock" in failure.problem
+            is_misdated = copies and copies.failed(failure.code, failure.refused, has_clock)
+            error = failure.as_error(copies, self._replicas[index])
+            if failure.code in WRONG_EVERYWHERE and not is_misdated:
                 raise error
-            if index == self._current and (yield from self._is_unfit(index, failure)):
-                self._move_on_from(index)
-            left = give_up_at - time.monotonic()
-            if isinstance(error, WriteUnknown) or (left <= 0 and made >= count):
+            yield from self._leave_if_unfit(index, failure)
+
+            made += 1
+            left = max(give_up_at - time.monotonic(), 0.0)
+            was_cut_short = timeout < self._timeout and elapsed >= timeout
+            if left == 0 and (rounds > 0 or made == count) and not was_cut_short:
                 raise error from (reply if isinstance(reply, Exception) else None)
-            if made % count == 0:
+            if made == len(order):
                 # At random, so that the clients of a failed replica do not all return together.
                 yield min(left, max(pause * random.uniform(0.5, 1), failure.retry_after))
-                pause = min(pause * 2, LONGEST_PAUSE)
+                rounds, made, pause = rounds + 1, 0, min(pause * 2, LONGEST_PAUSE)
+                yield from self._probe_nearer_replica()
+                order = self._health.order_without_silent()
 
     def index_of(self, response: httpx.Response) -> int:
         """Which replica gave this answer."""
         urls = [replica + "/v1/" for replica in self._replicas]
         return next(index for index, url in enumerate(urls) if str(response.url).startswith(url))
 
-    def _is_unfit(self, index: int, failure: Failure) -> Plan[bool]:
-        """Whether `failure` shows that every session should leave this replica.
+    def _note_freshness(self, index: int, result: object) -> bool:
+        """Notes what `result` shows of its replica. Says whether another may give a fresher one."""
+        if isinstance(result, Answer) and result.stale:
+            self._leave(index, Condition.UNFIT)
+            return self._health.is_any_working()
+        if isinstance(result, Answer | Saved):
+            self._health.set(index, Condition.WORKING)
+        return False
+
+    def _leave_if_unfit(self, index: int, failure: Failure) -> Plan[None]:
+        """Has every session leave this replica, if `failure` is the replica's fault.
 
         One request can cause some failures by itself, for example with a forged session token.
         Those count only if the replica also says that it is not ready.
         """
         if failure.code in REPLICA_FAULTS:
-            return True
-        if failure.code == "overloaded" or len(self._replicas) == 1:
-            return False
-        url, timeout = self._replicas[index] + "/readyz", httpx.Timeout(READY_CHECK_TIMEOUT)
-        reply = yield httpx.Request("GET", url, extensions={"timeout": timeout.as_dict()})
-        return not (isinstance(reply, httpx.Response) and reply.is_success)
+            self._leave(index, REPLICA_FAULTS[failure.code])
+        elif failure.code != "overloaded" and len(self._replicas) > 1:
+            is_ready = yield from self._is_ready(index, READY_CHECK_TIMEOUT)
+            if not is_ready:
+                self._leave(index, Condition.UNFIT)
 
-    def _move_on_from(self, index: int) -> None:
-        """Starts later calls at the next replica, unless another session has moved on already."""
-        if self._current == index:
-            self._current = (index + 1) % len(self._replicas)
+    def _leave(self, index: int, condition: Condition) -> None:
+        self._health.set(index, condition)
+        self._keys.forget_home(index)
 
-    def _request(self, replica: str, call: Call[Any], session: Session) -> httpx.Request:
+    def _probe_nearer_replica(self) -> Plan[None]:
+        """Asks whether a replica that was left is ready again."""
+        index = self._health.take_probe() if len(self._replicas) > 1 else None
+        if index is not None and (yield from self._is_ready(index, PROBE_TIMEOUT)):
+            self._health.set(index, Condition.WORKING)
+
+    def _is_ready(self, index: int, timeout: float) -> Plan[bool]:
+        url, limits = self._replicas[index] + "/readyz", httpx.Timeout(timeout).as_dict()
+        reply = yield httpx.Request("GET", url, extensions={"timeout": limits})
+        return isinstance(reply, httpx.Response) and reply.is_success
+
+    def _request(
+        self, replica: str, call: Call[Any], session: Session, timeout: float, key: str | None
+    ) -> httpx.Request:
         headers = {**self._headers, **call.headers}
+        if key is not None:
+            headers["Idempotency-Key"] = key
         if session.token is not None:
             headers["Tidemark-Session"] = session.token
         if call.body is not None:
             headers["Content-Type"] = "application/json"
-        patience = max(self._timeout + GRACE, SILENCE if call.is_stream else 0)
-        timeout = httpx.Timeout(patience, connect=min(CONNECT_TIMEOUT, self._timeout))
+        grace = GRACE if timeout == self._timeout else min(GRACE, timeout / 4)
+        patience = max(timeout + grace, SILENCE if call.is_stream else 0)
+        limits = httpx.Timeout(patience, connect=min(CONNECT_TIMEOUT, timeout))
         return httpx.Request(
             "GET" if call.body is None else "POST",
             replica + call.path,
-            params={**call.params, "timeout_ms": round(self._timeout * 1000)},
+            params={**call.params, "timeout_ms": round(timeout * 1000)},
             headers=headers,
             content=call.body,
-            extensions={"timeout": timeout.as_dict()},
+            extensions={"timeout": limits.as_dict()},
         )
 
 
@@ -187,7 +259,7 @@ def _failure(reply: Reply) -> Failure:
     seconds = reply.headers.get("Retry-After", "")
     retry_after = float(seconds) if seconds.isdecimal() else 0.0
     refused = problem.get("outcome") == "refused"
-    return Failure(str(problem["code"]), str(problem["detail"]), refused, retry_after)
+    return Failure(str(problem["code"]), str(problem["detail"]), refused, retry_after, problem)
 
 
 def _base_url(text: str) -> str:

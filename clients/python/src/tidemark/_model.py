@@ -74,7 +74,7 @@ class Row:
 
 @dataclass(frozen=True, slots=True)
 class Saved:
-    """Where in the bucket a write was saved: which replica's log, and which segment of it."""
+    """Where in the bucket a write was saved: a replica's log or else 0, and a place in it."""
 
     log: int
     seq: int

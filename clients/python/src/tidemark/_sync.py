@@ -40,7 +40,7 @@ class Client:
             replicas: Their URLs, nearest first.
             token: The bearer token, for replicas that run with `--token-file`.
             tls_ca: A file of certificates to trust in place of the system's, or an `SSLContext`.
-            timeout: Seconds that one replica gets for one request.
+            timeout: The most seconds that one replica gets for one request.
             retry_for: Seconds to keep going round the replicas. Each is tried at least once.
         """
         self._fleet = Fleet(replicas, token, timeout, retry_for)
@@ -62,17 +62,22 @@ class Client:
         other._owns_connections = False
         return other
 
-    def write(self, ops: Iterable[Op], *, if_exists: bool = False) -> Saved:
-        """Saves operations in the bucket. They apply in order and become visible together.
+    def write(
+        self, ops: Iterable[Op], *, if_exists: bool = False, idempotency_key: str | None = None
+    ) -> Saved:
+        """Saves operations in the bucket, exactly once. They apply in order and show together.
 
         With `if_exists` it raises `NoSuchRow` unless every row that it names exists, so it can
         never bring a deleted row back.
 
+        The client makes an `idempotency_key` unless it is given one: that of a `WriteUnknown`, a
+        UUIDv7, or `BORN.NAME`, where `BORN` is the Unix second of the write's first sending.
+
         Raises:
             WriteRefused: It will never appear.
-            WriteUnknown: It may appear, once.
+            WriteUnknown: No replica gave an answer in time. It may appear, once.
         """
-        return self._call(_calls.write(ops, if_exists))
+        return self._call(_calls.write(ops, if_exists, idempotency_key))
 
     def get(self, row: RowId, *, pull: Pull = "recent") -> Answer[Row | None]:
         """One row, or `None` if it does not exist."""

@@ -1,9 +1,9 @@
-//! Which writes are sent again, and which are not.
+//! Failing over, and sending writes again.
 
 use std::time::Duration;
 
 use anyhow::Result;
-use tidemark_client::{Client, Error, Pull, WriteError};
+use tidemark_client::{Client, Code, Error, Pull, WriteError, WriteOptions};
 use tidemark_lab::cluster::{Cluster, Port};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -62,7 +62,7 @@ async fn a_refused_write_goes_elsewhere_or_waits() -> Result<()> {
 }
 
 #[tokio::test]
-async fn a_saved_write_whose_answer_is_lost_is_not_sent_again() -> Result<()> {
+async fn a_saved_write_whose_answer_is_lost_is_sent_again_and_counts_once() -> Result<()> {
     let cluster = start(2).await?;
     let bad_gateway = "HTTP/1.1 502 Bad Gateway\r\ncontent-length: 0\r\n\r\n";
     let cut_short = "HTTP/1.1 200 OK\r\ncontent-length: 90\r\n\r\n{\"saved\":";
@@ -71,25 +71,63 @@ async fn a_saved_write_whose_answer_is_lost_is_not_sent_again() -> Result<()> {
         let proxy = lose_one_answer(&cluster, instead).await?;
         let mut db = Client::new([proxy, cluster.url(SECOND)])?;
 
-        let outcome = db.write([row.incr("scans", 1)]).await;
-        assert!(matches!(outcome, Err(WriteError::Unknown(_))), "{outcome:?}");
+        db.write([row.incr("scans", 1)]).await?;
         assert_eq!(scans(&mut db, &row).await?, 1);
     }
     Ok(())
 }
 
 #[tokio::test]
-async fn a_frozen_replica_costs_one_unknown_write_and_no_read() -> Result<()> {
+async fn an_unknown_write_carries_the_key_with_which_to_send_it_again() -> Result<()> {
+    let cluster = start(2).await?;
+    let mut alone = Client::with_options([lose_one_answer(&cluster, "").await?], impatient())?;
+    let (mut db, row) = (Client::new([cluster.url(SECOND)])?, shipment("S1"));
+    let outcome = alone.write([row.incr("scans", 1)]).await;
+    let Err(WriteError::Unknown { key, .. }) = outcome else { panic!("{outcome:?}") };
+
+    let options = WriteOptions { key: Some(key), ..WriteOptions::default() };
+    db.write_with([row.incr("scans", 1)], options.clone()).await?;
+    let other = db.write_with([row.incr("scans", 100)], options).await;
+    assert!(matches!(other, Err(WriteError::Refused(why)) if why.code() == Some(Code::KeyReused)));
+    assert_eq!(scans(&mut db, &row).await?, 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_reader_leaves_a_stale_replica_and_returns_when_that_is_ready() -> Result<()> {
+    let cluster = start(2).await?;
+    let (mut db, row) = (client(&cluster)?, shipment("S1"));
+    let nearest = db.status().await?["name"].clone();
+    cluster.cut(FIRST).await?;
+    while cluster.is_ready(FIRST).await {
+        sleep(Duration::from_millis(50)).await;
+    }
+    db.get(&row, Pull::Recent).await?;
+    assert_ne!(db.status().await?["name"], nearest);
+
+    cluster.heal(FIRST).await?;
+    while db.status().await?["name"] != nearest {
+        sleep(Duration::from_millis(100)).await;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_frozen_replica_costs_no_write_and_no_read() -> Result<()> {
     let cluster = start(2).await?;
     let (mut writer, mut reader, row) = (client(&cluster)?, client(&cluster)?, shipment("S1"));
+    // From its second write on, a client names the replica as the home of its keys.
+    assert_eq!(writer.write([row.incr("scans", 1)]).await?.log, 0);
+    assert_ne!(writer.write([row.incr("scans", 10)]).await?.log, 0);
     cluster.pause(FIRST)?;
 
     let (outcome, read) =
         tokio::join!(writer.write([row.incr("scans", 100)]), reader.get(&row, Pull::Recent));
-    assert!(matches!(outcome, Err(WriteError::Unknown(Error::Unanswered { .. }))), "{outcome:?}");
+    outcome?;
     read?;
-    writer.write([row.incr("scans", 1)]).await?;
-    assert_eq!(scans(&mut writer, &row).await?, 1);
+    cluster.resume(FIRST)?;
+    cluster.wait_ready(FIRST).await?;
+    assert_eq!(scans(&mut writer, &row).await?, 111);
     Ok(())
 }
 
@@ -143,17 +181,14 @@ async fn under_load_and_crashes_nothing_counts_twice() -> Result<()> {
     cluster.wait_ready(THIRD).await
 }
 
-/// Gives each write a counter of its own, which must come to 1 if it was saved and never to more.
+/// Gives each write a counter of its own, which must come to 1.
 async fn count(mut db: Client, index: usize) -> Result<()> {
     let row = shipment(&format!("S{index}"));
     let mut saved = Vec::new();
     for write in 0..15 {
         let field = format!("write-{write}");
-        match db.write([row.incr(&field, 1)]).await {
-            Ok(_) => saved.push(field),
-            Err(WriteError::Unknown(_)) => {}
-            Err(refused) => return Err(refused.into()),
-        }
+        db.write([row.incr(&field, 1)]).await?;
+        saved.push(field);
     }
     let counters = db.get(&row, Pull::Strong).await?.value.unwrap().counters;
     assert!(saved.iter().all(|field| counters.contains_key(field)), "{saved:?} in {counters:?}");

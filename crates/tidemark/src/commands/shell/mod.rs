@@ -102,7 +102,7 @@ impl Verb {
 
 /// Whether this is the failure of a write that may have been saved all the same.
 pub fn is_outcome_unknown(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(WriteError::Unknown(_)))
+    matches!(error.downcast_ref(), Some(WriteError::Unknown { .. }))
 }
 
 #[derive(Debug, clap::Args)]

@@ -33,7 +33,7 @@ pub struct Target {
     #[arg(value_name = "DURATION", value_parser = flags::period)]
     timeout: Duration,
 
-    /// How long to keep trying while every replica refuses
+    /// How long to keep trying while no replica gives an answer
     #[arg(long, env = "TIDEMARK_RETRY_FOR", default_value = "2s")]
     #[arg(value_name = "DURATION", value_parser = flags::duration)]
     retry_for: Duration,

@@ -1,7 +1,7 @@
 //! `tidemark set`, `unset`, `incr`, `add`, `remove` and `delete`
 
 use anyhow::{Result, anyhow};
-use tidemark_client::{Error, Json, Op, RowId, WriteError};
+use tidemark_client::{Code, Error, Json, Op, RowId, WriteError, WriteOptions};
 
 use super::target::{NOBODY_THERE, Target};
 use super::{RowArgs, print};
@@ -100,6 +100,11 @@ struct WriteFlags {
     #[arg(long, env = "TIDEMARK_IF_EXISTS")]
     if_exists: bool,
 
+    /// Take effect only once, however often this is run: a UUIDv7, or UNIX_SECOND.NAME [default: a
+    /// new key]
+    #[arg(long, env = "TIDEMARK_IDEMPOTENCY_KEY", value_name = "KEY")]
+    idempotency_key: Option<String>,
+
     #[command(flatten)]
     target: Target,
 }
@@ -107,14 +112,14 @@ struct WriteFlags {
 impl WriteFlags {
     async fn save(self, op: Op) -> Result<()> {
         let mut client = self.target.client()?;
-        let outcome = if self.if_exists {
-            client.write_if_exists([op]).await
-        } else {
-            client.write([op]).await
-        };
-        let saved = outcome.map_err(|error| match error {
+        let options = WriteOptions { if_exists: self.if_exists, key: self.idempotency_key };
+        let saved = client.write_with([op], options).await.map_err(|error| match &error {
             WriteError::Refused(Error::Unreachable { .. }) => anyhow!("{error}. {NOBODY_THERE}"),
-            error => error.into(),
+            WriteError::Unknown { key, cause } if cause.code() != Some(Code::KeyExpired) => {
+                let advice = format!("to try again safely, add --idempotency-key {key}");
+                anyhow::Error::from(error).context(advice)
+            }
+            _ => error.into(),
         })?;
         print(&serde_json::json!({"saved": saved, "session": client.session_token()}))
     }

@@ -1,0 +1,78 @@
+"""Which replicas seem to work, and so the order in which to try them. No I/O."""
+
+import time
+from dataclasses import dataclass
+from enum import IntEnum
+
+# A replica that was left is asked whether it is ready at first this often, and at last this often.
+MIN_PROBE_INTERVAL = 1.0
+MAX_PROBE_INTERVAL = 8.0
+# A write from the far side of the world takes well under this.
+MIN_SHORT_TIMEOUT = 1.25
+
+
+class Condition(IntEnum):
+    """Better ones sort first."""
+
+    WORKING = 0
+    UNFIT = 1
+    """It answers, but is stale or not ready."""
+    SILENT = 2
+    """It does not answer."""
+
+
+@dataclass
+class _Replica:
+    condition: Condition = Condition.WORKING
+    probed_at: float = 0.0
+    probe_interval: float = MIN_PROBE_INTERVAL
+    latency: float = 0.0
+    """About how long its slower successful requests have taken lately."""
+
+
+class Health:
+    """Shared by the sessions of one client. A race between threads can only cost a request."""
+
+    def __init__(self, replicas: int) -> None:
+        self._replicas = [_Replica() for _ in range(replicas)]
+
+    def order(self) -> list[int]:
+        """Every replica: the better ones first, and among equals the nearer."""
+        return sorted(range(len(self._replicas)), key=lambda at: self._replicas[at].condition)
+
+    def order_without_silent(self) -> list[int]:
+        """As `order`, without the silent ones unless all are."""
+        order = self.order()
+        return [at for at in order if self._replicas[at].condition != Condition.SILENT] or order
+
+    def is_any_working(self) -> bool:
+        return any(replica.condition == Condition.WORKING for replica in self._replicas)
+
+    def set(self, index: int, condition: Condition) -> None:
+        replica = self._replicas[index]
+        if replica.condition == Condition.WORKING:
+            replica.probed_at, replica.probe_interval = time.monotonic(), MIN_PROBE_INTERVAL
+        replica.condition = condition
+
+    def take_probe(self) -> int | None:
+        """A replica that is nearer than the first working one, and due to be probed."""
+        for index, replica in enumerate(self._replicas):
+            if replica.condition == Condition.WORKING:
+                break
+            if time.monotonic() >= replica.probed_at + replica.probe_interval:
+                replica.probed_at = time.monotonic()
+                replica.probe_interval = min(2 * replica.probe_interval, MAX_PROBE_INTERVAL)
+                return index
+        return None
+
+    def note_latency(self, index: int, elapsed: float) -> None:
+        """Notes a request that succeeded. The estimate rises quickly and falls slowly."""
+        replica = self._replicas[index]
+        replica.latency += (elapsed - replica.latency) / (4 if elapsed > replica.latency else 32)
+
+    def short_timeout(self, index: int) -> float:
+        """How long to give a replica before another is tried.
+
+        It grows when the replica is slow, so that an overloaded fleet is not sent everything twice.
+        """
+        return max(MIN_SHORT_TIMEOUT, 3 * self._replicas[index].latency)

@@ -1,0 +1,99 @@
+"""Making idempotency keys, and deciding when a write must keep its key. No I/O.
+
+A key is `BORN.NAME@HOME`. `BORN` follows the database's clock, and `HOME` is the log of the replica
+that gets the first copy. Both are learned from the answers to earlier writes. A key with no home,
+or with a wrong one, is just as safe, and its write takes longer.
+"""
+
+import itertools
+import os
+import secrets
+import time
+from dataclasses import dataclass
+from typing import Any
+
+# The most answers in a row that must agree on a home before it is used.
+MAX_CONFIRMATIONS = 64
+
+
+@dataclass
+class _Home:
+    """What is known of the log behind one URL.
+
+    Behind a load balancer it keeps changing, and naming a wrong home costs seconds. So each change
+    makes the client wait for more answers that agree.
+    """
+
+    log: int | None = None
+    confirmations: int = 0
+    needed: int = 0
+
+    def observe(self, log: int) -> None:
+        if self.log is not None and self.log != log:
+            self.needed = min(2 * self.needed + 1, MAX_CONFIRMATIONS)
+        self.confirmations = self.confirmations + 1 if self.log == log else 0
+        if self.confirmations > MAX_CONFIRMATIONS:
+            self.needed = 0
+        self.log = log
+
+    def suffix(self) -> str:
+        log = self.log
+        return f"@{log}" if log is not None and self.confirmations >= self.needed else ""
+
+
+class Keys:
+    """Makes the keys of all the sessions of one client."""
+
+    def __init__(self, replicas: int) -> None:
+        self._homes = [_Home() for _ in range(replicas)]
+        self._nonce = os.getpid(), secrets.token_hex(6)
+        self._counter = itertools.count(1)
+        # The database's clock minus the monotonic one.
+        self._offset: float | None = None
+
+    def make(self, replica: int) -> str:
+        """A new key, whose first copy will go to `replica`."""
+        # A forked process would otherwise make the same keys as its parent.
+        if self._nonce[0] != os.getpid():
+            self._nonce = os.getpid(), secrets.token_hex(6)
+        now = time.time() if self._offset is None else time.monotonic() + self._offset
+        name = f"{self._nonce[1]}{next(self._counter):x}"
+        return f"{max(int(now), 0)}.{name}{self._homes[replica].suffix()}"
+
+    def learn(self, replica: int, answer: dict[str, Any]) -> None:
+        """Takes in an answer from `replica`. One with no log yet may not know the time either."""
+        if "clock" in answer and "home" in answer:
+            self._offset = float(answer["clock"]) - time.monotonic()
+            self._homes[replica].observe(int(answer["home"]))
+
+    def forget_home(self, replica: int) -> None:
+        """Notes that `replica` has failed, and will probably come back with another log."""
+        self._homes[replica].log = None
+
+
+class Copies:
+    """What is known of the copies of one write."""
+
+    def __init__(self, keys: Keys, key: str | None) -> None:
+        self._keys = keys
+        self.key = key or ""
+        # The key must be used again if the caller chose it, or a copy may have been stored.
+        self._is_key_fixed = key is not None
+        self._was_redated = False
+        self.may_be_stored = False
+
+    def key_for(self, replica: int) -> str:
+        """While no copy may have been stored, each gets a new key with its own replica as home."""
+        if not self._is_key_fixed:
+            self.key = self._keys.make(replica)
+        return self.key
+
+    def failed(self, code: str, refused: bool, has_clock: bool) -> bool:
+        """Takes in why the last copy failed. Says whether a key with another time may do better."""
+        # Until the first answer, keys are dated by this machine's clock, which may be wrong.
+        if code in ("key_expired", "invalid") and has_clock and not self._is_key_fixed:
+            is_first, self._was_redated = not self._was_redated, True
+            return is_first
+        self.may_be_stored |= not refused
+        self._is_key_fixed |= not refused
+        return False

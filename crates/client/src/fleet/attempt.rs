@@ -1,0 +1,150 @@
+//! One request to one replica, and why it failed.
+
+use std::time::Duration;
+
+use reqwest::header::RETRY_AFTER;
+use reqwest::{Method, RequestBuilder, Response};
+use serde::Deserialize;
+use tokio::time::timeout;
+
+use super::Fleet;
+use crate::health::Condition;
+use crate::keys::Hints;
+use crate::{Code, Error};
+
+/// A replica answers at its deadline, with an outcome. That is worth waiting a little longer for.
+const GRACE: Duration = Duration::from_secs(1);
+
+/// One try at one replica.
+#[derive(Clone, Copy)]
+pub(crate) struct Attempt<'a> {
+    pub(super) fleet: &'a Fleet,
+    pub replica: usize,
+    /// The time that the replica is given.
+    pub(super) timeout: Duration,
+}
+
+/// Why an attempt failed.
+pub(crate) struct Failure {
+    pub error: Error,
+    /// Whether it is certain that the request had no effect.
+    pub refused: bool,
+    /// Whether every other attempt would fail in the same way.
+    pub is_final: bool,
+    pub hints: Hints,
+    pub(super) retry_after: Duration,
+}
+
+impl Attempt<'_> {
+    /// A request for `path` on this replica, within a session.
+    pub fn request(self, method: Method, path: &str, session: Option<&str>) -> RequestBuilder {
+        let request = self.fleet.http.request(method, self.url() + path);
+        let request = request.query(&[("timeout_ms", self.timeout.as_millis())]);
+        match session {
+            Some(token) => request.header("Tidemark-Session", token),
+            None => request,
+        }
+    }
+
+    /// Sends the request, and returns the answer if it is a success.
+    pub async fn send(self, request: RequestBuilder) -> Result<Response, Failure> {
+        // A short timeout is for leaving a frozen replica, so it does not cover a long body.
+        let limit = match self.timeout < self.fleet.options.timeout {
+            true => self.timeout + GRACE.min(self.timeout / 4),
+            false => Duration::MAX,
+        };
+        match timeout(limit, request.send()).await.map_err(|_| self.silent_for(limit))? {
+            Ok(response) if response.status().is_success() => Ok(response),
+            Ok(response) => Err(self.read_problem(response).await),
+            Err(error) if error.is_builder() => {
+                Err(Failure::unsent(Error::Usage(format!("bad request: {}", root_cause(&error)))))
+            }
+            Err(error) if error.is_connect() => {
+                let (replica, why) = (self.url(), root_cause(&error));
+                Err(Failure::unsent(Error::Unreachable { replica, why }))
+            }
+            Err(error) => Err(self.broken(&error)),
+        }
+    }
+
+    /// The connection or the answer broke, after the request may have arrived.
+    pub fn broken(self, error: &dyn std::error::Error) -> Failure {
+        self.unanswered(root_cause(error))
+    }
+
+    fn unanswered(self, why: String) -> Failure {
+        Failure {
+            refused: false,
+            ..Failure::unsent(Error::Unanswered { replica: self.url(), why })
+        }
+    }
+
+    fn silent_for(self, limit: Duration) -> Failure {
+        self.unanswered(format!("nothing came for {limit:?}"))
+    }
+
+    /// The replica's condition, if `error` shows that every session should leave it.
+    ///
+    /// One request can cause some errors by itself, for example with a forged session token. Those
+    /// count only if the replica also says that it is not ready.
+    pub(super) async fn condition_after(self, error: &Error) -> Option<Condition> {
+        let is_unfit = match error.code() {
+            None => return Some(Condition::Silent),
+            Some(Code::NotReady | Code::BucketUnreachable) => true,
+            Some(Code::Overloaded) => false,
+            Some(_) => self.fleet.replicas.len() > 1 && !self.fleet.is_ready(self.replica).await,
+        };
+        is_unfit.then_some(Condition::Unfit)
+    }
+
+    pub(super) async fn within_time<T>(
+        self,
+        exchange: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<T, Failure> {
+        let limit = self.fleet.options.timeout.saturating_add(GRACE);
+        timeout(limit, exchange).await.unwrap_or_else(|_| Err(self.silent_for(limit)))
+    }
+
+    async fn read_problem(self, response: Response) -> Failure {
+        #[derive(Deserialize)]
+        struct Problem {
+            code: Code,
+            detail: String,
+            outcome: Option<String>,
+            #[serde(flatten)]
+            hints: Hints,
+        }
+        let (status, retry_after) = (response.status(), retry_after(&response));
+        // Only a replica's own word makes a write refused. A proxy's 502 proves nothing.
+        let Ok(Problem { code, detail, outcome, hints }) = response.json().await else {
+            return self.unanswered(format!("something else answered {status}"));
+        };
+        let error = Error::Answered { replica: self.url(), code, detail };
+        let refused = outcome.as_deref() == Some("refused");
+        Failure { refused, hints, retry_after, ..Failure::unsent(error) }
+    }
+
+    fn url(self) -> String {
+        self.fleet.replicas[self.replica].clone()
+    }
+}
+
+impl Failure {
+    pub fn unsent(error: Error) -> Self {
+        let (is_final, hints) = (!error.is_transient(), Hints::default());
+        Self { error, refused: true, is_final, hints, retry_after: Duration::ZERO }
+    }
+}
+
+fn retry_after(response: &Response) -> Duration {
+    let seconds = || response.headers().get(RETRY_AFTER)?.to_str().ok()?.parse().ok();
+    Duration::from_secs(seconds().unwrap_or(0))
+}
+
+/// The outer errors only say that a request failed. The innermost says why.
+pub(super) fn root_cause(mut error: &dyn std::error::Error) -> String {
+    while let Some(source) = error.source() {
+        error = source;
+    }
+    error.to_string()
+}

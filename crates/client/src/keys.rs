@@ -1,0 +1,118 @@
+//! Making idempotency keys. No I/O.
+//!
+//! A key is `BORN.NAME@HOME`. `BORN` follows the database's clock, and `HOME` is the log of the
+//! replica that gets the first copy. Both are learned from the answers to earlier writes. A key with
+//! no home, or with a wrong one, is just as safe, and its write takes longer.
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, SystemTime};
+
+use serde::Deserialize;
+use tokio::time::Instant;
+
+/// The most answers in a row that must agree on a home before it is used.
+const MAX_CONFIRMATIONS: u32 = 64;
+
+/// What a replica adds to its answer to a keyed write.
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+pub(crate) struct Hints {
+    pub clock: Option<f64>,
+    home: Option<u32>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Keys(Mutex<State>);
+
+#[derive(Debug)]
+struct State {
+    nonce: u64,
+    made: u64,
+    /// The database's clock, and when it showed that.
+    clock: Option<(Duration, Instant)>,
+    homes: Vec<Home>,
+}
+
+/// What is known of the log behind one URL. Behind a load balancer it keeps changing, and naming a
+/// wrong home costs seconds. So each change makes the client wait for more answers that agree.
+#[derive(Clone, Copy, Debug, Default)]
+struct Home {
+    log: Option<u32>,
+    confirmations: u32,
+    needed: u32,
+}
+
+impl Home {
+    fn observe(&mut self, log: u32) {
+        match self.log.replace(log) {
+            Some(known) if known != log => {
+                (self.confirmations, self.needed) = (0, MAX_CONFIRMATIONS.min(2 * self.needed + 1));
+            }
+            Some(_) if self.confirmations > MAX_CONFIRMATIONS => self.needed = 0,
+            Some(_) => self.confirmations += 1,
+            None => self.confirmations = 0,
+        }
+    }
+
+    fn trusted(self) -> Option<u32> {
+        self.log.filter(|_| self.confirmations >= self.needed)
+    }
+}
+
+impl Keys {
+    pub fn new(replicas: usize) -> Self {
+        let (nonce, homes) = (rand::random::<u64>() >> 16, vec![Home::default(); replicas]);
+        Self(Mutex::new(State { nonce, made: 0, clock: None, homes }))
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// A new key, whose first copy will go to `replica`.
+    pub fn make(&self, replica: usize) -> String {
+        let mut state = self.state();
+        state.made += 1;
+        let now = match state.clock {
+            Some((clock, at)) => clock.saturating_add(at.elapsed()),
+            None => SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
+        };
+        let key = format!("{}.{:012x}{:x}", now.as_secs(), state.nonce, state.made);
+        match state.homes[replica].trusted() {
+            Some(home) => format!("{key}@{home}"),
+            None => key,
+        }
+    }
+
+    /// Takes in an answer from `replica`. One that has no log yet may not know the time either.
+    pub fn learn(&self, replica: usize, hints: Hints) {
+        let clock = hints.clock.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+        if let (Some(clock), Some(home)) = (clock, hints.home) {
+            let mut state = self.state();
+            state.clock = Some((clock, Instant::now()));
+            state.homes[replica].observe(home);
+        }
+    }
+
+    /// Notes that `replica` has failed, and will probably come back with another log.
+    pub fn forget_home(&self, replica: usize) {
+        self.state().homes[replica].log = None;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_url_that_leads_to_many_replicas_stops_being_a_home() {
+        let keys = Keys::new(1);
+        let names_home_after = |home| {
+            keys.learn(0, Hints { clock: Some(1_800_000_000.5), home: Some(home) });
+            keys.make(0).contains('@')
+        };
+        assert!(!keys.make(0).contains('@'));
+        assert!(names_home_after(7) && keys.make(0).ends_with("@7"));
+        assert_eq!([8, 8, 9, 9, 9, 8, 8].map(names_home_after).iter().filter(|&&it| it).count(), 1);
+        assert!([8; 7].map(names_home_after)[6]);
+    }
+}
