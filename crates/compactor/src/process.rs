@@ -78,6 +78,12 @@ impl Compactor {
         Status { gathering: self.gathering.is_active(), ..self.board.read() }
     }
 
+    /// A function that says whether it believes, at that moment, that it holds the epoch.
+    pub fn is_compacting(&self) -> impl Fn() -> bool + use<> {
+        let board = self.board.clone();
+        move || board.read().compacting
+    }
+
     /// Waits for an error that it cannot recover from, after which it no longer uses the bucket.
     pub fn failed(&self) -> impl Future<Output = Error> + use<> {
         let bucket = self.bucket.clone();

@@ -47,6 +47,10 @@ impl<F: Field> Fields<F> {
         });
     }
 
+    pub fn get(&self, name: &Text) -> Option<&F> {
+        self.0.first_from(name).filter(|(found, _)| found == name).map(|(_, field)| field)
+    }
+
     /// Changes the field `name`, which is empty at first if there is none.
     pub fn update(&mut self, name: &Text, change: impl FnOnce(&mut F)) {
         if let Some((_, field)) = self.0.get_mut(name) {

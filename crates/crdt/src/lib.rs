@@ -28,6 +28,7 @@ mod adds;
 mod causality;
 mod clock;
 mod counter;
+mod deadline;
 mod element;
 mod fields;
 mod json;
@@ -44,6 +45,7 @@ mod write_key;
 
 pub use causality::{Span, Tombstone};
 pub use clock::HybridClock;
+pub use deadline::DEADLINE_FIELD;
 pub use element::{Element, ElementKey, ElementRange, FieldKind};
 pub use json::Json;
 pub use key::{RowKey, Text, check_name};

@@ -58,6 +58,11 @@ impl Register {
         }
     }
 
+    /// Every value that could turn out to be the winner.
+    pub fn candidates(&self) -> impl Iterator<Item = &Json> {
+        self.0.iter().filter_map(|candidate| candidate.value.as_ref())
+    }
+
     /// Drops the candidates that rank below the one without a guard, which nothing can overrule.
     fn drop_losers(&mut self) {
         if let Some(safe) = self.0.first().filter(|first| first.guard().is_none()) {

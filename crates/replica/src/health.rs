@@ -75,7 +75,7 @@ pub(crate) async fn tick_for_ever(shared: Arc<Shared>) {
         sleep(TICK).await;
         shared.lock().health.tick();
         shared.announce();
-        if tick.is_multiple_of(4) {
+        if tick.is_multiple_of(4) && !shared.is_reaper {
             shared.publish_metrics();
         }
     }

@@ -19,6 +19,7 @@
 //! - `disk` keeps the files of `layers` and `keep` within `--disk`.
 //! - `watch` turns tides into a stream of changed rows.
 //! - `load` keeps pulling and pushing going, and refuses requests, when the CPU is short.
+//! - `expiry` is a replica that a compactor runs, to delete the rows that are due.
 //! - `memory` bounds what reads and watches hold while they are answered.
 //!
 //! Every replica also stands by to gather, in case no compactor is alive.
@@ -27,6 +28,7 @@ mod call;
 mod config;
 mod disk;
 mod error;
+mod expiry;
 mod health;
 mod keep;
 mod layers;
@@ -53,6 +55,7 @@ use tidemark_crdt::LogId;
 pub use self::call::{Answer, Call, Pull, Version};
 pub use self::config::{Config, Hold};
 pub use self::error::{Error, Outcome, WriteError};
+pub use self::expiry::Reaper;
 pub use self::load::Work;
 pub use self::memory::{AnswerBudget, Reservation};
 pub use self::read::{Digest, Page, RowPage, Scan};
@@ -108,6 +111,15 @@ impl Replica {
         disk: Bucket,
         config: Config,
     ) -> tidemark_bucket::Result<Self> {
+        Self::launch(bucket, disk, config, false).await
+    }
+
+    async fn launch(
+        bucket: Bucket,
+        disk: Bucket,
+        config: Config,
+        is_reaper: bool,
+    ) -> tidemark_bucket::Result<Self> {
         let disk = match config.hold {
             Hold::All => disk,
             Hold::Auto | Hold::Hot => {
@@ -115,7 +127,7 @@ impl Replica {
             }
         };
         let manifest = bucket.open_manifest().await?;
-        let shared = Arc::new(Shared::new(bucket.clone(), disk, config, manifest));
+        let shared = Arc::new(Shared::new(bucket.clone(), disk, config, manifest, is_reaper));
         let keeper = keep::Keeper::recover(shared.clone()).await;
         let follower = pull::follower(&shared);
 
@@ -188,12 +200,17 @@ impl Replica {
     /// Saves the writes in hand, refuses more, and seals its log, so that it neither holds the
     /// tidemark back nor leaves anything in the bucket.
     pub async fn shutdown(&self) {
+        tokio::time::timeout(SHUTDOWN_PATIENCE, self.close()).await.ok();
+    }
+
+    /// As [`Self::shutdown`], however long it takes.
+    async fn close(&self) {
         self.shared.lock().closing = true;
         self.shared.announce();
         self.shared.push_wanted.notify_one();
         let pushing = self.tasks.pushing.lock().take();
         if let Some(pushing) = pushing {
-            tokio::time::timeout(SHUTDOWN_PATIENCE, pushing).await.ok();
+            pushing.await;
         }
     }
 }

@@ -23,6 +23,8 @@ const DIGESTS: usize = 2;
 pub(crate) struct Shared {
     pub bucket: Bucket,
     pub config: Config,
+    /// A reaper shares its process, its metrics and its wall clock with a compactor.
+    pub is_reaper: bool,
     pub budget: Budget,
     pub database: Nonce,
     pub settings: Settings,
@@ -62,7 +64,13 @@ pub(crate) struct State {
 }
 
 impl Shared {
-    pub fn new(bucket: Bucket, disk: Bucket, config: Config, manifest: Arc<Manifest>) -> Self {
+    pub fn new(
+        bucket: Bucket,
+        disk: Bucket,
+        config: Config,
+        manifest: Arc<Manifest>,
+        is_reaper: bool,
+    ) -> Self {
         let budget = Budget::of(config.memory);
         let cpu = CpuLoad::new();
         let caches = Arc::new(Caches::new(bucket.clone(), disk, &config, budget, cpu.clone()));
@@ -70,6 +78,7 @@ impl Shared {
             answers: AnswerBudget::new(config.answer_memory),
             bucket,
             config,
+            is_reaper,
             budget,
             database: manifest.database,
             settings: manifest.settings,
@@ -96,6 +105,11 @@ impl Shared {
             digests: Semaphore::new(DIGESTS),
             status_refresh: Default::default(),
         }
+    }
+
+    /// Its vote for the database's clock. A reaper must not give its machine a second one.
+    pub fn reported_clock_ms(&self) -> u64 {
+        if self.is_reaper { 0 } else { self.bucket.env().wall_clock_ms() }
     }
 
     pub fn lock(&self) -> MutexGuard<'_, State> {

@@ -73,6 +73,8 @@ pub struct Plan {
     pub latency: Latency,
     /// The share of a workload's writes that have an idempotency key.
     pub keyed_writes: f64,
+    /// Whether compactors delete due rows, and workloads give rows deadlines.
+    pub expire: bool,
 }
 
 /// Default settings, two compactors and a replica in each region, of which London's holds only hot
@@ -89,6 +91,7 @@ impl Default for Plan {
             effort: Effort { file_size: 400, ..Effort::COMPACTOR },
             latency: Latency::Standard,
             keyed_writes: 0.0,
+            expire: false,
         }
     }
 }
@@ -123,6 +126,7 @@ impl Plan {
             },
             latency: Latency::Standard,
             keyed_writes: 0.0,
+            expire: false,
         }
     }
 }

@@ -79,6 +79,8 @@ pub(super) fn table(table: &Resident) -> Result<()> {
         blocks_size: meta.blocks_size,
         index_size: meta.index_size,
         filter_size: meta.filter_size,
+        // It may be too early, but not too late.
+        earliest_deadline_ms: meta.earliest_deadline_ms,
         ..TableMeta::default()
     };
     for number in 0..index.blocks() {
@@ -114,7 +116,11 @@ fn count(
     });
     require(valid, "it holds a key that is not valid")?;
     let (tombstone, is_bare) = match Value::decode(encoded).map_err(|why| why.to_string())? {
-        Value::Whole(row) => (row.tombstone(), row.is_bare()),
+        Value::Whole(row) => {
+            let deadlines = row.possible_deadlines_ms();
+            found.earliest_deadline_ms = deadlines.fold(found.earliest_deadline_ms, u64::min);
+            (row.tombstone(), row.is_bare())
+        }
         Value::Split(directory) => {
             let is_bare = parts(table, &directory, found)?;
             if let Some(from) = directory.lowest_key(0).filter(|from| **from != ElementKey::MIN) {

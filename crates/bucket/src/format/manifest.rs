@@ -16,6 +16,8 @@ use crate::{FileName, Key, Nonce, Result};
 const RETENTION: u16 = 1;
 /// The tag of the extension that holds [`Settings::keys`], if they are not the default.
 const KEY_WINDOW: u16 = 2;
+/// The tag of the extension that holds each file's [`TableMeta::earliest_deadline_ms`], in order.
+const DEADLINES: u16 = 3;
 
 /// What every process of a database agrees on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -139,6 +141,10 @@ impl Manifest {
         let mut extensions = Extensions::new();
         frame::put_extension(&mut extensions, RETENTION, &self.retention);
         frame::put_extension(&mut extensions, KEY_WINDOW, &self.settings.keys);
+        let deadlines: Vec<_> = self.files().map(|file| file.meta.earliest_deadline_ms).collect();
+        if deadlines.iter().any(|&deadline| deadline > 0) {
+            frame::put_extension(&mut extensions, DEADLINES, &deadlines);
+        }
         frame::pack(Key::Manifest, Kind::Manifest, self.features, self, &extensions)
     }
 
@@ -149,6 +155,9 @@ impl Manifest {
         manifest.retention =
             frame::get_extension(Key::Manifest, &extensions, RETENTION).unwrap_or_default();
         manifest.settings.keys = frame::get_extension(Key::Manifest, &extensions, KEY_WINDOW)?;
+        let deadlines: Vec<u64> = frame::get_extension(Key::Manifest, &extensions, DEADLINES)?;
+        let files = manifest.runs.iter_mut().flat_map(|run| &mut run.files);
+        files.zip(deadlines).for_each(|(file, ms)| file.meta.earliest_deadline_ms = ms);
         Ok(manifest)
     }
 }

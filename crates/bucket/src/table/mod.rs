@@ -16,6 +16,7 @@
 
 mod block;
 mod cursor;
+mod deadlines;
 mod elements;
 mod filter;
 mod index;
@@ -37,6 +38,7 @@ use tidemark_crdt::RowKey;
 pub use self::block::Block;
 pub(crate) use self::block::LONGEST_KEY;
 pub use self::cursor::{Layer, Readahead};
+pub use self::deadlines::possible_deadlines_ms;
 pub use self::filter::{Filter, KeyHash};
 pub use self::index::Index;
 pub use self::interval::TideInterval;
@@ -118,6 +120,10 @@ pub struct TableMeta {
     pub parts_size: u32,
     /// Present if it only continues the last row of the table before it.
     pub continuation: Option<Continuation>,
+    /// No row in it has an earlier deadline. It is known only of a snapshot file, for which the
+    /// manifest stores it separately, and is otherwise 0.
+    #[serde(skip)]
+    pub earliest_deadline_ms: u64,
 }
 
 impl TableMeta {

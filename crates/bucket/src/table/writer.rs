@@ -4,7 +4,7 @@ use tidemark_crdt::{ElementKey, Row, RowKey};
 
 use super::block::{BlockWriter, shared_length};
 use super::part::{self, Continuation, Directory, Part, RowSize, Splitter};
-use super::{Filter, Joined, KeyHash, TableMeta, section_salt};
+use super::{Filter, Joined, KeyHash, TableMeta, possible_deadlines_ms, section_salt};
 use crate::format::frame;
 use crate::{Key, Result};
 
@@ -69,7 +69,10 @@ impl TableWriter {
             divider: Vec::new(),
             index: BlockWriter::default(),
             hashes: Vec::new(),
-            meta: TableMeta::default(),
+            meta: TableMeta {
+                earliest_deadline_ms: if matches!(key, Key::File(_)) { u64::MAX } else { 0 },
+                ..TableMeta::default()
+            },
             encoded: Vec::new(),
             parts: Vec::new(),
             parts_plain_size: 0,
@@ -90,6 +93,7 @@ impl TableWriter {
         } else {
             self.meta.tombstones += u32::from(row.tombstone().is_some());
             self.meta.unsettled += u32::from(!row.is_bare());
+            self.note_deadlines(row.possible_deadlines_ms());
             self.push_entry(key, &encoded);
         }
         self.encoded = encoded;
@@ -102,6 +106,7 @@ impl TableWriter {
         {
             return self.push_split(key, row);
         }
+        self.note_deadlines(possible_deadlines_ms(encoded));
         self.push_entry(key, encoded);
     }
 
@@ -167,6 +172,7 @@ impl TableWriter {
     }
 
     fn append_part(&mut self, key: &[u8], Part { from, row, size, is_last }: Part) {
+        self.note_deadlines(row.possible_deadlines_ms());
         let open = self.split.get_or_insert_with(|| {
             let (tombstone, start) = (row.tombstone(), offset_of_end(&self.parts));
             let directory = Directory { tombstone, size: RowSize::default(), start, parts: vec![] };
@@ -183,6 +189,11 @@ impl TableWriter {
         if is_last {
             self.finish_split();
         }
+    }
+
+    fn note_deadlines(&mut self, deadlines_ms: impl IntoIterator<Item = u64>) {
+        let earliest = &mut self.meta.earliest_deadline_ms;
+        *earliest = deadlines_ms.into_iter().fold(*earliest, u64::min);
     }
 
     fn finish_split(&mut self) {

@@ -205,7 +205,7 @@ impl Shared {
     /// Runs `read`, which reads from `view`. `None` means that it should be tried with a new view.
     ///
     /// Each try that needs the bucket must be admitted, so retries stay within the limits too.
-    async fn read_view<T>(
+    pub(crate) async fn read_view<T>(
         &self,
         view: &View,
         deadline: Instant,

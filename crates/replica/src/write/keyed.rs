@@ -332,7 +332,7 @@ impl KeyedCopy<'_> {
 
 impl Shared {
     /// Fails unless the database has `feature` switched on.
-    pub(super) async fn require(&self, feature: Features, deadline: Instant) -> Result<(), Error> {
+    pub(crate) async fn require(&self, feature: Features, deadline: Instant) -> Result<(), Error> {
         let (features, read_at) = {
             let (manifest, read_at) = &self.lock().manifest;
             (manifest.features, *read_at)

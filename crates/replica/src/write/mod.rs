@@ -9,13 +9,15 @@
 //! and one whose log ends is failed rather than moved to the next log: with a fresh stamp it would
 //! have "seen" deletes made since its client sent it, and would bring their rows back.
 //!
-//! `keyed` adds what a write with an idempotency key needs in order to take effect only once.
+//! `keyed` adds what a write with an idempotency key needs in order to take effect only once, and
+//! `purge` makes the reaper's deletes.
 
 mod cadence;
 mod clock;
 mod keyed;
 mod overlay;
 mod own_log;
+mod purge;
 mod push;
 mod recent_keys;
 
@@ -99,6 +101,14 @@ impl<'a, F> Request<'a, F> {
     fn waits_for_proposals(&self, state: &State) -> bool {
         let Some(own) = &state.own else { return false };
         self.required.iter().any(|row| own.has_proposal_to_remove_from(row))
+    }
+}
+
+impl<'a> Request<'a, fn() -> bool> {
+    /// For writes that the replica makes of its own accord.
+    fn unconditional(call: &'a Call) -> Self {
+        let (arrived, deadline) = (Instant::now(), call.deadline());
+        Self { call, arrived, deadline, required: Vec::new(), abandoned: || false }
     }
 }
 

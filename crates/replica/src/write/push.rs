@@ -58,7 +58,7 @@ async fn join(shared: &Shared) -> Option<(LogId, Nonce)> {
     let join = Join::new(&config.name, &config.region);
     let ask = async {
         loop {
-            let request = join.encode(nonce, shared.bucket.env().wall_clock_ms());
+            let request = join.encode(nonce, shared.reported_clock_ms());
             let asked = shared.bucket.put(Key::Join(nonce), request).await.is_ok();
             sleep(if asked { REPEAT_JOIN_EVERY } else { REPEAT_JOIN_EVERY / 10 }).await;
             // While behind, we cannot tell whether we have been admitted already.
@@ -170,7 +170,7 @@ impl<'a> Pusher<'a> {
         } else {
             self.cadence.push(own.next_position().seq, now, own.has_unsent(), conditions)
         };
-        Some(own.cut(&applied, pulse, self.shared.bucket.env().wall_clock_ms()))
+        Some(own.cut(&applied, pulse, self.shared.reported_clock_ms()))
     }
 }
 

@@ -7,11 +7,13 @@
 //!
 //! - `bucket` follows the logs, the tides and the manifest, and checks each as it is stored.
 //! - `writes` holds each write that counts against what its client sent and was told.
-//! - `keyed` does the same for the copies of a keyed write, and for proposals.
+//! - `keyed` does the same for the copies of a keyed write, and for proposals. `expiry` judges
+//!   the reaper's deletes.
 //! - `rows` is the conflict rules, and `reads` checks answers by them.
 //! - `losses` and `history` say what it may cost when the bucket loses an object, or all of them.
 
 mod bucket;
+mod expiry;
 mod history;
 mod keyed;
 mod losses;
@@ -30,6 +32,7 @@ use tidemark_crdt::{LogId, RowKey};
 use tokio::sync::Notify;
 
 use self::bucket::{Log, TideSlot, TrueTide};
+use self::expiry::Purge;
 use self::history::History;
 pub(crate) use self::history::Token;
 use self::keyed::Undecided;
@@ -59,6 +62,8 @@ pub struct Tally {
     pub replayed: u64,
     /// Copies that were turned away because their key was too old.
     pub expired_keys: u64,
+    /// Rows that a reaper deleted.
+    pub expired_rows: u64,
     /// Answers to reads, and events of watches, that were checked.
     pub answers: u64,
     /// Those among them that were strong reads.
@@ -100,6 +105,7 @@ impl std::ops::AddAssign for Tally {
         self.dropped_proposals += other.dropped_proposals;
         self.replayed += other.replayed;
         self.expired_keys += other.expired_keys;
+        self.expired_rows += other.expired_rows;
         self.answers += other.answers;
         self.strong_answers += other.strong_answers;
         self.tides += other.tides;
@@ -126,6 +132,7 @@ pub(crate) struct Oracle {
     events: BTreeMap<RowKey, Vec<Event>>,
     logs: BTreeMap<LogId, Log>,
     undecided: Undecided,
+    purges: Vec<Purge>,
     tide_slots: BTreeMap<Key, TideSlot>,
     /// From tide 1 on.
     tides: Vec<TrueTide>,

@@ -11,6 +11,8 @@ pub enum Promise {
     Refused,
     /// A keyed write takes effect once, and every copy gets the same answer.
     Once,
+    /// A row is deleted only if it is due, and an extension that came in time holds.
+    Expiry,
     /// A session reads its own writes, and never goes backward.
     Session,
     /// What a read returns is a function of the version that it reports.

@@ -10,6 +10,7 @@ use tidemark_crdt::{
 use tidemark_replica::{Error, Outcome, Saved, WriteError};
 use tokio::time::Instant;
 
+use super::expiry::purged_row;
 use super::keyed::Copies;
 use super::rows::Event;
 use super::{Asked, Broken, Oracle, bail, ensure};
@@ -87,7 +88,7 @@ pub(super) struct Counted {
     /// Its segment. For a proposal, its tide in the gatherer's log.
     pub saved_at: Position,
     pub write: Arc<Write>,
-    past: Arc<WriteSet>,
+    pub past: Arc<WriteSet>,
 }
 
 impl Oracle {
@@ -155,6 +156,7 @@ impl Oracle {
         let position = dot.position;
         let id = match &write.admission.receipt {
             Some((row, _)) => self.identify_copy(row, &write, position)?,
+            None if purged_row(&write).is_some() => self.adopt(&write),
             None => self.identify(&write)?,
         };
         let sent = &self.sent[id];
@@ -181,6 +183,7 @@ impl Oracle {
         self.tally.saved_unknowingly += u64::from(!write.ops.is_empty());
         let saved_at = accepted_by.map_or(position, |seq| Position { log: GATHERER_LOG, seq });
         self.sent[id].counted = Some(Counted { id, dot, saved_at, write, past });
+        self.check_expiry(id, &self.newest_tide().clone())?;
         self.check_if_exists(id).map(|()| id)
     }
 
@@ -193,6 +196,16 @@ impl Oracle {
             ensure!(self.row(row, &past).is_some(), IfExists, "write {id} did not see {row:?}");
         }
         Ok(())
+    }
+
+    /// Gives an id to a `write` that no client sent.
+    fn adopt(&mut self, write: &Write) -> WriteId {
+        let (at, known, saved) = (Instant::now(), WriteSet::default(), WriteSet::default());
+        let asked = Asked { at, call: Default::default(), known, saved, has_lost_token: false };
+        let (id, _) = self.send(Vec::new(), false, asked);
+        self.sent[id].ops.clone_from(&write.ops);
+        self.arrived(id);
+        id
     }
 
     fn identify(&self, write: &Write) -> Result<WriteId, Broken> {

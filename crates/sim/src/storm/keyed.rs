@@ -1,10 +1,10 @@
 //! Storms in which most writes have a key, and are sent many times: to any replica, at the same
-//! moment or long after their answer.
+//! moment or long after their answer. In some, rows have deadlines and are deleted.
 
 use std::time::Duration;
 
 use tidemark_bucket::Task;
-use tidemark_crdt::{KeyWindow, Op};
+use tidemark_crdt::{Change, DEADLINE_FIELD, Json, KeyWindow, Op, RowKey};
 use tidemark_replica::Error;
 use tokio::time::sleep;
 
@@ -14,6 +14,17 @@ pub(super) fn plan(mut plan: Plan, dice: &Dice) -> Plan {
     plan.keyed_writes = dice.pick(&[0.3, 0.8, 1.0]);
     plan.settings.keys = KeyWindow::of(Duration::from_secs(dice.pick(&[2, 6, 6, 30])));
     plan
+}
+
+/// Gives `row` a deadline, which is mostly near, or takes its deadline away.
+pub(super) fn any_deadline(world: &World, row: RowKey) -> Vec<Op> {
+    let (dice, field) = (world.dice(), DEADLINE_FIELD.into());
+    let in_seconds = dice.pick(&[-5, 0, 1, 1, 2, 3, 5, 1_000_000]);
+    let deadline = (world.newest_tide().clock_ms / 1000).saturating_add_signed(in_seconds);
+    let value = Json::of(&deadline).expect("it is a number");
+    let change =
+        if dice.chance(0.1) { Change::Unset { field } } else { Change::Set { field, value } };
+    vec![Op { row, change }]
 }
 
 /// Sends `ops` under a new key, first to `node`, until it has an answer or gives up. Adds the copies

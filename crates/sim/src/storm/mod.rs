@@ -39,9 +39,9 @@ pub enum Kind {
     Restore,
     /// A minority of the wall clocks are wrong by years.
     Clocks,
-    /// Most writes have a key, and are sent many times.
+    /// Most writes have a key, and are sent many times. In half of these storms, rows expire.
     Keyed,
-    /// The same, in a storm of one of the four kinds above that.
+    /// Such writes, in a storm of one of the four kinds above that.
     KeyedMixed,
 }
 
@@ -54,7 +54,10 @@ impl Kind {
 
     fn run_with(self, seed: u64, plan: Plan, dice: Dice, level: Level) -> Report {
         match self {
-            Self::Keyed => simulate(seed, keyed::plan(plan, &dice), level, story),
+            Self::Keyed => {
+                let plan = Plan { expire: dice.chance(0.5), ..keyed::plan(plan, &dice) };
+                simulate(seed, plan, level, story)
+            }
             Self::KeyedMixed => {
                 let kind = dice.pick(&[Self::Slow, Self::Loss, Self::Restore, Self::Clocks]);
                 kind.run_with(seed, keyed::plan(plan, &dice), dice, level)

@@ -74,7 +74,9 @@ impl Workload {
             if dice.chance(0.1) {
                 client.forget();
             }
-            let succeeded = if keyed_writes > 0.0 && dice.chance(keyed_writes / 2.0) {
+            let succeeded = if world.plan().expire && dice.chance(0.15) {
+                client.write(&node, keyed::any_deadline(&world, self.any_key(&dice))).await.is_ok()
+            } else if keyed_writes > 0.0 && dice.chance(keyed_writes / 2.0) {
                 keyed::write(&world, &mut client, &node, self.any_write(&dice), &mut strays).await
             } else {
                 self.call(&mut client, &node, &dice).await

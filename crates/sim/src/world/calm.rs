@@ -21,6 +21,8 @@ const TIDYING_PER_FILE: Duration = Duration::from_secs(2);
 const MERGE_STEP: Duration = Duration::from_secs(15);
 /// A digest goes through the files one after another: from Sydney, up to three round trips each.
 const DIGEST_PER_FILE: Duration = Duration::from_secs(1);
+/// A row whose deadline is this near must be gone before the bucket counts as compact.
+const NEAR_DEADLINE_MS: u64 = 30_000;
 const LONGEST_DIGEST: Duration = Duration::from_secs(120);
 
 impl World {
@@ -61,7 +63,7 @@ impl World {
 
     /// Demands that within `limit` every replica has applied the writes that are in the bucket now.
     pub async fn catches_up_within(&self, limit: Duration) -> Result<(), Broken> {
-        let everything = self.stage.referee.oracle().counted();
+        let everything = self.stage.referee.oracle().counted_from_clients();
         let has_caught_up = |replica: &Node| {
             let tide = replica.replica_status().map(|status| status.tide);
             let applied = tide.and_then(|tide| self.stage.referee.oracle().writes_up_to(tide));
@@ -95,7 +97,7 @@ impl World {
     /// Demands that a new session at `replica` is shown every write that is in the bucket.
     pub async fn shows_everything(&self, replica: &Node, pull: Pull) -> Result<(), Broken> {
         let (name, mut client) = (replica.name(), self.client());
-        let everything = self.stage.referee.oracle().counted();
+        let everything = self.stage.referee.oracle().counted_from_clients();
         let keys = self.stage.referee.oracle().row_keys().cloned().collect();
         let failure = client.read(replica, keys, pull).await.err();
         ensure!(failure.is_none(), Convergence, "a {pull:?} read at {name} fails: {failure:?}");
@@ -161,7 +163,12 @@ impl World {
         let oracle = self.stage.referee.oracle();
         let (manifest, everything) = (oracle.manifest(), oracle.counted());
         let logs = manifest.header.owners.len();
-        if logs != self.replicas.len() {
+        let expires = self.plan().expire;
+        if let Some(row) = oracle.row_due_within(NEAR_DEADLINE_MS).filter(|_| expires) {
+            return Err(format!("{row:?} has not expired"));
+        }
+        // The reaper has a log too.
+        if logs != self.replicas.len() + usize::from(expires) {
             return Err(format!("{logs} logs are live"));
         }
         let folded = oracle.writes_up_to(manifest.header.tide).unwrap_or_default();

@@ -101,7 +101,12 @@ impl Node {
         let farewell = async move {
             match program {
                 Some(Program::Replica(replica)) => replica.shutdown().await,
-                Some(Program::Compactor(compactor)) => compactor.shutdown().await,
+                Some(Program::Compactor(compactor, reaper)) => {
+                    if let Some(reaper) = reaper {
+                        reaper.shutdown().await;
+                    }
+                    compactor.shutdown().await;
+                }
                 None => {}
             }
         };
@@ -228,7 +233,7 @@ impl Node {
     /// What it says of itself, if it is a running compactor.
     pub fn compactor_status(&self) -> Option<tidemark_compactor::Status> {
         match &self.0.life.lock().as_ref()?.program {
-            Some(Program::Compactor(compactor)) => Some(compactor.status()),
+            Some(Program::Compactor(compactor, _)) => Some(compactor.status()),
             _ => None,
         }
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use tidemark_bucket::{Bucket, Host};
 use tidemark_compactor::Compactor;
-use tidemark_replica::Replica;
+use tidemark_replica::{Reaper, Replica};
 use tokio::time::sleep;
 
 use super::Node;
@@ -20,7 +20,7 @@ const RESTART_AFTER: Duration = Duration::from_millis(500);
 
 pub(super) enum Program {
     Replica(Replica),
-    Compactor(Compactor),
+    Compactor(Compactor, Option<Reaper>),
 }
 
 /// Starts the program as a supervisor would: again and again until it stays up, and in a new
@@ -61,7 +61,12 @@ impl Machine {
         let Some(ReplicaPlan { region, hold, memory, disk }) = self.plan else {
             let config = tidemark_compactor::Config { name, tide_gap, effort };
             let bulk = self.stage.connect(process, &self.line);
-            return Compactor::start(bucket, bulk, config).await.map(Program::Compactor);
+            let compactor = Compactor::start(bucket, bulk, config).await?;
+            let reaper = cluster.expire.then(|| {
+                let bucket = self.stage.connect(process, &self.line);
+                Reaper::start(bucket, &self.name, compactor.is_compacting())
+            });
+            return Ok(Program::Compactor(compactor, reaper));
         };
         let (region, push_gap) = (format!("{region:?}"), cluster.push_gap);
         let config = tidemark_replica::Config {

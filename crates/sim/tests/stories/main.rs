@@ -7,6 +7,7 @@ mod cold_reads;
 mod compactors;
 mod damage;
 mod disk;
+mod expiry;
 mod gathering;
 mod histories;
 mod keyed;

@@ -72,7 +72,7 @@ fn keyed_writes_take_effect_once_in_storms() {
     let total = tally_of(Kind::Keyed, 100);
     let Tally { accepted_proposals, dropped_proposals, replayed, expired_keys, .. } = total;
     assert!(accepted_proposals > 500 && dropped_proposals > 300, "{total:?}");
-    assert!(replayed > 1_000 && expired_keys > 500, "{total:?}");
+    assert!(replayed > 1_000 && expired_keys > 500 && total.expired_rows > 50, "{total:?}");
 }
 
 #[test]

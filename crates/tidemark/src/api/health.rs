@@ -15,7 +15,7 @@ const TEXT: &str = "text/plain; charset=utf-8";
 pub async fn status(node: &Node) -> Result<Response, Problem> {
     match node {
         Node::Replica(replica) => Ok(json(&replica.current_status().await)),
-        Node::Compactor(compactor) => match &*compactor.lock() {
+        Node::Compactor(compactor, _) => match &*compactor.lock() {
             Some(compactor) => Ok(json(&compactor.status())),
             None => Err(Problem::new(Code::NotReady, "this compactor is stopping; ask another")),
         },

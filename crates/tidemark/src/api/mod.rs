@@ -34,7 +34,7 @@ use hyper::body::Body as _;
 use parking_lot::Mutex;
 use tidemark_compactor::Compactor;
 use tidemark_origin::OriginPolicy;
-use tidemark_replica::{Error, Replica, Work};
+use tidemark_replica::{Error, Reaper, Replica, Work};
 use tokio::time::Instant;
 
 use self::input::Input;
@@ -48,8 +48,8 @@ use crate::telemetry::Telemetry;
 /// The process behind the API.
 pub enum Node {
     Replica(Replica),
-    /// Shutting a compactor down uses it up.
-    Compactor(Mutex<Option<Compactor>>),
+    /// Shutting a compactor down uses it up, and its reaper if it has one.
+    Compactor(Mutex<Option<Compactor>>, Mutex<Option<Reaper>>),
 }
 
 impl Node {
@@ -57,7 +57,7 @@ impl Node {
     pub fn failed(&self) -> BoxFuture<'static, tidemark_bucket::Error> {
         match self {
             Self::Replica(replica) => replica.failed().boxed(),
-            Self::Compactor(compactor) => match &*compactor.lock() {
+            Self::Compactor(compactor, _) => match &*compactor.lock() {
                 Some(compactor) => compactor.failed().boxed(),
                 None => std::future::pending().boxed(),
             },
@@ -107,7 +107,12 @@ impl Api {
         self.closing.store(true, Ordering::Relaxed);
         match self.node.get() {
             Some(Node::Replica(replica)) => replica.shutdown().await,
-            Some(Node::Compactor(compactor)) => {
+            Some(Node::Compactor(compactor, reaper)) => {
+                // The reaper goes first, since retiring its log takes a gatherer.
+                let reaper = reaper.lock().take();
+                if let Some(reaper) = reaper {
+                    reaper.shutdown().await;
+                }
                 let running = compactor.lock().take();
                 if let Some(compactor) = running {
                     compactor.shutdown().await;
@@ -183,7 +188,7 @@ impl Api {
     fn replica(&self) -> Result<&Replica, Problem> {
         match self.node()? {
             Node::Replica(replica) => Ok(replica),
-            Node::Compactor(_) => {
+            Node::Compactor(..) => {
                 Err(Problem::new(Code::NotFound, "this is a compactor; ask a replica for rows"))
             }
         }

@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use tidemark_bucket::Env;
 use tidemark_compactor::tree::Effort;
 use tidemark_compactor::{Compactor, Config};
+use tidemark_replica::Reaper;
 
 use crate::api::Node;
 use crate::flags::{self, BucketFlag};
@@ -29,6 +30,11 @@ pub struct Args {
     /// Its working directory. A compactor streams from the bucket to the bucket, and keeps nothing
     #[arg(long, env = "TIDEMARK_DATA", value_name = "DIR")]
     data: Option<PathBuf>,
+
+    /// Delete each row some time after the Unix second in its register `_expires`. Give this to
+    /// every compactor: only the active one acts on it
+    #[arg(long, env = "TIDEMARK_EXPIRE")]
+    expire: bool,
 
     #[command(flatten)]
     server: ServerFlags,
@@ -56,13 +62,15 @@ impl Args {
     async fn start(&self) -> Result<Node> {
         let env = Env::system(BULK_THREADS);
         // Two pools of connections, so that a probe never waits behind a snapshot file.
-        let (gather, bulk) = (self.bucket.connect(env.clone())?, self.bucket.connect(env)?);
+        let (gather, bulk) = (self.bucket.connect(env.clone())?, self.bucket.connect(env.clone())?);
         let config =
             Config { name: self.name(), tide_gap: self.tide_gap, effort: Effort::COMPACTOR };
         let compactor = Compactor::start(gather, bulk, config)
             .await
             .with_context(|| format!("cannot open {}", self.bucket.url))?;
-        Ok(Node::Compactor(Some(compactor).into()))
+        let bucket = self.expire.then(|| self.bucket.connect(env)).transpose()?;
+        let reaper = bucket.map(|it| Reaper::start(it, &self.name(), compactor.is_compacting()));
+        Ok(Node::Compactor(Some(compactor).into(), reaper.into()))
     }
 
     fn name(&self) -> String {

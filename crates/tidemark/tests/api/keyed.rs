@@ -1,12 +1,12 @@
-//! Writes with an `Idempotency-Key`.
+//! Writes with an `Idempotency-Key`, and rows that expire.
 
 use std::time::SystemTime;
 
 use serde_json::{Value, json};
-use tidemark_lab::cluster::Cluster;
+use tidemark_lab::cluster::{Cluster, ClusterConfig, Extras};
 
 use crate::client::{Answer, Client};
-use crate::{SECOND, start};
+use crate::{FIRST, SECOND, config, eventually, start};
 
 fn now() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs()
@@ -70,4 +70,19 @@ async fn a_key_must_carry_a_time_that_the_database_remembers() {
         write(key).await.refused(400, "invalid");
     }
     assert!(client.keys().await.is_empty());
+}
+
+#[tokio::test]
+async fn a_compactor_deletes_the_rows_that_are_due() {
+    let cluster = Cluster::start(ClusterConfig {
+        init: Extras::args(["--retire-after", "12s", "--snapshot-every", "1s"]),
+        compactor: Extras::args(["--expire"]),
+        ..config(1, &[])
+    });
+    let cluster = cluster.await.unwrap();
+    let client = Client::of(&cluster, FIRST);
+    let expires = |key, value| json!({"op": "set", "table": "t", "key": key, "field": "_expires", "value": value});
+    let ops = [("due", json!(now())), ("later", json!(now() + 3600)), ("text", json!("0"))];
+    client.write(&ops.map(|(key, value)| expires(key, value))).await.ok();
+    eventually("the row expired", async || client.keys().await == ["later", "text"]).await;
 }

@@ -1,0 +1,165 @@
+//! Deleting the rows whose deadline has passed.
+//!
+//! The reaper is a replica that the active compactor runs for this purpose alone. It repeats:
+//!
+//! 1. Note a tide and its clock, and wait for the tidemark to reach that tide. Every write that was
+//!    stamped before that time is now gathered, so no timely extension can be missed.
+//! 2. `scan` a snapshot file that may have a deadline up to that time. This only finds candidates.
+//! 3. Read each candidate again and, in the same step, propose its delete (`write::purge`). The
+//!    gatherer drops that if anyone has touched the row since.
+//!
+//! Safety does not depend on there being only one reaper, or on its being quick.
+
+mod scan;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use object_store::memory::InMemory;
+use tidemark_bucket::format::{Features, Header};
+use tidemark_bucket::table::{Source, Table};
+use tidemark_bucket::{Bucket, Key, Task};
+use tidemark_crdt::TideNo;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+use crate::state::Shared;
+use crate::{Config, Hold, Replica, SHUTDOWN_PATIENCE};
+
+/// How often it looks for work, and whether its compactor is the active one.
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// How soon it tries again if it cannot start.
+const RESTART_INTERVAL: Duration = Duration::from_secs(2);
+/// After a failure, a file waits until the clock has gone on by this much. The others go first.
+const RETRY_AFTER_MS: u64 = 2000;
+
+/// Deletes due rows while its compactor is the active one. Dropping it stops it as a crash would.
+pub struct Reaper {
+    stop: watch::Sender<bool>,
+    task: Task<()>,
+}
+
+impl Reaper {
+    /// Starts a reaper for the compactor called `name`. It works while `is_active` says so.
+    pub fn start(
+        bucket: Bucket,
+        name: &str,
+        is_active: impl Fn() -> bool + Send + Sync + 'static,
+    ) -> Self {
+        let config = Config {
+            name: format!("{name}/reaper"),
+            hold: Hold::Hot,
+            disk: 0,
+            ..Config::default()
+        };
+        let (env, (stop, stopping)) = (bucket.env().clone(), watch::channel(false));
+        Self { stop, task: env.spawn(supervise(bucket, config, is_active, stopping)) }
+    }
+
+    /// Stops, and seals its log so that it does not hold the tidemark back.
+    pub async fn shutdown(self) {
+        self.stop.send_replace(true);
+        self.task.await;
+    }
+}
+
+/// Runs a replica for as long as the compactor is active, each time that it is.
+async fn supervise(
+    bucket: Bucket,
+    config: Config,
+    is_active: impl Fn() -> bool,
+    mut stopping: watch::Receiver<bool>,
+) {
+    let until_active_is = async |wanted| {
+        while is_active() != wanted {
+            sleep(POLL_INTERVAL).await;
+        }
+    };
+    while !*stopping.borrow() {
+        let start = async {
+            until_active_is(true).await;
+            let disk = Bucket::local(Arc::new(InMemory::new()), bucket.env().clone());
+            Replica::launch(bucket.clone(), disk, config.clone(), true).await
+        };
+        let replica = tokio::select! {
+            biased;
+            _ = stopping.changed() => return,
+            replica = start => replica,
+        };
+        let Ok(replica) = replica.inspect_err(|error| tracing::warn!(%error, "no reaper yet"))
+        else {
+            sleep(RESTART_INTERVAL).await;
+            continue;
+        };
+        tokio::select! {
+            biased;
+            _ = stopping.changed() => {}
+            () = until_active_is(false) => {}
+            () = reap_for_ever(&replica.shared) => {}
+        }
+        // Only this replica can delete its log's seal, so it stays for as long as the process does.
+        let process_ends = async {
+            stopping.wait_for(|&is_stopping| is_stopping).await.ok();
+            sleep(SHUTDOWN_PATIENCE).await;
+        };
+        tokio::select! {
+            biased;
+            () = replica.close() => {}
+            () = process_ends => {}
+        }
+    }
+}
+
+async fn reap_for_ever(shared: &Arc<Shared>) {
+    let (mut clock, mut next_visits) = (SettledClock::default(), BTreeMap::<Key, u64>::new());
+    while let Err(error) =
+        shared.require(Features::KEYED_WRITES, Instant::now() + Duration::from_secs(10)).await
+    {
+        tracing::warn!(%error, "no row expires yet");
+        sleep(Duration::from_secs(10)).await;
+    }
+    loop {
+        let (due_by_ms, snapshot) = {
+            let state = shared.lock();
+            (clock.update(&state.header), state.layers.snapshot().clone())
+        };
+        // A file never changes, so a visit tells when the next is needed. The longest overdue is first.
+        let visit_of = |table: &Table| {
+            (table.key, *next_visits.get(&table.key).unwrap_or(&table.meta.earliest_deadline_ms))
+        };
+        next_visits = snapshot.files().map(|file| visit_of(file.table())).collect();
+        let visits = snapshot.files().map(|file| (next_visits[&file.table().key], file));
+        let first = visits.min_by_key(|&(visit_ms, _)| visit_ms).zip(due_by_ms);
+        let Some(((_, file), due_by_ms)) = first.filter(|((visit_ms, _), ms)| visit_ms <= ms)
+        else {
+            sleep(POLL_INTERVAL).await;
+            continue;
+        };
+        let next_visit = scan::reap_file(shared, file, due_by_ms).await.unwrap_or_else(|error| {
+            tracing::debug!(%error, "cannot delete due rows yet");
+            shared.upkeep_wanted.notify_one();
+            due_by_ms + RETRY_AFTER_MS
+        });
+        next_visits.insert(file.table().key, next_visit);
+    }
+}
+
+/// The latest time on the database's clock before which every write that was stamped is gathered.
+#[derive(Default)]
+struct SettledClock {
+    settled_ms: Option<u64>,
+    /// A tide that the tidemark has yet to reach, and its clock.
+    noted: Option<(TideNo, u64)>,
+}
+
+impl SettledClock {
+    /// Takes in the last tide applied, and returns that time if there is one yet.
+    fn update(&mut self, header: &Header) -> Option<u64> {
+        if let Some((_, clock_ms)) = self.noted.take_if(|(tide, _)| header.tidemark >= *tide) {
+            self.settled_ms = Some(clock_ms);
+        }
+        self.noted.get_or_insert((header.tide, header.clock_ms));
+        self.settled_ms
+    }
+}

@@ -1,0 +1,70 @@
+//! Rows with a deadline.
+
+use tidemark_bucket::Key;
+use tidemark_crdt::{Change, DEADLINE_FIELD, Json, Op};
+use tidemark_sim::{Plan, Request, World};
+use tokio::time::sleep;
+
+use crate::{all_ready, key, regions, secs, set, shows, tell};
+
+fn expiring() -> Plan {
+    Plan { expire: true, ..Plan::default() }
+}
+
+fn expires_in(world: &World, name: &str, seconds: u64) -> Vec<Op> {
+    let value = Json::of(&(world.newest_tide().clock_ms / 1000 + seconds)).unwrap();
+    vec![Op { row: key(name), change: Change::Set { field: DEADLINE_FIELD.into(), value } }]
+}
+
+#[test]
+fn a_row_is_gone_within_a_minute_of_its_deadline_and_watchers_hear_of_it() {
+    tell(expiring(), async |world| {
+        all_ready(world).await?;
+        let ([us_east, london, _], mut client) = (regions(world), world.client());
+        let watcher = world.watcher(key("S"));
+        for (name, seconds) in [("S1", 20), ("S2", 1_000)] {
+            let ops = [set(name, "delivered"), expires_in(world, name, seconds)].concat();
+            client.write(us_east, ops).await.unwrap();
+        }
+        sleep(secs(17)).await;
+        assert!(shows(world, london, "S1").await);
+        sleep(secs(60)).await;
+        assert!(!shows(world, london, "S1").await && shows(world, london, "S2").await);
+        assert_eq!(watcher.is_current(), Ok(()));
+        world.settle().await
+    });
+}
+
+#[test]
+fn an_extension_holds_although_it_reaches_the_bucket_long_after_the_deadline() {
+    tell(expiring(), async |world| {
+        all_ready(world).await?;
+        let ([us_east, _, sydney], mut client) = (regions(world), world.client());
+        client.write(us_east, expires_in(world, "S1", 15)).await.unwrap();
+        sleep(secs(12)).await;
+        client.hangs_up = false;
+        let is_segment = |it: &Request| matches!(it, Request::Put { key: Key::Segment(_), .. });
+        let extension = client.write(sydney, expires_in(world, "S1", 1_000));
+        let _ = tokio::join!(sydney.freeze_at(false, is_segment), extension);
+        sleep(secs(30)).await;
+        sydney.thaw();
+        sleep(secs(60)).await;
+        assert!(shows(world, us_east, "S1").await);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_compactor_whose_clock_is_years_ahead_deletes_nothing() {
+    let mut plan = expiring();
+    plan.replicas.truncate(1);
+    tell(plan, async |world| {
+        all_ready(world).await?;
+        let replica = &world.replicas[0];
+        world.client().write(replica, expires_in(world, "S1", 1_000)).await.unwrap();
+        world.compactors.iter().for_each(|node| node.skew_clock(10 * 365 * 86_400_000));
+        sleep(secs(90)).await;
+        assert!(shows(world, replica, "S1").await);
+        Ok(())
+    });
+}
