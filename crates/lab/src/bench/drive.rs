@@ -164,6 +164,7 @@ fn plan(
         measured,
         sampling,
         is_watched: options.watch.is_some(),
+        keying: options.keying,
         threads: options.effort.threads.map_or(enough_threads, usize::from),
         connections,
         gates: (0..replicas).map(|_| Semaphore::new(per_replica)).collect(),

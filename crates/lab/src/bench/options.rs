@@ -57,6 +57,8 @@ pub struct Options {
     #[command(flatten)]
     pub(super) traffic: Traffic,
     #[command(flatten)]
+    pub(super) keying: super::load::keys::Keying,
+    #[command(flatten)]
     pub(super) cluster: ClusterOptions,
     #[command(flatten)]
     pub(super) effort: Effort,

@@ -13,7 +13,7 @@ use serde_json::json;
 use tokio::task::spawn_blocking;
 
 use super::Findings;
-use super::history::{Answer, Bounds, NEVER, Write};
+use super::history::{Answer, Bounds, Dot, NEVER, Write};
 use super::journal::{Attempt, Entry, Journal, Shard};
 use super::ledger::judge;
 use super::row::{Change, Row, RowId};
@@ -147,7 +147,10 @@ impl Audit {
         let mut seen = Bounds { earliest: attempt.after.tide, latest: NEVER };
         if let Some(dot) = attempt.saved {
             // Another log's segment can only have reached this replica in a tide.
-            let foreign = attempt.after.plus.iter().filter(|other| other.log != dot.log);
+            // Which log is the replica's own is not told for a write that is saved in a tide.
+            let is_foreign =
+                |other: &&Dot| other.is_tide() || other.log != dot.log && !dot.is_tide();
+            let foreign = attempt.after.plus.iter().filter(is_foreign);
             let foreign = foreign.map(|&other| self.tides.of(other).earliest);
             seen.earliest = foreign.fold(seen.earliest, u64::max);
             tide = self.tides.of(dot);
@@ -155,7 +158,13 @@ impl Audit {
             seen.latest = shown.unwrap_or(NEVER).min(tide.latest.saturating_sub(1));
         }
         tide.earliest = tide.earliest.max(seen.earliest + 1);
-        Write { replica: Some(attempt.replica), dot: attempt.saved, tide, seen, changes }
+        Write {
+            replica: Some(attempt.replica),
+            dot: attempt.saved.filter(|dot| !dot.is_tide()),
+            tide,
+            seen,
+            changes,
+        }
     }
 
     async fn read_back(&self, turn: usize, cases: &mut Cases, verdict: &mut Verdict) {

@@ -17,6 +17,11 @@ pub struct Dot {
 }
 
 impl Dot {
+    /// Whether it is in log 0, whose slots are the tides. A keyed write may be saved there.
+    pub fn is_tide(self) -> bool {
+        self.log == 0
+    }
+
     /// Whether a log that has reached this slot has also reached `other`.
     pub fn covers(self, other: Dot) -> bool {
         self.log == other.log && self.seq >= other.seq

@@ -97,6 +97,9 @@ impl Tides {
 
     /// The tide that gathered this segment. If no vector ever showed it, the latest is [`NEVER`].
     pub fn of(&self, dot: Dot) -> Bounds {
+        if dot.is_tide() {
+            return Bounds { earliest: dot.seq, latest: dot.seq };
+        }
         let progress = self.logs.get(&dot.log);
         progress.map_or(Bounds { earliest: 0, latest: NEVER }, |progress| progress.bounds(dot.seq))
     }

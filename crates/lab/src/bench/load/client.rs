@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -9,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use tokio::time::timeout_at;
 
 use super::http::{Pool, Response, Silence};
+use super::keys::{Keys, resend};
 use super::session::Session;
 use super::watch::SpotCheck;
 use super::wire::{self, Problem, ReadAnswer, WriteAnswer};
@@ -33,6 +35,8 @@ pub struct Client {
     /// How many of its saved writes were due in the measured time.
     timed_writes: Cell<u64>,
     next_spot_check: Cell<Micros>,
+    /// For each replica.
+    keys: RefCell<Vec<Keys>>,
 }
 
 /// A request that has been answered, or given up on.
@@ -51,18 +55,30 @@ impl Client {
     pub fn new(load: Arc<Load>) -> Client {
         let pool = Pool::new(load.fleet.addresses(), load.connections / load.threads);
         let (timed_writes, next_spot_check) = (Cell::new(0), Cell::new(load.measured.start));
-        Client { load, pool, tally: RefCell::default(), timed_writes, next_spot_check }
+        let keys = RefCell::new(load.fleet.replicas.iter().map(|_| Keys::default()).collect());
+        Client { load, pool, tally: RefCell::default(), timed_writes, next_spot_check, keys }
     }
 
     /// Sends a request now, and times it from `start`. Returns when it was answered.
-    pub async fn perform(&self, session: &mut Session, request: &Request, start: Micros) -> Micros {
+    pub async fn perform(
+        self: &Rc<Self>,
+        session: &mut Session,
+        request: &Request,
+        start: Micros,
+    ) -> Micros {
         let replica = &self.load.fleet.replicas[request.replica];
         let (sent, replica_tide) = (self.load.clock.now(), replica.newest_tide());
-        let result = self.send(request, &session.token, sent).await;
+        let maker = self.load.keying.keyed.filter(|_| matches!(request.action, Action::Write(_)));
+        let key = maker.map(|maker| self.keys.borrow_mut()[request.replica].make(maker));
+        let bytes = wire::request(&request.action, &session.token, key.as_deref());
+        let result = self.send(request, &bytes, sent).await;
         let answered = self.load.clock.now();
         let healthy = replica.healthy_during(start, answered);
         let call = Call { request, start, sent, answered, replica_tide, healthy };
 
+        if key.is_some() {
+            self.after_keyed_write(request.replica, bytes, result.as_ref().ok());
+        }
         let tally = &mut *self.tally.borrow_mut();
         tally.last_due = tally.last_due.max(request.due);
         tally.failovers += u64::from(session.fails_over_to(request.replica));
@@ -85,7 +101,26 @@ impl Client {
         answered
     }
 
-    async fn send(&self, request: &Request, token: &str, now: Micros) -> Result<Response, Silence> {
+    /// Learns the replica's log from its `response`, and sometimes sends the `request` again.
+    fn after_keyed_write(
+        self: &Rc<Self>,
+        replica: usize,
+        request: Vec<u8>,
+        response: Option<&Response>,
+    ) {
+        let answer = response.and_then(|it| serde_json::from_slice::<WriteAnswer>(&it.body).ok());
+        self.keys.borrow_mut()[replica].home = answer.as_ref().and_then(|answer| answer.home);
+        if let Some(answer) = answer.filter(|_| rand::random::<f64>() < self.load.keying.resend) {
+            tokio::task::spawn_local(resend(Rc::downgrade(self), request, answer.saved));
+        }
+    }
+
+    async fn send(
+        &self,
+        request: &Request,
+        bytes: &[u8],
+        now: Micros,
+    ) -> Result<Response, Silence> {
         let send_by = self.load.clock.instant(now + SEND_WITHIN);
         let gate = &self.load.gates[request.replica];
         let _place = match gate.try_acquire() {
@@ -97,7 +132,7 @@ impl Client {
                 place.ok().and_then(Result::ok).ok_or(Silence::NotSent)?
             }
         };
-        self.pool.exchange(request.replica, &wire::request(&request.action, token), send_by).await
+        self.pool.exchange(request.replica, bytes, send_by).await
     }
 
     /// Counts the call as offered and as answered, and times it if it failed.

@@ -71,7 +71,7 @@ struct Player {
 }
 
 impl Player {
-    async fn play(&mut self, client: &Client, request: Request) {
+    async fn play(&mut self, client: &Rc<Client>, request: Request) {
         let follows_on = request.due < self.last_due + BACK_TO_BACK;
         let start = if follows_on { request.due.max(self.last_answered) } else { request.due };
         self.last_due = request.due;

@@ -10,6 +10,7 @@
 pub mod client;
 pub mod dispatch;
 pub mod http;
+pub mod keys;
 pub mod session;
 pub mod subscriber;
 pub mod watch;
@@ -47,6 +48,7 @@ pub struct Load {
     pub sampling: Sampling,
     /// Whether a client follows the stream of changes.
     pub is_watched: bool,
+    pub keying: keys::Keying,
     pub threads: usize,
     /// How many connections the threads may have open, in all.
     pub connections: usize,

@@ -22,7 +22,7 @@ impl Session {
         self.home.is_some_and(|home| home != replica)
     }
 
-    pub fn wrote(&mut self, replica: usize, WriteAnswer { saved, session }: WriteAnswer) {
+    pub fn wrote(&mut self, replica: usize, WriteAnswer { saved, session, .. }: WriteAnswer) {
         self.frontier.plus.retain(|&dot| !saved.covers(dot));
         self.frontier.plus.push(saved);
         (self.token, self.home) = (session, Some(replica));

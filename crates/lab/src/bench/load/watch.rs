@@ -197,7 +197,7 @@ impl Watch {
     async fn read_short(&self, replica: usize, row: &RowId) -> Option<Answer> {
         let Load { fleet, clock, .. } = &*self.load;
         let asked = clock.now();
-        let body = self.get(replica, &wire::request(&Action::Read(row.clone()), "")).await?;
+        let body = self.get(replica, &wire::request(&Action::Read(row.clone()), "", None)).await?;
         let answer = ReadAnswer::parse(&body).ok()?;
         fleet.replicas[replica].heard(answer.version.tide, asked, clock.now());
         answer.about(row, answer.row, replica).ok()

@@ -11,7 +11,7 @@ use crate::bench::check::tides::{Vector, sorted_dots};
 use crate::bench::workload::Action;
 
 /// The request for an action, with the session's token unless that is empty.
-pub fn request(action: &Action, token: &str) -> Vec<u8> {
+pub fn request(action: &Action, token: &str, key: Option<&str>) -> Vec<u8> {
     let mut text = String::with_capacity(256);
     match action {
         Action::Write(_) => text.push_str("POST /v1/write"),
@@ -27,6 +27,9 @@ pub fn request(action: &Action, token: &str) -> Vec<u8> {
     text.push_str(" HTTP/1.1\r\nhost: 127.0.0.1\r\n");
     if !token.is_empty() {
         text.extend(["tidemark-session: ", token, "\r\n"]);
+    }
+    if let Some(key) = key {
+        text.extend(["idempotency-key: ", key, "\r\n"]);
     }
     if let Action::Write(ops) = action {
         let body = [r#"{"ops":"#, ops, "}"];
@@ -56,6 +59,7 @@ fn push_rows(text: &mut String, row: &RowId, before_key: &str) {
 pub struct WriteAnswer {
     pub saved: Dot,
     pub session: String,
+    pub home: Option<u64>,
 }
 
 #[derive(Default, Deserialize)]
