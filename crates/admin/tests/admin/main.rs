@@ -6,6 +6,7 @@
 mod backup;
 mod export;
 mod import;
+mod keyed;
 mod large_rows;
 mod live;
 mod lost;

@@ -7,6 +7,7 @@
 //!   The coverage-guided fuzzer in `fuzz/` uses it too.
 
 mod hostile;
+mod keyed;
 mod objects;
 mod samples;
 

@@ -112,7 +112,10 @@ fn file(
     let name = FileName { epoch: 3, id: Nonce(id) };
     let mut writer = TableWriter::new(Key::File(name), options);
     rows.for_each(|(key, row)| writer.push(key.as_bytes(), &row));
-    File::encode(name, writer).unwrap()
+    let (mut file, bytes) = File::encode(name, writer).unwrap();
+    // It came with a later feature, whose fixtures are in `keyed`.
+    file.meta.earliest_deadline_ms = 0;
+    (file, bytes)
 }
 
 fn bare_row(number: i128) -> (RowKey, Row) {

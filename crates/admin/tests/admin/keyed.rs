@@ -1,0 +1,47 @@
+//! Proposals and receipts, as an export and an import meet them.
+
+use std::sync::Arc;
+
+use tidemark_admin::export::export_to_file;
+use tidemark_bucket::Key;
+use tidemark_bucket::format::Segment;
+use tidemark_crdt::{Admission, Decision, Position, Receipt, Write, WriteKey};
+
+use crate::stage::{Stage, incr};
+
+const BORN: u64 = 1_800_000_000;
+
+/// A database with a keyed write and a proposal in a segment that no tide includes.
+async fn with_ungathered_keyed_writes() -> Stage {
+    let stage = Stage::in_use().await;
+    let write = |name: &str, is_proposal| {
+        let row = WriteKey::new(BORN, name).unwrap().receipt_row().clone();
+        let receipt = Receipt { decision: Decision::SavedInTide(0), checksum: 0 };
+        let admission = Admission { is_proposal, receipt: Some((row, receipt)) };
+        let write = Write::new(stage.header.tide, BORN * 1000 + 500, vec![incr(name, 1)]);
+        Arc::new(Write { admission, ..write })
+    };
+    let position = Position { log: 2, seq: stage.header.vector.logs[&2] + 1 };
+    let writes = vec![write("fast", false), write("proposed", true)];
+    let segment = Segment { writes, ..Segment::empty(stage.header.id()) };
+    stage.bucket.put(Key::Segment(position), segment.encode(position)).await.unwrap();
+    stage
+}
+
+#[tokio::test]
+async fn an_export_has_neither_receipts_nor_undecided_proposals() {
+    let rows = with_ungathered_keyed_writes().await.export().await.unwrap();
+    assert!(rows.contains("fast") && !rows.contains("proposed") && !rows.contains('~'));
+}
+
+#[tokio::test]
+async fn a_restored_backup_turns_away_the_keys_whose_receipts_it_lacks() {
+    let (stage, folder) = (with_ungathered_keyed_writes().await, tempfile::tempdir().unwrap());
+    let path = folder.path().join("backup");
+    export_to_file(&stage.bucket, &path, &Default::default(), Arc::new(())).await.unwrap();
+
+    let restored = Stage::new().await;
+    restored.import(&std::fs::read_to_string(path).unwrap(), &Default::default()).await.unwrap();
+    let keys = restored.bucket.manifest().await.unwrap().value.settings.keys;
+    assert_eq!(keys.oldest_born(BORN * 1000), BORN + 1);
+}

@@ -1,0 +1,72 @@
+//! What the feature "keyed writes and expiry" adds to a segment, a tide and the manifest.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidemark_bucket::Key;
+use tidemark_bucket::format::{Entry, Features, Header, Manifest, Segment, Tide, Timing};
+use tidemark_crdt::{
+    Admission, Decision, Dot, ElementRange, KeyWindow, Position, Receipt, Write, WriteKey, gather,
+};
+
+use crate::objects::MANIFEST;
+
+const POSITION: Position = Position { log: 2, seq: 17 };
+const RECEIPT: Receipt = Receipt { decision: Decision::SavedAtHome(17), checksum: 0xbeef };
+
+/// The fixture called `name`. With `SAMPLES_TO` set, `fresh` is written there under that name.
+fn fixture(name: &str, fresh: Bytes) -> [Bytes; 2] {
+    if let Some(folder) = std::env::var_os("SAMPLES_TO").map(std::path::PathBuf::from) {
+        std::fs::write(folder.join(name), &fresh).unwrap();
+    }
+    let path = format!("{}/tests/fixtures/{name}", env!("CARGO_MANIFEST_DIR"));
+    [std::fs::read(path).unwrap().into(), fresh]
+}
+
+fn header() -> Header {
+    Header::clone(&Manifest::decode(MANIFEST.1).unwrap().header)
+}
+
+fn keyed_write(key: &str, is_proposal: bool) -> Write {
+    let row = key.parse::<WriteKey>().unwrap().receipt_row().clone();
+    let admission = Admission { is_proposal, receipt: Some((row, RECEIPT)) };
+    Write { admission, ..Write::new(39, 1_800_000_000_039, Vec::new()) }
+}
+
+#[test]
+fn a_segment_keeps_its_receipts_proposals_and_awaited_homes() {
+    let writes = [keyed_write("1800000000.a@2", false), keyed_write("1800000000.b", true)];
+    let writes = writes.map(Into::into).into();
+    let segment = Segment { writes, awaited_homes: vec![5], ..Segment::empty(header().id()) };
+    for bytes in fixture("v2-keyed-segment", segment.encode(POSITION)) {
+        assert_eq!(Segment::decode(Key::Segment(POSITION), bytes).unwrap(), segment);
+    }
+}
+
+#[test]
+fn a_tide_keeps_its_receipts_and_says_what_it_dropped() {
+    let (header, write) = (header(), keyed_write("1800000000.a@2", false));
+    let mut timing = Timing::new(Default::default(), &header, |_| None);
+    (timing.awaited_homes, timing.dropped) = (vec![5], vec![Dot { position: POSITION, index: 1 }]);
+    let fresh = Tide::encode(&header, timing.clone(), gather(header.tide, [(2, &write)]));
+    for bytes in fixture("v2-keyed-tide", fresh) {
+        let tide = Tide::decode(header.id().key(), bytes).unwrap();
+        assert_eq!(tide.timing, timing);
+        let rows = tide.rows.unwrap();
+        let block = rows.decode_all().unwrap().remove(0);
+        let row = rows.row(block.get(b"~\x001800000000.a@2").unwrap(), &ElementRange::ALL).unwrap();
+        assert_eq!(Receipt::from_row(&row), Some(RECEIPT));
+    }
+}
+
+#[test]
+fn a_manifest_keeps_its_key_window_and_the_deadlines_of_its_files() {
+    let mut manifest = Manifest::decode(MANIFEST.1).unwrap();
+    assert_eq!(manifest.settings.keys, KeyWindow::DEFAULT);
+    manifest.features = Features::KEYED_WRITES;
+    manifest.settings.keys = KeyWindow { remember: Duration::from_secs(90), first_born: 1_800 };
+    manifest.runs[1].files[0].meta.earliest_deadline_ms = 1_800_000_000_000;
+    for bytes in fixture("v2-keyed-manifest", manifest.encode()) {
+        assert_eq!(Manifest::decode(&bytes).unwrap(), manifest);
+    }
+}
