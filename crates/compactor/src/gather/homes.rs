@@ -11,8 +11,8 @@ use std::time::Duration;
 use tidemark_crdt::LogId;
 use tokio::time::Instant;
 
-/// About twice the time that a tide and the answer to it take from the far side of the world.
-const ANSWER_TIMEOUT: Duration = Duration::from_millis(2500);
+/// A tide and the answer to it take about 1.2 s from the far side of the world.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct AwaitedHomes {
