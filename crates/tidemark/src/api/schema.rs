@@ -74,7 +74,7 @@ pub struct Position {
 #[serde(untagged)]
 pub enum Version {
     /// Includes a write exactly when `log < next_log`, and either the log is not listed or
-    /// `seq <= logs[log]`.
+    /// `seq <= logs[log]`. Log 0, in which keyed writes may be saved, is listed at the tide.
     Full { tide: u64, next_log: u32, logs: BTreeMap<String, u64> },
     /// The vector of that tide, plus this replica's own newer segments.
     Short { tide: u64, plus: BTreeMap<String, u64> },
