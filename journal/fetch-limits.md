@@ -48,6 +48,9 @@ by 1% and 0.3 GETs each second, faster the longer nothing is throttled.
   rationed copy goes one file at a time, because the simulator found a batch that kept a replica on a
   swept snapshot for 12 s.
 
+A watch's prefetches try again when they are refused. At first they gave up, and after a few seconds
+without CPU a watch had to fetch its whole backlog one batch at a time: 831 changes a second of 4,500.
+
 The unit tests have a model of 300 replicas that each make 10 GETs a second for tides, on a store that
 serves 5,500:
 

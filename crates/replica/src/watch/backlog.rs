@@ -11,13 +11,13 @@ use std::sync::Arc;
 use tidemark_bucket::Task;
 use tidemark_bucket::table::{KeyRange, Layer, Merge, Readahead};
 use tidemark_crdt::{Position, RowKey, TideNo};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
-use super::STALL_TIMEOUT;
-use crate::Reservation;
+use super::{RETRY_INTERVAL, STALL_TIMEOUT};
 use crate::memory::Priority;
 use crate::read::batch_demand;
 use crate::state::{Shared, State};
+use crate::{Error, Reservation};
 
 /// The most tides whose keys are listed together. A row that changes in several is told once.
 const MAX_TIDES_PER_ROUND: usize = 20;
@@ -171,9 +171,20 @@ impl Backlog {
 }
 
 /// Loads the rows `keys` into the row cache. If that fails, the watch's own read meets the error.
+///
+/// It tries again while cold reads are being refused. Otherwise one such moment would leave the
+/// whole backlog to be fetched a batch at a time.
 async fn prefetch(shared: Arc<Shared>, keys: Vec<RowKey>) {
     let demand = batch_demand(keys.len(), MAX_PREFETCH_MEMORY, Priority::Background);
-    let deadline = Instant::now() + STALL_TIMEOUT / 2;
-    let load = || shared.with_rows(&keys, deadline, |_, _| ());
-    shared.answers.run(demand, deadline, load).await.ok();
+    loop {
+        let deadline = Instant::now() + STALL_TIMEOUT / 2;
+        let load = || async { Ok(shared.with_rows(&keys, deadline, |_, _| ()).await) };
+        if !matches!(
+            shared.answers.run(demand, deadline, load).await,
+            Ok((Err(Error::Overloaded), _))
+        ) {
+            return;
+        }
+        sleep(RETRY_INTERVAL).await;
+    }
 }
