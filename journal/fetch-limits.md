@@ -52,12 +52,12 @@ A watch's prefetches try again when they are refused. At first they gave up, and
 without CPU a watch had to fetch its whole backlog one batch at a time: 831 changes a second of 4,500.
 
 The unit tests have a model of 300 replicas that each make 10 GETs a second for tides, on a store that
-serves 5,500:
+serves 5,500. Whether each wants 25 or 200 cold GETs a second, under 3% are throttled after 2 s,
+and over 2,200 a second serve cold reads.
 
-| Cold GETs wanted by each replica | Throttled, from 2 to 8 s | From 10 to 60 s | Cold GETs served a second |
-|---|---|---|---|
-| 25 a second | 1.4% | 2.0% | 2,574 |
-| 200 a second | 1.7% | 2.2% | 2,579 |
+Thirty real replicas on a tenth of a partition (`partition`, one run of 30 s) served 263 snapshot GETs a
+second and saved every write, with a visible p99 of 1.4 s. Refusals took 12 ms at p99. But 4.7% of GETs
+were throttled, against a target of 3%: the fleet still swings a little, with a period of about 9 s.
 
 A known limit: the debt is capped at 3 s of the rate, so that the next read does not time out. A client
 that reads batches of 1,000 cold rows can therefore take more than its replica's share.
