@@ -61,3 +61,13 @@ were throttled, against a target of 3%: the fleet still swings a little, with a 
 
 A known limit: the debt is capped at 3 s of the rate, so that the next read does not time out. A client
 that reads batches of 1,000 cold rows can therefore take more than its replica's share.
+
+## Not yet met
+
+Both Sydney scenarios ran on a machine that was mostly full, without link-time optimisation, and the
+replica's one thread needed more than half a core:
+
+- `cold-reads`: p99 774 ms, but 2.4% of the reads were shed for lack of CPU, at a load average of 127.
+- `watch`: it keeps up, with a lag of 1.2 s at the median and 5.1 s at p99. In the first seconds of the
+  step the replica also refused 0.5% of the fleet's writes. The likely cause is that fetches already
+  in flight are not shed, so a burst of them can delay the thread enough to shed writes.
