@@ -24,7 +24,7 @@ data are interval-censored. Three estimators were considered:
   entries it is undefined, which is exactly the state "behind", so catching up needs no rule of its own.
 
 The reader learns only the median. The owner adds the width, since it sees how long its own PUTs take.
-One slot in six gets a HEAD near the median, at a slightly different time each, because probes at one
+One slot in eight gets a HEAD near the median, at a slightly different time each, because probes at one
 fixed time cannot move the estimate. The gatherer and the replicas now use the same code, in 336 lines.
 
 One special case came back. If the path becomes seconds shorter, the median follows only when the old
@@ -55,6 +55,11 @@ third. The machines' speeds differ. No run had a wrong answer. Times are in ms.
 
 These fleets have 15 far replicas, and the gain from the second GET grows with their number. The second
 PUT costs the same in any fleet, which is 0.2 cents for each million writes at the peak.
+
+The first run with 300 replicas had a p99 of 1,212 ms on `tail`, far above these. Late answers within
+100 ms of each other counted as one, so that a pause of the process would not look like an erratic store.
+A gatherer with 3,500 answers a second could then never reach 0.4%, and never doubled its PUT. Now late
+answers count as one only if they come in a row.
 
 The estimator and the doubling alone left `cloud` at 1,028 ms. Nearly all of the rest was new
 [connections](connections.md): with the pool, the same run had 606.

@@ -6,7 +6,7 @@
 //!
 //! - A slot is *due* at that median plus the owner's jitter, and gets one GET then. The reader does
 //!   not wait for the answers about earlier slots, because a round trip may be many gaps long.
-//! - One slot in six also gets a HEAD near the median. Half of those miss at no cost in time, and
+//! - One slot in eight also gets a HEAD near the median. Half of those miss at no cost in time, and
 //!   they keep the estimate right.
 //! - While the median is unknown, every slot in the window is due, which is how a reader catches up.
 //! - When the log is not steady, or has stopped, only its first free slot is probed, once a gap.
@@ -23,7 +23,7 @@ const MIN_GAP: Ms = 8.0;
 const READER_JITTER: Ms = 6.0;
 const MAX_PROBES_IN_FLIGHT: usize = 6;
 const MIN_CONGESTION_WINDOW: f64 = 2.0;
-const SLOTS_PER_CALIBRATION: u64 = 6;
+const SLOTS_PER_CALIBRATION: u64 = 8;
 /// After this many calibration probes in a row have found their entries, the next is sent so early
 /// that it must miss, unless the reader has fallen behind.
 const HITS_BEFORE_LAG_CHECK: u32 = 3;

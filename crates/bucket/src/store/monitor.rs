@@ -26,8 +26,6 @@ pub(super) const SILENCE: Duration = Duration::from_millis(700);
 
 /// An answer is an outlier if it takes this much longer than the median of its class.
 const OUTLIER_MARGIN: Duration = Duration::from_millis(50);
-/// A pause of this process delays many answers at once, so outliers this close count as one.
-const OUTLIER_SPACING: Duration = Duration::from_millis(100);
 /// The store is erratic if this share of about the last `OUTLIER_SAMPLES` answers were outliers.
 const ERRATIC_SHARE: f64 = 0.004;
 const OUTLIER_SAMPLES: f64 = 1000.0;
@@ -70,7 +68,7 @@ pub(super) struct Monitor {
     directions: [Direction; 2],
     min_rtt: Option<Duration>,
     outlier_share: f64,
-    last_outlier: Option<Instant>,
+    last_was_late: bool,
     hedge_tokens: f64,
     last_hedge: Option<Instant>,
     throttled_reads: u64,
@@ -86,7 +84,7 @@ impl Monitor {
             directions: [direction; 2],
             min_rtt: None,
             outlier_share: 0.0,
-            last_outlier: None,
+            last_was_late: false,
             hedge_tokens: HEDGES_SAVED,
             last_hedge: None,
             throttled_reads: 0,
@@ -137,9 +135,9 @@ impl Monitor {
     pub fn answered(&mut self, class: RequestClass, began: Instant, sent: Instant) {
         let now = Instant::now();
         let is_late = now - began > self.median(class) + OUTLIER_MARGIN;
-        let is_outlier = is_late && self.last_outlier.is_none_or(|at| now - at > OUTLIER_SPACING);
+        // A pause of this process delays many answers in a row, and counts only once.
+        let is_outlier = !std::mem::replace(&mut self.last_was_late, is_late) && is_late;
         self.outlier_share += (f64::from(is_outlier) - self.outlier_share) / OUTLIER_SAMPLES;
-        self.last_outlier = is_outlier.then_some(now).or(self.last_outlier);
 
         let took = now - sent;
         self.latencies[class as usize].record(took);
@@ -203,6 +201,17 @@ mod tests {
     async fn a_slow_tail_is_erratic_and_a_rare_pause_of_this_process_is_not() {
         assert!(after_reads(|n| Some(if n % 100 == 0 { 800 } else { 300 })).await.is_erratic());
         assert!(!after_reads(|n| Some(if n % 600 < 8 { 400 } else { 300 })).await.is_erratic());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_gatherer_with_thousands_of_answers_a_second_notices_a_slow_tail() {
+        let mut monitor = Monitor::new();
+        for number in 0..3000 {
+            let sent =
+                Instant::now() - Duration::from_millis(if number % 100 == 99 { 580 } else { 80 });
+            monitor.answered(RequestClass::SegmentRead, sent, sent);
+        }
+        assert!(monitor.is_erratic());
     }
 
     #[tokio::test(start_paused = true)]
