@@ -1,0 +1,116 @@
+# Keyed writes
+
+## The problem
+
+When a replica died or froze with a write in hand, its client got `unknown`. The application then had
+to choose between losing the write and doubling it. One lost answer and one retry turned `incr 500` into
+1,000, and a retried `set` moved a shipment back from delivered.
+
+## Two simpler designs, and why they are wrong
+
+Both were modelled first, and both fail in only about one history in a hundred.
+
+- **Let the gatherer keep the first copy.** Each replica shows its own saved writes before any tide has
+  them. So two replicas show two copies with different timestamps, and later writes build on each.
+  When one copy is dropped, a write that had seen it loses to the copy that it had not seen.
+- **A fast first attempt, and a slow retry.** Only the first copy is shown early. But a retry can be
+  gathered before it, with a later timestamp, and then beats writes that had seen the first.
+
+So nothing may be shown that can still be dropped, and nothing that was shown may be dropped.
+
+## What was built
+
+A copy is either a **proposal**, which nobody sees until a tide has accepted it, or it takes the **fast
+path** at the one replica that its key names, where it can never be dropped. The two are kept apart in
+time: the fast path ends 3 s after the key was born, by the clock in the tides, and a proposal is made
+only once the home's floor has passed a tide with that clock, or the home is retired.
+[`write/keyed.rs`](../crates/replica/src/write/keyed.rs) has the steps.
+
+These points were not in the model:
+
+- **An idle home is asked before it is sealed.** It pushes only every 10 s, so "its floor has stood
+  still" would have sealed a healthy replica at every resend. The tide now names the home, which answers
+  with a segment. One that is silent for 2 s is sealed.
+- **The floor must pass the fence, not only reach it.** `repair` can rebuild a tide without its true
+  clock, so two replicas may disagree about the clock of that one tide.
+- **A tide lists the proposals that it and the tide before it dropped.** The gatherer's decision depends
+  on its memory, so `repair` could not rebuild a tide from the segments without that list. If the
+  chain must be truncated, accepted proposals are lost with their receipts, and `repair` says how many.
+- **A backup has no receipts,** so a resend to the restored database would count twice. Its header now
+  has the clock, and the imported database turns away every key that was born by then.
+- **`key_expired` always means that this copy was not stored.** A client whose own clock is wrong can
+  then make a new key for its only copy.
+- **A load balancer makes homes wrong,** and a wrong home costs 3 s. Each time that the home behind a URL
+  changes, a client wants twice as many agreeing answers before it names one again.
+- **Leaving a replica.** Waiting for `/readyz` to fail would have used 3 s of the 7 s allowed. Since a
+  keyed write is safe to abandon, the first attempt simply gets 1.25 s, or three times the recent latency.
+
+## Measurements
+
+All are of a debug build with 30 replicas, 3,000 writes a second and 100,000 rows, for 30 s, on a machine
+with a load average of 60 to 85. The runs of a table were made at the same time. **Nothing was measured
+at the peak.**
+
+| With 6,000 reads a second | No keys | Library keys |
+|---|--:|--:|
+| Saved p50, us-east / London / Sydney, ms | 143 / 214 / 342 | 143 / 213 / 340 |
+| Saved p99, ms | 238 / 307 / 434 | 203 / 276 / 391 |
+| Visible p50 / p99, ms | 444 / 565 | 449 / 565 |
+| Cores of a replica | 0.097 | 0.107 |
+| Download of a replica, KiB/s | 88.2 | 112.3 |
+
+| With 1,500 reads a second | No keys | Library keys | The application's keys |
+|---|--:|--:|--:|
+| Saved p50, ms | 150 / 220 / 346 | 154 / 224 / 348 | 309 / 381 / 487 |
+| Visible p50, ms | 467 | 467 | 471 |
+| Cores of a replica | 0.071 | 0.082 | 0.102 |
+| Download of a replica, KiB/s | 87.5 | 111.5 | 146.5 |
+
+The second table's p99 says nothing: the machine stalled for up to a second, for reads too.
+
+A library's key costs 8.2 bytes of tide, and an application's 20. We had estimated 4.8 and 15. With 200
+replicas outside the bucket's region, 8.2 bytes are $0.033 for a million writes, a tenth over the target.
+We have not yet found out where the extra bytes go. The suspect is the client's nonce, which a tide
+stores again for every few writes.
+
+The Python client wrote to real processes while replicas were killed, frozen and cut off. In all 11 runs
+every write ended saved, and counted once.
+
+| The slowest write of each run | Home sealed after 2.5 s | After 2 s |
+|---|--:|--:|
+| 3 idle replicas, one frozen | 6.5 s | 1.6 s |
+| 3 idle replicas, one cut off | 5.9 s | 4.7 s |
+| 30 replicas; one killed, one frozen, one cut off | **7.8 s** | 1.6 s |
+| The same, and the gatherer killed | 1.6 s | 4.9 s |
+| 3 idle replicas, one frozen, and the gatherer killed | 1.6 s | 5.4 s |
+| 3 replicas, one killed | 0.7 s | |
+
+A run in which no write had to wait for a dead home ends within 1.6 s. The first column had a load
+average of 100 to 130, and the second of 35 to 55. The 7.8 s missed the target of
+7 s, and made us shorten the wait. In the simulator, a story holds a frozen home to 7 s, and to 10 s if
+the gatherer dies too.
+
+## Planted bugs
+
+The storms of the kind `keyed` send each write up to eleven times, to any replica and up to 12 s late.
+`crates/sim/planted/run` put these bugs into the code, and each was caught.
+
+| Bug | Storms that fail, of 150 | The first broken promise |
+|---|--:|---|
+| `first_gathered_wins` | 139 | Answer |
+| `slow_retry` | 95 | Once |
+| `no_ruling`, `same_tide`, `trust_new_term` | 132, 114, 23 | Once |
+| `no_receipt_check`, `look_then_stamp`, `no_refusal_receipt` | 114, 60, 118 | Once |
+| `home_forgets`, `home_for_ever`, `no_age_limit` | 122, 8, 100 | Once |
+| `no_fence`, `fence_at_once`, `fence_by_clock` | 58, 6, 2 | Once |
+| `show_proposals` | 123 | Answer |
+| `answer_when_saved` | 143 | Saved |
+| `if_exists_ignores` | 13 | IfExists |
+| `age_by_wall` | 119 | Available |
+| `clock_goes_back` | 84 | Tides |
+
+The oracle sees the bucket, so it stops the two rival designs at their first wrong step: a write that is
+shown before it is certain, or two copies that are both stored as certain. That is why they fail here far
+more often than in the model, which judges them only by what a client can see. The first recipes for
+them and for `look_then_stamp` tripped over unrelated checks, and were written again. `fence_by_clock`
+is caught by only two storms.
