@@ -114,3 +114,11 @@ shown before it is certain, or two copies that are both stored as certain. That 
 more often than in the model, which judges them only by what a client can see. The first recipes for
 them and for `look_then_stamp` tripped over unrelated checks, and were written again. `fence_by_clock`
 is caught by only two storms.
+
+## The torture
+
+`torture --keyed` records all the copies of a write as one call, so its checks demand that it counts
+once. Its first runs failed twice, and each time the new test was wrong. It demanded an empty bucket
+while receipts still had to be kept, and now waits for `remember` first. And it did not know the answer
+`key_expired`, which four clients rightly got after they had waited 20 s through a total outage and on a
+frozen replica. It now allows that answer only to a call that is as old as `remember`.

@@ -39,6 +39,9 @@ pub struct Call {
     pub answered: Micros,
     /// What was said.
     pub exchange: Exchange,
+    /// Whether it is a keyed write. Other replicas than the one that answered may have had copies.
+    #[serde(default)]
+    pub is_keyed: bool,
 }
 
 impl Call {

@@ -28,6 +28,8 @@ struct Client {
     recorder: Arc<Recorder>,
     workload: Arc<Workload>,
     stop: CancellationToken,
+    /// Whether most writes of roaming sessions have a key.
+    is_keyed: bool,
 }
 
 impl Load {
@@ -35,11 +37,16 @@ impl Load {
         recorder: &Arc<Recorder>,
         workload: &Arc<Workload>,
         sessions: usize,
+        is_keyed: bool,
         rng: &mut StdRng,
     ) -> Self {
         let stop = CancellationToken::new();
-        let client =
-            Client { recorder: recorder.clone(), workload: workload.clone(), stop: stop.clone() };
+        let client = Client {
+            recorder: recorder.clone(),
+            workload: workload.clone(),
+            stop: stop.clone(),
+            is_keyed,
+        };
         let mut clients = JoinSet::new();
         for _ in 0..sessions {
             clients.spawn(client.clone().roam(StdRng::from_rng(rng)));
@@ -80,7 +87,12 @@ impl Client {
             session.patience = Duration::from_secs(if rng.random_bool(0.25) { 15 } else { 4 });
 
             let succeeded = if rng.random_bool(0.4) {
-                session.write(replica, self.workload.write(&mut rng)).await.saved().is_ok()
+                let write = self.workload.write(&mut rng);
+                let outcome = match self.is_keyed && rng.random_bool(0.8) {
+                    true => session.write_keyed(replica, write, &mut rng).await,
+                    false => session.write(replica, write).await,
+                };
+                outcome.saved().is_ok()
             } else {
                 let (query, pull) = self.workload.read(&mut rng);
                 session.read(replica, query, pull).await.is_ok()

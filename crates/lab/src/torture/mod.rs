@@ -52,6 +52,9 @@ pub use self::verdict::Verdict;
 pub use self::watch::{Tally, Watcher};
 use crate::cluster::{Cluster, ClusterConfig, Extras};
 
+/// How long a keyed torture remembers keys. Some copies come later than that.
+const REMEMBER: Duration = Duration::from_secs(20);
+
 /// What to torture, and for how long.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -67,6 +70,9 @@ pub struct Options {
     /// How many client sessions roam between them.
     #[arg(long, default_value_t = 64, env = "TIDEMARK_SESSIONS")]
     pub sessions: usize,
+    /// Give most writes an idempotency key, and send them again at random.
+    #[arg(long, env = "TIDEMARK_KEYED")]
+    pub keyed: bool,
     /// How many rows to load before the faults begin.
     #[arg(long, default_value_t = 5000, env = "TIDEMARK_ROWS")]
     pub rows: usize,
@@ -86,7 +92,7 @@ pub struct Options {
 
 /// Starts a cluster, puts it through storms of faults under load, and checks every promise.
 pub async fn run(options: &Options) -> Result<Verdict> {
-    let config = ClusterConfig {
+    let mut config = ClusterConfig {
         replicas: options.replicas.get(),
         latency: options.latency.clone(),
         partition: options.partition.clone(),
@@ -94,6 +100,9 @@ pub async fn run(options: &Options) -> Result<Verdict> {
         work: options.work.clone(),
         ..brisk()
     };
+    if options.keyed {
+        config.init.args.push(format!("--remember={}s", REMEMBER.as_secs()));
+    }
     let cluster = start_mixed(config).await?;
     let name = format!("torture-{}", options.seed);
     Trial::run(&name, &cluster, options.seed, async |trial| torture(trial, options).await).await
@@ -109,7 +118,10 @@ async fn torture(trial: &Trial<'_>, options: &Options) -> Result<()> {
 
     trial.preload(options.rows).await?;
     let watcher = trial.watch("cargo").await?;
-    let load = trial.load(options.sessions);
+    let load = match options.keyed {
+        true => trial.keyed_load(options.sessions),
+        false => trial.load(options.sessions),
+    };
     sleep(Duration::from_secs(3)).await;
     for node in cluster.compactors().chain(cluster.replicas()) {
         trial.back_up_disk(node).await?;
@@ -127,6 +139,7 @@ async fn torture(trial: &Trial<'_>, options: &Options) -> Result<()> {
     }
     sleep(Duration::from_secs(1)).await;
     load.stop().await;
+    let keys_expired = sleep(if options.keyed { REMEMBER } else { Duration::ZERO });
     trial.converge().await?;
     trial.watcher_is_current(&watcher).await?;
     trial.export_is_complete().await?;
@@ -135,6 +148,8 @@ async fn torture(trial: &Trial<'_>, options: &Options) -> Result<()> {
         cluster.start_all(cluster.compactors()).await?;
     }
     trial.compactors_at_work().await?;
+    // Until then, the bucket must keep the receipts.
+    keys_expired.await;
     trial.empty_the_database(70 + 10 * replicas + 2 * faults).await?;
     trial.verify().await;
     deny_corruption(trial);

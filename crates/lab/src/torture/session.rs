@@ -1,5 +1,8 @@
 //! A client of the HTTP API that records every call, and never retries one by itself.
 
+mod keyed;
+
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,12 +30,15 @@ pub struct Session {
     recorder: Arc<Recorder>,
     id: u64,
     token: Option<String>,
+    /// The log of each replica, as its last answer to a keyed write gave it.
+    homes: BTreeMap<usize, u64>,
 }
 
 #[derive(Deserialize)]
 struct WriteBody {
     saved: Slot,
     session: String,
+    home: Option<u64>,
 }
 
 #[derive(Deserialize)]
@@ -69,7 +75,8 @@ struct Setback {
 impl Session {
     pub(super) fn new(recorder: Arc<Recorder>, id: u64) -> Self {
         let (timeout, patience) = (Duration::from_secs(5), Duration::from_secs(6));
-        Self { timeout, patience, reuses_connections: true, recorder, id, token: None }
+        let homes = BTreeMap::new();
+        Self { timeout, patience, reuses_connections: true, recorder, id, token: None, homes }
     }
 
     /// Sends one write to a replica.
@@ -180,9 +187,13 @@ impl Session {
     }
 
     pub(super) fn record(&self, replica: usize, sent: Micros, exchange: Exchange) {
-        let call =
-            Call { session: self.id, replica, sent, answered: self.recorder.now(), exchange };
+        let call = self.call(replica, sent, exchange);
         self.recorder.history().calls.push(call);
+    }
+
+    fn call(&self, replica: usize, sent: Micros, exchange: Exchange) -> Call {
+        let (session, answered) = (self.id, self.recorder.now());
+        Call { session, replica, sent, answered, exchange, is_keyed: false }
     }
 }
 

@@ -106,7 +106,12 @@ impl<'a> Trial<'a> {
 
     /// Starts this many roaming sessions, and a steady probe of each replica.
     pub fn load(&self, sessions: usize) -> Load {
-        Load::start(&self.recorder, &self.workload, sessions, &mut self.rng())
+        Load::start(&self.recorder, &self.workload, sessions, false, &mut self.rng())
+    }
+
+    /// The same, but most writes of those sessions have a key, and are sent many times.
+    pub fn keyed_load(&self, sessions: usize) -> Load {
+        Load::start(&self.recorder, &self.workload, sessions, true, &mut self.rng())
     }
 
     /// Writes this many ballast rows through replica 0.

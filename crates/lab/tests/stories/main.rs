@@ -62,12 +62,22 @@ async fn a_paused_replica_wakes_after_all_that_it_missed_is_swept() -> Result<()
 
 #[tokio::test]
 async fn a_short_torture_breaks_no_promise() -> Result<()> {
+    short_torture(false).await
+}
+
+#[tokio::test]
+async fn a_short_torture_with_resent_writes_breaks_no_promise() -> Result<()> {
+    short_torture(true).await
+}
+
+async fn short_torture(keyed: bool) -> Result<()> {
     let _turn = turn_to_run().await;
     let options = torture::Options {
         seed: 1,
         seconds: 30,
         replicas: 4.try_into()?,
         sessions: 24,
+        keyed,
         rows: 2000,
         latency: "standard".to_owned(),
         partition: None,

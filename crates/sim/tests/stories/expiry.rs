@@ -68,3 +68,22 @@ fn a_compactor_whose_clock_is_years_ahead_deletes_nothing() {
         Ok(())
     });
 }
+
+#[test]
+fn a_row_that_is_booked_anew_survives_a_reaper_that_wakes_with_its_delete() {
+    let plan = Plan { compactors: 1, ..expiring() };
+    tell(plan, async |world| {
+        all_ready(world).await?;
+        let ([us_east, london, _], mut client) = (regions(world), world.client());
+        client.write(us_east, expires_in(world, "S1", 0)).await.unwrap();
+        // So small a segment is not compressed.
+        let has_delete = |it: &Request| matches!(it, Request::Put { key: Key::Segment(_), bytes, .. } if bytes.windows(2).any(|it| it == b"S1"));
+        world.compactors[0].freeze_at(false, has_delete).await;
+        client.write(us_east, expires_in(world, "S1", 1_000)).await.unwrap();
+        sleep(secs(10)).await;
+        world.compactors[0].thaw();
+        sleep(secs(30)).await;
+        assert!(shows(world, london, "S1").await);
+        Ok(())
+    });
+}

@@ -1,7 +1,8 @@
 //! Judges the form of each answer by itself.
 
+use crate::torture::REMEMBER;
 use crate::torture::api::{Answer, Failure, Query, Row, RowId, Scan};
-use crate::torture::history::{Exchange, History};
+use crate::torture::history::{Call, Exchange, History, SECOND};
 use crate::torture::promise::{Promise, Violation};
 
 pub fn check(history: &History) -> Vec<Violation> {
@@ -10,11 +11,18 @@ pub fn check(history: &History) -> Vec<Violation> {
         .filter_map(|(number, call)| {
             let flaw = match &call.exchange {
                 Exchange::Read(query, _, Ok(answer)) => flaw_in_answer(query, answer),
+                _ if has_outlived_its_key(call) => None,
                 _ => call.failure().and_then(flaw_in_failure),
             };
             Some(Promise::Interface.broken(flaw?, [number]))
         })
         .collect()
+}
+
+/// Whether it is a keyed write that was rightly turned away. A key's time is rounded down to a second.
+fn has_outlived_its_key(call: &Call) -> bool {
+    let is_old = call.answered - call.sent + SECOND >= REMEMBER.as_secs() * SECOND;
+    call.is_keyed && is_old && call.failure().is_some_and(|failure| failure.code == "key_expired")
 }
 
 /// The clients send only valid requests, so only these errors may come back.

@@ -21,7 +21,8 @@ pub fn check(history: &History) -> Vec<Violation> {
 }
 
 fn during(history: &History, cut: Cut) -> Option<Violation> {
-    let within = |call: &Call| call.replica == cut.replica && call.sent > cut.from;
+    let within =
+        |call: &Call| call.replica == cut.replica && call.sent > cut.from && !call.is_keyed;
     let mut calls = history.calls.iter().enumerate().filter(|(_, call)| within(call));
     calls.find_map(|(number, call)| {
         let (promise, what) = misconduct(call, cut)?;

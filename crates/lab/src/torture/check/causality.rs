@@ -112,8 +112,10 @@ impl<'a> Causality<'a> {
         if self.includes(&this.token, other) == Truth::Yes {
             return Truth::Yes;
         }
+        let has_own_slot = !this.is_saved_in_tide();
         if let (Some(this), Some(that)) = (this.slot(), that.slot())
             && this.log == that.log
+            && has_own_slot
             && this.seq != that.seq
         {
             return (that.seq < this.seq).into();
@@ -121,7 +123,11 @@ impl<'a> Causality<'a> {
         if this.slot().is_some() && this.call.answered < that.call.sent {
             return Truth::No;
         }
-        // A version holds the causal past of all that it holds.
+        // A version holds the causal past of all that it holds, but for one case: a replica shows
+        // its own later write before a keyed one, which that has seen, is saved in a tide.
+        if that.is_saved_in_tide() && has_own_slot {
+            return Truth::Maybe;
+        }
         let shown_without = |read: &ReadCall| self.read_includes(read, other) == Truth::No;
         if self.earliest_reads(write).any(shown_without) { Truth::No } else { Truth::Maybe }
     }

@@ -27,6 +27,11 @@ pub struct WriteCall<'a> {
 }
 
 impl WriteCall<'_> {
+    /// Whether it is a keyed write in log 0, whose slots are tides and hold any replica's writes.
+    pub fn is_saved_in_tide(&self) -> bool {
+        self.call.is_keyed && self.slot().is_some_and(|slot| slot.log == 0)
+    }
+
     pub fn slot(&self) -> Option<Slot> {
         match self.outcome {
             Outcome::Saved(slot) => Some(*slot),

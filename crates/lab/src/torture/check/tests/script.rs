@@ -21,7 +21,14 @@ pub struct Script {
 impl Script {
     pub fn call(&mut self, session: u64, exchange: Exchange) -> &mut Self {
         let (sent, answered) = (self.now + SECOND / 10, self.now + SECOND / 2);
-        self.history.calls.push(Call { session, replica: 0, sent, answered, exchange });
+        self.history.calls.push(Call {
+            is_keyed: false,
+            session,
+            replica: 0,
+            sent,
+            answered,
+            exchange,
+        });
         self.now += SECOND;
         self
     }

@@ -93,7 +93,14 @@ impl Simulation {
             };
             // Calls overlap with their neighbours, as they do in a real run.
             let (session, sent, answered) = (session as u64, step, step + 5);
-            history.calls.push(Call { session, replica, sent, answered, exchange });
+            history.calls.push(Call {
+                is_keyed: false,
+                session,
+                replica,
+                sent,
+                answered,
+                exchange,
+            });
         }
         history
     }
