@@ -47,7 +47,7 @@ impl AwaitedHomes {
         self.unanswered.get(&log).is_some_and(|&(_, waited)| waited >= ANSWER_TIMEOUT)
     }
 
-    /// Whether the next tide should not wait for writes. Tides also keep the time for the timeout.
+    /// Whether the next tide should not wait for writes.
     pub fn wants_tide(&self) -> bool {
         !self.to_announce.is_empty()
     }
