@@ -6,9 +6,9 @@ use std::time::Duration;
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use serde_json::{Value, json};
-use tidemark_bucket::format::{Manifest, Settings};
+use tidemark_bucket::format::{Features, Manifest, Settings};
 use tidemark_bucket::{Bucket, Env, Folder, Key};
-use tidemark_crdt::{Batch, JsonOp, RowKey, limits};
+use tidemark_crdt::{Batch, JsonOp, RowKey, WriteKey, limits};
 use tidemark_replica::{Call, Config, Error, Event, Hold, Outcome, Pull, Replica, Scan, Session};
 
 async fn two_replicas() -> (Bucket, [Replica; 2]) {
@@ -208,4 +208,26 @@ async fn the_first_status_of_a_replica_with_a_copy_shows_the_newest_snapshot() {
     let new = Manifest { generation: old.value.generation + 1, ..(*old.value).clone() };
     bucket.swap(Key::Manifest, new.encode(), &old.revision).await.unwrap().unwrap();
     assert_eq!(replica.current_status().await.snapshot.generation, new.generation);
+}
+
+#[tokio::test(start_paused = true)]
+async fn keyed_writes_begin_when_their_feature_is_switched_on() {
+    let (bucket, [replica, _]) = two_replicas().await;
+    let switch = async |features| {
+        let old = bucket.manifest().await.unwrap();
+        let new = Manifest { features, ..Manifest::clone(&old.value) };
+        bucket.swap_manifest(&old, new).await.unwrap().unwrap();
+    };
+    let key = WriteKey::new(replica.clock_ms() / 1000, "x").unwrap();
+    let write = async || {
+        replica.write_keyed(&key, batch(json!([incr("k")])), false, &Call::default()).await.result
+    };
+    switch(Features::NONE).await;
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    let refusal = write().await.unwrap_err();
+    assert!(refusal.outcome == Outcome::Refused && refusal.to_string().contains("upgrade"));
+
+    switch(Features::KEYED_WRITES).await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert_eq!(write().await.unwrap().position, write().await.unwrap().position);
 }

@@ -123,3 +123,14 @@ async fn bash_completes_verbs_and_flags() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_write_that_is_run_twice_with_one_key_counts_once() -> Result<()> {
+    let cluster = Cluster::start(small()).await?;
+    let now = std::time::SystemTime::UNIX_EPOCH.elapsed()?.as_secs();
+    let line = format!("incr accounts A1 balance 500 --idempotency-key {now}.order-17");
+    assert_eq!(ask(&cluster, &line).await?["saved"], ask(&cluster, &line).await?["saved"]);
+    let answer = ask(&cluster, "get accounts A1 --pull strong").await?;
+    assert_eq!(answer["row"]["counters"]["balance"], 500);
+    Ok(())
+}
