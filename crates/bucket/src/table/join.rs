@@ -155,12 +155,29 @@ impl Joined {
     /// Fetches every part now and concurrently, for a reader that wants the whole row soon. That
     /// takes at most [`Self::parts_size`] bytes of memory.
     pub async fn prefetch(&mut self) -> Result<()> {
-        let split = self.upper.iter_mut().filter_map(|delta| match delta {
-            Delta::Whole(_) => None,
-            Delta::Split(split) => Some(split),
-        });
-        let fetches: Vec<_> = split.map(|split| split.prefetch()).collect();
+        let fetches: Vec<_> = self.split_layers().map(SplitRow::prefetch).collect();
         try_join_all(fetches).await.map(drop)
+    }
+
+    /// Finds the parts in every continuation, concurrently. A reader then needs one round trip
+    /// for each table instead of three.
+    pub async fn prefetch_directories(&mut self) -> Result<()> {
+        let fetches: Vec<_> = self.split_layers().map(SplitRow::prefetch_directories).collect();
+        try_join_all(fetches).await.map(drop)
+    }
+
+    /// A copy that can be read without using up the parts that this one has fetched.
+    pub fn duplicate(&self) -> Self {
+        let mut copy = self.clone();
+        copy.split_layers().for_each(|split| split.buffer = split.buffer.duplicate());
+        copy
+    }
+
+    fn split_layers(&mut self) -> impl Iterator<Item = &mut SplitRow> {
+        self.upper.iter_mut().filter_map(|delta| match delta {
+            Delta::Whole(_) => None,
+            Delta::Split(split) => Some(&mut **split),
+        })
     }
 
     /// Reads the joined row from the element `from` on.
@@ -209,6 +226,12 @@ impl SplitRow {
         }
         let first = buffer.fetch_all(&*tables[0], directory);
         ((), self.later_directories) = try_join(first, try_join_all(continuations)).await?;
+        Ok(())
+    }
+
+    async fn prefetch_directories(&mut self) -> Result<()> {
+        let fetches: Vec<_> = self.tables[1..].iter().map(|table| directory_of(&**table)).collect();
+        self.later_directories = try_join_all(fetches).await?;
         Ok(())
     }
 

@@ -207,6 +207,7 @@ fn salt(table_salt: u32, offset: u64) -> u32 {
 }
 
 /// A part that has passed its checksum, and is still compressed.
+#[derive(Clone)]
 pub struct StoredPart {
     /// Where in the object it starts.
     pub(super) start: u64,

@@ -22,7 +22,7 @@ pub(super) struct PartBuffer {
     state: Arc<Mutex<State>>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct State {
     /// By object and offset.
     parts: BTreeMap<(Key, u64), StoredPart>,
@@ -32,6 +32,12 @@ struct State {
 impl PartBuffer {
     pub fn new(across_rows: bool) -> Self {
         Self { across_rows, state: Arc::default() }
+    }
+
+    /// A buffer with the same parts, which shares nothing with this one from now on.
+    pub fn duplicate(&self) -> Self {
+        let state = Arc::new(Mutex::new(self.state.lock().clone()));
+        Self { across_rows: self.across_rows, state }
     }
 
     /// Part number `part` of `directory`, which is from `source`.

@@ -182,6 +182,12 @@ impl Layers {
         }
     }
 
+    /// False only if no tide after `from` has the row `key`.
+    pub fn may_have_changed(&self, key: &RowKey, from: TideNo) -> bool {
+        let hash = KeyHash::of(key.as_bytes());
+        self.tides_after(from).is_none_or(|mut it| it.any(|(_, tide)| tide.may_contain(key, hash)))
+    }
+
     /// Whether a tide after `from` that is in memory has the row `key` in parts.
     pub fn has_split_delta(&self, key: &RowKey, from: TideNo) -> bool {
         self.tides_after(from).into_iter().flatten().any(|(_, tide)| tide.has_resident_split(key))

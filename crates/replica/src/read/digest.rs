@@ -12,6 +12,8 @@ use crate::{Answer, Call, Error, Replica};
 
 /// About the memory that a digest takes. It keeps no rows, so that does not grow.
 const DIGEST_MEMORY: usize = FAR_AHEAD.most * READAHEAD_MEMORY;
+/// A split row of up to this many bytes is fetched once, in concurrent requests.
+const MAX_PREFETCHED_ROW: u64 = DIGEST_MEMORY as u64 / 2;
 /// The maps of a row's value, in the order in which they are encoded.
 const MAPS: [FieldKind; 3] = [FieldKind::Register, FieldKind::Counter, FieldKind::Set];
 
@@ -66,8 +68,13 @@ impl Hasher {
 
     /// Adds the same bytes as adding the whole row would, one chunk at a time. Each map and list
     /// starts with its length, so the row is read twice.
-    async fn add_split(&mut self, key: &RowKey, joined: Joined) -> tidemark_bucket::Result<()> {
-        let lengths = Lengths::of(joined.clone()).await?;
+    async fn add_split(&mut self, key: &RowKey, mut joined: Joined) -> tidemark_bucket::Result<()> {
+        if joined.parts_size() <= MAX_PREFETCHED_ROW {
+            joined.prefetch().await?;
+        } else {
+            joined.prefetch_directories().await?;
+        }
+        let lengths = Lengths::of(joined.duplicate()).await?;
         if lengths.maps == [0; 3] {
             return Ok(());
         }

@@ -8,12 +8,13 @@ use std::collections::BTreeMap;
 use futures::{StreamExt, stream};
 use serde::Serialize;
 use tidemark_bucket::table::{Delta, Joined};
-use tidemark_crdt::{ElementKey, Row, RowKey, RowValue, limits};
+use tidemark_crdt::{ElementKey, Row, RowKey, RowValue, TideNo, limits};
+use tokio::time::Instant;
 
 use super::row_memory;
 use crate::layers::View;
 use crate::memory::{Demand, Priority, charge_or_stop};
-use crate::state::State;
+use crate::state::{Shared, State};
 use crate::{Answer, Call, Error, Replica};
 
 /// The readers of one batch's large rows hold about this much memory at once.
@@ -76,51 +77,90 @@ impl Found {
 
 /// Some large rows at one version, ready to be read without the lock.
 pub(super) struct LargeRows<'a> {
-    pub view: View,
-    keys: Vec<&'a RowKey>,
-    /// For each key, the own writes that are shown on top of the view.
-    own: Vec<Row>,
+    view: View,
+    tide: TideNo,
+    /// Each key, with the own writes that are shown on top of the view.
+    own: BTreeMap<&'a RowKey, Row>,
 }
+
+type FoundRows<'a> = BTreeMap<&'a RowKey, Found>;
 
 impl<'a> LargeRows<'a> {
     pub fn new(state: &State, keys: Vec<&'a RowKey>) -> Self {
-        let shown = |key: &&RowKey| state.shown_layer(key).unwrap_or_default();
-        Self { view: state.layers.view(), own: keys.iter().map(shown).collect(), keys }
+        let shown = |key| (key, state.shown_layer(key).unwrap_or_default());
+        let own = keys.into_iter().map(shown).collect();
+        Self { view: state.layers.view(), tide: state.header.tide, own }
     }
 
-    async fn joined(&self) -> tidemark_bucket::Result<Vec<Joined>> {
-        let mut rows = self.view.all_joined(&self.keys).await?;
-        for (row, own) in rows.iter_mut().zip(&self.own) {
-            row.push(Delta::Whole(own.clone()));
-        }
-        Ok(rows)
+    fn with_own(&self, key: &RowKey, mut row: Joined) -> Joined {
+        row.push(Delta::Whole(self.own[key].clone()));
+        row
     }
 
-    /// What a read finds for each key, unless that is too much for one answer.
+    fn missing_from(&self, found: &FoundRows<'a>) -> Vec<&'a RowKey> {
+        self.own.keys().copied().filter(|key| !found.contains_key(key)).collect()
+    }
+
+    /// What a read finds for each key. `None` means that it must start again at a newer version.
+    ///
+    /// When a file is swept, the finished rows are kept, and the others are read from a newer
+    /// snapshot if no tide has changed them. Otherwise a far replica might never finish a batch.
     pub async fn read(
         &self,
-        max_size: usize,
-    ) -> tidemark_bucket::Result<Option<BTreeMap<&'a RowKey, Found>>> {
-        let (rows, max_total) = (self.joined().await?, limits::ANSWER + max_size);
-        let sizes = rows.iter().map(|row| row.min_visible_size() as usize);
-        if sizes.filter(|&size| size <= max_size).sum::<usize>() > max_total {
-            return Ok(None);
-        }
-        // Each row takes several round trips, so the smaller the rows, the more are read at once.
-        let largest = rows.iter().map(|row| row.parts_size() as usize).max().unwrap_or(0);
-        let concurrency = BATCH_READER_MEMORY / largest.clamp(1, READER_MEMORY);
-        let reads: Vec<_> =
-            self.keys.iter().zip(rows).map(|(key, row)| Found::read(key, row, max_size)).collect();
-        let mut reads = stream::iter(reads).buffered(concurrency);
-        let (mut all, mut total) = (Vec::new(), 0);
-        while let Some(found) = reads.next().await.transpose()? {
-            total += found.row().map_or(0, RowValue::json_size);
-            if total > max_total {
+        shared: &Shared,
+        deadline: Instant,
+    ) -> Result<Option<FoundRows<'a>>, Error> {
+        let (mut newer_view, mut found) = (None, FoundRows::new());
+        loop {
+            let view = newer_view.as_ref().unwrap_or(&self.view);
+            let read = self.read_missing(view, shared.config.max_row_size, &mut found);
+            if let Some(fits) = shared.read_view(view, deadline, read).await? {
+                return if fits { Ok(Some(found)) } else { Err(Error::TooLarge) };
+            }
+            let layers = &shared.lock().layers;
+            if self.missing_from(&found).iter().any(|key| layers.may_have_changed(key, self.tide)) {
                 return Ok(None);
             }
-            all.push(found);
+            newer_view = Some(layers.view());
         }
-        Ok(Some(self.keys.iter().copied().zip(all).collect()))
+    }
+
+    /// Adds as many of the missing rows to `found` as it can. Says whether all fit in one answer.
+    async fn read_missing(
+        &self,
+        view: &View,
+        max_size: usize,
+        found: &mut FoundRows<'a>,
+    ) -> tidemark_bucket::Result<bool> {
+        let (keys, max_total) = (self.missing_from(found), limits::ANSWER + max_size);
+        let (rows, mut outcome) = view.joined(&keys).await;
+        let with_own = |(key, row): (_, Option<_>)| Some((key, self.with_own(key, row?)));
+        let rows: Vec<_> = keys.into_iter().zip(rows).filter_map(with_own).collect();
+        let sizes = rows.iter().map(|(_, row)| row.min_visible_size() as usize);
+        if sizes.filter(|&size| size <= max_size).sum::<usize>() > max_total {
+            return Ok(false);
+        }
+        // Each row takes several round trips, so the smaller the rows, the more are read at once.
+        let largest = rows.iter().map(|(_, row)| row.parts_size() as usize).max().unwrap_or(0);
+        let concurrency = BATCH_READER_MEMORY / largest.clamp(1, READER_MEMORY);
+        let read = |(key, row)| async move { (key, Found::read(key, row, max_size).await) };
+        let reads: Vec<_> = rows.into_iter().map(read).collect();
+        let mut reads = stream::iter(reads).buffer_unordered(concurrency);
+        let json_size = |found: &Found| found.row().map_or(0, RowValue::json_size);
+        let mut total: usize = found.values().map(json_size).sum();
+        while let Some((key, result)) = reads.next().await {
+            match result {
+                Ok(row) => {
+                    total += json_size(&row);
+                    found.insert(key, row);
+                }
+                Err(error) => outcome = Err(error),
+            }
+            if total > max_total {
+                return Ok(false);
+            }
+        }
+        outcome.map(|()| true)
     }
 }
 
@@ -154,7 +194,10 @@ impl Replica {
                 (LargeRows::new(&state, vec![key]), shared.answer(&state, call, ()))
             };
             let Some(answer) = answer else { return Ok(None) };
-            let read = async { page(key, rows.joined().await?.remove(0), &from, limit).await };
+            let read = async {
+                let row = rows.view.all_joined(&[key]).await?.remove(0);
+                page(key, rows.with_own(key, row), &from, limit).await
+            };
             let page = shared.read_view(&rows.view, deadline, read).await?;
             Ok(page.map(|page| answer.map(|()| page)))
         };

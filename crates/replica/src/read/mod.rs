@@ -150,9 +150,10 @@ impl Shared {
             let Some(answer) = answer else { return Ok(None) };
             let ((whole, large), mut streamed) = (&answer.value, BTreeMap::new());
             if let Some(large) = large {
-                let read = Box::pin(self.read_view(&large.view, deadline, large.read(max_size)));
-                let Some(found) = read.await? else { return Ok(None) };
-                streamed = found.ok_or(Error::TooLarge)?;
+                let Some(found) = Box::pin(large.read(self, deadline)).await? else {
+                    return Ok(None);
+                };
+                streamed = found;
             }
             let values = one_answer(asked, keys, |at| match &whole[at] {
                 Some(row) => charged(Found::of(&keys[at], row, max_size)),

@@ -3,8 +3,9 @@
 use futures::future::join_all;
 use tidemark_bucket::format::Settings;
 use tidemark_compactor::tree::{Effort, Policy};
+use tidemark_crdt::{Change, Op};
 use tidemark_replica::{Error, Hold, Pull};
-use tidemark_sim::{Broken, Partition, Plan, Region, ReplicaPlan, World};
+use tidemark_sim::{Broken, Partition, Plan, Region, ReplicaPlan, World, large_write};
 use tokio::time::{Instant, sleep};
 
 use crate::{all_ready, expect, key, millis, secs, set, tell};
@@ -102,5 +103,47 @@ fn cold_reads_leave_room_for_tides_when_the_store_throttles() {
         assert!(served > 800 && served + refused > settled.len() * 99 / 100, "{served}, {refused}");
         assert!(throttled < 125, "{throttled} of about 2,500 GETs were throttled");
         world.converge().await
+    });
+}
+
+#[test]
+fn a_far_digest_fetches_the_files_of_a_large_row_concurrently() {
+    let mut plan = hot_replicas(20_000);
+    plan.effort.file_size = 128 << 10;
+    tell(plan, async |world| {
+        all_ready(world).await?;
+        let ops = large_write(&key("large"), 2_000_000, world.dice());
+        world.client().write(&world.replicas[0], ops).await.unwrap();
+        folded(world).await?;
+        assert!(world.manifest().files().count() > 10);
+        world.client().digest(&world.replicas[2], Pull::None).await.unwrap();
+        Ok(())
+    });
+}
+
+#[test]
+fn a_far_batch_of_split_rows_is_finished_although_merges_keep_sweeping_its_files() {
+    let mut plan = hot_replicas(2_000);
+    plan.settings = Settings { snapshot_every: millis(300), keep: secs(0), ..plan.settings };
+    plan.effort = Effort { file_size: 200, ..Effort::COMPACTOR };
+    tell(plan, async |world| {
+        let (writer, reader) = (&world.replicas[0], &world.replicas[2]);
+        all_ready(world).await?;
+        let keys: Vec<_> = (0..30).map(|row| key(&format!("row{row:02}"))).collect();
+        for row in &keys {
+            let add = |member: u32| Change::Add {
+                field: "tags".into(),
+                member: format!("tag-{member:08}").into(),
+            };
+            let ops = (0..20).map(|member| Op { row: row.clone(), change: add(member) }).collect();
+            world.client().write(writer, ops).await.unwrap();
+        }
+        sleep(secs(2)).await;
+        let mut client = world.client();
+        client.timeout = secs(8);
+        for _ in 0..8 {
+            client.read(reader, keys.clone(), Pull::None).await.unwrap();
+        }
+        Ok(())
     });
 }
