@@ -13,7 +13,7 @@ use tidemark_bucket::format::{File, Header, Manifest, Seal};
 use tidemark_bucket::table::Source;
 use tidemark_bucket::{Bucket, Error, Folder, Key, Result};
 use tidemark_compactor::tree::Tree;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::aids::Warming;
 use crate::Hold;
@@ -106,13 +106,14 @@ impl LocalCopy {
             (batch, missing) = missing.split_at(fits.count().max(1));
             let fetches: Vec<_> = batch.iter().map(|file| fetch(&self.shared, file)).collect();
             for (file, bytes) in batch.iter().zip(try_join_all(fetches).await?) {
+                let Some(bytes) = bytes else { continue };
                 if let Err(error) = self.disk.put(file.key(), bytes).await {
                     return Ok(Err(error));
                 }
                 self.files.insert(file.key(), Weak::new());
             }
         }
-        Ok(Ok(missing.is_empty()))
+        Ok(Ok(manifest.files().all(|file| self.files.contains_key(&file.key()))))
     }
 
     /// Serves reads from the copy that `held` describes, and folds new tides into it. Returns when
@@ -156,7 +157,9 @@ impl LocalCopy {
             let Some(tides) = tides else { break };
             let due = last_fold.elapsed() >= FOLD_EVERY.min(shared.settings.snapshot_every)
                 || tides.size() as usize > shared.budget.tides / 4;
-            if due && !tree.is_folding() && state.header.tide > tree.header().tide {
+            // While it shuts down, its successor may already be using the disk.
+            if due && !state.closing && !tree.is_folding() && state.header.tide > tree.header().tide
+            {
                 last_fold = Instant::now();
                 tree.fold(tides, state.header.clone());
             }
@@ -223,10 +226,12 @@ async fn is_in_history(bucket: &Bucket, header: &Header, manifest: &Manifest) ->
         && matches!(bucket.head(header.id().key()).await, Ok(Some(size)) if size > Seal::SIZE)
 }
 
-async fn fetch(shared: &Shared, file: &File) -> Result<bytes::Bytes> {
-    let _permit = shared.caches.limiter.background_permit(true).await;
+/// The bytes of `file`, unless other background fetches keep it waiting for too long.
+async fn fetch(shared: &Shared, file: &File) -> Result<Option<bytes::Bytes>> {
+    let permit = timeout(DOWNLOAD_FOR, shared.caches.limiter.background_permit(true));
+    let Ok(_permit) = permit.await else { return Ok(None) };
     let check = |bytes| file.check(&bytes).map(|()| bytes);
-    file.table().fetch(&shared.bucket, 0..file.size(), check).await
+    file.table().fetch(&shared.bucket, 0..file.size(), check).await.map(Some)
 }
 
 async fn delete_all(disk: &Bucket, folder: Folder, unwanted: impl Fn(&Key) -> bool) {

@@ -112,6 +112,9 @@ impl Keeper {
             }
             self.generation = Some(manifest.generation);
         }
+        if self.shared.lock().closing {
+            return Ok(false);
+        }
         let size = manifest.files().map(|file| file.size()).sum();
         let wanted = self.shared.wants_copy(size) && Instant::now() >= self.disk_rests_until;
         // The disk holds either a copy or a cache, and one is deleted before the other grows.
