@@ -13,6 +13,7 @@ use futures::future::try_join_all;
 use tidemark_crdt::Position;
 
 use super::copies::{TideCopy, read_tide_copy, restore};
+use super::fences::check_not_fenced;
 use super::read_slot;
 use crate::format::{Header, Manifest, Seal, Segment, Slot, Tide, TideId};
 use crate::{Bucket, Error, Folder, Key, Nonce, Result};
@@ -104,13 +105,14 @@ impl Examination<'_> {
         if manifest.header.tide >= slot.tide {
             return Ok(FreeSlot::Covered(manifest));
         }
+        let copies = TideCopy::among(&copies);
+        check_not_fenced(bucket, last, &manifest.header, &copies).await?;
         if is_filled {
             return Ok(FreeSlot::Filled);
         }
         if !holder_of_last.may_be_tide() && manifest.header.tide < last.tide {
             self.restore_last().await?;
         }
-        let copies = TideCopy::among(&copies);
         if copies.is_empty() {
             return Ok(FreeSlot::End);
         }
@@ -199,7 +201,7 @@ impl Examination<'_> {
     }
 }
 
-fn newest_of_each_term(copies: &[TideCopy]) -> Vec<TideCopy> {
+pub(super) fn newest_of_each_term(copies: &[TideCopy]) -> Vec<TideCopy> {
     let mut newest: Vec<TideCopy> = Vec::new();
     for &copy in copies.iter().rev() {
         if newest.iter().all(|other| other.id.term != copy.id.term) {

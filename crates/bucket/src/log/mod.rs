@@ -17,6 +17,7 @@
 
 mod copies;
 mod delay;
+mod fences;
 mod follower;
 mod holes;
 mod schedule;
