@@ -112,6 +112,10 @@ impl Schedule {
         Some(self.expected_send(self.head)? + self.delay.median()?.start())
     }
 
+    pub fn set_max_window(&mut self, slots: u64) {
+        (self.max_window, self.window) = (slots, self.window.min(slots));
+    }
+
     /// Asks that `end_seen_at` reach `now` as soon as it can.
     pub fn find_end(&mut self, now: Ms) {
         self.end_wanted_at = now;
@@ -164,8 +168,10 @@ impl Schedule {
 
     fn due(&self, slot: u64) -> Option<Ms> {
         let due = self.expected_send(slot)? + self.delay.median()?.end() + self.jitter();
-        // Only a steady log is calibrated, so the estimate must not hold up any other for long.
-        let latest = self.last_found + (slot + 1 - self.head) as Ms * self.gap();
+        // Only a steady log is calibrated, so the estimate must not hold up any other for long, and
+        // not at all while the reader is catching up.
+        let latest = self.last_found
+            + if self.window > 2 { 0.0 } else { (slot + 1 - self.head) as Ms * self.gap() };
         Some(if self.is_steady() { due } else { due.min(latest) })
     }
 
@@ -266,6 +272,8 @@ impl Schedule {
     pub fn advance(&mut self, pulse: Pulse) -> Ms {
         let probes = self.slots.remove(&self.head).unwrap_or_default();
         let found = probes.first_hit.expect("only a slot that was fetched is handed over");
+        // A miss from before the previous entry was found does not show that the reader has kept up.
+        let was_awaited = probes.last_miss.is_some_and(|missed| missed >= self.last_found);
         (self.head, self.pulse, self.last_found) = (self.head + 1, Some(pulse), found);
 
         let sent = pulse.at_ms as Ms;
@@ -277,7 +285,7 @@ impl Schedule {
 
         self.congestion_window = (self.congestion_window + 0.5).min(self.max_window as f64);
         let is_behind = self.head_absent_until().is_none_or(|until| until + self.gap() <= found);
-        self.window = match (pulse.steady, is_behind && probes.last_miss.is_none()) {
+        self.window = match (pulse.steady, is_behind && !was_awaited) {
             (true, _) => self.max_window,
             (false, true) => (2 * self.window).min(self.max_window),
             (false, false) => 1,

@@ -113,6 +113,11 @@ impl<T: Entry> Tail<T> {
         self.schedule.expects_large_entries = are_large;
     }
 
+    /// Asks for at most `slots` slots at once from now on.
+    pub fn set_max_window(&mut self, slots: u64) {
+        self.schedule.set_max_window(slots);
+    }
+
     /// Goes on from the slot `head`.
     pub fn skip_to(&mut self, head: u64) {
         self.requests.clear();

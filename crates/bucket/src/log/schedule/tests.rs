@@ -200,3 +200,28 @@ fn a_reader_whose_clock_has_stood_still_goes_on_at_once_after_a_leap() {
         assert!(waited <= 500.0, "{waited}");
     }
 }
+
+#[test]
+fn old_misses_do_not_keep_a_reader_from_catching_up_with_a_log_that_is_not_steady() {
+    let mut schedule = Schedule { window: 16, ..Schedule::new(0, 16) };
+    // Answers all the GETs that are due at `now`, and counts them.
+    let round = |schedule: &mut Schedule, now: Ms, is_present| {
+        let mut probes = Vec::new();
+        schedule.poll(now, |probe| probes.push(probe));
+        probes.iter().for_each(|&probe| schedule.answered(probe, now, is_present));
+        probes.len()
+    };
+    assert_eq!(round(&mut schedule, 0.0, false), 16);
+    schedule.delay.record(Some(40.0), 60.0);
+    // The first entry is held up for 5 s, and the others wait behind it.
+    round(&mut schedule, 4_900.0, false);
+    let mut rounds = 0;
+    while schedule.head() < 16 {
+        for _ in 0..round(&mut schedule, 5_000.0 + 300.0 * Ms::from(rounds), true) {
+            let at_ms = 200 * schedule.head();
+            schedule.advance(Pulse { at_ms, gap_ms: 200, ..Pulse::default() });
+        }
+        rounds += 1;
+    }
+    assert!(rounds <= 7, "{rounds}");
+}
