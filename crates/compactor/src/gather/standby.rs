@@ -23,9 +23,16 @@ const COMPACTOR_PATIENCE: Duration = Duration::from_millis(400);
 /// A standby prepares this long before it would take over, so that a compactor's first tide can
 /// follow its seal at once. Reading the logs all the time would cost 5% more.
 const PREPARATION_TIME: Duration = Duration::from_millis(400);
-/// A replica waits until any compactor has had its turn, and then for a random part of `STAGGER`.
+/// Preparing can take this many round trips, so a far replica begins earlier, but by no more than
+/// the maximum. Otherwise it would prepare between two heartbeats.
+const PREPARATION_ROUND_TRIPS: u32 = 5;
+const MAX_REPLICA_PREPARATION_TIME: Duration = Duration::from_millis(1600);
+/// A replica waits until any compactor has had its turn, and then for a random part of a stagger.
 const REPLICA_PATIENCE: Duration = Duration::from_millis(3000);
-const STAGGER: Duration = Duration::from_millis(1500);
+/// The stagger keeps a large fleet from taking over all at once. A small one need not wait so long.
+const STAGGER_PER_LOG: Duration = Duration::from_millis(50);
+const MIN_STAGGER: Duration = Duration::from_millis(500);
+const MAX_STAGGER: Duration = Duration::from_millis(1500);
 /// The compactors' wait doubles this many times at most, while takeovers move no log forward.
 const MAX_DOUBLINGS: u32 = 7;
 /// A term with no tide at all is more often a crash or a lost answer than slow work. If each one
@@ -77,7 +84,7 @@ impl Standby {
             // Silence is what answered probes report. Being cut off is not silence.
             let patience = self.patience(&at, luck);
             if let Some((first, last)) = at.silence
-                && last - first + PREPARATION_TIME >= patience
+                && last - first + self.preparation_time() >= patience
             {
                 return (at, first + patience);
             }
@@ -88,6 +95,14 @@ impl Standby {
                 // A busy log is hard to seal from outside, so its owner is asked to stop.
                 self.bucket.put(Key::Handover(at.term), "step down".into()).await.ok();
             }
+        }
+    }
+
+    fn preparation_time(&self) -> Duration {
+        match self.config.gatherer.role {
+            Role::Compactor => PREPARATION_TIME,
+            Role::Replica => (PREPARATION_ROUND_TRIPS * self.bucket.round_trip())
+                .clamp(PREPARATION_TIME, MAX_REPLICA_PREPARATION_TIME),
         }
     }
 
@@ -108,7 +123,8 @@ impl Standby {
             Role::Replica => {
                 let distance = self.bucket.round_trip().min(Duration::from_millis(500));
                 let least = REPLICA_PATIENCE.max(timeout + grace + COMPACTOR_HEAD_START);
-                least + distance + STAGGER.mul_f64(luck)
+                let stagger = STAGGER_PER_LOG * at.header.owners.len() as u32;
+                least + distance + stagger.clamp(MIN_STAGGER, MAX_STAGGER).mul_f64(luck)
             }
         }
     }
@@ -151,8 +167,11 @@ impl Standby {
                         |now: &Progress| now.header.tide >= last && now.silence.is_some();
                     let moved = timeout(READ_BACK_TIMEOUT, progress.wait_for(is_at_end));
                     let now = moved.await.ok()?.ok()?.clone();
-                    // A tide beyond those shows that the gatherer is alive.
-                    at = (now.term == at.term && now.header.tide == last).then_some(now)?;
+                    // Later tides may have been waiting behind the free slot. Only one that was cut
+                    // after that slot was filled shows that the gatherer is alive.
+                    let is_silent =
+                        now.term == at.term && now.header.acknowledged <= at.header.tide;
+                    at = is_silent.then_some(now)?;
                 }
                 FreeSlot::Filled | FreeSlot::Restored | FreeSlot::Covered(_) | FreeSlot::Lost => {
                     return None;

@@ -144,3 +144,25 @@ fn a_lost_manifest_stops_every_process_until_repair_puts_it_back() {
         world.is_sound().await
     });
 }
+
+#[test]
+fn a_tide_that_waited_behind_a_free_slot_does_not_restart_the_wait_for_a_takeover() {
+    let gap = Some(millis(20));
+    tell(Plan { compactors: 1, push_gap: gap, tide_gap: gap, ..rare_snapshots() }, async |world| {
+        let clients = Workload::default().start(world);
+        sleep(secs(5)).await;
+        // The bucket is left as if the gatherer had died with two of its last PUTs unsent.
+        world.replicas.iter().for_each(Node::freeze);
+        sleep(millis(80)).await;
+        world.compactors[0].kill();
+        sleep(millis(200)).await;
+        let last = world.newest_tide();
+        assert!(last.acknowledged < last.tide - 1);
+        world.lose(Key::Tide(last.term, last.tide - 1));
+        world.lose(Key::TideCopy(last.tide, last.term));
+        drop(clients);
+
+        world.heal();
+        expect(world, secs(6), "a replica gathers", || world.newest_tide().term != last.term).await
+    });
+}
