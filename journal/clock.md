@@ -38,4 +38,22 @@ At first that was not so. The clock stands still between two terms, and once it 
 moves it on. Replicas that had lived through the gap stayed ahead of newer ones for good, and in 8 of 500
 simulated storms a write lost to one from 1.5 s earlier. A replica whose estimate has led the tides'
 clock for 3 s now follows it back, which left 2 in 600. Those came from the tolerance, which was 3 s:
-a replica within it uses its own clock, so it also bounds how well writes are ordered. With 1 s, 3 in 2,500 still fail.
+a replica within it uses its own clock, so it also bounds how well writes are ordered. With 1 s, 3 in 2,500 still failed.
+
+## A clock that is behind
+
+Those three were not about the tolerance. In the one failure that was traced later, five dead logs
+outvoted three live ones and the compactor: a log that has not reported to this gatherer counts as a
+vote against moving the clock, and each restart leaves one. So the time lost between terms was not
+made up until they were retired. Earlier writes had been stamped by wall clocks, which would put the
+highest timestamp ahead of the database's clock, and leave the order of writes to chance. Two stories
+show the lag itself: one takeover lost 1.9 s, and a fleet that was down for 30 s was still 32 s behind
+half a minute later. Two changes remove it:
+
+- **A new gatherer goes on from the clock as its follower has kept it running**, and not from the
+  number in the last tide. Only a process that has just started still loses time.
+- **A log that stays silent for a third of `retire-after` abstains**, if at least two voters remain.
+  That is two of its heartbeats. The price is that two machines whose clocks are both ahead can move
+  the clock after 20 s of silence from all others, where it took 60 s.
+
+Counting one vote for each replica's name was rejected, because nothing makes names unique.

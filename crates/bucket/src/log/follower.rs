@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use super::holes::check_same_chain;
 use super::{Found, FreeSlot, Log, Tail, examine_free_slot, read_slot};
 use crate::format::{Header, Manifest, Pulse, Slot, Tide};
-use crate::{Bucket, Error, Key, Nonce, Result};
+use crate::{Bucket, Error, Key, Nonce, Result, RunningClock};
 
 /// The most tides fetched at once, each over a connection of its own. From 300 ms away, that
 /// catches up at six times the rate at which tides are written.
@@ -54,6 +54,8 @@ pub struct Progress {
     pub corrupt: Option<Key>,
     /// The terms that have ended since a tide last moved any log forward.
     pub stalled: StalledTerms,
+    /// The database's clock. It has run on since the tides that showed it were read.
+    pub clock: RunningClock,
 }
 
 /// Counts terms that ended without progress.
@@ -128,6 +130,7 @@ impl Follower {
             tail: Self::tail(&bucket, term, header.tide + 1),
             bucket,
             progress: watch::Sender::new(Progress {
+                clock: RunningClock::new(header.clock_ms),
                 header,
                 term,
                 pulse: Pulse::default(),
@@ -304,8 +307,10 @@ impl Follower {
             let is_stalled =
                 progress.stalled.with_tides > 0 && header.vector == progress.header.vector;
             let stalled = if is_stalled { progress.stalled } else { StalledTerms::default() };
-            let (silence, corrupt) = (None, None);
-            *progress = Progress { header, term, pulse, current_at, silence, corrupt, stalled };
+            let (silence, corrupt, mut clock) = (None, None, progress.clock);
+            clock.advance_to(header.clock_ms);
+            *progress =
+                Progress { header, term, pulse, current_at, silence, corrupt, stalled, clock };
         });
     }
 }

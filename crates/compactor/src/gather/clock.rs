@@ -2,8 +2,13 @@
 //!
 //! A minority of wrong wall clocks cannot move it. The voters are the live logs, and the gatherer
 //! itself if it is a compactor.
+//!
+//! A log that has not reported yet votes against moving the clock. But each restart of a replica
+//! leaves a dead log behind, and those could hold the clock back until they are retired. So a log
+//! that stays silent for long abstains.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tidemark_bucket::RunningClock;
 use tidemark_crdt::LogId;
@@ -12,11 +17,23 @@ pub(super) struct MajorityClock {
     clock: RunningClock,
     /// Each live log's wall clock, once it has reported to this gatherer.
     logs: BTreeMap<LogId, Option<RunningClock>>,
+    /// How much longer tides must flow before the logs that have not reported abstain.
+    report_timeout: Duration,
 }
 
 impl MajorityClock {
-    pub fn new(clock_ms: u64, logs: impl Iterator<Item = LogId>) -> Self {
-        Self { clock: RunningClock::new(clock_ms), logs: logs.map(|log| (log, None)).collect() }
+    /// Goes on from `clock`. A replica that is alive reports well within `report_timeout`.
+    pub fn new(
+        clock: RunningClock,
+        logs: impl Iterator<Item = LogId>,
+        report_timeout: Duration,
+    ) -> Self {
+        Self { clock, logs: logs.map(|log| (log, None)).collect(), report_timeout }
+    }
+
+    /// Notes that tides have been flowing for `elapsed` more.
+    pub fn tide_stored(&mut self, elapsed: Duration) {
+        self.report_timeout = self.report_timeout.saturating_sub(elapsed);
     }
 
     /// Notes what the wall clock of `log`'s replica showed at some time before now.
@@ -30,9 +47,13 @@ impl MajorityClock {
 
     /// The time for the next tide. `own_vote` is a compactor's wall clock.
     pub fn now_ms(&mut self, own_vote: Option<u64>) -> u64 {
-        let logs = self.logs.values().map(|clock| clock.map_or(0, |clock| clock.now_ms()));
+        let logs = self.logs.values().flatten().map(RunningClock::now_ms);
         // A compactor with no replica has no use for the clock, and nobody to correct it.
         let mut votes: Vec<_> = logs.chain(own_vote.filter(|_| !self.logs.is_empty())).collect();
+        // Abstentions must not leave the decision to one machine.
+        if !self.report_timeout.is_zero() || votes.len() < 2 {
+            votes.extend(self.logs.values().filter(|clock| clock.is_none()).map(|_| 0));
+        }
         if let Some(last) = votes.len().checked_sub(1) {
             self.clock.advance_to(*votes.select_nth_unstable(last / 2).1);
         }
@@ -42,15 +63,14 @@ impl MajorityClock {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     const NOW: u64 = 1_800_000_000_000;
     const TEN_YEARS: u64 = 10 * 365 * 86_400_000;
+    const TIMEOUT: Duration = Duration::from_secs(20);
 
     fn clock_of(reports: &[u64], own_vote: Option<u64>) -> u64 {
-        let mut clock = MajorityClock::new(0, [].into_iter());
+        let mut clock = MajorityClock::new(RunningClock::new(0), [].into_iter(), TIMEOUT);
         (1..).zip(reports).for_each(|(log, &ms)| clock.report(log, ms));
         clock.now_ms(own_vote)
     }
@@ -65,8 +85,18 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn silent_logs_abstain_unless_that_leaves_one_voter() {
+        let mut clock = MajorityClock::new(RunningClock::new(0), 1..=6, TIMEOUT);
+        clock.report(6, NOW + TEN_YEARS);
+        assert_eq!(clock.now_ms(Some(NOW)), 0);
+        clock.tide_stored(TIMEOUT);
+        assert_eq!(clock.now_ms(None), 0);
+        assert_eq!(clock.now_ms(Some(NOW)), NOW);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn it_runs_on_while_a_new_gatherer_has_no_reports() {
-        let mut clock = MajorityClock::new(NOW, 1..=3);
+        let mut clock = MajorityClock::new(RunningClock::new(NOW), 1..=3, TIMEOUT);
         clock.report(1, NOW + TEN_YEARS);
         tokio::time::sleep(Duration::from_secs(10)).await;
         assert!((NOW + 9_800..=NOW + 10_000).contains(&clock.now_ms(Some(NOW + TEN_YEARS))));

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidemark_bucket::Nonce;
 use tidemark_bucket::format::{Header, Join, Owner, Role, Segment};
+use tidemark_bucket::{Nonce, RunningClock};
 use tidemark_crdt::{LogId, Position, TideNo};
 
 use super::Config;
@@ -44,7 +44,7 @@ impl Ledger {
     ///
     /// A floor's distance from `last` shows how long it has stood still at the least. Without that,
     /// no log would be retired while gatherers change more often than `retire_after`.
-    pub fn new(last: &Header, term: Nonce, config: &Config) -> Self {
+    pub fn new(last: &Header, clock: RunningClock, term: Nonce, config: &Config) -> Self {
         let (gatherer, retire_after) = (config.gatherer.clone(), config.settings.retire_after);
         let shortest_gap = config.tide_gap.map_or(SHORTEST_GAP, |gap| gap.min(SHORTEST_GAP));
         let still_for = |owner: &Owner| {
@@ -58,7 +58,7 @@ impl Ledger {
             retired: BTreeMap::new(),
             drain: None,
             homes: AwaitedHomes::default(),
-            clock: MajorityClock::new(last.clock_ms, last.owners.keys().copied()),
+            clock: MajorityClock::new(clock, last.owners.keys().copied(), retire_after / 3),
         }
     }
 
@@ -115,6 +115,7 @@ impl Ledger {
     pub fn tide_stored(&mut self, elapsed: Duration) {
         self.next.acknowledged += 1;
         self.homes.tide_stored(elapsed);
+        self.clock.tide_stored(elapsed);
         self.still_for
             .values_mut()
             .chain(self.retired.values_mut())
@@ -186,7 +187,8 @@ mod tests {
                 settings: Settings { retire_after, ..Settings::default() },
                 tide_gap,
             };
-            let take_over = |last: &Header| Ledger::new(last, Nonce(last.tide), &config);
+            let take_over =
+                |last: &Header| Ledger::new(last, RunningClock::new(0), Nonce(last.tide), &config);
             let mut ledger = take_over(&Header::first(Nonce(0)));
             let log = ledger.admit(Nonce(7), Join::default(), 0).unwrap();
             let tides_in = |seconds| Duration::from_secs(seconds).div_duration_f64(gap) as u32;

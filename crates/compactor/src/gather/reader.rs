@@ -7,13 +7,19 @@ use std::time::Duration;
 use tidemark_bucket::format::{Header, Seal, Segment};
 use tidemark_bucket::log::{Found, Log, Tail, is_lost_segment};
 use tidemark_bucket::{Bucket, Error, Key, Task};
-use tidemark_crdt::{LogId, Position, Seq, TideNo};
-use tokio::sync::{Semaphore, mpsc, watch};
+use tidemark_crdt::{LogId, Op, Position, Seq, TideNo};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep};
 
 /// Segments read but not yet in a tide. When tides cannot be stored, reading stops here.
 const BACKLOG: usize = 32;
+/// It also stops when the large segments of all logs together have this many bytes of operations.
+const MAX_BUFFERED_BYTES: usize = 64 << 20;
+/// A segment of up to this size is not counted, so that it never waits behind large ones.
+const SMALL_SEGMENT: usize = 32 << 10;
 const WIDEST_WINDOW: u64 = 16;
+/// After a large segment, a log's window is narrowed to about this many bytes.
+const MAX_WINDOW_BYTES: usize = 8 << 20;
 /// Enough for 300 busy logs from the far side of the world.
 const MAX_PROBES_IN_FLIGHT: usize = 1200;
 const SEAL_INTERVAL: Duration = Duration::from_millis(500);
@@ -28,6 +34,17 @@ pub(super) enum Report {
     ReadToEnd(TideNo),
     Sealed,
 }
+
+impl Report {
+    /// The bytes of the operations in it.
+    pub fn size(&self) -> usize {
+        let Self::Segment(segment, _) = self else { return 0 };
+        segment.writes.iter().flat_map(|write| &write.ops).map(Op::size).sum()
+    }
+}
+
+/// A report that waits to be taken, and the memory that it holds until then.
+type Buffered = (Report, Option<OwnedSemaphorePermit>);
 
 /// What the gatherer wants of a reader, besides reading.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -47,6 +64,8 @@ pub(super) struct Readers {
     bucket: Bucket,
     /// Each request takes one of these.
     permits: Arc<Semaphore>,
+    /// One permit for each byte of [`MAX_BUFFERED_BYTES`].
+    memory: Arc<Semaphore>,
 }
 
 impl Readers {
@@ -57,6 +76,7 @@ impl Readers {
             last_cut: watch::Sender::new(header.clone()),
             bucket: bucket.clone(),
             permits: Arc::new(Semaphore::new(MAX_PROBES_IN_FLIGHT)),
+            memory: Arc::new(Semaphore::new(MAX_BUFFERED_BYTES)),
         };
         header.vector.logs.iter().for_each(|(&log, &included)| readers.add(log, included));
         readers
@@ -69,23 +89,23 @@ impl Readers {
         let tail = Tail::new(self.bucket.clone(), Log::Replica(log), included + 1, WIDEST_WINDOW)
             .taking_turns(self.permits.clone());
         let (bucket, last_cut) = (self.bucket.clone(), self.last_cut.subscribe());
-        let task = self
-            .bucket
-            .env()
-            .spawn(ReaderTask { bucket, log, tail, last_cut }.run(receiver, sender));
+        let task = self.bucket.env().spawn(
+            ReaderTask { bucket, log, tail, last_cut, memory: self.memory.clone() }
+                .run(receiver, sender),
+        );
         self.by_log.insert(log, Reader { reports, orders, _task: task });
     }
 }
 
 pub(super) struct Reader {
-    reports: mpsc::Receiver<Report>,
+    reports: mpsc::Receiver<Buffered>,
     orders: watch::Sender<Orders>,
     _task: Task<Option<()>>,
 }
 
 impl Reader {
     pub fn take(&mut self) -> Option<Report> {
-        self.reports.try_recv().ok()
+        self.reports.try_recv().ok().map(|(report, _)| report)
     }
 
     pub fn drain(&self, after: TideNo) {
@@ -105,6 +125,7 @@ struct ReaderTask {
     log: LogId,
     tail: Tail<Segment>,
     last_cut: watch::Receiver<Arc<Header>>,
+    memory: Arc<Semaphore>,
 }
 
 impl ReaderTask {
@@ -112,7 +133,7 @@ impl ReaderTask {
     async fn run(
         mut self,
         mut orders: watch::Receiver<Orders>,
-        reports: mpsc::Sender<Report>,
+        reports: mpsc::Sender<Buffered>,
     ) -> Option<()> {
         let (mut drain_after, mut draining_since) = (0, None);
         let (mut next_seal, mut hole) = (Instant::now(), None);
@@ -135,16 +156,18 @@ impl ReaderTask {
                     draining_since = draining_since.map(|_| self.tail.hurry());
                 }
                 Found::Entry(segment, _) => {
-                    reports.send(Report::Segment(segment, Instant::now())).await.ok()?
+                    let report = Report::Segment(segment, Instant::now());
+                    let memory = self.reserve(report.size()).await;
+                    reports.send((report, memory)).await.ok()?
                 }
                 // If this seal is false, a later gatherer has passed us, and no tide of ours counts.
-                Found::Seal(_) => return reports.send(Report::Sealed).await.ok(),
+                Found::Seal(_) => return reports.send((Report::Sealed, None)).await.ok(),
                 Found::Nothing(asked) => {
                     let head = self.tail.head();
                     if hole != Some(head)
                         && draining_since.take_if(|since| asked >= *since).is_some()
                     {
-                        reports.send(Report::ReadToEnd(drain_after)).await.ok()?;
+                        reports.send((Report::ReadToEnd(drain_after), None)).await.ok()?;
                     }
                     if orders.borrow().seal && Instant::now() >= next_seal {
                         hole = self.seal_unless_hole().await.unwrap_or(hole);
@@ -156,6 +179,17 @@ impl ReaderTask {
                 Found::Corrupt(_) => {}
             }
         }
+    }
+
+    /// Waits for room for a segment of `size` bytes, and expects the next ones to be as large.
+    async fn reserve(&mut self, size: usize) -> Option<OwnedSemaphorePermit> {
+        self.tail.set_max_window(
+            (MAX_WINDOW_BYTES / size.max(1)).clamp(2, WIDEST_WINDOW as usize) as u64
+        );
+        if size <= SMALL_SEGMENT {
+            return None;
+        }
+        self.memory.clone().acquire_many_owned(size.min(MAX_BUFFERED_BYTES) as u32).await.ok()
     }
 
     /// Tries to seal the first free slot. Returns that slot instead if the bucket has lost its segment.
@@ -182,5 +216,47 @@ impl ReaderTask {
         sleep(DAMAGE_RECHECK_INTERVAL).await;
         self.tail.skip_to(position.seq);
         Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::memory::InMemory;
+    use tidemark_bucket::{Env, Nonce};
+    use tidemark_crdt::{Change, Json, RowKey, Write};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn large_segments_wait_in_the_bucket_and_small_ones_pass_them() {
+        let bucket = Bucket::new(Arc::new(InMemory::new()), Env::system(0));
+        tidemark_bucket::init(&bucket, Default::default()).await.unwrap();
+        let header = Arc::new(Header::first(Nonce(1)));
+        let value = Json::of(&"x".repeat(60_000)).unwrap();
+        let row = RowKey::new("table", "key").unwrap();
+        let op = Op { row, change: Change::Set { field: "field".into(), value } };
+        let store = async |log, seq, ops: usize| {
+            let writes = vec![Arc::new(Write::new(1, 1, vec![op.clone(); ops]))];
+            let (segment, at) =
+                (Segment { writes, ..Segment::empty(header.id()) }, Position { log, seq });
+            bucket.put(Key::Segment(at), segment.encode(at)).await.unwrap();
+        };
+        for seq in 1..=24 {
+            store(1, seq, 60).await;
+        }
+        store(2, 1, 0).await;
+        let mut readers = Readers::start(&bucket, &header);
+        for log in [1, 2] {
+            readers.add(log, 0);
+            sleep(Duration::from_secs(10)).await;
+        }
+        let mut take_all = |log| {
+            let reader = readers.by_log.get_mut(&log).unwrap();
+            std::iter::from_fn(|| reader.take()).count()
+        };
+        let buffered = MAX_BUFFERED_BYTES / (60 * op.size());
+        assert_eq!((take_all(2), take_all(1)), (1, buffered));
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(take_all(1), 24 - buffered);
     }
 }

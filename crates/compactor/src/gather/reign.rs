@@ -10,7 +10,7 @@ use futures::{FutureExt, StreamExt};
 use tidemark_bucket::format::{Role, Tide, TideId, Timing};
 use tidemark_bucket::log::{Holder, Progress, fill};
 use tidemark_bucket::{Bucket, Key, Nonce, Task};
-use tidemark_crdt::{Dot, LogId, Op, TideNo, Write, gather};
+use tidemark_crdt::{Dot, LogId, TideNo, Write, gather};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
@@ -100,7 +100,7 @@ impl<'a> Reign<'a> {
             term,
             first_tide: after.header.tide + 1,
             began: Instant::now(),
-            ledger: Ledger::new(&after.header, term, config),
+            ledger: Ledger::new(&after.header, after.clock, term, config),
             proposals: Proposals::new(after.header.tide),
             rhythm: Rhythm::new(config.tide_gap, after.pulse),
             readers,
@@ -230,10 +230,7 @@ impl<'a> Reign<'a> {
                 && let Some(report) = reader.take()
             {
                 self.first_served = log + 1;
-                if let Report::Segment(segment, _) = &report {
-                    let ops = segment.writes.iter().flat_map(|write| &write.ops);
-                    collected.size += ops.map(Op::size).sum::<usize>();
-                }
+                collected.size += report.size();
                 collected.reports.push((log, report));
             }
         }

@@ -35,8 +35,8 @@ impl StampClock {
     }
 
     pub fn observe(&mut self, header: &Header) {
-        // The database's clock stands still between two terms, and catches up when most replicas
-        // have reported. If it is ahead of their clocks it never does, so follow it back.
+        // A gatherer that has just started cannot know how old the last tide is, so the database's
+        // clock loses time. If it is ahead of most wall clocks it never catches up: follow it back.
         if self.database.now_ms() > header.clock_ms + MAX_LEAD_MS {
             let since = *self.leading_since.get_or_insert_with(Instant::now);
             if since.elapsed() > CATCH_UP_TIMEOUT {
