@@ -55,7 +55,7 @@ Twelve bugs were planted in the new rules (`planted/loss.bugs`), and stories cat
 first: the replicas put the lost last tide back before the new compactor could seal it. They are now
 frozen meanwhile.
 
-## Runs, and what still fails
+## The first runs
 
 At `cd4f26f`. None gave a wrong answer, a fork or a silent loss.
 
@@ -67,10 +67,36 @@ At `cd4f26f`. None gave a wrong answer, a fork or a silent loss.
 | `loss` | over 3,000 | 6. One is the last `loss` row above. In five (515, 1579, 1867, 2036, 3154) a read of every row, or a digest, ran out of time; the four that were traced were in Sydney with 2 to 20 KB of memory. |
 | `slow` | 3,000 | 4. In three a digest ran out of time (1623, 1971, 2706). In 1995 a takeover came 13 s after the last fault, probably because the dead gatherer had asked for time for a large tide. |
 
+## The second round
+
+Seeds shift with every change, so each family was first found again, in 1,500 seeds of each kind and
+1,500 more of `slow`. Fifteen failed. The rows marked * come from a later run, with the first fixes.
+
+| What happened | Cause | Fix |
+|---|---|---|
+| A write lost to an earlier one. | The database's clock was behind. | See [wrong clocks](clock.md). |
+| A digest timed out in Sydney. | Not memory, as first thought. A row in a dozen files was read one file after another, at up to three round trips each, and twice. | Up to 6 MiB is fetched once, concurrently. Beyond that, the files' directories are. |
+| A read of every row timed out. | One swept file made a batch of split rows start again, and the next try met the next swept file. | Finished rows are kept, and unchanged ones are read from the newer snapshot. |
+| A replica stayed on a swept snapshot. | By reading: after throttling, its download queued behind paced fetches of indexes, and it did not look at the manifest meanwhile. | That wait is limited to 3 s. |
+| A reader took one tide for each round trip or gap, although a dozen were waiting. | A miss from seconds before counted as proof that it had kept up. | Only a miss since the previous entry counts. |
+| A takeover waited twice. | A tide behind a free slot was taken as a sign of life when the slot was filled. | Only a tide that acknowledges that slot is. |
+| * With only Sydney left, recovery took just over 10 s. | Round trips before the seal, and a stagger meant for hundreds of replicas. | A far replica prepares earlier, and the stagger follows the size of the fleet. |
+| * A disk was over its limit. | A replica that was shutting down folded tides beside its successor. | It starts no fold or download. Nothing locks the folder yet. |
+| After a rollback under live processes, a saved write was lost and `verify` found nothing. | A woken gatherer went on in a term that the new history had sealed. | Narrowed by the rule below. The runbook still forbids such a rollback. |
+
+The late takeover of `slow` 1995 did not come back. Its probable cause is narrowed: the request for
+more time is withdrawn 1 s after a large tide is stored, where it stayed for 3 s plus its own length.
+
+**A chain that has passed a seal stops.** Whoever examines a free slot already lists the copies of
+later tides. If one of them says that a term of the examiner's chain ended earlier, the examiner puts
+that seal back and halts (`log/fences.rs`). Having a gatherer step down after any pause was
+considered too. It would not stop the PUTs in flight, and a slow CPU would look like a pause.
+
 ## What it cannot draw, and what no rule prevents
 
 - **A slot of the tides is lost while a rival still wants it.** A frozen gatherer or standby is stopped
-  only by what the slot holds, so its late PUT starts a second chain. The simulator undoes such a loss.
+  only by what the slot holds, so its late PUT starts a second chain, which lasts until its followers
+  examine a free slot. The oracle cannot follow two chains, so the simulator undoes such a loss.
   That leaves only processes that started later to test the rules for sealing.
 - **A tide is lost before any copy shows it,** or a second object is lost before the first is overcome.
 - **A tide and its copy are lost, and `repair` would have to give up tides.** The run puts the object
