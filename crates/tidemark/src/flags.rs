@@ -22,6 +22,11 @@ impl BucketFlag {
     pub fn connect(&self, env: Env) -> Result<Bucket> {
         Ok(Bucket::connect(&self.url, env)?)
     }
+
+    /// The same, for a command that runs once and would rather be slow than fail.
+    pub fn connect_for_command(&self, env: Env) -> Result<Bucket> {
+        Ok(self.connect(env)?.waiting_out_throttling())
+    }
 }
 
 /// Parses a duration such as `500ms`, `10s` or `5m`.

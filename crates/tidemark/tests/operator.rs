@@ -25,10 +25,15 @@ struct Site {
 
 impl Site {
     fn start() -> Self {
+        Self::with_store_flags(&[])
+    }
+
+    fn with_store_flags(flags: &[&str]) -> Self {
         let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
         let folder = tempfile::tempdir().unwrap();
         let store = Command::new(PROGRAM)
             .args(["store", "--latency", "none", "--data", "store", "--listen", &address])
+            .args(flags)
             .current_dir(&folder)
             .stderr(Stdio::null())
             .spawn();
@@ -161,6 +166,15 @@ fn an_export_restores_into_a_new_database() {
     let status = site.succeeds("status --bucket s3://b/new --json", "");
     let status: serde_json::Value = serde_json::from_str(&status).unwrap();
     assert_eq!(status["snapshot"]["rows"], 20_000);
+}
+
+#[test]
+fn commands_wait_for_a_store_that_throttles() {
+    let site = Site::with_store_flags(&["--partition", "80,5"]);
+    site.succeeds("init --bucket s3://b/db", "");
+    site.succeeds("import --bucket s3://b/db -", &rows());
+    assert!(site.succeeds("export --bucket s3://b/db", "") == rows());
+    assert!(site.succeeds("verify --bucket s3://b/db", "").contains("sound"));
 }
 
 #[test]

@@ -6,7 +6,7 @@
 //! everyone.
 
 use std::pin::pin;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -20,6 +20,9 @@ use super::monitor::{Monitor, SILENCE};
 use crate::{Env, Error, Result};
 
 const MAX_FAILURES: u32 = 4;
+/// The same for a sender that waits out throttling. With [`MAX_PAUSE`], it is about two minutes.
+const MAX_THROTTLED_FAILURES: u32 = 64;
+const MAX_PAUSE: Duration = Duration::from_secs(2);
 /// A request gets this long, and a second more for each megabyte that it carries.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
 /// A larger request is limited by bandwidth, so a second copy would only slow it down.
@@ -43,6 +46,7 @@ pub(super) struct Sender {
     counters: Option<[Counters; KINDS.len()]>,
     monitor: Mutex<Monitor>,
     timeout_doublings: AtomicU32,
+    waits_out_throttling: AtomicBool,
 }
 
 impl Sender {
@@ -55,7 +59,21 @@ impl Sender {
             throttled: metrics::counter!("tidemark_store_throttled_total", "kind" => kind),
         };
         let counters = (!is_local).then(|| KINDS.map(counters));
-        Self { env, counters, monitor: Mutex::new(Monitor::new()), timeout_doublings: 0.into() }
+        Self {
+            env,
+            counters,
+            monitor: Mutex::new(Monitor::new()),
+            timeout_doublings: 0.into(),
+            waits_out_throttling: false.into(),
+        }
+    }
+
+    pub fn wait_out_throttling(&self) {
+        self.waits_out_throttling.store(true, Ordering::Relaxed);
+    }
+
+    fn waits_out(&self, error: &Error) -> bool {
+        error.is_throttled() && self.waits_out_throttling.load(Ordering::Relaxed)
     }
 
     pub fn is_local(&self) -> bool {
@@ -169,7 +187,8 @@ impl Sender {
             let Err(error @ Error::Unreachable(_)) = &result else { return result };
             failures += 1;
             let pause = self.backoff(class, error, failures);
-            let Some(pause) = pause.filter(|_| began.elapsed() < REQUEST_TIMEOUT) else {
+            let has_time = began.elapsed() < REQUEST_TIMEOUT || self.waits_out(error);
+            let Some(pause) = pause.filter(|_| has_time) else {
                 return result;
             };
             if original.is_terminated() && hedges.iter().all(FusedFuture::is_terminated) {
@@ -190,6 +209,7 @@ impl Sender {
         }
         let is_throttled = error.is_throttled() && monitor.is_throttling(class.is_write());
         let (max_failures, first_pause_ms) = match (is_throttled, class) {
+            _ if self.waits_out(error) => (MAX_THROTTLED_FAILURES, 30),
             (false, _) => (MAX_FAILURES, 4),
             // The capacity that is left goes to tides and segments.
             (true, RequestClass::RangeRead) => (1, 0),
@@ -197,8 +217,8 @@ impl Sender {
             (true, RequestClass::TideRead | RequestClass::SegmentRead) => (2, 30),
             (true, _) => (MAX_FAILURES, 30),
         };
-        let pause = Duration::from_millis(first_pause_ms) * 4u32.pow(failures - 1);
-        (failures < max_failures).then(|| self.env.jittered(pause))
+        let pause = Duration::from_millis(first_pause_ms) * 4u32.saturating_pow(failures - 1);
+        (failures < max_failures).then(|| self.env.jittered(pause.min(MAX_PAUSE)))
     }
 
     /// Gives `request`, which carries `size` bytes, its time. That time grows on a slow link.

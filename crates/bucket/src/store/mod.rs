@@ -92,6 +92,13 @@ impl Bucket {
         Self(Arc::new(Shared { store, env, sender }), Arc::default())
     }
 
+    /// Makes these connections retry a throttled request for minutes. A server gives up at once and
+    /// sheds the load, but a command that runs once has nobody to try again for it.
+    pub fn waiting_out_throttling(self) -> Self {
+        self.0.sender.wait_out_throttling();
+        self
+    }
+
     /// The process's clock, dice and scheduler.
     pub fn env(&self) -> &Env {
         &self.0.env

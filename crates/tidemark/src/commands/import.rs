@@ -44,7 +44,7 @@ impl Args {
             open(&self.file).with_context(|| format!("cannot read {}", self.file.display()))?;
         let began = Instant::now();
         process::run(options.threads.min(8), async {
-            let bucket = self.bucket.connect(Env::system(1))?;
+            let bucket = self.bucket.connect_for_command(Env::system(1))?;
             let done = bar::showing(async |bar| import(&bucket, input, size, &options, bar).await);
             let (done, took) = (done.await?, began.elapsed().as_secs_f64());
             println!(

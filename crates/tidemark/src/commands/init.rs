@@ -42,7 +42,7 @@ impl Args {
         let settings =
             Settings { retire_after, snapshot_every, keep, keys: KeyWindow::of(remember) };
         process::run(1, async {
-            tidemark_bucket::init(&bucket.connect(Env::system(1))?, settings)
+            tidemark_bucket::init(&bucket.connect_for_command(Env::system(1))?, settings)
                 .await
                 .with_context(|| format!("cannot create a database in {}", bucket.url))?;
             println!("The store honours conditional writes, also in a race.");

@@ -23,7 +23,7 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Result<()> {
         process::run(4, async {
-            let bucket = self.bucket.connect(Env::system(process::cores()))?;
+            let bucket = self.bucket.connect_for_command(Env::system(process::cores()))?;
             let findings = bar::showing(async |bar| repair(&bucket, self.accept_loss, bar).await);
             let findings = findings.await?;
             let (minor, major): (Vec<_>, Vec<_>) = findings

@@ -21,7 +21,7 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Result<()> {
         process::run(1, async {
-            let bucket = self.bucket.connect(Env::system(1))?;
+            let bucket = self.bucket.connect_for_command(Env::system(1))?;
             let done = upgrade(&bucket, Features::known(), !self.dry_run).await?;
             println!("The database has these format features: {}.", done.before);
             println!("This program understands these: {}.", done.known);

@@ -17,7 +17,7 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Result<()> {
         process::run(4, async {
-            let bucket = self.bucket.connect(Env::system(process::cores()))?;
+            let bucket = self.bucket.connect_for_command(Env::system(process::cores()))?;
             let report = bar::showing(async |bar| verify(&bucket, bar).await).await?;
             println!(
                 "Checked {} files ({} rows, {}), {} tides and {} segments, up to tide {}.",
