@@ -57,3 +57,15 @@ half a minute later. Two changes remove it:
   the clock after 20 s of silence from all others, where it took 60 s.
 
 Counting one vote for each replica's name was rejected, because nothing makes names unique.
+
+## Correct clocks were given up too
+
+The audit from outside then found wrong answers with *no* wrong clock: under kills and pauses, a write
+lost to one that had been answered 5 s before it was sent. Version one passed the same storms. The
+simulator had missed it, because it checked the order only after the faults had ended.
+
+A replica cannot tell "my clock is ahead" from "this tide is old" by one comparison. Both rules above
+assumed the first. Now a replica follows the tides back only if its own wall clock disagrees with its
+estimate too. A new replica has no estimate yet, so for a minute it keeps a wall clock that is up to a
+minute ahead of the tides. The price is that a clock which really is 1 to 60 s ahead disturbs the order
+for up to two minutes after its replica starts.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parking_lot::{Mutex, MutexGuard};
 use tidemark_bucket::format::{Header, Manifest, Settings};
 use tidemark_bucket::table::KeyRange;
-use tidemark_bucket::{Bucket, Nonce};
+use tidemark_bucket::{Bucket, Env, Nonce};
 use tidemark_crdt::{Position, Row, RowKey, TideNo};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
@@ -55,6 +55,7 @@ pub(crate) struct State {
     /// The own log, from when a tide retires it until its waiting writes are seen to.
     pub retired: Option<OwnLog>,
     pub clock: StampClock,
+    env: Env,
     pub keys: RecentKeys,
     pub health: Health,
     /// The newest manifest seen, and when. It may be ahead of `header`, or behind `layers`.
@@ -76,7 +77,7 @@ impl Shared {
         let caches = Arc::new(Caches::new(bucket.clone(), disk, &config, budget, cpu.clone()));
         Self {
             answers: AnswerBudget::new(config.answer_memory),
-            bucket,
+            bucket: bucket.clone(),
             config,
             is_reaper,
             budget,
@@ -91,6 +92,7 @@ impl Shared {
                 own: None,
                 retired: None,
                 clock: StampClock::new(&manifest.header),
+                env: bucket.env().clone(),
                 keys: RecentKeys::default(),
                 health: Health::new(),
                 manifest: (manifest, Instant::now()),
@@ -217,7 +219,7 @@ impl State {
         if let Some(own) = &mut self.own {
             own.on_tide(&header);
         }
-        self.clock.observe(&header);
+        self.clock.observe(self.env.wall_clock_ms(), &header);
         self.keys.advance_to(header.clock_ms);
         self.header = header;
     }

@@ -3,6 +3,9 @@
 //! Every later write is stamped above all that it has seen. So one timestamp that is years ahead
 //! would order all concurrent register writes by chance for years. A wall clock that is far from
 //! the database's clock is therefore not used.
+//!
+//! But a tide shows the database's clock late: the tide may be old, or its gatherer may be new. A
+//! correct wall clock must not be given up for that, or its writes would lose to earlier ones.
 
 use std::time::Duration;
 
@@ -17,12 +20,16 @@ const MAX_SKEW_MS: u64 = 1000;
 /// The estimate may lead the tides' clock by more than this for [`CATCH_UP_TIMEOUT`].
 const MAX_LEAD_MS: u64 = 500;
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
+/// A new estimate may lag by this much, for this long.
+const NEW_ESTIMATE_LAG: Duration = Duration::from_secs(60);
 
 pub(crate) struct StampClock {
     hybrid: HybridClock,
     /// The database's clock, as far as the tides show.
     database: RunningClock,
     leading_since: Option<Instant>,
+    /// When the estimate was begun. `None` once it has agreed with the wall clock.
+    new_since: Option<Instant>,
 }
 
 impl StampClock {
@@ -31,13 +38,14 @@ impl StampClock {
             hybrid: HybridClock::default(),
             database: RunningClock::new(header.clock_ms),
             leading_since: None,
+            new_since: Some(Instant::now()),
         }
     }
 
-    pub fn observe(&mut self, header: &Header) {
+    pub fn observe(&mut self, wall_clock_ms: u64, header: &Header) {
         // A gatherer that has just started cannot know how old the last tide is, so the database's
         // clock loses time. If it is ahead of most wall clocks it never catches up: follow it back.
-        if self.database.now_ms() > header.clock_ms + MAX_LEAD_MS {
+        if self.database.now_ms() > header.clock_ms + MAX_LEAD_MS && !self.agrees(wall_clock_ms) {
             let since = *self.leading_since.get_or_insert_with(Instant::now);
             if since.elapsed() > CATCH_UP_TIMEOUT {
                 self.database = RunningClock::new(header.clock_ms);
@@ -46,6 +54,13 @@ impl StampClock {
             self.leading_since = None;
         }
         self.database.advance_to(header.clock_ms);
+        if self.agrees(wall_clock_ms) {
+            self.new_since = None;
+        }
+    }
+
+    fn agrees(&self, wall_clock_ms: u64) -> bool {
+        wall_clock_ms.abs_diff(self.database.now_ms()) <= MAX_SKEW_MS
     }
 
     /// The database's clock, as far as the tides show.
@@ -61,7 +76,10 @@ impl StampClock {
     /// The timestamp of a write that has seen the tide with `header`.
     pub fn stamp(&mut self, wall_clock_ms: u64, header: &Header) -> Timestamp {
         let database_ms = self.database.now_ms();
-        let is_plausible = wall_clock_ms.abs_diff(database_ms) <= MAX_SKEW_MS;
+        let is_new = self.new_since.is_some_and(|since| since.elapsed() < NEW_ESTIMATE_LAG);
+        let may_lag_to = database_ms..=database_ms + NEW_ESTIMATE_LAG.as_millis() as u64;
+        let is_plausible =
+            self.agrees(wall_clock_ms) || is_new && may_lag_to.contains(&wall_clock_ms);
         let now_ms = if is_plausible { wall_clock_ms } else { database_ms };
         self.hybrid.stamp(now_ms, header.tide, header.highest)
     }
@@ -73,14 +91,41 @@ mod tests {
 
     use super::*;
 
+    fn header(clock_ms: u64) -> Header {
+        Header { clock_ms, ..Header::first(Nonce(1)) }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_correct_wall_clock_is_kept_while_the_tides_lag() {
+        let mut clock = StampClock::new(&header(1_000_000));
+        clock.observe(1_000_300, &header(1_000_000));
+        tokio::time::sleep(Duration::from_secs(6)).await;
+        for second in 1..=10 {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let (wall_clock_ms, late) =
+                (1_006_300 + 1000 * second, header(1_000_000 + 1000 * second));
+            clock.observe(wall_clock_ms, &late);
+            assert_eq!(clock.stamp(wall_clock_ms, &late), wall_clock_ms);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_new_replica_allows_for_lag_but_not_for_long_nor_for_years() {
+        let mut clock = StampClock::new(&header(1_000_000));
+        assert_eq!(clock.stamp(u64::MAX / 2, &header(1_000_000)), 1_000_000);
+        assert_eq!(clock.stamp(1_020_000, &header(1_000_000)), 1_020_000);
+        tokio::time::sleep(NEW_ESTIMATE_LAG).await;
+        clock.observe(1_080_000, &header(1_060_000));
+        assert_eq!(clock.stamp(1_080_000, &header(1_060_000)), 1_060_000);
+    }
+
     #[tokio::test(start_paused = true)]
     async fn it_follows_a_database_clock_that_has_lost_time_for_good() {
-        let header = |clock_ms| Header { clock_ms, ..Header::first(Nonce(1)) };
         let mut clock = StampClock::new(&header(1_000_000));
         tokio::time::sleep(Duration::from_secs(20)).await;
         for second in 0..=5 {
             tokio::time::sleep(Duration::from_secs(1)).await;
-            clock.observe(&header(1_000_000 + 1000 * second));
+            clock.observe(0, &header(1_000_000 + 1000 * second));
         }
         assert_eq!(clock.stamp(0, &header(1_005_000)), 1_005_000);
     }
