@@ -66,6 +66,10 @@ simulator had missed it, because it checked the order only after the faults had 
 
 A replica cannot tell "my clock is ahead" from "this tide is old" by one comparison. Both rules above
 assumed the first. Now a replica follows the tides back only if its own wall clock disagrees with its
-estimate too. A new replica has no estimate yet, so for a minute it keeps a wall clock that is up to a
+estimate too. A new replica has no estimate yet, so at first it keeps a wall clock that is up to a
 minute ahead of the tides. The price is that a clock which really is 1 to 60 s ahead disturbs the order
-for up to two minutes after its replica starts.
+for that long after its replica starts.
+
+That alone made 6 of 600 simulated storms fail: replicas with correct clocks now used them, and one
+with a wrong clock used the database's, which lagged. The lag itself had to go. Every replica now
+reports as soon as it sees a new term, and silent logs abstain at once from a step of under a minute.

@@ -5,13 +5,16 @@
 //!
 //! A log that has not reported yet votes against moving the clock. But each restart of a replica
 //! leaves a dead log behind, and those could hold the clock back until they are retired. So a log
-//! that stays silent for long abstains.
+//! that stays silent for long abstains. On a small step it abstains at once.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidemark_bucket::RunningClock;
 use tidemark_crdt::LogId;
+
+/// The clock can lose this much while gatherers restart.
+const MAX_SMALL_STEP_MS: u64 = 60_000;
 
 pub(super) struct MajorityClock {
     clock: RunningClock,
@@ -50,13 +53,15 @@ impl MajorityClock {
         let logs = self.logs.values().flatten().map(RunningClock::now_ms);
         // A compactor with no replica has no use for the clock, and nobody to correct it.
         let mut votes: Vec<_> = logs.chain(own_vote.filter(|_| !self.logs.is_empty())).collect();
+        let median = |votes: &mut [u64]| {
+            votes.len().checked_sub(1).map_or(0, |last| *votes.select_nth_unstable(last / 2).1)
+        };
+        let is_small_step = median(&mut votes) <= self.clock.now_ms() + MAX_SMALL_STEP_MS;
         // Abstentions must not leave the decision to one machine.
-        if !self.report_timeout.is_zero() || votes.len() < 2 {
+        if !(is_small_step || self.report_timeout.is_zero()) || votes.len() < 2 {
             votes.extend(self.logs.values().filter(|clock| clock.is_none()).map(|_| 0));
         }
-        if let Some(last) = votes.len().checked_sub(1) {
-            self.clock.advance_to(*votes.select_nth_unstable(last / 2).1);
-        }
+        self.clock.advance_to(median(&mut votes));
         self.clock.now_ms()
     }
 }
@@ -91,6 +96,14 @@ mod tests {
         assert_eq!(clock.now_ms(Some(NOW)), 0);
         clock.tide_stored(TIMEOUT);
         assert_eq!(clock.now_ms(None), 0);
+        assert_eq!(clock.now_ms(Some(NOW)), NOW);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn two_voters_make_up_a_short_lag_at_once() {
+        let mut clock = MajorityClock::new(RunningClock::new(NOW - 9_000), 1..=6, TIMEOUT);
+        assert_eq!(clock.now_ms(Some(NOW)), NOW - 9_000);
+        clock.report(6, NOW + 30_000);
         assert_eq!(clock.now_ms(Some(NOW)), NOW);
     }
 

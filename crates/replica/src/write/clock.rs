@@ -9,8 +9,8 @@
 
 use std::time::Duration;
 
-use tidemark_bucket::RunningClock;
 use tidemark_bucket::format::Header;
+use tidemark_bucket::{Nonce, RunningClock};
 use tidemark_crdt::{HybridClock, Timestamp};
 use tokio::time::Instant;
 
@@ -20,16 +20,18 @@ const MAX_SKEW_MS: u64 = 1000;
 /// The estimate may lead the tides' clock by more than this for [`CATCH_UP_TIMEOUT`].
 const MAX_LEAD_MS: u64 = 500;
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
-/// A new estimate may lag by this much, for this long.
-const NEW_ESTIMATE_LAG: Duration = Duration::from_secs(60);
+/// A new estimate may lag by this much, until one gatherer has cut tides for [`CATCH_UP_TIMEOUT`].
+const MAX_NEW_LAG_MS: u64 = 60_000;
 
 pub(crate) struct StampClock {
     hybrid: HybridClock,
     /// The database's clock, as far as the tides show.
     database: RunningClock,
     leading_since: Option<Instant>,
-    /// When the estimate was begun. `None` once it has agreed with the wall clock.
-    new_since: Option<Instant>,
+    /// Whether the estimate may still lag because it is new.
+    is_new: bool,
+    /// The latest tide's term, and when its first tide was seen.
+    term: Option<(Nonce, Instant)>,
 }
 
 impl StampClock {
@@ -38,7 +40,8 @@ impl StampClock {
             hybrid: HybridClock::default(),
             database: RunningClock::new(header.clock_ms),
             leading_since: None,
-            new_since: Some(Instant::now()),
+            is_new: true,
+            term: None,
         }
     }
 
@@ -54,9 +57,9 @@ impl StampClock {
             self.leading_since = None;
         }
         self.database.advance_to(header.clock_ms);
-        if self.agrees(wall_clock_ms) {
-            self.new_since = None;
-        }
+        self.term.take_if(|(term, _)| *term != header.term);
+        let (_, first_seen) = *self.term.get_or_insert_with(|| (header.term, Instant::now()));
+        self.is_new &= !self.agrees(wall_clock_ms) && first_seen.elapsed() <= CATCH_UP_TIMEOUT;
     }
 
     fn agrees(&self, wall_clock_ms: u64) -> bool {
@@ -76,10 +79,9 @@ impl StampClock {
     /// The timestamp of a write that has seen the tide with `header`.
     pub fn stamp(&mut self, wall_clock_ms: u64, header: &Header) -> Timestamp {
         let database_ms = self.database.now_ms();
-        let is_new = self.new_since.is_some_and(|since| since.elapsed() < NEW_ESTIMATE_LAG);
-        let may_lag_to = database_ms..=database_ms + NEW_ESTIMATE_LAG.as_millis() as u64;
+        let may_lag_to = database_ms..=database_ms + MAX_NEW_LAG_MS;
         let is_plausible =
-            self.agrees(wall_clock_ms) || is_new && may_lag_to.contains(&wall_clock_ms);
+            self.agrees(wall_clock_ms) || self.is_new && may_lag_to.contains(&wall_clock_ms);
         let now_ms = if is_plausible { wall_clock_ms } else { database_ms };
         self.hybrid.stamp(now_ms, header.tide, header.highest)
     }
@@ -87,8 +89,6 @@ impl StampClock {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_bucket::Nonce;
-
     use super::*;
 
     fn header(clock_ms: u64) -> Header {
@@ -114,7 +114,8 @@ mod tests {
         let mut clock = StampClock::new(&header(1_000_000));
         assert_eq!(clock.stamp(u64::MAX / 2, &header(1_000_000)), 1_000_000);
         assert_eq!(clock.stamp(1_020_000, &header(1_000_000)), 1_020_000);
-        tokio::time::sleep(NEW_ESTIMATE_LAG).await;
+        clock.observe(1_020_000, &header(1_000_000));
+        tokio::time::sleep(Duration::from_secs(60)).await;
         clock.observe(1_080_000, &header(1_060_000));
         assert_eq!(clock.stamp(1_080_000, &header(1_060_000)), 1_060_000);
     }

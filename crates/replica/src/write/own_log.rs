@@ -82,7 +82,7 @@ pub(crate) struct OwnLog {
     wants_drain: bool,
     /// The homes for the next segment to name.
     awaited_homes: Vec<LogId>,
-    /// Whether a tide has named this log as an awaited home since the last segment.
+    /// Whether a tide since the last segment has named this log as an awaited home, or begun a term.
     is_awaited: bool,
     covered: Seq,
     saved: Seq,
@@ -187,7 +187,7 @@ impl OwnLog {
         }
     }
 
-    /// Whether a resent write, at any replica, is waiting for this log to raise its floor.
+    /// Whether a new gatherer, or a resent write at any replica, is waiting for this log's next segment.
     pub fn is_awaited(&self) -> bool {
         self.is_awaited
     }
@@ -278,6 +278,9 @@ impl OwnLog {
         let tide_gap = Duration::from_millis(tide.timing.pulse.gap_ms.into());
         self.min_push_gap = if tide.timing.pulse.pressure > 0 { tide_gap } else { Duration::ZERO };
         self.is_awaited |= tide.timing.awaited_homes.contains(&self.id);
+        // A new gatherer needs the replicas' wall clocks in order to correct the database's.
+        let header = &tide.header;
+        self.is_awaited |= header.lineage.last().is_some_and(|end| end.tide + 1 == header.tide);
         if let Some(waited) = tide.wait_of(self.id) {
             self.echo = Some(Echo { seq: self.covered, waited, tide_gap });
         }
