@@ -222,8 +222,13 @@ async fn is_in_history(bucket: &Bucket, header: &Header, manifest: &Manifest) ->
     if header.tide <= manifest.header.tide {
         return manifest.header.descends_from(header.id());
     }
+    // Tides are stored several at a time, so a backup can have this one and lack an earlier one.
+    let first = (header.acknowledged.max(manifest.header.tide) + 1).min(header.tide);
+    let heads = (first..=header.tide).map(|tide| bucket.head(Key::Tide(header.term, tide)));
     header.descends_from(manifest.header.id())
-        && matches!(bucket.head(header.id().key()).await, Ok(Some(size)) if size > Seal::SIZE)
+        && try_join_all(heads)
+            .await
+            .is_ok_and(|sizes| sizes.iter().all(|&size| size > Some(Seal::SIZE)))
 }
 
 /// The bytes of `file`, unless other background fetches keep it waiting for too long.
@@ -238,4 +243,24 @@ async fn delete_all(disk: &Bucket, folder: Folder, unwanted: impl Fn(&Key) -> bo
     let listed = disk.list(folder, usize::MAX).await.unwrap_or_default();
     let keys: Vec<_> = listed.iter().map(|object| object.key).filter(unwanted).collect();
     disk.delete(&keys).await.ok();
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::memory::InMemory;
+    use tidemark_bucket::Env;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_copy_is_not_in_the_history_of_a_backup_that_lacks_a_tide_before_its_last() {
+        let bucket = Bucket::new(Arc::new(InMemory::new()), Env::system(0));
+        tidemark_bucket::init(&bucket, Default::default()).await.unwrap();
+        let manifest = bucket.manifest().await.unwrap().value;
+        let header = Header { tide: 3, ..Header::clone(&manifest.header) };
+        for (tide, is_complete) in [(3, false), (2, true)] {
+            bucket.put(Key::Tide(header.term, tide), vec![0; 100].into()).await.unwrap();
+            assert_eq!(is_in_history(&bucket, &header, &manifest).await, is_complete);
+        }
+    }
 }
