@@ -82,6 +82,8 @@ Seeds shift with every change, so each family was first found again, in 1,500 se
 | A takeover waited twice. | A tide behind a free slot was taken as a sign of life when the slot was filled. | Only a tide that acknowledges that slot is. |
 | * With only Sydney left, recovery took just over 10 s. | Round trips before the seal, and a stagger meant for hundreds of replicas. | A far replica prepares earlier, and the stagger follows the size of the fleet. |
 | * A disk was over its limit. | A replica that was shutting down folded tides beside its successor. | It starts no fold or download. Nothing locks the folder yet. |
+| * After a restore, a replica showed tides that the bucket did not have. | The backup had the last tide of its copy on disk, and lacked an earlier one that was still in flight. | Every tide that the last one does not acknowledge is checked too. |
+| * A healthy replica halted. | A tide was lost again while it was being put back. | With a copy at hand, only a seal in the slot is a divergence. |
 | After a rollback under live processes, a saved write was lost and `verify` found nothing. | A woken gatherer went on in a term that the new history had sealed. | Narrowed by the rule below. The runbook still forbids such a rollback. |
 
 The late takeover of `slow` 1995 did not come back. Its probable cause is narrowed: the request for
@@ -91,6 +93,15 @@ more time is withdrawn 1 s after a large tide is stored, where it stayed for 3 s
 later tides. If one of them says that a term of the examiner's chain ended earlier, the examiner puts
 that seal back and halts (`log/fences.rs`). Having a gatherer step down after any pause was
 considered too. It would not stop the PUTs in flight, and a slow CPU would look like a pause.
+
+Five failures in 15,000 further seeds at `a3e83f6` remain. None is a wrong answer.
+
+| Seed | What happens |
+|---|---|
+| `slow` 5001 | No gatherer on a slow CPU lasts long enough to take in four 2 MB segments. Small segments of other logs count as progress, so the standbys' wait never grows. |
+| `loss` 3565, 4767 | With no compactor, a restarted Sydney replica has hundreds of tides to replay, and takes no writes after 10 s. |
+| `loss` 4751 | `verify` does not name a lost segment, while the log's owner is deleting its seal. Not traced further. |
+| `restore` 3570 | A strong read of 16 rows in Sydney times out while writes and sweeping go on. |
 
 ## What it cannot draw, and what no rule prevents
 

@@ -166,12 +166,17 @@ impl Examination<'_> {
         if self.manifest().await?.header.tide >= id.tide {
             return Ok(());
         }
+        let has_copy = copy.is_some();
         if let Some((_, bytes)) = copy {
             Error::lost(key).raise_alarm();
             restore(self.bucket, key, bytes).await?;
         }
         if self.content(id).await?.may_be_tide() || self.manifest().await?.header.tide >= id.tide {
             return Ok(());
+        }
+        if has_copy && !matches!(read_slot::<Tide>(self.bucket, key).await?, Some(Slot::Sealed(_)))
+        {
+            return Err(Error::Unreachable(format!("{key} was lost again after it was put back")));
         }
         Err(Error::Diverged(format!("the tide {key} is gone, and no snapshot covers it")))
     }
