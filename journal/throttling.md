@@ -15,7 +15,7 @@ up to 320 ms, and the tide tells the replicas to push no more often. Replicas th
 for the same through a flag in their segments. The levels are discrete because every change of the gap
 makes some probes miss.
 
-Cold reads are [rationed](overload.md) separately. The gatherer reacts at 1% of requests throttled, which
+Cold reads are [rationed](fetch-limits.md) separately. The gatherer reacts at 1% of requests throttled, which
 is less than the cold reads' limit settles at, so the gaps stay long while cold reads are being refused.
 
 The sweeper used to delete ten seconds' segments at once. Each key counts as a write, so that took all of
