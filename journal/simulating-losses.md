@@ -103,6 +103,11 @@ Five failures in 15,000 further seeds at `a3e83f6` remain. None is a wrong answe
 | `loss` 4751 | `verify` does not name a lost segment, while the log's owner is deleting its seal. Not traced further. |
 | `restore` 3570 | A strong read of 16 rows in Sydney times out while writes and sweeping go on. |
 
+At `ec06a8c`, 2,000 seeds of each of the five kinds gave two failures, `clocks` 95 and 1588. In both, a
+write lost to one from 1.5 s earlier by a replica whose clock is ten years ahead. The likely cause, not
+confirmed: two such machines had moved the database's clock ahead, it then lost time, and that replica
+did not follow it back because its own wall clock agreed with its estimate.
+
 ## What it cannot draw, and what no rule prevents
 
 - **A slot of the tides is lost while a rival still wants it.** A frozen gatherer or standby is stopped
