@@ -1,7 +1,6 @@
 """Runs several storms and the single claims side by side, and gives one verdict."""
 
 import argparse
-import gc
 import json
 import shutil
 import sys
@@ -11,67 +10,47 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from .checker import Verdict, check
+from .checker import DEADLINES, Verdict
 from .claims_api import check_api
 from .claims_commands import check_command_line
 from .claims_faults import check_retirement, check_single_faults
-from .cluster import Cluster
-from .forgeries import try_forgeries
-from .history import History
+from .claims_keys import check_keyed_writes, check_wrong_clocks
+from .claims_limits import check_edges, check_large_rows
+from .claims_losses import (
+    check_lost_manifest,
+    check_lost_segment,
+    check_lost_tide,
+    check_reinit,
+    check_rollback,
+)
+from .expiry import ExpiryStorm
+from .keyed_storms import ClockStorm, KeyedStorm, LossStorm, ThrottledStorm
+from .runs import judge, run_claims, run_storm
 from .storm import Storm
 
+STORMS = {
+    "plain": Storm,
+    "keyed": KeyedStorm,
+    "throttled": ThrottledStorm,
+    "clocks": ClockStorm,
+    "losses": LossStorm,
+    "expiry": ExpiryStorm,
+}
 CLAIMS = {
     "api": check_api,
     "commands": check_command_line,
     "faults": check_single_faults,
     "retirement": check_retirement,
+    "keys": check_keyed_writes,
+    "wrong-clocks": check_wrong_clocks,
+    "lost-segment": check_lost_segment,
+    "lost-tide": check_lost_tide,
+    "lost-manifest": check_lost_manifest,
+    "rollback": check_rollback,
+    "reinit": check_reinit,
+    "large-rows": check_large_rows,
+    "edges": check_edges,
 }
-
-
-def run_storm(binary, folder, seed, options):
-    # A collection over a long record stops every client for over half a second, and they keep time.
-    gc.disable()
-    with Cluster(binary, folder, "tail" if seed % 3 == 2 else "standard") as cluster:
-        record = Storm(cluster, seed, options.seconds, options.far_rate).run()
-    with (folder / "record.jsonl").open("w") as file:
-        file.writelines(json.dumps(entry) + "\n" for entry in record)
-    return judge(record)
-
-
-def judge(record):
-    verdict, history = check(record), History(record)
-    enough = len(history.saved) >= 100 and len(history.reads) >= 100
-    verdict.expect("the storm did enough work to judge", enough)
-    if not verdict.failed:
-        try_forgeries(record, verdict)
-    return verdict, describe(history)
-
-
-def describe(history):
-    refused = sum(write.refused for write in history.writes.values())
-    unknown = [w for w in history.writes.values() if not w.saved and not w.refused]
-    landed = sum(write.mark in history.in_the_end for write in unknown)
-    cold = sum(read["cache"] == "miss" for read in history.reads)
-    faults = Counter(fault["fault"] for fault in history.of_kind["fault"])
-    status = history.of_kind["status"][0]["status_of_replica"] or {}
-    return (
-        f"{len(history.saved)} writes saved, {refused} refused, {len(unknown)} unknown "
-        f"({landed} appeared); {len(history.reads)} reads ({cold} cold), "
-        f"{len(history.of_kind['change'])} watch events, {len(history.of_kind['export'])} exports; "
-        f"the audit itself stalled for at most {history.of_kind['stall'][0]['seconds']:.2f} s\n"
-        f"  faults: {', '.join(f'{count} {kind}' for kind, count in sorted(faults.items()))}\n"
-        f"  in the end: tide {status.get('tide')}, tidemark {status.get('tidemark')}"
-    )
-
-
-def run_claims(claims, binary, folder):
-    verdict = Verdict()
-    with Cluster(binary, folder) as cluster:
-        try:
-            claims(cluster, verdict)
-        except Exception:
-            verdict.expect("the audit ran to its end", False, None, traceback.format_exc())
-    return verdict, f"{verdict.tested.total()} checks"
 
 
 def report(results):
@@ -85,7 +64,8 @@ def report(results):
         print(f"{'FAILED' if failed[promise] else 'ok':6} {count:8}  {promise}")
     for name, (verdict, _) in results.items():
         for promise, count in verdict.failed.items():
-            print(f"\n{name}: {promise}: failed {count} times")
+            kind = "DEADLINE" if promise in DEADLINES else "BROKEN"
+            print(f"\n{kind} {name}: {promise}: failed {count} times")
             print(*(f"  {evidence}" for evidence in verdict.evidence[promise]), sep="\n")
     return not failed
 
@@ -103,7 +83,10 @@ def parse_options():
     parser = argparse.ArgumentParser(prog="python3 -m audit", description=__doc__)
     parser.add_argument("--binary", type=Path, default="target/release/tidemark")
     parser.add_argument("--seed", type=int, default=1, help="the first storm's seed")
-    parser.add_argument("--storms", type=int, default=3, help="how many, at once")
+    parser.add_argument("--storms", type=int, default=3, help="how many plain ones")
+    parser.add_argument("--each", type=int, default=1, help="how many of each other kind")
+    parser.add_argument("--only", nargs="+", choices=[*STORMS, *CLAIMS], help="run only these")
+    parser.add_argument("--jobs", type=int, default=7, help="how many clusters run at once")
     parser.add_argument("--seconds", type=int, default=60, help="of load and faults; 30 or more")
     parser.add_argument("--far-rate", type=int, default=0, help="writes a second, per far replica")
     parser.add_argument("--no-claims", action="store_true", help="run only the storms")
@@ -120,13 +103,16 @@ def main():
 
     binary, folder = options.binary.resolve(), Path(tempfile.mkdtemp(prefix="tidemark-audit-"))
     print(f"Auditing {binary}, in {folder}", flush=True)
-    with ProcessPoolExecutor(options.storms + len(CLAIMS)) as pool:
+    chosen = options.only or [*STORMS, *([] if options.no_claims else CLAIMS)]
+    with ProcessPoolExecutor(options.jobs, max_tasks_per_child=1) as pool:
         jobs = {}
-        for seed in range(options.seed, options.seed + options.storms):
-            name = f"seed-{seed}"
-            jobs[name] = pool.submit(run_storm, binary, folder / name, seed, options)
-        if not options.no_claims:
-            for name, claims in CLAIMS.items():
+        for kind, storm in STORMS.items():
+            count = options.storms if kind == "plain" else options.each
+            for seed in range(options.seed, options.seed + (count if kind in chosen else 0)):
+                name = f"{kind}-{seed}"
+                jobs[name] = pool.submit(run_storm, storm, binary, folder / name, seed, options)
+        for name, claims in CLAIMS.items():
+            if name in chosen:
                 jobs[name] = pool.submit(run_claims, claims, binary, folder / name)
         passed = report({name: outcome(job) for name, job in jobs.items()})
     if passed and not options.keep:

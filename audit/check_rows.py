@@ -102,8 +102,10 @@ def check_fields(history, verdict, entry, row_id, row):
 
     for field in {"a", "b", *row["registers"]}:
         last_ops = {write: op for write, op in ops if op.get("field") == field}
-        holds = register_is_right(row["registers"], field, last_ops)
+        holds = register_is_right(row["registers"], field, last_ops, not history.of_kind["clock"])
         verdict.expect("the later register write wins", holds, entry, row_id, field)
+        holds = register_is_right(row["registers"], field, last_ops, one_clock=False)
+        verdict.expect("a register write beats what it has seen", holds, entry, row_id, field)
 
     members = row["sets"].get("s", [])
     tidy = members == sorted(set(members)) and list(row["sets"]) == (["s"] if members else [])
@@ -113,7 +115,7 @@ def check_fields(history, verdict, entry, row_id, row):
         verdict.expect("a remove takes only the adds it saw", holds, entry, row_id, member)
 
 
-def register_is_right(registers, field, last_ops):
+def register_is_right(registers, field, last_ops, one_clock):
     if not last_ops:
         return field not in registers
 
@@ -123,9 +125,10 @@ def register_is_right(registers, field, last_ops):
         return field in registers and registers[field] == op["value"]
 
     def beaten(write):
-        # All replicas share this machine's clock, so a write sent after another's answer is later.
+        # If all replicas share one clock, a write sent after another's answer is later.
         rivals = (rival for rival in reversed(last_ops) if rival is not write)
-        return any(saw(r, write) or (write.saved and write.end < r.start) for r in rivals)
+        timed = one_clock and write.saved
+        return any(saw(r, write) or (timed and write.end < r.start) for r in rivals)
 
     return any(explains(op) and not beaten(write) for write, op in reversed(last_ops.items()))
 

@@ -3,15 +3,26 @@
 import json
 from collections import Counter, defaultdict
 
+from .check_keys import check_keys
 from .check_rows import check_rows
 from .history import READS, History, keys_scanned, reach, receipts
 
 CODES = {
     409: ["no_such_row"],
+    410: ["key_expired"],
+    422: ["key_reused"],
     429: ["overloaded"],
     503: ["bucket_unreachable", "not_ready", "behind_session", "unavailable"],
     504: ["timeout"],
 }
+# A busy machine can fail these by itself. They fail the audit too, but are reported as deadlines.
+DEADLINES = {
+    "cut off: writes are refused within 5 s", "cut off: /readyz fails within 5 s",
+    "cut off: held rows are answered", "it saves again within 10 s",
+    "replicas converge within 10 s", "a standby gathers within 3 s",
+    "expiry: a row is gone within a minute", "a watch that is cut off ends",
+    "the storm did enough work to judge",
+}  # fmt: skip
 
 
 class Verdict:
@@ -32,7 +43,7 @@ def check(record):
     history, verdict = History(record), Verdict()
     for part in (
         check_rows, check_sessions, check_freshness, check_shapes, check_cuts, check_recovery,
-        check_commands, check_the_end,
+        check_commands, check_keys, check_the_end,
     ):  # fmt: skip
         part(history, verdict)
     return verdict
@@ -49,7 +60,8 @@ def check_sessions(history, verdict):
         if not session or entry["status"] != 200:
             continue
         if entry["kind"] == "write":
-            written[session][entry["body"]["saved"]["log"]] = entry["body"]["saved"]["seq"]
+            log, seq = map(entry["body"]["saved"].get, ["log", "seq"])
+            written[session][log] = max(seq, written[session].get(log, 0))
             continue
         version = entry["body"]["version"]
         own, earlier = lacking(version, written[session]), lacking(version, read[session])
@@ -62,7 +74,8 @@ def check_freshness(history, verdict):
     for read in history.reads:
         body, pull = read["body"], read["query"]["pull"]
         if pull == "strong":
-            gap = lacking(body["version"], history.saved_by.at(read["start"]))
+            due = history.before_losses(history.saved_by.at(read["start"]), read)
+            gap = lacking(body["version"], due)
             verdict.expect("a strong read sees all that was saved", not gap, read, gap)
         if pull == "recent" and not body["stale"]:
             fresh = body["age_ms"] <= 1000 + 1000 * (read["end"] - read["start"])
@@ -80,6 +93,8 @@ def check_shapes(history, verdict):
         if status != 200:
             known = entry["type"] == "application/problem+json" and body.get("detail")
             known = known and body["code"] in CODES.get(status, [])
+            if history.of_kind["loss"] and status == 503:
+                known = known or body["code"] == "corrupt"
             if known and entry["kind"] == "write":
                 known = body.get("outcome") in ("refused", "unknown")
             verdict.expect("errors are as documented", known, entry)
@@ -90,11 +105,12 @@ def check_shapes(history, verdict):
             orderly = keys == sorted(set(keys) & set(scanned))
             orderly &= len(keys) <= entry["query"].get("limit", 100)
             verdict.expect("scans keep order, prefix and limit", orderly, entry)
-        if status == 409:
+        if status == 409 and entry["kind"] == "write":
             write = history.write_of(entry)
             deletes = [delete for row in write.ops for delete in history.deleters[row]]
-            cause = any(d.start < write.end and not d.refused for d in deletes)
-            verdict.expect("no_such_row has a cause", cause and write.refused, entry)
+            cause = any(d.start < entry["end"] and not d.refused for d in deletes)
+            refused = history.copy_of(entry).refused
+            verdict.expect("no_such_row has a cause", cause and refused, entry)
 
 
 def store_outages(history):
@@ -129,11 +145,16 @@ def check_call_while_cut_off(history, verdict, entry, since):
     # One that was cut off before it had ever caught up has nothing to answer from.
     life = entry["replica"], entry["born"]
     if entry["kind"] == "write":
-        prompt = history.write_of(entry).refused and entry["end"] - entry["start"] < 1
+        # A keyed write may also get the answer that it had before, or be too old.
+        copy = history.copy_of(entry)
+        prompt = copy.refused or copy.replayed or entry["status"] == 410
+        prompt = prompt and entry["end"] - entry["start"] < 1
         verdict.expect("cut off: writes are refused within 5 s", prompt, entry, since)
     elif entry["kind"] == "ready":
         verdict.expect("cut off: /readyz fails within 5 s", entry["status"] == 503, entry, since)
-    elif entry["hold"] == "all" and not entry["session"] and entry["query"]["pull"] != "strong":
+    elif entry["kind"] in READS and entry["hold"] == "all" and not entry["session"]:
+        if entry["query"]["pull"] == "strong":
+            return
         if any((read["replica"], read["born"]) == life for read in history.reads):
             verdict.expect("cut off: held rows are answered", entry["status"] == 200, entry, since)
 
@@ -142,7 +163,8 @@ def check_recovery(history, verdict):
     load_ends = max(write.start for write in history.writes.values())
     for cut in cuts(history):
         healed, deadline = cut["end"], cut["end"] + 10
-        saves = (w for w in history.saved if w.entry["replica"] == cut["node"])
+        saves = (copy for copy in history.copies.values() if copy.saved and not copy.replayed)
+        saves = (copy for copy in saves if copy.entry["replica"] == cut["node"])
         recovered = any(healed < write.end <= deadline for write in saves)
         disturbed = any(start < deadline and end > healed for start, end in store_outages(history))
         if recovered or (deadline < load_ends and not disturbed):
@@ -161,13 +183,28 @@ def overlaps(entry, spans):
 
 def check_commands(history, verdict):
     for entry in history.of_kind["export"] + history.of_kind["verify"]:
-        if entry["exit"] == 0 or not overlaps(entry, store_outages(history)):
+        excused = history.of_kind["loss"] and not entry["final"]
+        if entry["exit"] == 0 or not (excused or overlaps(entry, store_outages(history))):
             verdict.expect(f"{entry['kind']} works under load", entry["exit"] == 0, entry)
         if "rows" in entry:
             floor, included = history.spread_by.at(entry["start"]), receipts(entry["rows"])
             due = [write.mark for write in history.saved if write.seq <= floor.get(write.log, -1)]
             gap = sorted(set(due) - included)
             verdict.expect("an export has the newest tide", not gap, entry["start"], gap[:9])
+            check_export_is_complete(history, verdict, entry, included)
+    for entry in history.of_kind["quick-export"]:
+        if entry["exit"] == 0:
+            check_export_is_complete(history, verdict, entry, set(entry["marks"]))
+
+
+def check_export_is_complete(history, verdict, entry, included):
+    floor = history.before_losses(history.saved_by.at(entry["start"]), entry)
+    due = (write for write in history.saved if write.seq <= floor.get(write.log, -1))
+    gap = [(write.mark, write.log, write.seq) for write in due if write.mark not in included]
+    when = {name: entry[name] for name in ("start", "end", "said")}
+    verdict.expect("an export has all that was saved before it", not gap, when, len(gap), gap[:9])
+    extra = included - history.in_the_end
+    verdict.expect("an export has nothing that later vanishes", not extra, when, sorted(extra)[:9])
 
 
 def check_the_end(history, verdict):

@@ -64,7 +64,7 @@ def check_init_and_import(cluster, verdict):
 
 def check_backup_and_status(cluster, verdict):
     original, restored = cluster.nodes[-1], "s3://audit/restored"
-    cluster.run("incr", "t", "new", "n", "--url", f"http://127.0.0.1:{original.port}", check=True)
+    cluster.run("incr", "t", "new", "n", "--url", original.url, check=True)
     before = call(original.port, "GET", "/v1/digest?pull=strong").body
     time.sleep(3)  # An export is as new as the newest tide, which a lone replica must first cut.
     backup = cluster.run("export", "--bucket", BUCKET, check=True).stdout
@@ -105,7 +105,8 @@ def check_dev(cluster, verdict):
     command = [cluster.binary, "dev", "--data", cluster.folder / "dev", "--port", str(port)]
 
     def all_answer(status):
-        return all(call(port + index, "GET", "/readyz").status == status for index in range(3))
+        answers = (call(port + index, "GET", "/readyz", host="127.0.0.1") for index in range(3))
+        return all(answer.status == status for answer in answers)
 
     for visit in (check_verbs, check_survival):
         with (cluster.folder / "dev.log").open("a") as log:

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from .claims_api import get, op, write
 from .cluster import BUCKET
-from .wire import call, eventually
+from .wire import call, eventually, own_address
 
 
 def check_single_faults(cluster, verdict):
@@ -102,7 +102,7 @@ def check_overload(cluster, verdict):
             told = told and answer.body["outcome"] == "refused"
             verdict.expect("overload is a 429, and a refusal", told, answer)
 
-    idle = [socket.create_connection(("127.0.0.1", node.port)) for _ in range(16)]
+    idle = [socket.create_connection((own_address(), node.port)) for _ in range(16)]
     answer = get(node, "busy")
     verdict.expect("overload is a 429, and a refusal", answer.status == 429, answer)
     for connection in idle:

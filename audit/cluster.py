@@ -2,24 +2,32 @@
 
 import os
 import random
+import re
 import socket
 import subprocess
 import time
+from pathlib import Path
 
-from .wire import call, eventually
+from .wire import call, eventually, own_address
 
 REGIONS = ["us-east", "london", "sydney"]
 BUCKET = "s3://audit/db"
+FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
+PORTS_GIVEN_OUT = set()  # The port of a process that is down looks free, but is not.
 
 
 def free_ports(count=1):
     """The first of some free ports, below the range of outgoing ones so a restart finds it free."""
     while True:
         first = random.SystemRandom().randrange(10_000, 30_000)
+        ports = range(first, first + count)
+        if not PORTS_GIVEN_OUT.isdisjoint(ports):
+            continue
         try:
-            for port in range(first, first + count):
+            for port in ports:
                 with socket.socket() as probe:
-                    probe.bind(("127.0.0.1", port))
+                    probe.bind(("", port))
+            PORTS_GIVEN_OUT.update(ports)
             return first
         except OSError:
             continue
@@ -34,7 +42,8 @@ class Node:
         self.log = cluster.folder / f"{name}.log"
         self.environment = cluster.environment(f"{region}.{name}")
         self.command = [cluster.binary, *arguments, "--data", self.data]
-        self.command += ["--listen", f"127.0.0.1:{self.port}"]
+        self.command += ["--listen", f"{own_address()}:{self.port}"]
+        self.url = f"http://{own_address()}:{self.port}"
         self.process = None
         self.born = None  # Names the present life.
 
@@ -45,6 +54,17 @@ class Node:
                 self.command, env=self.environment, stdout=log, stderr=log
             )
         return self
+
+    def set_clock(self, offset):
+        """From its next start, its wall clock is off by this much, such as `+5y` or `-30`."""
+        if not FAKETIME:
+            raise RuntimeError("wrong clocks need libfaketime; install it, or leave them out")
+        self.environment |= {"LD_PRELOAD": str(FAKETIME), "FAKETIME": offset}
+        self.environment |= {"FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_DISABLE_SHM": "1"}
+
+    def restart(self):
+        self.kill()
+        return self.start()
 
     def kill(self):
         self.process.kill()
@@ -75,7 +95,7 @@ class Cluster:
     def environment(self, identity="local.audit"):
         return {
             "PATH": os.environ["PATH"],
-            "AWS_ENDPOINT_URL": f"http://127.0.0.1:{self.store.port if self.store else 0}",
+            "AWS_ENDPOINT_URL": f"http://{own_address()}:{self.store.port if self.store else 0}",
             "AWS_ACCESS_KEY_ID": identity,
             "AWS_SECRET_ACCESS_KEY": "any",
             "AWS_REGION": "us-east-1",
@@ -100,13 +120,28 @@ class Cluster:
         arguments = ["replica", "--bucket", bucket, "--name", name, "--region", region]
         return self._add(Node(self, name, region, [*arguments, "--hold", hold, *flags], hold))
 
-    def compactor(self, index):
-        arguments = ["compactor", "--bucket", BUCKET]
+    def compactor(self, index, flags=(), bucket=BUCKET):
+        arguments = ["compactor", "--bucket", bucket, *flags]
         return self._add(Node(self, f"compactor-{index}", "us-east", arguments))
 
     def _add(self, node):
         self.nodes.append(node.start())
         return node
+
+    def objects(self, folder=""):
+        """The keys under a folder of the database, in order, with their sizes."""
+        found, after = {}, ""
+        while True:
+            path = f"/audit?list-type=2&prefix=db/{folder}&start-after=db/{after}"
+            page = call(self.store.port, "GET", path).body or ""
+            for item in re.findall("<Contents>(.*?)</Contents>", page, re.DOTALL):
+                after = re.search("<Key>db/(.*?)</Key>", item)[1]
+                found[after] = int(re.search("<Size>(.*?)</Size>", item)[1])
+            if "<IsTruncated>true" not in page:
+                return found
+
+    def lose(self, key):
+        return call(self.store.port, "DELETE", f"/audit/db/{key}").status in (200, 204)
 
     def set_fault(self, target, fault):
         self._tell_store("PUT", target, fault)

@@ -112,7 +112,7 @@ def lost_write(history):
 
 
 def saved_while_cut_off(history):
-    write = history.saved[-1].entry
+    write = next(w.entry for w in reversed(history.saved) if not w.entry.get("key"))
     cut = {"kind": "fault", "fault": "cut", "node": write["replica"]}
     return "cut off: writes are refused within 5 s", [
         cut | {"start": write["start"] - 6, "end": write["end"] + 1}
@@ -130,11 +130,67 @@ def missed_change(history):
     return "a watch misses no change", [board | {"rows": board["rows"][1:]}]
 
 
+def incomplete_export(history):
+    export = next(entry for entry in history.of_kind["export"] if entry["final"])
+    marks = sorted(history.in_the_end - {history.saved[0].mark})
+    forged = {"kind": "quick-export", "exit": 0, "said": "", "marks": marks}
+    return "an export has all that was saved before it", [
+        forged | {"start": export["start"], "end": export["end"]}
+    ]
+
+
+def export_of_another_history(history):
+    _, (export,) = incomplete_export(history)
+    export["marks"] = [*history.in_the_end, "w999999999"]
+    return "an export has nothing that later vanishes", [export]
+
+
+def a_late_copy(history, **changes):
+    """One more copy of a keyed write, sent after its first answer."""
+    write = next(w for w in history.saved if w.entry["key"] and not w.answers[0].replayed)
+    entry = copy.deepcopy(write.entry)
+    return entry | {"start": write.end + 1, "end": write.end + 2, "session": None} | changes
+
+
+def second_answer(history):
+    entry = a_late_copy(history)
+    entry["body"]["saved"]["seq"] += 1
+    entry["body"]["replayed"] = True
+    return "a repeat gets the first answer", [entry]
+
+
+def unmarked_repeat(history):
+    return "a repeat says replayed", [a_late_copy(history)]
+
+
+def false_no_such_row(history):
+    body = {"code": "no_such_row", "outcome": "refused"}
+    return "no_such_row is final for a key", [a_late_copy(history, status=409, body=body)]
+
+
+def false_reuse(history):
+    body = {"code": "key_reused", "outcome": "refused"}
+    return "the same write never gets key_reused", [a_late_copy(history, status=422, body=body)]
+
+
+def accepted_reuse(history):
+    return "another write under a used key is turned away", [a_late_copy(history, kind="reuse")]
+
+
+def early_expiry(history):
+    body = {"code": "key_expired", "outcome": "unknown"}
+    entry = a_late_copy(history, status=410, body=body, wall=0)
+    return "a key is good for as long as --remember", [entry]
+
+
+KEYED_FORGERIES = [
+    second_answer, unmarked_repeat, false_no_such_row, false_reuse, accepted_reuse, early_expiry,
+]  # fmt: skip
 FORGERIES = [
     dropped_write, doubled_write, refused_write_shown, wrong_sum, old_register, lost_member,
     risen_row, two_answers, forgotten_session, step_backward, weak_strong_read,
     answer_from_old_disk, skipped_row, lost_write, saved_while_cut_off, diverged_replica,
-    missed_change,
+    missed_change, incomplete_export, export_of_another_history,
 ]  # fmt: skip
 
 
@@ -142,9 +198,13 @@ def try_forgeries(record, verdict):
     """The record must be a clean one. For speed, a forgery keeps only its writes and its end."""
     history = History(record)
     final = [entry for entry in history.of_kind["export"] if entry["final"]]
-    base = history.of_kind["write"] + final
+    base = history.of_kind["write"] + history.of_kind["settings"] + final
     failing_anyway = check(base).failed
-    for forge in FORGERIES:
-        promise, forged = forge(history)
+    for forge in FORGERIES + (KEYED_FORGERIES if history.of_kind["settings"] else []):
+        try:
+            promise, forged = forge(history)
+        except StopIteration:
+            verdict.expect("the storm did enough work to judge", False, forge.__name__)
+            continue
         noticed = check(base + forged).failed[promise] > failing_anyway[promise]
         verdict.expect("the checker notices a doctored record", noticed, forge.__name__)

@@ -8,6 +8,7 @@ from urllib.parse import unquote
 from .workload import IMPORTED, KEYS
 
 READS = ("get", "batch", "scan", "digest")
+NOTICE_TIME = 10  # Seconds for a live replica to store a lost segment again.
 SORTED_KEYS = {table: sorted(keys, key=str.encode) for table, keys in KEYS.items()}
 
 
@@ -20,20 +21,55 @@ def marks(row):
     return {name for name in row["counters"] if name != "n"} if row else set()
 
 
-class Write:
+class Copy:
+    """One sending of a write. A write with no key has only one."""
+
     def __init__(self, entry):
         self.start, self.end = entry["start"], entry["end"]
         self.entry, self.session = entry, entry["session"]
-        self.mark = entry["sent"]["ops"][-1]["field"]
-        self.ops = defaultdict(list)
-        for op in entry["sent"]["ops"]:
-            self.ops[op["table"], op["key"]].append(op)
-        body = entry["body"] if isinstance(entry["body"], dict) else {}
+        self.body = entry["body"] if isinstance(entry["body"], dict) else {}
         self.saved = entry["status"] == 200
-        self.refused = not entry["connected"] or body.get("outcome") == "refused"
-        self.log, self.seq = map(body["saved"].get, ["log", "seq"]) if self.saved else (None, None)
+        self.refused = not entry["connected"] or self.body.get("outcome") == "refused"
+        self.replayed = self.body.get("replayed", False)
         self.seen_at_least = []  # Versions.
         self.seen_at_most = None
+
+    def surely_saw(self, other):
+        own = (c for c in other.answers if self.session and c.session == self.session)
+        if any(copy.end <= self.start for copy in own):
+            return True
+        return any(other.is_in(version) for version in self.seen_at_least)
+
+    def surely_missed(self, other):
+        # A write sees its replica's whole log so far, with proposals that no version shows yet.
+        here = (c for c in other.originals if c.entry["replica"] == self.entry["replica"])
+        if other.log == 0 and any(copy.start < self.end for copy in here):
+            return False
+        bounded = self.saved and self.seen_at_most
+        return bool(bounded) and other.saved and not other.is_in(self.seen_at_most)
+
+
+class Write:
+    """All the copies of one write. It saw something only if every copy that may count did."""
+
+    def __init__(self, copies):
+        self.copies = copies
+        self.answers = sorted((copy for copy in copies if copy.saved), key=lambda copy: copy.end)
+        first = (self.answers or copies)[0]
+        self.start, self.end = min(copy.start for copy in copies), first.end
+        self.entry, self.mark = first.entry, mark_of(first.entry)
+        self.ops = defaultdict(list)
+        for op in self.entry["sent"]["ops"]:
+            self.ops[op["table"], op["key"]].append(op)
+        self.saved = bool(self.answers)
+        self.refused = all(copy.refused for copy in copies)
+        place = first.body["saved"] if self.saved else {}
+        self.log, self.seq = place.get("log"), place.get("seq")
+        self.originals = [
+            copy
+            for copy in copies
+            if not (copy.refused or copy.replayed or (self.saved and copy.start > self.end))
+        ]
 
     def is_in(self, version):
         return self.saved and self.seq <= reach(version, self.log)
@@ -41,25 +77,27 @@ class Write:
     def surely_saw(self, other):
         if other is IMPORT:
             return self is not IMPORT
-        if self.session and self.session == other.session and other.saved:
-            return other.end <= self.start
-        return any(other.is_in(version) for version in self.seen_at_least)
+        return bool(self.originals) and all(copy.surely_saw(other) for copy in self.originals)
 
     def surely_missed(self, other):
         if other is IMPORT or not self.saved:
             return False
         if other.start > self.end:
             return True
-        return bool(self.seen_at_most) and other.saved and not other.is_in(self.seen_at_most)
+        return bool(self.originals) and all(copy.surely_missed(other) for copy in self.originals)
+
+
+def mark_of(entry):
+    return entry["sent"]["ops"][-1]["field"]
 
 
 class Import(Write):
     """The imported rows, as one write that came before all others."""
 
     def __init__(self):
-        self.mark, self.session, self.saved, self.refused = "w0", None, True, False
+        self.mark, self.saved, self.refused = "w0", True, False
         self.start = self.end = -math.inf
-        self.seen_at_least, self.seen_at_most = [], None
+        self.originals = []
         ops = [{"op": "set", "field": f, "value": v} for f, v in IMPORTED["registers"].items()]
         ops += [{"op": "incr", "field": f, "by": by} for f, by in IMPORTED["counters"].items()]
         ops += [{"op": "add", "field": "s", "member": m} for m in IMPORTED["sets"]["s"]]
@@ -96,7 +134,11 @@ class History:
         self.calls = [entry for entry in record if "path" in entry]
         self.calls.sort(key=lambda entry: entry["start"])
         self.reads = [e for e in self.calls if e["kind"] in READS and e["status"] == 200]
-        self.writes = {write.mark: write for write in map(Write, self.of_kind["write"])}
+        self.copies = {id(entry): Copy(entry) for entry in self.of_kind["write"]}
+        by_mark = defaultdict(list)
+        for copy in self.copies.values():
+            by_mark[mark_of(copy.entry)].append(copy)
+        self.writes = {mark: Write(copies) for mark, copies in by_mark.items()}
         self.saved = [write for write in self.writes.values() if write.saved]
         self.saved_by = Frontier((write.end, write.log, write.seq) for write in self.saved)
         self.last_saved = self.saved_by.at(math.inf)
@@ -117,17 +159,19 @@ class History:
 
     def _sightings_abroad(self):
         """A write that another replica has shown is in a tide."""
-        owners = {write.log: write.entry["replica"] for write in self.saved}
+        firsts = (copy for copy in self.copies.values() if copy.saved and not copy.replayed)
+        owners = {copy.body["saved"]["log"]: copy.entry["replica"] for copy in firsts}
+        owners[0] = "the gatherer"
         for read in self.reads:
             for log, seq in self.extent(read["body"]["version"]).items():
-                if owners[log] != read["replica"] and seq > 0:
+                if log in owners and owners[log] != read["replica"] and seq > 0:
                     yield read["end"], log, seq
 
     def _bound_by_sessions(self):
         latest = {}
         for entry in self.calls:
             if entry["kind"] == "write" and entry["session"] in latest:
-                self.write_of(entry).seen_at_least.append(latest[entry["session"]])
+                self.copy_of(entry).seen_at_least.append(latest[entry["session"]])
             elif entry["kind"] in READS and entry["session"] and entry["status"] == 200:
                 latest[entry["session"]] = entry["body"]["version"]
 
@@ -137,7 +181,7 @@ class History:
         for read in self.reads:
             if read["born"]:
                 lives[read["replica"], read["born"]].append(read)
-        for write in self.writes.values():
+        for write in self.copies.values():
             reads = lives[write.entry["replica"], write.entry["born"]]
             index = bisect_left(reads, write.start, key=lambda read: read["start"])
             earlier = [r for r in reads[max(0, index - 8) : index] if r["end"] < write.start]
@@ -148,7 +192,21 @@ class History:
                 write.seen_at_most = reads[index]["body"]["version"]
 
     def write_of(self, entry):
-        return self.writes[entry["sent"]["ops"][-1]["field"]]
+        return self.writes[mark_of(entry)]
+
+    def copy_of(self, entry):
+        return self.copies[id(entry)]
+
+    def before_losses(self, extent, entry):
+        """Cuts an extent short at each segment that was lost during a call, or shortly before."""
+        extent = dict(extent)
+        for loss in self.of_kind["loss"]:
+            if (
+                loss["log"] in extent
+                and entry["start"] - NOTICE_TIME < loss["start"] < entry["end"]
+            ):
+                extent[loss["log"]] = min(extent[loss["log"]], loss["seq"] - 1)
+        return extent
 
 
 def receipts(rows):

@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import os
 import random
 import shutil
 import threading
@@ -25,6 +26,16 @@ SESSIONS = 36
 class Storm:
     """Every third seed has the default settings, and odd seeds settle with no compactor alive."""
 
+    compactor_flags = ()
+    watched = ("kept", "churn")
+
+    @staticmethod
+    def latency(seed):
+        return "tail" if seed % 3 == 2 else "standard"
+
+    def settings(self):
+        return SHORT if self.seed % 3 else []
+
     def __init__(self, cluster, seed, seconds, far_rate):
         self.cluster, self.seed, self.seconds = cluster, seed, seconds
         self.far_rate = far_rate
@@ -37,7 +48,7 @@ class Storm:
         self.build()
         with ThreadPoolExecutor(200 + self.far_rate * len(REPLICAS)) as threads:
             try:
-                watches = [threads.submit(self.client().watch, t) for t in ("kept", "churn")]
+                watches = [threads.submit(self.client().watch, t) for t in self.watched]
                 work = [threads.submit(*job) for job in [*self.clients(), *self.tormentors()]]
                 self.wait_and_measure_stalls()
                 self.calm.set()
@@ -53,12 +64,13 @@ class Storm:
         return self.record
 
     def build(self):
-        settings = SHORT if self.seed % 3 else []
-        self.cluster.run("init", "--bucket", BUCKET, *settings, check=True)
+        self.cluster.run("init", "--bucket", BUCKET, *self.settings(), check=True)
         rows = [json.dumps(row) + "\n" for row in imported_rows()]
         random.Random(self.seed).shuffle(rows)
         self.cluster.run("import", "--bucket", BUCKET, "-", stdin="".join(rows), check=True)
-        self.compactors = [self.cluster.compactor(index) for index in range(2)]
+        self.compactors = [
+            self.cluster.compactor(index, self.compactor_flags) for index in range(2)
+        ]
         self.replicas = [self.cluster.replica(index, *kind) for index, kind in enumerate(REPLICAS)]
         for replica in self.replicas:
             replica.await_ready()
@@ -111,12 +123,17 @@ class Storm:
         while (before := time.monotonic()) < end:
             time.sleep(0.05)
             worst = max(worst, time.monotonic() - before - 0.05)
-        self.record.append({"kind": "stall", "seconds": worst})
+        self.record.append({"kind": "stall", "seconds": worst, "load": os.getloadavg()[0]})
 
-    def settle(self):
+    def note_deaths(self):
         for node in self.cluster.nodes:
             if node.process.poll() is not None:
-                self.record.append({"kind": "died", "node": node.name})
+                last_words = node.log.read_text()[-500:]
+                entry = {"kind": "died", "node": node.name, "exit": node.process.returncode}
+                self.record.append(entry | {"said": last_words})
+
+    def settle(self):
+        self.note_deaths()
         if self.seed % 2:
             for compactor in self.compactors:
                 compactor.kill()

@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import os
 import time
 from dataclasses import dataclass, field
 
@@ -14,10 +15,15 @@ class Answer:
     connected: bool = True
 
 
-def call(port, method, path, body=None, headers=None, wait=8.0):
+def own_address():
+    """A loopback address made from this process's id, so no other cluster can be reached at it."""
+    return "127.{}.{}.{}".format(*(os.getpid() + (64 << 16)).to_bytes(3))
+
+
+def call(port, method, path, body=None, headers=None, wait=8.0, host=None):
     if body is not None and not isinstance(body, bytes):
         body = json.dumps(body, separators=(",", ":"), ensure_ascii=False).encode()
-    connection = http.client.HTTPConnection("127.0.0.1", port, timeout=wait)
+    connection = http.client.HTTPConnection(host or own_address(), port, timeout=wait)
     try:
         connection.connect()
     except OSError:
@@ -41,7 +47,7 @@ def call(port, method, path, body=None, headers=None, wait=8.0):
 
 def events(port, path, last_id, wait):
     """Yields server-sent events as dicts, until the stream breaks or is silent for `wait`."""
-    connection = http.client.HTTPConnection("127.0.0.1", port, timeout=wait)
+    connection = http.client.HTTPConnection(own_address(), port, timeout=wait)
     try:
         connection.request("GET", path, headers={"Last-Event-ID": last_id} if last_id else {})
         response = connection.getresponse()

@@ -36,8 +36,9 @@ class Session:
         self.storm, self.name, self.random = storm, name, random.Random(seed)
         self.token = None
 
-    def ask(self, node, kind, method, path, body=None, timeout_ms=TIMEOUT_MS, **query):
+    def ask(self, node, kind, method, path, body=None, timeout_ms=TIMEOUT_MS, key=None, **query):
         headers = {"Tidemark-Session": self.token} if self.token else {}
+        headers |= {"Idempotency-Key": key} if key else {}
         target = f"{path}?{urlencode(query | {'timeout_ms': timeout_ms}, quote_via=quote)}"
         born, start = node.born, time.monotonic()
         answer = call(node.port, method, target, body, headers, timeout_ms / 1000 + 1)
@@ -47,7 +48,7 @@ class Session:
             "path": path, "query": query, "sent": body, "connected": answer.connected,
             "status": answer.status, "body": answer.body,
             "type": answer.headers.get("content-type"),
-            "cache": answer.headers.get("tidemark-cache"),
+            "cache": answer.headers.get("tidemark-cache"), "key": key, "wall": time.time(),
         }  # fmt: skip
         if self.name and answer.status == 200:
             self.token = answer.body["session"]
@@ -71,6 +72,11 @@ class Session:
         ])  # fmt: skip
 
     def write(self, node, tables=TABLES):
+        rows, body = self.any_write(tables)
+        self.ask(node, "write", "POST", "/v1/write", body)
+        return rows
+
+    def any_write(self, tables=TABLES):
         mark = f"w{next(self.storm.write_numbers)}"
         signature = {"op": "incr", "field": mark, "by": 1}
         rows = sorted({self.any_row(tables) for _ in range(self.random.randint(1, 3))})
@@ -84,8 +90,7 @@ class Session:
             ops += [{"table": table, "key": key, **change} for change in changes]
         ops.append({"table": "receipts", "key": self.any_row(["receipts"])[1], **signature})
         if_exists = any(table == "once" for table, _ in rows) or self.random.random() < 0.1
-        self.ask(node, "write", "POST", "/v1/write", {"ops": ops, "if_exists": if_exists})
-        return rows
+        return rows, {"ops": ops, "if_exists": if_exists}
 
     def get(self, node, pull, row=None):
         table, key = row or self.any_row()
@@ -157,7 +162,8 @@ class Session:
     def load(self, table):
         while not self.storm.over.wait(0.05):
             node = self.random.choice(self.storm.replicas)
-            page = self.ask(node, "scan", "GET", f"/v1/tables/{table}/rows", pull="strong")
+            path = f"/v1/tables/{table}/rows"
+            page = self.ask(node, "scan", "GET", path, pull="strong", limit=1000)
             if page["status"] == 200:
                 return {row["key"]: row for row in page["body"]["rows"]}
         return {}
