@@ -14,7 +14,7 @@ from .checker import DEADLINES, Verdict
 from .claims_api import check_api
 from .claims_commands import check_command_line
 from .claims_faults import check_retirement, check_single_faults
-from .claims_keys import check_keyed_writes, check_wrong_clocks
+from .claims_keys import check_copies_in_sealed_log, check_keyed_writes, check_wrong_clocks
 from .claims_limits import check_edges, check_large_rows
 from .claims_losses import (
     check_lost_manifest,
@@ -42,6 +42,7 @@ CLAIMS = {
     "faults": check_single_faults,
     "retirement": check_retirement,
     "keys": check_keyed_writes,
+    "sealed-copies": check_copies_in_sealed_log,
     "wrong-clocks": check_wrong_clocks,
     "lost-segment": check_lost_segment,
     "lost-tide": check_lost_tide,

@@ -3,6 +3,7 @@
 import random
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from .claims_api import get, is_problem, op, write
 from .claims_losses import FAST, exported, save
@@ -77,6 +78,28 @@ def check_shell_resends(cluster, near, other, verdict):
     time.sleep(3)
     total = counted(other, "shell")
     verdict.expect(ONCE, total == 2, total)
+
+
+def check_copies_in_sealed_log(cluster, verdict):
+    """Two copies of a write wait at a replica that cannot read, until its log has been sealed."""
+    cluster.run("init", "--bucket", BUCKET, *FAST, check=True)
+    cluster.compactor(0)
+    node, other = [cluster.replica(index).await_ready() for index in range(2)]
+    body = {"ops": [op("incr", "once", by=1)]}
+    headers = {"Idempotency-Key": f"{int(time.time())}.twice"}
+    request = node.port, "POST", "/v1/write?timeout_ms=20000", body, headers, 22
+    cluster.set_fault(node.name, {"cut": "drop", "only": "reads"})
+    time.sleep(0.3)
+    with ThreadPoolExecutor(2) as threads:
+        copies = [threads.submit(call, *request) for _ in range(2)]
+        time.sleep(7)  # Longer than --retire-after.
+        cluster.clear_fault(node.name)
+    saved = [copy.result().body for copy in copies if copy.result().status == 200]
+    verdict.expect("the storm did enough work to judge", saved, "neither copy was saved")
+    firsts = [answer for answer in saved if not answer.get("replayed")]
+    verdict.expect("a repeat says replayed", len(firsts) <= 1, saved)
+    if saved:
+        verdict.expect(ONCE, counted(other, "once") == 1)
 
 
 def check_wrong_clocks(cluster, verdict):

@@ -2,8 +2,10 @@
 
 import json
 import os
+import select
 import socket
 import time
+from contextlib import ExitStack
 from urllib.parse import quote
 
 from .claims_api import after, get, is_problem, op, write
@@ -13,6 +15,7 @@ from .wire import call, events, eventually, own_address
 
 HUGE = "a huge row is named, and read in pages"
 PATIENT = "pull=strong&timeout_ms=60000"
+MAX_PROTECTED_CONNECTIONS = 32  # Up to this many, a silent connection is kept for a second.
 
 
 def read(node, path):
@@ -135,16 +138,28 @@ def check_web_pages(cluster, node, compactor, verdict):
 
 
 def check_silent_sockets(cluster, verdict):
+    """Strangers open four times as many connections as the limit, and send nothing."""
     file, secret = cluster.folder / "tokens", os.urandom(16).hex()
     file.write_text(f"write {secret}\n")
-    node = cluster.replica(1, flags=["--token-file", file, "--max-connections", "16"]).await_ready()
-    silent = [socket.create_connection((own_address(), node.port)) for _ in range(64)]
-    time.sleep(0.5)
-    answer = get(node, "row0", headers={"Authorization": f"Bearer {secret}"})
-    verdict.expect("silent sockets keep nobody out", answer.status == 200, answer)
-    for connection in silent:
-        connection.close()
-    node.kill()
+    token = {"Authorization": f"Bearer {secret}"}
+    for limit in (16, 32, 33, 128):
+        flags = ["--token-file", file, "--max-connections", str(limit)]
+        node = cluster.replica(limit, flags=flags).await_ready()
+        with ExitStack() as sockets:
+            address = own_address(), node.port
+            start = time.monotonic()
+            first, *_ = (
+                sockets.enter_context(socket.create_connection(address)) for _ in range(4 * limit)
+            )
+            time.sleep(0.5)
+            if limit <= MAX_PROTECTED_CONNECTIONS:
+                closed, _, _ = select.select([first], [], [], 0)
+                if time.monotonic() < start + 1:
+                    verdict.expect("a new connection is safe for a second", not closed, limit)
+                time.sleep(1)
+            answer = get(node, "row0", headers=token)
+            verdict.expect("silent sockets keep nobody out", answer.status == 200, answer, limit)
+        node.kill()
 
 
 def check_watch_ends(cluster, node, verdict):

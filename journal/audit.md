@@ -5,7 +5,82 @@ The simulator and the lab were written beside the product, and could share its m
 starts real processes, records all that clients send and get back while they fail, and judges the
 record. To repeat it: `python3 -m audit --binary target/release/tidemark`.
 
-**Result: no saved write was lost and no answer was wrong.** The commit audited last is `cc1eb6c`, as
+**Result at `8b08867`: no saved write was lost or doubled, and no read was wrong, but two checks
+failed.** Two copies of one keyed write were both answered without `replayed`, and one replica took
+more than 10 s to save again. See [what was found](#what-was-found).
+
+## The audit of version two
+
+It adds five kinds of storm to the plain one [below](#the-load-and-the-faults). All have a store with
+the `cloud` latency and clients that send keyed writes again: at once, in a race, and late. The whole
+audit ran once at `8b08867`, built with `--profile sim`, on 32 shared cores at a load average of 62 to 86.
+In the seven storms that report it, the recorder stalled for at most 0.05 s.
+
+| Storm | What it adds | Saved (keyed) | Reads | Verdict |
+|---|---|---|---|---|
+| `plain`, seeds 1-3 | | 4,200 | 16,720 | pass |
+| `keyed` | Keys, `--remember 25s`, continuous exports | 2,282 (786) | 6,958 | pass |
+| `throttled` | `--partition 80,300` | 1,371 (421) | 5,212 | **one deadline missed** |
+| `clocks` | Three replicas and a compactor are 20 s to 5 years off | 2,147 (734) | 6,721 | **one `replayed` missing** |
+| `losses` | The store loses 39 new segments and tides | 4,633 (1,436) | 10,065 | pass |
+| `expiry` | 386 rows booked, 179 extended or cancelled, 67 booked anew | 632 | | pass |
+
+### What was found
+
+1. **Two copies can both be answered as the first.** Both waited at a replica that could not read the
+   bucket, and its log was sealed meanwhile. Both got the same `saved`, and neither said `replayed`, as
+   the API requires of a repeat. The write counted once. That was 1 of 1,797 repeated writes in the storms.
+   On a quiet cluster it happened to 30 of 30 pairs if the log was sealed, and to none of 10 if the cut
+   ended sooner. The system is wrong, and `--only sealed-copies` was added to show it.
+2. **A replica did not save within 10 s of regaining the bucket**, in 1 of 31 cuts, on the throttled store.
+   With `--retire-after 4s` its log had been sealed, so it had to be admitted again. One compactor was
+   paused, and the other could not write from 1.2 s before the cut ended. A replica began to gather only
+   8.5 s after that, and gave way to a compactor, whose admission of the waiting replica came at 10.4 s.
+   Then the storm killed the store and wiped the replica. The promise makes no exception for this, so
+   the check stays as it is. One run cannot say how much of the delay came from the busy machine.
+
+An earlier run, at `8357d4f`, found three more.
+
+| Finding | What was done | At `8b08867` |
+|---|---|---|
+| With correct clocks, a register write beat one that was sent up to 5.12 s after its answer: 5 to 13 pairs in each of five storms. | [Fixed](clock.md#correct-clocks-were-given-up-too). | None in the six storms with correct clocks that check it. |
+| `export`, `verify` and `init` gave up on `503 SlowDown`: 21 of 159 exports succeeded. | They wait now. | 82 of 86 succeeded, and the other four ran while the store was dead. `verify` worked. `init` was not tried again. |
+| With `--max-connections 16`, silent sockets kept a valid client out. | The API's page now says that up to 32 such connections are safe for their first second. | Held, as now checked. |
+
+The old check opened four times as many silent sockets as the limit of 16, and demanded an answer 0.5 s
+later. The new one demands the same at limits of 33 and 128. At 16 and 32 it demands that the oldest
+socket is still open after 0.5 s, and an answer a second after that.
+
+In that earlier run four paused processes died when the shell that had started the audit ended. That
+this was the cause is not proven. In the foreground, no process died.
+
+### What held
+
+All other promises of [the plain storms](#promises-checked-in-the-storms) held, and these too. The
+checkers noticed all 136 doctored records. The `clocks` record was not doctored, since it was not clean.
+
+| Promise | Times |
+|---|---|
+| No saved write is lost, also when the store loses new objects of live replicas | 14,634 |
+| A write counts once, with or without a key | 431,745 |
+| A repeat gets the first answer | 1,801 |
+| Another write under a used key is turned away; the same write never is | 309; 4,875 |
+| `no_such_row` is final for a key; a key is good for `--remember` | 605; 219 |
+| An export that succeeds has all that was saved before it, and nothing that later vanishes | 593 |
+| No row expires before its deadline; an extension in time holds | 1,244; 587 |
+| A row that is booked anew stays, and is new; one version gives one answer | 210; 640 |
+| Expired rows are gone within a minute, and watchers hear of it | 1 |
+
+With lost objects, 65 of 166 continuous exports failed, and each named a missing object. A strong read or
+an export may miss a log's writes for 10 s after the loss of its segment; the documents give no figure.
+
+The 381 single checks held. New among them are malformed and old keys, the shell's resending, a clock
+years ahead or before 1970, a lost segment, tide or manifest with `verify` and `repair`, a bucket that is
+put back or initialised again, rows of 67 MiB, damaged backups, web pages, and watches that are cut off.
+
+## The audit of version one
+
+No saved write was lost and no answer was wrong. The commit audited last is `cc1eb6c`, as
 a release build, and all of its six storms passed at their first run. Before it, `4a72fcb` passed
 eleven of twelve: in the heaviest load [one deadline was missed](#the-check-that-failed), while the
 recorder itself stood still. The recorder has been mended since, and no check or limit was changed.
@@ -125,7 +200,7 @@ So this is no evidence of a broken promise, but the run stands as failed. The co
 during a storm, and the limit is as it was; [a second reader checked that change](changed-tests.md#the-audits-recorder).
 With it, at `cc1eb6c`, the slowest of the 5,024 such refusals in the same seeds took 0.27 s.
 
-## What earlier audits found
+## What the first audits found
 
 Two things that the documents overstated. Both cost only time. The documents now say the first, and
 the second is fixed.
@@ -145,13 +220,14 @@ the second is fixed.
 
 - Speed, cost and scale. A storm makes 200 to 400 calls a second, and its snapshot is a few small files.
   That a busy far replica is in step is not checked, only that its answers are right.
-- Changes after `cc1eb6c`. Seeds 12 to 17, the longest storms, were not repeated after `4a72fcb`;
-  the near push gap has since gone from 100 to 105 ms.
+- Changes after `8b08867`, and a release build of it. The long storms and `--far-rate` were not repeated
+  for version two, and each new kind of storm ran with one seed.
 - Any store but the local one, so also `init`'s refusal of an unsafe one; and loss of power, since
   SIGKILL leaves unsynced writes in place.
-- Skewed clocks: all processes share one. Who wins between register writes that overlap in time is
-  checked only for being the same everywhere, as is any conflict where the record leaves open who saw whom.
-- A freeze beyond the default 60 s, a full disk, damaged segments and tides, and `repair --accept-loss`.
+- A majority of wrong clocks, and expiry with any. Who wins between register writes that overlap in time,
+  or between concurrent ones in the `clocks` storm, is checked only for being the same everywhere, as is
+  any conflict where the record leaves open who saw whom.
+- A freeze beyond the default 60 s, a full disk, damaged segments and tides, and lost seals.
 - The Rust client, the embedded replica, the console, `deploy/`, and a watcher that is too slow.
 
 The audit is not part of `scripts/test`. Several of its checks are deadlines, and it has not been shown
