@@ -74,8 +74,13 @@ That alone made 6 of 600 simulated storms fail: replicas with correct clocks now
 with a wrong clock used the database's, which lagged. The lag itself had to go. Every replica now
 reports as soon as it sees a new term, and silent logs abstain at once from a step of under a minute.
 
-Two of 2,000 storms of the kind `clocks` still fail (seeds 95 and 1588 at this change). In both, the
-wrong machines were the majority of the live ones for a moment, so the database's clock went ten years
-ahead and then lost seconds between terms. A wrong replica still agreed with its own estimate, and
-stamped up to 4 s ahead of the others. Following the tides back after a longer wait would cure that, but
-would again give up correct clocks whenever tides arrive late for long, as on a throttled store.
+Two of 2,000 storms of the kind `clocks` still failed. In both, the wrong machines were the majority of
+the live ones for a moment, so the database's clock went ten years ahead and then lost seconds between
+terms. A wrong replica still agreed with its own estimate, and stamped up to 4 s ahead of the others.
+Following the tides back after a longer wait would again give up correct clocks whenever tides arrive
+late for long, as on a throttled store. Only the gatherer can tell the two cases apart, so the header
+now says when most wall clocks are far behind the database's.
+
+**Two of 4,000 still fail**, and in both one of the two writers has a wrong clock. In seed 2111, a new
+replica stamped 11 s ahead before the header said so. In seed 2711, the database's clock was still 6 s
+behind 8 s into a term, for a reason that was not traced.

@@ -46,6 +46,8 @@ pub struct Header {
     /// The database's clock, in milliseconds since 1970. It follows the wall clocks of the majority
     /// of machines, and never falls.
     pub clock_ms: u64,
+    /// Whether that clock is far ahead of most wall clocks, because it once followed wrong ones.
+    pub clock_is_ahead: bool,
     /// The segments included in the tides so far.
     pub vector: VersionVector,
     /// An entry for each live log.
@@ -111,6 +113,7 @@ impl Header {
             acknowledged: 1,
             grace_ms: 0,
             clock_ms: 0,
+            clock_is_ahead: false,
             vector: VersionVector::default(),
             owners: BTreeMap::new(),
             tidemark: 1,

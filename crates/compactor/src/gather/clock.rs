@@ -48,6 +48,15 @@ impl MajorityClock {
         self.logs.remove(&log);
     }
 
+    /// Whether most voters are far behind the clock. `None` until most are on one side.
+    pub fn is_ahead(&self, own_vote: Option<u64>) -> Option<bool> {
+        let votes = || self.logs.values().flatten().map(RunningClock::now_ms).chain(own_vote);
+        let oldest_near_ms = self.clock.now_ms().saturating_sub(MAX_SMALL_STEP_MS);
+        let behind = votes().filter(|&ms| ms < oldest_near_ms).count();
+        let half = (self.logs.len() + own_vote.iter().count()) / 2;
+        (behind > half || votes().count() - behind > half).then_some(behind > half)
+    }
+
     /// The time for the next tide. `own_vote` is a compactor's wall clock.
     pub fn now_ms(&mut self, own_vote: Option<u64>) -> u64 {
         let logs = self.logs.values().flatten().map(RunningClock::now_ms);
@@ -105,6 +114,17 @@ mod tests {
         assert_eq!(clock.now_ms(Some(NOW)), NOW - 9_000);
         clock.report(6, NOW + 30_000);
         assert_eq!(clock.now_ms(Some(NOW)), NOW);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn it_is_ahead_once_most_voters_are_far_behind() {
+        let mut clock = MajorityClock::new(RunningClock::new(NOW + TEN_YEARS), 1..=3, TIMEOUT);
+        clock.report(1, NOW);
+        assert_eq!(clock.is_ahead(Some(NOW)), None);
+        clock.report(2, NOW);
+        assert_eq!(clock.is_ahead(Some(NOW)), Some(true));
+        (1..=3).for_each(|log| clock.report(log, NOW + TEN_YEARS));
+        assert_eq!(clock.is_ahead(Some(NOW)), Some(false));
     }
 
     #[tokio::test(start_paused = true)]

@@ -161,6 +161,8 @@ impl Ledger {
         // A replica already has a vote through its log.
         let own_vote = (self.next.gatherer.role == Role::Compactor).then_some(wall_clock_ms);
         (self.next.clock_ms, self.next.grace_ms) = (self.clock.now_ms(own_vote), grace_ms);
+        self.next.clock_is_ahead =
+            self.clock.is_ahead(own_vote).unwrap_or(self.next.clock_is_ahead);
         if let Some(drain) = self.drain.take_if(|drain| drain.unread.is_empty()) {
             self.next.drained = drain.after;
         }

@@ -48,7 +48,8 @@ impl StampClock {
     pub fn observe(&mut self, wall_clock_ms: u64, header: &Header) {
         // A gatherer that has just started cannot know how old the last tide is, so the database's
         // clock loses time. If it is ahead of most wall clocks it never catches up: follow it back.
-        if self.database.now_ms() > header.clock_ms + MAX_LEAD_MS && !self.agrees(wall_clock_ms) {
+        let is_confirmed = self.agrees(wall_clock_ms) && !header.clock_is_ahead;
+        if self.database.now_ms() > header.clock_ms + MAX_LEAD_MS && !is_confirmed {
             let since = *self.leading_since.get_or_insert_with(Instant::now);
             if since.elapsed() > CATCH_UP_TIMEOUT {
                 self.database = RunningClock::new(header.clock_ms);
@@ -59,7 +60,8 @@ impl StampClock {
         self.database.advance_to(header.clock_ms);
         self.term.take_if(|(term, _)| *term != header.term);
         let (_, first_seen) = *self.term.get_or_insert_with(|| (header.term, Instant::now()));
-        self.is_new &= !self.agrees(wall_clock_ms) && first_seen.elapsed() <= CATCH_UP_TIMEOUT;
+        let may_lag = first_seen.elapsed() <= CATCH_UP_TIMEOUT && !header.clock_is_ahead;
+        self.is_new &= may_lag && !self.agrees(wall_clock_ms);
     }
 
     fn agrees(&self, wall_clock_ms: u64) -> bool {
