@@ -62,10 +62,14 @@ impl Work {
     /// Counts a refusal unless the request `is_admitted`, and passes that on.
     fn count_unless(self, is_admitted: bool) -> bool {
         if !is_admitted {
-            let work = ["cold_read", "read", "write"][self as usize];
-            metrics::counter!("tidemark_shed_requests_total", "work" => work).increment(1);
+            self.count_refusals(1);
         }
         is_admitted
+    }
+
+    fn count_refusals(self, refusals: u64) {
+        let work = ["cold_read", "read", "write"][self as usize];
+        metrics::counter!("tidemark_shed_requests_total", "work" => work).increment(refusals);
     }
 }
 
@@ -90,6 +94,8 @@ pub(crate) struct CpuLoad {
 
 impl CpuLoad {
     pub fn new() -> Arc<Self> {
+        // An alert on a counter's rate misses the first refusals unless it has seen a zero.
+        [Work::ColdRead, Work::Read, Work::Write].iter().for_each(|work| work.count_refusals(0));
         let runtime = tokio::runtime::Handle::try_current();
         let turns = Semaphore::new(runtime.map_or(1, |it| it.metrics().num_workers()));
         Arc::new(Self { turns, requests: AtomicU32::new(0), delays: Mutex::default() })
