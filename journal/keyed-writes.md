@@ -122,3 +122,11 @@ once. Its first runs failed twice, and each time the new test was wrong. It dema
 while receipts still had to be kept, and now waits for `remember` first. And it did not know the answer
 `key_expired`, which four clients rightly got after they had waited 20 s through a total outage and on a
 frozen replica. It now allows that answer only to a call that is as old as `remember`.
+
+## Which copy was first
+
+The audit from outside got two answers without `replayed` for one key. Both copies were proposals at a
+replica that could not read the bucket. Only the deciding tide lists the dropped proposals, and it was
+swept before the replica came back. The write counted once. Naming the winning proposal in the receipt
+would settle it, at several bytes for every key. Instead a replica that has skipped that tide says
+`replayed` for all of its copies, so there is at most one first answer, and in this case none.

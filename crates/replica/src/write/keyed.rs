@@ -265,7 +265,7 @@ impl KeyedCopy<'_> {
     }
 
     /// Waits for the tide that decides the proposal at `dot`. Returns the key's receipt, and whether
-    /// that is another copy's.
+    /// that may be another copy's.
     async fn decided(
         &mut self,
         dot: Dot,
@@ -351,11 +351,10 @@ impl Shared {
         Err(Error::Invalid(why))
     }
 
-    /// Waits until a tide has decided the proposal at `dot`, and says whether it is known to have
-    /// been dropped.
+    /// Waits until a tide has decided the proposal at `dot`, and says whether it may have been dropped.
     pub(super) async fn decision_on(&self, dot: Dot, deadline: Instant) -> Option<bool> {
         let decided = |state: &mut State| {
-            state.header.vector.includes(dot.position).then(|| state.keys.was_dropped(dot))
+            state.header.vector.includes(dot.position).then(|| state.keys.may_be_dropped(dot))
         };
         self.wait_until(deadline, decided).await
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_bucket::format::Tide;
-use tidemark_crdt::{Dot, LogId, Position, Receipt, RowKey, WriteKey};
+use tidemark_crdt::{Dot, LogId, Position, Receipt, RowKey, VersionVector, WriteKey};
 use tokio::time::Instant;
 
 /// A home is named again after this long, since a new gatherer knows of no earlier request.
@@ -20,6 +20,8 @@ pub(crate) struct RecentKeys {
     asked: BTreeMap<LogId, Instant>,
     /// The latest proposals of this replica that the gatherer dropped.
     dropped: BTreeSet<Dot>,
+    /// The segments up to the last tide that this replica skipped.
+    skipped: VersionVector,
 }
 
 impl RecentKeys {
@@ -39,8 +41,14 @@ impl RecentKeys {
         !self.asked.contains_key(&home) && self.asked.insert(home, Instant::now()).is_none()
     }
 
-    pub(super) fn was_dropped(&self, dot: Dot) -> bool {
-        self.dropped.contains(&dot)
+    pub(super) fn may_be_dropped(&self, dot: Dot) -> bool {
+        self.dropped.contains(&dot) || self.skipped.includes(dot.position)
+    }
+
+    /// Notes that the tides up to `vector` will not be read. A receipt does not say which of several
+    /// equal proposals it is from, so none of those tides' proposals can claim to be the first.
+    pub fn note_skipped(&mut self, vector: &VersionVector) {
+        self.skipped = vector.clone();
     }
 
     /// Notes which proposals of the own `log` were dropped by `tide`.

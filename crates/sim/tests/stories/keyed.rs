@@ -2,10 +2,10 @@
 
 use tidemark_crdt::{Change, GATHERER_LOG, KeyWindow, Op};
 use tidemark_replica::{Error, Pull};
-use tidemark_sim::{KeyedWrite, Node, Plan, World};
+use tidemark_sim::{KeyedWrite, Node, Plan, Request, World};
 use tokio::time::{Instant, sleep};
 
-use crate::{all_ready, gatherer, key, millis, regions, secs, tell};
+use crate::{all_ready, brisk, gatherer, key, millis, regions, secs, tell};
 
 fn incr(by: i64) -> Vec<Op> {
     vec![Op { row: key("S1"), change: Change::Incr { field: "scans".into(), by } }]
@@ -102,6 +102,29 @@ fn a_key_is_turned_away_once_its_receipt_may_be_gone() {
             let answer = world.client().send(replica, &write).await;
             assert_eq!(answer.result.unwrap_err().error, Error::KeyExpired);
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn two_copies_whose_tide_is_swept_unread_are_not_both_told_that_they_were_first() {
+    tell(brisk(), async |world| {
+        all_ready(world).await?;
+        let (node, write) = (&world.replicas[0], &write_with_home(world, None));
+        let send = async || {
+            let mut client = world.client();
+            client.timeout = secs(30);
+            client.send(node, write).await
+        };
+        let stop_reading = async {
+            node.delay_answers(secs(60), |request| matches!(request, Request::Get { .. }));
+            sleep(secs(8)).await;
+            node.reconnect();
+        };
+        let ((), first, second) = futures::join!(stop_reading, send(), send());
+        assert!(first.result.is_ok() && second.result.is_ok(), "{first:?} {second:?}");
+        assert!(first.replayed || second.replayed);
+        assert_eq!(scans(world, node).await, 500);
         Ok(())
     });
 }
