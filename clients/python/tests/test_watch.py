@@ -1,11 +1,13 @@
 """Live changes, across the loss of a replica."""
 
 import asyncio
+import threading
+from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
 from cluster import Cluster
 
-from tidemark import AsyncClient, Change, Client, ReadFailed, RowId, Watch
+from tidemark import AsyncClient, Change, Client, ReadFailed, Reset, RowId, Watch
 
 
 def book(db: Client, *keys: str) -> None:
@@ -75,6 +77,21 @@ def test_a_watch_has_a_bookmark_before_its_first_event(
     book(db, "S1")
     with db.watch("shipments", bookmark=bookmark) as watch:
         expect(watch, "S1")
+
+
+def test_a_change_that_cannot_be_read_is_a_reset(connect: type[Client]) -> None:
+    class SendsUnreadableChange(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.send_response(200)
+            self.send_header("Content-Type", "text/event-stream")
+            self.end_headers()
+            self.wfile.write(b'id: first\n\nevent: change\nid: second\ndata: {"key":\n\n')
+
+    with HTTPServer(("127.0.0.1", 0), SendsUnreadableChange) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        with connect(f"http://127.0.0.1:{server.server_port}").watch("shipments") as watch:
+            assert next(watch) == Reset()
+        server.shutdown()
 
 
 def test_a_deeply_nested_value_is_watched_and_read(cluster: Cluster, connect: type[Client]) -> None:

@@ -25,7 +25,7 @@ fn bench(dir: &Path, flags: &str, passes: bool) -> Value {
         [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
     assert_eq!(output.status.success(), passes, "{progress}{summary}");
     let (summary, last_line) = summary.trim_end().rsplit_once('\n').unwrap();
-    assert!(summary.len() < 2_000, "{summary}");
+    assert!(summary.len() < 1_800, "{summary}");
     assert!(last_line.starts_with("RESULT") && last_line.len() < 600, "{last_line}");
     let left_behind = fs::read_dir(dir.join("work")).map_or(0, Iterator::count);
     assert_eq!(left_behind, 0);

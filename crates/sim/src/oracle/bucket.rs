@@ -195,8 +195,6 @@ impl Oracle {
                 Some(TideSlot::Sealed(seal)) => {
                     let is_new = !self.terms.contains(&seal.successor);
                     ensure!(is_new, Tides, "the seal of {term} leads back to an earlier term");
-                    let is_new = !self.terms.contains(&seal.successor);
-                    ensure!(is_new, Tides, "the seal of term {term} leads back to an earlier one");
                     self.terms.push(seal.successor);
                     self.tally.terms += 1;
                 }

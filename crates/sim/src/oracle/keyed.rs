@@ -13,8 +13,9 @@ use std::sync::Arc;
 use tidemark_bucket::format::Header;
 use tidemark_crdt::{Dot, LogId, Op, Position, RowKey, Write, WriteKey};
 use tidemark_replica::{Error, KeyedAnswer, Outcome, WriteError};
+use tokio::time::Instant;
 
-use super::writes::{Counted, Sent};
+use super::writes::{Counted, Sent, UNNOTICED_FREEZE};
 use super::{Asked, Broken, Oracle, WriteId, WriteSet, bail, ensure};
 
 /// What is known of all the copies of one keyed write.
@@ -26,6 +27,8 @@ pub(super) struct Copies {
     refused: usize,
     /// Whether any was given a final answer.
     is_answered: bool,
+    /// The latest time at which any of them may be stamped.
+    pub stamp_deadline: Option<Instant>,
 }
 
 /// The proposals that are in a log, and in no tide yet.
@@ -41,14 +44,19 @@ impl Oracle {
         asked: Asked,
     ) -> (WriteId, Vec<Op>) {
         let (id, ops) = self.send(ops, if_exists, asked);
-        self.sent[id].copies = Some(Copies { key, arrived: 0, refused: 0, is_answered: false });
+        self.sent[id].copies =
+            Some(Copies { key, arrived: 0, refused: 0, is_answered: false, stamp_deadline: None });
         (id, ops)
     }
 
     /// Takes in that a copy of the write whose first id is `id` has reached a replica.
     pub fn copy_arrived(&mut self, id: WriteId, asked: &Asked) {
         self.arrived(id);
-        self.copies(id).arrived += 1;
+        let copies = self.copies(id);
+        copies.arrived += 1;
+        // A keyed write may wait for its home until it times out.
+        let deadline = Instant::now().min(asked.at + UNNOTICED_FREEZE) + asked.call.timeout;
+        copies.stamp_deadline = copies.stamp_deadline.max(Some(deadline));
         if asked.has_lost_token {
             self.sent[id].asked.known = WriteSet::default();
         }

@@ -16,7 +16,7 @@ use super::rows::Event;
 use super::{Asked, Broken, Oracle, bail, ensure};
 
 /// A replica cannot tell a shorter freeze from being busy, so a write may wait this long unnoticed.
-const UNNOTICED_FREEZE: Duration = Duration::from_secs(2);
+pub(super) const UNNOTICED_FREEZE: Duration = Duration::from_secs(2);
 
 pub(crate) type WriteId = usize;
 
@@ -225,9 +225,9 @@ impl Oracle {
         let may_wait = *if_exists || asked.call.session.is_some();
         let wait = if may_wait { asked.call.timeout } else { Duration::ZERO };
         let latest = arrived.map(|arrived| arrived.min(asked.at + UNNOTICED_FREEZE) + wait);
-        // A keyed write may wait for its home, and any of its copies may be the one that counts.
-        let is_in_time = |stored| self.sent[id].copies.is_some() || Some(stored) <= latest;
-        let Some(tide) = self.tide(seen).filter(|tide| is_in_time(tide.stored)) else {
+        // Any copy of a keyed write may be the one that counts.
+        let latest = self.sent[id].copies.as_ref().map_or(latest, |copies| copies.stamp_deadline);
+        let Some(tide) = self.tide(seen).filter(|tide| Some(tide.stored) <= latest) else {
             bail!(Stamp, "write {id} has seen tide {seen}, from after it arrived");
         };
 

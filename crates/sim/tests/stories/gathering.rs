@@ -109,10 +109,24 @@ fn a_strong_read_waits_for_a_log_of_which_the_gatherer_has_only_old_news() {
 
 #[test]
 fn a_write_beats_one_from_a_clock_a_year_ahead_although_the_gatherer_has_changed() {
+    a_write_beats_an_earlier_one_after_a_takeover(|london| london.skew_clock(365 * 86_400_000));
+}
+
+/// A replica ignores a clock that is a year ahead. One that has just started uses this clock.
+#[test]
+fn a_write_beats_one_from_a_clock_50_s_ahead_although_the_gatherer_has_changed() {
+    a_write_beats_an_earlier_one_after_a_takeover(|london| {
+        london.skew_clock(50_000);
+        london.restart();
+    });
+}
+
+fn a_write_beats_an_earlier_one_after_a_takeover(set_clock_ahead: fn(&Node)) {
     tell(Plan::default(), async |world| {
         let [us_east, london, _] = regions(world);
         all_ready(world).await?;
-        london.skew_clock(365 * 86_400_000);
+        set_clock_ahead(london);
+        all_ready(world).await?;
         let mut client = world.client();
         client.write(london, set("S1", "booked")).await.unwrap();
         sleep(secs(1)).await;

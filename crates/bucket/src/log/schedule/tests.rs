@@ -122,7 +122,8 @@ fn no_reader_misses_a_steady_log() {
     for one_way in [1, 40, 150] {
         let outcome = Run::steady(one_way, 4000, 200).read();
         assert!(outcome.wait(1.0) <= 20, "{one_way}: {}", outcome.wait(1.0));
-        assert!(outcome.requests < 3800 * 12 / 10, "{one_way}: {}", outcome.requests);
+        // One GET for each entry, and a HEAD for one in eight.
+        assert!(outcome.requests < 3800 * 113 / 100, "{one_way}: {}", outcome.requests);
     }
 }
 
@@ -224,4 +225,26 @@ fn old_misses_do_not_keep_a_reader_from_catching_up_with_a_log_that_is_not_stead
         rounds += 1;
     }
     assert!(rounds <= 7, "{rounds}");
+}
+
+#[test]
+fn a_probe_that_was_held_up_on_its_way_does_not_move_the_next_before_a_known_miss() {
+    let read = |schedule: &mut Schedule, answers: &[(Ms, bool)]| {
+        let slot = schedule.head();
+        schedule.slots.entry(slot).or_default().in_flight = answers.len();
+        for &(sent, is_present) in answers {
+            schedule.answered(Probe::Fetch(slot), sent, is_present);
+        }
+        let at_ms = slot * GAP;
+        schedule.advance(Pulse { at_ms, gap_ms: GAP as u16, steady: true, ..Pulse::default() });
+    };
+    let mut schedule = Schedule::new(0, 32);
+    for at in [1000.0, 1000.0 + GAP as Ms] {
+        read(&mut schedule, &[(at - 10.0, false), (at, true)]);
+    }
+    let due = schedule.due(2).expect("a miss and a hit bracket the delay");
+
+    // It went out 300 ms before the entry was due, and spent them on a handshake.
+    read(&mut schedule, &[(due - 300.0, true)]);
+    assert!(schedule.due(3) > Some(990.0 + 3.0 * GAP as Ms), "{:?}", schedule.due(3));
 }

@@ -64,6 +64,8 @@ fn recovery(history: &History, replica: usize, healed: Micros) -> Option<Violati
             continue;
         }
         match call.exchange {
+            // Another replica may have saved it, and this one only repeated the answer.
+            Exchange::Write(..) if call.is_keyed => {}
             Exchange::Write(_, Outcome::Saved(_)) if call.answered <= healed + RECOVER_WITHIN => {
                 return None;
             }

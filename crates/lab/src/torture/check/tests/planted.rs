@@ -247,6 +247,13 @@ fn a_healed_replica_is_slow_to_save() {
 }
 
 #[test]
+fn a_healed_replica_only_answers_a_keyed_write_that_another_may_have_saved() {
+    let mut script = one_saved_write();
+    script.history.calls[0].is_keyed = true;
+    script.event(Event::Healed { replica: 0, at: 0 }).breaks(Promise::Recovery);
+}
+
+#[test]
 fn a_restarted_replica_answers_from_its_old_disk() {
     let mut old = answer([0, 0], [None]);
     old.version.tide = 0;
