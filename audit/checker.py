@@ -90,11 +90,14 @@ def check_shapes(history, verdict):
         status, body = entry["status"], entry["body"]
         if entry["kind"] == "ready" or status == 0:
             continue
+        if status in (410, 422) or (isinstance(body, dict) and body.get("replayed")):
+            verdict.expect("only a keyed write is answered as one", entry.get("key"), entry)
         if status != 200:
             known = entry["type"] == "application/problem+json" and body.get("detail")
             known = known and body["code"] in CODES.get(status, [])
             if history.of_kind["loss"] and status == 503:
                 known = known or body["code"] == "corrupt"
+            known = known and not (status == 409 and entry["kind"] in READS)
             if known and entry["kind"] == "write":
                 known = body.get("outcome") in ("refused", "unknown")
             verdict.expect("errors are as documented", known, entry)

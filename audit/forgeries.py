@@ -119,6 +119,12 @@ def saved_while_cut_off(history):
     ]
 
 
+def replayed_without_a_key(history):
+    write = copy.deepcopy(next(w.entry for w in history.saved if not w.entry.get("key")))
+    write["body"]["replayed"] = True
+    return "only a keyed write is answered as one", [write]
+
+
 def diverged_replica(history):
     digests = copy.deepcopy(history.of_kind["digest"][:2])
     digests[1]["body"]["digest"] = "other"
@@ -190,7 +196,7 @@ FORGERIES = [
     dropped_write, doubled_write, refused_write_shown, wrong_sum, old_register, lost_member,
     risen_row, two_answers, forgotten_session, step_backward, weak_strong_read,
     answer_from_old_disk, skipped_row, lost_write, saved_while_cut_off, diverged_replica,
-    missed_change, incomplete_export, export_of_another_history,
+    missed_change, incomplete_export, export_of_another_history, replayed_without_a_key,
 ]  # fmt: skip
 
 

@@ -125,3 +125,63 @@ The price is memory, about 0.7 GB for such a storm, as the collector stays off w
 The seeds were then run once, at `cc1eb6c`, and passed. The longest pause of this kind was 0.03 s, and
 the slowest refusal took 0.27 s. The machine was also less busy, so the verdict rests on the old record,
 and the new run only agrees with it.
+
+## Version two
+
+A reader who wrote none of the changes compared every test, oracle and checker of `d10981a` with its
+successor, and read the history of the new ones. A new test that was loosened before its first commit
+can be judged only by its journal. Of version one's planted bugs, all 49 were run again, and each is caught.
+
+### Weakened
+
+| Test | Change | Verdict |
+|---|---|---|
+| Schedule: a probe that was held up | Deleted with the old estimator. | **Weakened, and the system fails the old test.** Such a probe makes the next one 10 ms earlier, where 4 ms were allowed. That can cost a round trip, and breaks no promise. A new, weaker test demands that it stays after a known miss. |
+| The planted bugs | `retire_unsealed` no longer compiled, so none could run. `--check` only matches text, and passed. | Mended. |
+| Story: a clock a year ahead, and a takeover | None, but a replica now ignores such a clock. The story no longer caught `no_clock_in_manifest`. | Restored by a second story, with a clock 50 s ahead. It catches the bug. |
+| Oracle: a write has seen only tides from before its stamp was due | Skipped for keyed writes. | Restored, with the deadline of the last copy. 600 `keyed` and 200 `keyed-mixed` storms pass. |
+| Torture: a healed replica saves within 10 s | A keyed write counted, although another replica may have saved it. | Restored: only writes without a key count. One keyed torture of 45 s passes. |
+| Audit: errors are as documented | 410, 422 and `replayed` were accepted without a key, and 409 for a read. | Restored, with a forgery. The check holds in a plain and a keyed storm. |
+| Python: a change that cannot be read is a reset | Replaced, since a deep value can now be read. The reset was left untested. | Restored, with a server that sends broken JSON. |
+| Benchmark: length of the summary | 1,800 to 2,000 characters, and a `RESULT` line. | Restored to 1,800 without that line. The longest has 1,546. |
+| Schedule: requests of a near reader | 103% to 120% of the entries. | Tightened to 113%. The rest is [one HEAD in eight slots](probe-estimator.md). |
+| Story: cold reads under throttling (new) | Allows 5% of GETs to be throttled. | Looser than [the target of 3%](fetch-limits.md), which the system misses: its six runs have 2.7 to 4.0%. Left as it is. |
+| Oracle: `invalid` for a keyed write (new) | Always accepted, since a replica that is far behind takes a key to be from the future. | Looser than needed. Left: every key must still get a final answer once faults end. |
+
+That keyed storm of the audit failed another check. Twice, copies of one write on *two* replicas both got
+the same answer in log 0 without `replayed`. Each write counted once. [The audit](audit.md#what-was-found)
+had seen this for two copies on one replica. The check stays as it is.
+
+### Justified by a documented change
+
+Those marked * follow a limit that was written into the documents after a test had failed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Simulator: strong reads behind a hole * | May miss that log's writes while the segment is missing. | In the promises. Only after an injected loss. The audit allows 10 s, which no document states. |
+| Simulator: order of writes * | 100 ms during faults became 1.5 s after them. | Clocks may differ by 1 s. But this missed a real fault, which [the audit found](clock.md#correct-clocks-were-given-up-too). |
+| Simulator: which objects are lost * | A tide or a manifest only once a copy shows it, and no slot that a rival still wants. | [Listed](simulating-losses.md#what-it-cannot-draw-and-what-no-rule-prevents) as not covered. |
+| Audit: silent sockets * | At limits up to 32, the answer is due after 1.5 s, not 0.5 s. | In the API's page. Limits of 33 and 128 keep 0.5 s. |
+| Oracle: an empty segment, a restored manifest, `Healed` | Accepted. | Only after an injected loss. An emptied segment must be reported, and the cluster must converge. |
+| Two tests of `repair` | Expect `Truncate`, where nothing could be done. | A new remedy, in the runbook. The first also demands a complete export. The second only plans it. |
+| Client failover, in Rust and Python | Saved once, in place of `unknown`. | P7, and stricter. `unknown` has its own test. |
+| Checkers of the benchmark, torture and audit | A write in log 0 has no place in its replica's log, and may be seen there before a version shows it. Each copy is judged. | P7. Writes without a key are judged as before among themselves, and still probe cut-off replicas. |
+| Keyed torture | Waits out `remember`, and allows 410. | Receipts must stay that long, and 410 is allowed only for a call of that age. |
+| Benchmark's last reads; the simulator's probes after a rollback | Wait out 429 for a limited time. | 429 is documented. Every row must still be read, and be right. |
+| Cadence | Guard 9 to 5 ms, near gap 105 to 115 ms. | They follow tuned constants, and their ranges are as narrow. |
+| Recipes `joins_never_swept` and `sweep_any_epoch` | Each now disables two defences. | The system has gained the second. They fail 47 and 8 storms of 150, and did 38 and 5. |
+| Format fixtures; the budget's overdraft | Format 2 replaces format 1. The overdraft is gone. | Version one's manifest must be refused with advice. The memory of answers has new tests. |
+
+### As strict as before
+
+| Test | Change | Verdict |
+|---|---|---|
+| Oracle: proposals, log 0, the reaper | Convergence does not wait for the reaper's deletes. | Each such delete must have been due, and reads are judged with it. |
+| Simulator: `answer_memory` | 1 MiB, and a client drops answers that it abandoned. | Unfinished calls still stay in the socket. |
+| The store's statistics and `tail` | More fields. The limiter's test has moved. | Exact as before. `partition.rs` shows that reads and writes have separate limits. |
+| `Stage::pipelined` | One test sets it. | A crash can leave a gap only behind a pipelined write. Other gaps are now damage. |
+| Folding history and rig | A row may continue in the next file. | Only if that file says so. Chunks are checked too. |
+| Conformance and policies | `for_database` | The same rules and keys. |
+| The races' `fetch_limiter` | Ported to the new limiter. | The same turns and schedules, and the limit cannot rise. |
+| A watch leaves a cut-off replica (new) | Waits 1 s before the write. | The deadline is the same, and the Python test does not wait. |
+| Other schedule tests; other recipes | Ported. | The limits on waits are equal or tighter. `restamp` fails 8 storms and `if_exists_then_stamp` 7. |
