@@ -150,7 +150,8 @@ can be judged only by its journal. Of version one's planted bugs, all 49 were ru
 
 That keyed storm of the audit failed another check. Twice, copies of one write on *two* replicas both got
 the same answer in log 0 without `replayed`. Each write counted once. [The audit](audit.md#what-was-found)
-had seen this for two copies on one replica. The check stays as it is.
+had seen this for two copies on one replica. The check was left alone. After
+[the fix](keyed-writes.md#which-copy-was-first), the same seed was run once and passed.
 
 ### Justified by a documented change
 
