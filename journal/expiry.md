@@ -40,9 +40,9 @@ nor was the effect on visible p99. At 8 MiB/s the scan of 30 GB takes an hour, i
 | Planted bug | Storms that fail, of 150 | Caught by |
 |---|--:|---|
 | `reap_at_once` | 2 | The story of an extension that reaches the bucket late |
-| `reap_by_new_clock` | 2 | Expiry |
+| `reap_by_new_clock` | 2 | The story of a tidemark that moves while an extension is late |
 | `reap_then_stamp` | 1 | Expiry |
 | `reap_plain_delete` | 7 | Expiry, and the story of a reaper that wakes with its delete |
 
-The storms catch these rarely, and any change to the code reshuffles them. `reap_by_new_clock` and
-`reap_then_stamp` have no story of their own yet.
+The storms catch these rarely, and any change to the code reshuffles them. `reap_by_new_clock` later
+escaped them all, and so got its story. `reap_then_stamp` has none yet.

@@ -89,6 +89,10 @@ a blank does not mean that they pass. One failing test is named, the first by th
 storms, and one or more stories about something else, not always the same. `adopt_any_manifest`
 mostly ends in an overflow check, when the replica goes back in time; four storms break `Tidemark`.
 
+All 36 bugs that were added for lost objects, clocks, slowness, keyed writes and expiry were run again
+at `3419fd5`. One escaped, and now has [a story](expiry.md). `joins_stay` is caught only by a story about
+throttling, which is weak. `--check` only matches text: one recipe had stopped compiling unnoticed.
+
 ## How they are planted
 
 **One build with a switch for each bug**, in a scratch copy. A patch for each would mean 49 builds,

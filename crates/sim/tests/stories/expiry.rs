@@ -55,6 +55,29 @@ fn an_extension_holds_although_it_reaches_the_bucket_long_after_the_deadline() {
 }
 
 #[test]
+fn an_extension_holds_although_the_tidemark_moves_between_the_deadline_and_its_arrival() {
+    tell(expiring(), async |world| {
+        all_ready(world).await?;
+        let ([us_east, london, sydney], mut client) = (regions(world), world.client());
+        client.write(us_east, expires_in(world, "S1", 45)).await.unwrap();
+        sleep(secs(15)).await;
+        // London holds the tidemark at an earlier tide than Sydney will.
+        london.freeze();
+        sleep(secs(27)).await;
+        client.hangs_up = false;
+        let is_segment = |it: &Request| matches!(it, Request::Put { key: Key::Segment(_), .. });
+        let extension = client.write(sydney, expires_in(world, "S1", 1_000));
+        let _ = tokio::join!(sydney.freeze_at(false, is_segment), extension);
+        london.thaw();
+        sleep(secs(25)).await;
+        sydney.thaw();
+        sleep(secs(60)).await;
+        assert!(shows(world, us_east, "S1").await);
+        Ok(())
+    });
+}
+
+#[test]
 fn a_compactor_whose_clock_is_years_ahead_deletes_nothing() {
     let mut plan = expiring();
     plan.replicas.truncate(1);
