@@ -5,15 +5,36 @@ The simulator and the lab were written beside the product, and could share its m
 starts real processes, records all that clients send and get back while they fail, and judges the
 record. To repeat it: `python3 -m audit --binary target/release/tidemark`.
 
-**Result at `8b08867`: no saved write was lost or doubled, and no read was wrong, but two checks
-failed.** Two copies of one keyed write were both answered without `replayed`, and one replica took
-more than 10 s to save again. See [what was found](#what-was-found).
+**Result at `3419fd5`: no saved write was lost or doubled, but the audit failed two checks.** Two copies
+of one keyed write were both answered without `replayed`, and once a register write lost to an earlier
+one although all clocks were correct. A missed deadline of the run before is also still open.
+
+## The last run
+
+The whole audit ran once at `3419fd5`, built with `--profile sim`, on 30 shared cores at a load average
+of 44 to 69. The recorder stalled for at most 0.03 s. The seven storms other than `expiry` had 14,312
+saved writes and 46,202 reads. All 384 single checks held, and all 122 doctored records were noticed.
+The two records that failed were not doctored. No check was changed. These three findings are **open**:
+
+1. **A replica that is stopping can answer a repeat as the first** (`keyed`; 1 of 1,727 checks). Copies
+   waited at two replicas, and one replica got SIGTERM. Both answered with the same `saved` in log 0, and
+   neither said `replayed`. The write counted once. On a quiet cluster this happened in 4 of 32 such races
+   with SIGTERM after 0.1 s, and in none of 176 without it. The system is wrong. The earlier case,
+   of a sealed log, [is fixed](keyed-writes.md#which-copy-was-first), and `sealed-copies` passes.
+2. **A replica saved again only after 10.4 s**, [at `8b08867`](#what-was-found). All 37 such checks held
+   this time, but nothing was fixed.
+3. **With correct clocks, a register write lost to one that was answered 0.29 s before it was sent**
+   (`plain`, seed 3; one pair, in 2 of 106,408 checks). Neither had seen the other. The loser's replica
+   had joined 4.3 s earlier, while the gatherer's requests were failing at random, and the store had come
+   back 0.7 s earlier. Probably it stamped by the database's clock, which lagged; the record cannot show
+   that. The promises allow that only for a clock that is 1 s from the majority's, and here all processes
+   shared one. So the system is wrong, and [the earlier fix](clock.md#correct-clocks-were-given-up-too) is incomplete.
 
 ## The audit of version two
 
 It adds five kinds of storm to the plain one [below](#the-load-and-the-faults). All have a store with
 the `cloud` latency and clients that send keyed writes again: at once, in a race, and late. The whole
-audit ran once at `8b08867`, built with `--profile sim`, on 32 shared cores at a load average of 62 to 86.
+audit ran before at `8b08867`, built with `--profile sim`, on 32 shared cores at a load average of 62 to 86.
 In the seven storms that report it, the recorder stalled for at most 0.05 s.
 
 | Storm | What it adds | Saved (keyed) | Reads | Verdict |
@@ -32,6 +53,7 @@ In the seven storms that report it, the recorder stalled for at most 0.05 s.
    the API requires of a repeat. The write counted once. That was 1 of 1,797 repeated writes in the storms.
    On a quiet cluster it happened to 30 of 30 pairs if the log was sealed, and to none of 10 if the cut
    ended sooner. The system is wrong, and `--only sealed-copies` was added to show it.
+   This case has been fixed since.
 2. **A replica did not save within 10 s of regaining the bucket**, in 1 of 31 cuts, on the throttled store.
    With `--retire-after 4s` its log had been sealed, so it had to be admitted again. One compactor was
    paused, and the other could not write from 1.2 s before the cut ended. A replica began to gather only
@@ -50,6 +72,11 @@ An earlier run, at `8357d4f`, found three more.
 The old check opened four times as many silent sockets as the limit of 16, and demanded an answer 0.5 s
 later. The new one demands the same at limits of 33 and 128. At 16 and 32 it demands that the oldest
 socket is still open after 0.5 s, and an answer a second after that.
+
+A second reader found the change justified, since the second of grace was designed before the check
+failed. But the check is looser than the API's page: any grace from 0.5 to 1.5 s passes, and it does not
+test that the oldest socket is the one replaced, or that one with a valid token never is. By hand, at
+limits of 16 and 32, calls got 429 for 1.0 s, the next was accepted, and only the oldest socket was closed.
 
 In that earlier run four paused processes died when the shell that had started the audit ended. That
 this was the cause is not proven. In the foreground, no process died.
@@ -220,7 +247,7 @@ the second is fixed.
 
 - Speed, cost and scale. A storm makes 200 to 400 calls a second, and its snapshot is a few small files.
   That a busy far replica is in step is not checked, only that its answers are right.
-- Changes after `8b08867`, and a release build of it. The long storms and `--far-rate` were not repeated
+- Changes after `3419fd5`, and a release build of it. The long storms and `--far-rate` were not repeated
   for version two, and each new kind of storm ran with one seed.
 - Any store but the local one, so also `init`'s refusal of an unsafe one; and loss of power, since
   SIGKILL leaves unsynced writes in place.
