@@ -220,7 +220,8 @@ impl State {
         if let Some(own) = &mut self.own {
             own.on_tide(&header);
         }
-        self.clock.observe(self.env.wall_clock_ms(), &header);
+        let cut_after = self.own.as_ref().and_then(OwnLog::last_covered_sent_at);
+        self.clock.observe(self.env.wall_clock_ms(), &header, cut_after);
         self.keys.advance_to(header.clock_ms);
         self.header = header;
     }

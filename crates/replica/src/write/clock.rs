@@ -20,7 +20,7 @@ const MAX_SKEW_MS: u64 = 1000;
 /// The estimate may lead the tides' clock by more than this for [`CATCH_UP_TIMEOUT`].
 const MAX_LEAD_MS: u64 = 500;
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
-/// A new estimate may lag by this much, until one gatherer has cut tides for [`CATCH_UP_TIMEOUT`].
+/// A new estimate may lag by this much, until a tide proves that the wall clock is ahead.
 const MAX_NEW_LAG_MS: u64 = 60_000;
 
 pub(crate) struct StampClock {
@@ -45,7 +45,8 @@ impl StampClock {
         }
     }
 
-    pub fn observe(&mut self, wall_clock_ms: u64, header: &Header) {
+    /// Takes in a tide, which is known to have been cut after `cut_after`.
+    pub fn observe(&mut self, wall_clock_ms: u64, header: &Header, cut_after: Option<Instant>) {
         // A gatherer that has just started cannot know how old the last tide is, so the database's
         // clock loses time. If it is ahead of most wall clocks it never catches up: follow it back.
         let is_confirmed = self.agrees(wall_clock_ms) && !header.clock_is_ahead;
@@ -60,8 +61,13 @@ impl StampClock {
         self.database.advance_to(header.clock_ms);
         self.term.take_if(|(term, _)| *term != header.term);
         let (_, first_seen) = *self.term.get_or_insert_with(|| (header.term, Instant::now()));
-        let may_lag = first_seen.elapsed() <= CATCH_UP_TIMEOUT && !header.clock_is_ahead;
-        self.is_new &= may_lag && !self.agrees(wall_clock_ms);
+        // This holds however late the tide has arrived. A new gatherer gets time to hear reports.
+        let is_wall_clock_ahead = cut_after.is_some_and(|then| {
+            let then_ms = wall_clock_ms.saturating_sub(then.elapsed().as_millis() as u64);
+            then > first_seen + CATCH_UP_TIMEOUT && then_ms > header.clock_ms + MAX_SKEW_MS
+        });
+        self.is_new &=
+            !(is_wall_clock_ahead || header.clock_is_ahead || self.agrees(wall_clock_ms));
     }
 
     fn agrees(&self, wall_clock_ms: u64) -> bool {
@@ -100,13 +106,13 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_correct_wall_clock_is_kept_while_the_tides_lag() {
         let mut clock = StampClock::new(&header(1_000_000));
-        clock.observe(1_000_300, &header(1_000_000));
+        clock.observe(1_000_300, &header(1_000_000), None);
         tokio::time::sleep(Duration::from_secs(6)).await;
         for second in 1..=10 {
             tokio::time::sleep(Duration::from_secs(1)).await;
             let (wall_clock_ms, late) =
                 (1_006_300 + 1000 * second, header(1_000_000 + 1000 * second));
-            clock.observe(wall_clock_ms, &late);
+            clock.observe(wall_clock_ms, &late, None);
             assert_eq!(clock.stamp(wall_clock_ms, &late), wall_clock_ms);
         }
     }
@@ -116,9 +122,16 @@ mod tests {
         let mut clock = StampClock::new(&header(1_000_000));
         assert_eq!(clock.stamp(u64::MAX / 2, &header(1_000_000)), 1_000_000);
         assert_eq!(clock.stamp(1_020_000, &header(1_000_000)), 1_020_000);
-        clock.observe(1_020_000, &header(1_000_000));
+        clock.observe(1_020_000, &header(1_000_000), None);
         tokio::time::sleep(Duration::from_secs(60)).await;
-        clock.observe(1_080_000, &header(1_060_000));
+        // Either the tides take 20 s to arrive or the wall clock is ahead, until one is known to be new.
+        clock.observe(
+            1_080_000,
+            &header(1_060_000),
+            Some(Instant::now() - Duration::from_secs(20)),
+        );
+        assert!(clock.is_new);
+        clock.observe(1_080_000, &header(1_060_000), Some(Instant::now()));
         assert_eq!(clock.stamp(1_080_000, &header(1_060_000)), 1_060_000);
     }
 
@@ -128,7 +141,7 @@ mod tests {
         tokio::time::sleep(Duration::from_secs(20)).await;
         for second in 0..=5 {
             tokio::time::sleep(Duration::from_secs(1)).await;
-            clock.observe(0, &header(1_000_000 + 1000 * second));
+            clock.observe(0, &header(1_000_000 + 1000 * second), None);
         }
         assert_eq!(clock.stamp(0, &header(1_005_000)), 1_005_000);
     }

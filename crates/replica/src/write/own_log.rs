@@ -84,6 +84,7 @@ pub(crate) struct OwnLog {
     awaited_homes: Vec<LogId>,
     /// Whether a tide since the last segment has named this log as an awaited home, or begun a term.
     is_awaited: bool,
+    last_covered_sent_at: Option<Instant>,
     covered: Seq,
     saved: Seq,
     /// The last saved segment that had any writes.
@@ -109,6 +110,7 @@ impl OwnLog {
             wants_drain: false,
             awaited_homes: Vec::new(),
             is_awaited: false,
+            last_covered_sent_at: None,
             covered: 0,
             saved: 0,
             last_with_writes: 0,
@@ -291,6 +293,11 @@ impl OwnLog {
         self.echo.take()
     }
 
+    /// When the last segment that the tides include was sent.
+    pub fn last_covered_sent_at(&self) -> Option<Instant> {
+        self.last_covered_sent_at
+    }
+
     /// Notes which segments are in the tide with `header`, or before it.
     fn note_landed(&mut self, header: &Header) {
         let Some(&covered) = header.vector.logs.get(&self.id) else { return };
@@ -298,8 +305,9 @@ impl OwnLog {
         self.acknowledge(covered);
         for seq in self.covered + 1..=covered {
             let segment = self.segment_mut(seq);
-            (segment.landed, segment.sent) = (Some(header.tide), None);
-            let memory = segment.memory;
+            segment.landed = Some(header.tide);
+            let (memory, sent) = (segment.memory, segment.sent.take());
+            self.last_covered_sent_at = sent.map(|(at, _)| at);
             self.uncovered_memory -= memory;
             self.covered_memory += memory;
         }
