@@ -130,3 +130,7 @@ replica that could not read the bucket. Only the deciding tide lists the dropped
 swept before the replica came back. The write counted once. Naming the winning proposal in the receipt
 would settle it, at several bytes for every key. Instead a replica that has skipped that tide says
 `replayed` for all of its copies, so there is at most one first answer, and in this case none.
+
+The next audit found a second way to two first answers. A replica that was shutting down had already
+let go of its log, and so ignored the list of dropped proposals. It now goes by the logs in which it has
+proposed. The simulator's oracle does not check this flag, which is why only the audit saw either case.

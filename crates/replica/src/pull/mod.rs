@@ -92,10 +92,10 @@ async fn apply(shared: &Arc<Shared>, tide: Tide) {
     if state.layers.push(tide.header.tide, handle) > shared.budget.tides {
         state.layers.shed(shared.budget.tides);
     }
-    if let State { own: Some(own), keys, .. } = &mut *state {
+    if let Some(own) = &mut state.own {
         own.hear(&tide);
-        keys.note_dropped(&tide, own.id());
     }
+    state.keys.note_dropped(&tide);
     match prepared {
         Ok(Prepared::Inline(blocks)) => blocks.iter().for_each(|it| apply_block(&mut state, it)),
         Ok(Prepared::Staged(staged)) => staged.commit(&mut state),

@@ -196,6 +196,7 @@ impl KeyedCopy<'_> {
             receipt: Some((key.receipt_row().clone(), receipt_at(position))),
         })?;
         if !is_fast {
+            state.keys.note_proposal(stamped.dot);
             return Ok(Step::Proposed(stamped.dot));
         }
         let (position, receipt) = (stamped.dot.position, receipt_at(stamped.dot.position));

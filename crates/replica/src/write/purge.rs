@@ -44,7 +44,9 @@ impl Shared {
                     }
                     let ops = vec![Op { row: key.clone(), change: Change::Delete }];
                     let admission = |_| Admission { is_proposal: true, receipt: None };
-                    proposed.push(self.stamp(state, &request, ops, admission)?.dot);
+                    let dot = self.stamp(state, &request, ops, admission)?.dot;
+                    state.keys.note_proposal(dot);
+                    proposed.push(dot);
                     rows.push(key);
                 }
                 Ok(proposed)

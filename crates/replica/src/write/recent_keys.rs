@@ -18,6 +18,8 @@ pub(crate) struct RecentKeys {
     fast: BTreeMap<u64, BTreeMap<RowKey, (Position, Receipt)>>,
     /// When each home was last named in a segment.
     asked: BTreeMap<LogId, Instant>,
+    /// The logs in which this process has made proposals. A log can end before they are decided.
+    proposing_logs: BTreeSet<LogId>,
     /// The latest proposals of this replica that the gatherer dropped.
     dropped: BTreeSet<Dot>,
     /// The segments up to the last tide that this replica skipped.
@@ -51,9 +53,14 @@ impl RecentKeys {
         self.skipped = vector.clone();
     }
 
-    /// Notes which proposals of the own `log` were dropped by `tide`.
-    pub fn note_dropped(&mut self, tide: &Tide, log: LogId) {
-        self.dropped.extend(tide.timing.dropped.iter().filter(|dot| dot.position.log == log));
+    pub(super) fn note_proposal(&mut self, dot: Dot) {
+        self.proposing_logs.insert(dot.position.log);
+    }
+
+    /// Notes which of the own proposals were dropped by `tide`.
+    pub fn note_dropped(&mut self, tide: &Tide) {
+        let is_own = |dot: &&Dot| self.proposing_logs.contains(&dot.position.log);
+        self.dropped.extend(tide.timing.dropped.iter().filter(is_own));
         while self.dropped.len() > MAX_DROPPED {
             self.dropped.pop_first();
         }

@@ -1,5 +1,6 @@
 //! Writes with an idempotency key, whose first copy meets with misfortune.
 
+use tidemark_bucket::Key;
 use tidemark_crdt::{Change, GATHERER_LOG, KeyWindow, Op};
 use tidemark_replica::{Error, Pull};
 use tidemark_sim::{KeyedWrite, Node, Plan, Request, World};
@@ -125,6 +126,26 @@ fn two_copies_whose_tide_is_swept_unread_are_not_both_told_that_they_were_first(
         assert!(first.result.is_ok() && second.result.is_ok(), "{first:?} {second:?}");
         assert!(first.replayed || second.replayed);
         assert_eq!(scans(world, node).await, 500);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_replica_that_shuts_down_knows_that_its_copy_was_not_the_first() {
+    tell(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let ([us_east, _, sydney], write) = (regions(world), &write_with_home(world, None));
+        let send = async |node| world.client().send(node, write).await;
+        let shut_down = async {
+            // Sydney has looked for a receipt in vain, and its proposal is on its way.
+            sydney
+                .delay_answers(secs(2), |it| matches!(it, Request::Get { key: Key::Tide(..), .. }));
+            sleep(millis(500)).await;
+            sydney.shut_down().await;
+        };
+        let ((), near, far) = futures::join!(shut_down, send(us_east), send(sydney));
+        assert!(near.result.is_ok() && far.result.is_ok(), "{near:?} {far:?}");
+        assert_ne!(near.replayed, far.replayed);
         Ok(())
     });
 }
