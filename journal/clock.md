@@ -83,7 +83,8 @@ now says when most wall clocks are far behind the database's.
 
 **Two of 4,000 still fail**, and in both one of the two writers has a wrong clock. In seed 2111, a new
 replica stamped 11 s ahead before the header said so. In seed 2711, the database's clock was still 6 s
-behind 8 s into a term, for a reason that was not traced.
+behind 8 s into a term. There, it seems, the last report of a dead log was read 5 s late, and with the
+one wrong clock it made up half of the votes.
 
 The next audit found one more such pair in 14,312 writes, 0.29 s apart, at a replica that had joined
 4 s earlier. The likely cause is that the allowance for a new replica ended after 3 s of one term's

@@ -47,9 +47,22 @@ These points were not in the model:
 
 ## Measurements
 
-All are of a debug build with 30 replicas, 3,000 writes a second and 100,000 rows, for 30 s, on a machine
-with a load average of 60 to 85. The runs of a table were made at the same time. **Nothing was measured
-at the peak.**
+An optimised build (`3d29cda`) ran a tenth of the peak on three quiet machines of 8 cores: 30 replicas,
+4 million rows, 3,000 writes and 6,000 reads a second, for 40 s. Each machine ran all three, in another order.
+
+| | No keys | Library keys | The application's keys |
+|---|--:|--:|--:|
+| Visible p99, ms | 516, 504, 514 | 508, 512, 514 | 508, 514, 504 |
+| Saved p99, us-east / Sydney, worst run | 199 / 375 | 199 / 375 | 362 / 489 |
+| Cores of a replica | 0.054, 0.046, 0.048 | 0.054, 0.044, 0.045 | 0.066, 0.053, 0.052 |
+| Dollars for a million writes | 0.856 | 0.860 | 0.864 |
+
+The dollars for keys are bytes between regions, so they are ten times as many with 300 replicas. At the
+peak there is only one run with library keys (`656f5af`, 40 s), and none without keys on an equally quiet
+machine. It had a visible p99 of 713 ms, cost $0.911, and refused 115 requests in its warm-up.
+
+The rest is from a debug build with 30 replicas, 3,000 writes a second and 100,000 rows, for 30 s, on a
+machine with a load average of 60 to 85. The runs of a table were made at the same time.
 
 | With 6,000 reads a second | No keys | Library keys |
 |---|--:|--:|
