@@ -5,30 +5,26 @@ The simulator and the lab were written beside the product, and could share its m
 starts real processes, records all that clients send and get back while they fail, and judges the
 record. To repeat it: `python3 -m audit --binary target/release/tidemark`.
 
-**Result at `3419fd5`: no saved write was lost or doubled, but the audit failed two checks.** Two copies
-of one keyed write were both answered without `replayed`, and once a register write lost to an earlier
-one although all clocks were correct. A missed deadline of the run before is also still open.
+**Result at `ad8762c`: every check held.** One finding of an earlier run is still **open**: a replica
+once saved again only after 10.4 s, where 10 s are promised.
 
 ## The last run
 
-The whole audit ran once at `3419fd5`, built with `--profile sim`, on 30 shared cores at a load average
-of 44 to 69. The recorder stalled for at most 0.03 s. The seven storms other than `expiry` had 14,312
-saved writes and 46,202 reads. All 384 single checks held, and all 122 doctored records were noticed.
-The two records that failed were not doctored. No check was changed. These three findings are **open**:
+The whole audit ran once at `ad8762c`, built with `--profile sim`, on 30 shared cores at a load average
+of 4 to 13. The recorder stalled for at most 0.02 s. The seven storms other than `expiry` had 14,984
+saved writes and 47,144 reads. All 384 single checks held, and all 168 doctored records were noticed.
+No check was changed.
 
-1. **A replica that is stopping can answer a repeat as the first** (`keyed`; 1 of 1,727 checks). Copies
-   waited at two replicas, and one replica got SIGTERM. Both answered with the same `saved` in log 0, and
-   neither said `replayed`. The write counted once. On a quiet cluster this happened in 4 of 32 such races
-   with SIGTERM after 0.1 s, and in none of 176 without it. The system is wrong. The earlier case,
-   of a sealed log, [is fixed](keyed-writes.md#which-copy-was-first), and `sealed-copies` passes.
-2. **A replica saved again only after 10.4 s**, [at `8b08867`](#what-was-found). All 37 such checks held
-   this time, but nothing was fixed.
-3. **With correct clocks, a register write lost to one that was answered 0.29 s before it was sent**
-   (`plain`, seed 3; one pair, in 2 of 106,408 checks). Neither had seen the other. The loser's replica
-   had joined 4.3 s earlier, while the gatherer's requests were failing at random, and the store had come
-   back 0.7 s earlier. Probably it stamped by the database's clock, which lagged; the record cannot show
-   that. The promises allow that only for a clock that is 1 s from the majority's, and here all processes
-   shared one. So the system is wrong, and [the earlier fix](clock.md#correct-clocks-were-given-up-too) is incomplete.
+The run before, at `3419fd5` and a load average of 44 to 69, failed two checks. In both the system was wrong.
+
+| Finding | What was done | At `ad8762c` |
+|---|---|---|
+| Two copies of a keyed write were both answered without `replayed` when one replica got SIGTERM: 1 of 1,727 checks, and 4 of 32 such races on a quiet cluster. The write counted once. | [Fixed](keyed-writes.md#which-copy-was-first). | None in 1,822 checks, in 33 races with SIGTERM, or in 186 without. |
+| With correct clocks, a register write lost to one that was answered 0.29 s before it was sent: one pair in 106,408 checks. Its replica had joined 4.3 s earlier. | [The likely cause was fixed](clock.md#correct-clocks-were-given-up-too). A new replica may now use a clock that is ahead for 3 to 15 s, not 3 s, and the promises say so. | None in 108,968 checks. The case was so rare that one run cannot confirm the fix. |
+| **Open:** a replica saved again only after 10.4 s, [at `8b08867`](#what-was-found). | Nothing. | All 31 such checks held, as did all 37 at `3419fd5`. The machine was much less busy this time. |
+
+In 20 of the 96 races in which one copy had a timeout of 150 ms, every copy either said `replayed` or was
+not answered as saved. That is expected if the copy that timed out was the first, but it was not traced.
 
 ## The audit of version two
 
@@ -247,7 +243,7 @@ the second is fixed.
 
 - Speed, cost and scale. A storm makes 200 to 400 calls a second, and its snapshot is a few small files.
   That a busy far replica is in step is not checked, only that its answers are right.
-- Changes after `3419fd5`, and a release build of it. The long storms and `--far-rate` were not repeated
+- Changes after `ad8762c`, and a release build of it. The long storms and `--far-rate` were not repeated
   for version two, and each new kind of storm ran with one seed.
 - Any store but the local one, so also `init`'s refusal of an unsafe one; and loss of power, since
   SIGKILL leaves unsynced writes in place.
