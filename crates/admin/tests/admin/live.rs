@@ -62,6 +62,17 @@ impl Cluster {
         replica.ready().await;
         replica
     }
+
+    /// Saves one segment for each of `keys` while there is no gatherer, and stops their replica.
+    pub async fn leave_ungathered(&self, keys: &[&str]) -> Vec<Position> {
+        let (compactor, owner) = (self.compactor().await, self.replica().await);
+        drop(compactor);
+        let mut slots = Vec::new();
+        for &key in keys {
+            slots.push(save(&owner, &[key.into()]).await.unwrap());
+        }
+        slots
+    }
 }
 
 pub async fn save(replica: &Replica, keys: &[String]) -> Option<Position> {
@@ -125,14 +136,7 @@ async fn under_load_an_export_is_exactly_its_version_and_verify_finds_nothing() 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn after_a_repair_the_log_is_retired_and_strong_reads_work_again() {
     let cluster = Cluster::new().await;
-    let (compactor, owner) = (cluster.compactor().await, cluster.replica().await);
-    // With no gatherer, these stay in the log.
-    drop(compactor);
-    let mut slots = Vec::new();
-    for key in ["k1", "k2", "k3"] {
-        slots.push(save(&owner, &[key.into()]).await.unwrap());
-    }
-    drop(owner);
+    let slots = cluster.leave_ungathered(&["k1", "k2", "k3"]).await;
     let bucket = cluster.connect(0);
     bucket.put(Key::Segment(slots[1]), "not what was saved".into()).await.unwrap();
 

@@ -22,14 +22,7 @@ async fn counts<const N: usize>(replica: &Replica, keys: [&str; N]) -> Vec<i128>
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_writes_after_a_lost_segment_are_gathered() {
     let cluster = Cluster::new().await;
-    let (compactor, owner) = (cluster.compactor().await, cluster.replica().await);
-    // With no gatherer, these stay in the log.
-    drop(compactor);
-    let mut slots = Vec::new();
-    for key in ["k1", "k2", "k3"] {
-        slots.push(save(&owner, &[key.into()]).await.unwrap());
-    }
-    drop(owner);
+    let slots = cluster.leave_ungathered(&["k1", "k2", "k3"]).await;
     let bucket = cluster.connect(0);
     bucket.delete(&[Key::Segment(slots[1])]).await.unwrap();
 
