@@ -12,6 +12,7 @@ from . import _calls
 from ._calls import Call
 from ._fleet import Fleet, Plan, Reply, Session, Trust, connection_settings
 from ._model import Answer, Digest, Event, Fields, Op, Page, Pull, Row, RowId, Saved
+from ._process import PerProcess, current_process
 from ._watch import Follower
 
 T = TypeVar("T")
@@ -35,9 +36,10 @@ class AsyncClient:
     ) -> None:
         """Takes what `Client` takes. Sends nothing yet."""
         self._fleet = Fleet(replicas, token, timeout, retry_for)
-        self._http = httpx.AsyncClient(**connection_settings(tls_ca))
+        settings = connection_settings(tls_ca)
+        self._http = PerProcess(lambda: httpx.AsyncClient(**settings))
         self._session = Session(None)
-        self._turn = asyncio.Lock()
+        self._turn = PerProcess(asyncio.Lock)
         self._owns_connections = True
 
     @property
@@ -49,7 +51,7 @@ class AsyncClient:
         """Another session on the same connections, going on from `token` or else from this one."""
         other = copy.copy(self)
         other._session = Session(token or self._session.token)
-        other._turn = asyncio.Lock()
+        other._turn = PerProcess(asyncio.Lock)
         other._owns_connections = False
         return other
 
@@ -131,7 +133,7 @@ class AsyncClient:
     async def aclose(self) -> None:
         """Closes the connections, unless this is a `session()` that only borrows them."""
         if self._owns_connections:
-            await self._http.aclose()
+            await self._http.get().aclose()
 
     async def __aenter__(self) -> Self:
         return self
@@ -140,17 +142,18 @@ class AsyncClient:
         await self.aclose()
 
     async def _call(self, call: Call[T]) -> T:
-        async with self._turn:
-            return await _carry_out(self._http, self._fleet.plan(call, self._session))
+        async with self._turn.get():
+            return await _carry_out(self._http.get(), self._fleet.plan(call, self._session))
 
 
 class AsyncWatch:
     """As `Watch`, for `async for`. A wait may be cancelled, and no event is lost."""
 
-    def __init__(self, http: httpx.AsyncClient, follower: Follower) -> None:
+    def __init__(self, http: PerProcess[httpx.AsyncClient], follower: Follower) -> None:
         self._http = http
         self._follower = follower
         self._receiving: asyncio.Task[None] | None = None
+        self._process = current_process()
 
     @property
     def bookmark(self) -> str:
@@ -162,6 +165,8 @@ class AsyncWatch:
         return self
 
     async def __anext__(self) -> Event:
+        if self._process != current_process():
+            raise RuntimeError("this watch belongs to the event loop of the parent process")
         while (event := self._follower.next_event()) is None:
             # In a task of its own, since cancelling a read would close the connection.
             self._receiving = self._receiving or asyncio.create_task(self._receive())
@@ -178,13 +183,15 @@ class AsyncWatch:
             await self._connect()
 
     async def _close(self) -> None:
+        if self._process != current_process():
+            return
         if self._receiving is not None:
             self._receiving.cancel()
             await asyncio.gather(self._receiving, return_exceptions=True)
         await self._stream.aclose()
 
     async def _connect(self) -> None:
-        self._stream = await _carry_out(self._http, self._follower.connect())
+        self._stream = await _carry_out(self._http.get(), self._follower.connect())
         self._chunks = self._stream.aiter_bytes()
 
 

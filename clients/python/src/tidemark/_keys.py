@@ -6,11 +6,12 @@ or with a wrong one, is just as safe, and its write takes longer.
 """
 
 import itertools
-import os
 import secrets
 import time
 from dataclasses import dataclass
 from typing import Any
+
+from ._process import PerProcess
 
 # The most answers in a row that must agree on a home before it is used.
 MAX_CONFIRMATIONS = 64
@@ -46,18 +47,15 @@ class Keys:
 
     def __init__(self, replicas: int) -> None:
         self._homes = [_Home() for _ in range(replicas)]
-        self._nonce = os.getpid(), secrets.token_hex(6)
+        self._nonce = PerProcess(lambda: secrets.token_hex(6))
         self._counter = itertools.count(1)
         # The database's clock minus the monotonic one.
         self._offset: float | None = None
 
     def make(self, replica: int) -> str:
         """A new key, whose first copy will go to `replica`."""
-        # A forked process would otherwise make the same keys as its parent.
-        if self._nonce[0] != os.getpid():
-            self._nonce = os.getpid(), secrets.token_hex(6)
         now = time.time() if self._offset is None else time.monotonic() + self._offset
-        name = f"{self._nonce[1]}{next(self._counter):x}"
+        name = f"{self._nonce.get()}{next(self._counter):x}"
         return f"{max(int(now), 0)}.{name}{self._homes[replica].suffix()}"
 
     def learn(self, replica: int, answer: dict[str, Any]) -> None:

@@ -13,6 +13,7 @@ from . import _calls
 from ._calls import Call
 from ._fleet import Fleet, Plan, Reply, Session, Trust, connection_settings
 from ._model import Answer, Digest, Event, Fields, Op, Page, Pull, Row, RowId, Saved
+from ._process import PerProcess, current_process
 from ._watch import Follower
 
 T = TypeVar("T")
@@ -23,6 +24,8 @@ class Client:
 
     A session is a sequence, so its calls run one at a time. Threads may share one and will take
     turns; to run side by side, give each a `session()` of its own.
+
+    A forked process may go on using a client. It opens connections of its own.
     """
 
     def __init__(
@@ -44,9 +47,10 @@ class Client:
             retry_for: Seconds to keep going round the replicas. Each is tried at least once.
         """
         self._fleet = Fleet(replicas, token, timeout, retry_for)
-        self._http = httpx.Client(**connection_settings(tls_ca))
+        settings = connection_settings(tls_ca)
+        self._http = PerProcess(lambda: httpx.Client(**settings))
         self._session = Session(None)
-        self._turn = threading.Lock()
+        self._turn = PerProcess(threading.Lock)
         self._owns_connections = True
 
     @property
@@ -58,7 +62,7 @@ class Client:
         """Another session on the same connections, going on from `token` or else from this one."""
         other = copy.copy(self)
         other._session = Session(token or self._session.token)
-        other._turn = threading.Lock()
+        other._turn = PerProcess(threading.Lock)
         other._owns_connections = False
         return other
 
@@ -144,12 +148,12 @@ class Client:
                 watch._receive()
             yield watch
         finally:
-            watch._stream.close()
+            watch._close()
 
     def close(self) -> None:
         """Closes the connections, unless this is a `session()` that only borrows them."""
         if self._owns_connections:
-            self._http.close()
+            self._http.get().close()
 
     def __enter__(self) -> Self:
         return self
@@ -158,8 +162,8 @@ class Client:
         self.close()
 
     def _call(self, call: Call[T]) -> T:
-        with self._turn:
-            return _carry_out(self._http, self._fleet.plan(call, self._session))
+        with self._turn.get():
+            return _carry_out(self._http.get(), self._fleet.plan(call, self._session))
 
 
 class Watch:
@@ -169,7 +173,7 @@ class Watch:
     from the same place.
     """
 
-    def __init__(self, http: httpx.Client, follower: Follower) -> None:
+    def __init__(self, http: PerProcess[httpx.Client], follower: Follower) -> None:
         self._http = http
         self._follower = follower
         self._connect()
@@ -189,15 +193,22 @@ class Watch:
         return event
 
     def _receive(self) -> None:
+        if self._process != current_process():
+            self._connect()
         try:
             self._follower.feed(next(self._chunks))
         except (StopIteration, httpx.RequestError):
             self._stream.close()
             self._connect()
 
+    def _close(self) -> None:
+        if self._process == current_process():
+            self._stream.close()
+
     def _connect(self) -> None:
-        self._stream = _carry_out(self._http, self._follower.connect())
+        self._stream = _carry_out(self._http.get(), self._follower.connect())
         self._chunks = self._stream.iter_bytes()
+        self._process = current_process()
 
 
 def _carry_out(http: httpx.Client, plan: Plan[T]) -> T:
