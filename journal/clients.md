@@ -12,3 +12,15 @@ what it inherits: closing an `asyncio` connection shuts the socket down for the 
 
 Refusing to work in a child would have been less code, but servers that load their application and then
 fork are the usual way to run Python.
+
+## "Refused and will never appear"
+
+The shell ended a write as unknown, and advised running it again with its key. If the replica was still
+down, the second run said that the write would never appear, although the first copy had been saved. A
+replica's `refused` concerns one copy, and the libraries had passed it on as a verdict on the write.
+
+A call that is given a key now starts in the state "a copy may have been stored", which also removed a
+flag. Only an answer that comes from a receipt can then make it refused. `invalid` does not: it may be
+about the session token, which an earlier copy did not have. The price is that a wrong request with a
+given key is reported as unknown, so Python's errors gained `is_transient`, as Rust's had. A third kind of
+error, "this copy was refused", would have asked every caller to treat it exactly like unknown.

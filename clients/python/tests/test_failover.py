@@ -69,6 +69,12 @@ def test_an_unknown_write_carries_the_key_with_which_to_send_it_again(
     with pytest.raises(WriteUnknown) as unknown:
         connect(lose_one_answer(first, b""), retry_for=0).write([S1.incr("scans")])
     db, key = connect(second), unknown.value.idempotency_key
+    # These copies are not stored, which says nothing of the first.
+    nobody = connect(f"http://{cluster.free_address()}", retry_for=0)
+    for client, is_transient in [(nobody, True), (db.session("malformed"), False)]:
+        with pytest.raises(WriteUnknown) as again:
+            client.write([S1.incr("scans")], idempotency_key=key)
+        assert (again.value.idempotency_key, again.value.is_transient) == (key, is_transient)
     db.write([S1.incr("scans")], idempotency_key=key)
     with pytest.raises(WriteRefused, match="key_reused"):
         db.write([S1.incr("scans", 100)], idempotency_key=key)

@@ -5,12 +5,13 @@ use serde::Deserialize;
 /// Why a write was not reported saved.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum WriteError {
-    /// No copy that this call sent will ever appear. The client has sent it again for as long as that
-    /// could help.
+    /// No copy of it has appeared or ever will. The client has sent it again for as long as that could
+    /// help.
     #[error("the write was refused and will never appear: {0}")]
     Refused(Error),
     /// It may appear, once, and no replica said whether it has. Sending the same write again with
-    /// this [key](crate::WriteOptions::key) is safe.
+    /// this [key](crate::WriteOptions::key) is safe, and can help if the cause
+    /// [is transient](Error::is_transient).
     #[error("the write's outcome is unknown, and it may still appear, once: {cause}")]
     Unknown {
         /// Its idempotency key.

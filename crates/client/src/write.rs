@@ -18,6 +18,8 @@ pub struct WriteOptions {
     pub if_exists: bool,
     /// Its idempotency key, if the client should not make one: that of a [`WriteError::Unknown`], a
     /// UUIDv7, or `BORN.NAME`, where `BORN` is the Unix second of the write's first sending.
+    ///
+    /// Another call may have sent the same key, so most failures are then [`WriteError::Unknown`].
     pub key: Option<String>,
 }
 
@@ -26,8 +28,8 @@ pub struct WriteOptions {
 struct Copies {
     /// The key of the last copy.
     key: Option<String>,
-    /// Whether the key must be used again: the caller chose it, or a copy may have been stored.
-    is_key_fixed: bool,
+    /// Whether a copy may have been stored, so that the key must be used again. That is so from the
+    /// start if the caller chose the key, since another call may have sent it.
     may_be_stored: bool,
     /// Whether a key has been replaced because of its time.
     was_redated: bool,
@@ -41,12 +43,11 @@ impl Copies {
         // Until the first answer, keys are dated by this machine's clock, which may be wrong.
         let may_be_misdated =
             matches!(code, Some(Code::KeyExpired | Code::Invalid)) && failure.hints.clock.is_some();
-        if may_be_misdated && !self.is_key_fixed {
+        if may_be_misdated && !self.may_be_stored {
             (failure.refused, failure.is_final) = (true, self.was_redated);
             self.was_redated = true;
         }
         self.may_be_stored |= !failure.refused;
-        self.is_key_fixed |= !failure.refused;
     }
 
     fn into_error(self, cause: Error) -> WriteError {
@@ -93,20 +94,23 @@ impl Client {
             #[serde(flatten)]
             hints: Hints,
         }
-        let session = self.session_token();
-        check_token(session).map_err(WriteError::Refused)?;
         if let Some(Err(why)) = key.as_deref().map(str::parse::<tidemark_crdt::WriteKey>) {
             return Err(WriteError::Refused(Error::Usage(why.to_string())));
         }
+        let copies = Copies { may_be_stored: key.is_some(), key, ..Copies::default() };
+        let session = self.session_token();
+        if let Err(error) = check_token(session) {
+            return Err(copies.into_error(error));
+        }
         let body = json_body(&Write { ops: ops.into_iter().collect(), if_exists });
-        let copies = Mutex::new(Copies { is_key_fixed: key.is_some(), key, ..Copies::default() });
+        let copies = Mutex::new(copies);
         let lock = || copies.lock().unwrap_or_else(PoisonError::into_inner);
         let keys = &self.fleet.keys;
 
         let attempt = |attempt| {
             let Attempt { replica, .. } = attempt;
             let mut copies = lock();
-            let key = copies.key.take().filter(|_| copies.is_key_fixed);
+            let key = copies.key.take().filter(|_| copies.may_be_stored);
             let key = copies.key.insert(key.unwrap_or_else(|| keys.make(replica)));
             let request = attempt.request(Method::POST, "/v1/write", session);
             let request = body(request).header("Idempotency-Key", &*key);

@@ -2,6 +2,10 @@
 
 from ._model import RowId
 
+# A receipt gives these answers, and they hold for every copy of the write.
+SETTLED = {"no_such_row", "key_reused"}
+WRONG_EVERYWHERE = {"invalid", "too_large", "unauthenticated", "forbidden", "key_expired", *SETTLED}
+
 
 class TidemarkError(Exception):
     """A call failed. After several attempts, this is why the last one did.
@@ -17,6 +21,11 @@ class TidemarkError(Exception):
         self.code = code
         self.detail = detail
         self.replica = replica
+
+    @property
+    def is_transient(self) -> bool:
+        """Whether another replica, or a later moment, could do better."""
+        return self.code not in WRONG_EVERYWHERE
 
     def __str__(self) -> str:
         return f"{self._meaning}: {self.detail} ({self.code}, {self.replica})"
@@ -41,7 +50,7 @@ class RowTooLarge(TidemarkError):
 
 
 class WriteRefused(TidemarkError):
-    """No copy of the write that this call sent will ever appear.
+    """No copy of the write has appeared or ever will.
 
     The client has sent it again for as long as that could help.
     """
@@ -56,7 +65,7 @@ class NoSuchRow(WriteRefused):
 class WriteUnknown(TidemarkError):
     """The write may appear, once, and no replica said whether it has.
 
-    Sending the same write again with `idempotency_key` is safe.
+    Sending the same write again with `idempotency_key` is safe, and can help if `is_transient`.
     """
 
     _meaning = "the write's outcome is unknown, and it may still appear, once"

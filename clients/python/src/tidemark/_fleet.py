@@ -15,7 +15,7 @@ from typing import Any, TypeAlias, TypeVar
 import httpx
 
 from ._calls import MALFORMED, Call
-from ._errors import NoSuchRow, ReadFailed, TidemarkError, WriteRefused, WriteUnknown
+from ._errors import SETTLED, NoSuchRow, ReadFailed, TidemarkError, WriteRefused, WriteUnknown
 from ._health import Condition, Health
 from ._keys import Copies, Keys
 from ._model import Answer, Saved
@@ -42,9 +42,6 @@ FIRST_PAUSE = 0.05
 LONGEST_PAUSE = 1.0
 
 NEVER_SENT = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
-# A receipt gives these answers, and they hold for every copy of the write.
-SETTLED = {"no_such_row", "key_reused"}
-WRONG_EVERYWHERE = {"invalid", "too_large", "unauthenticated", "forbidden", "key_expired", *SETTLED}
 REPLICA_FAULTS = {
     "unreachable": Condition.SILENT,
     "unanswered": Condition.SILENT,
@@ -160,7 +157,7 @@ class Fleet:
             has_clock = "clock" in failure.problem
             is_misdated = copies and copies.failed(failure.code, failure.refused, has_clock)
             error = failure.as_error(copies, self._replicas[index])
-            if failure.code in WRONG_EVERYWHERE and not is_misdated:
+            if not error.is_transient and not is_misdated:
                 raise error
             yield from self._leave_if_unfit(index, failure)
 

@@ -75,23 +75,21 @@ class Copies:
     def __init__(self, keys: Keys, key: str | None) -> None:
         self._keys = keys
         self.key = key or ""
-        # The key must be used again if the caller chose it, or a copy may have been stored.
-        self._is_key_fixed = key is not None
         self._was_redated = False
-        self.may_be_stored = False
+        # If the caller chose the key, another call may have sent it.
+        self.may_be_stored = key is not None
 
     def key_for(self, replica: int) -> str:
         """While no copy may have been stored, each gets a new key with its own replica as home."""
-        if not self._is_key_fixed:
+        if not self.may_be_stored:
             self.key = self._keys.make(replica)
         return self.key
 
     def failed(self, code: str, refused: bool, has_clock: bool) -> bool:
         """Takes in why the last copy failed. Says whether a key with another time may do better."""
         # Until the first answer, keys are dated by this machine's clock, which may be wrong.
-        if code in ("key_expired", "invalid") and has_clock and not self._is_key_fixed:
+        if code in ("key_expired", "invalid") and has_clock and not self.may_be_stored:
             is_first, self._was_redated = not self._was_redated, True
             return is_first
         self.may_be_stored |= not refused
-        self._is_key_fixed |= not refused
         return False

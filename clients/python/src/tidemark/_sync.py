@@ -79,7 +79,8 @@ class Client:
 
         Raises:
             WriteRefused: It will never appear.
-            WriteUnknown: No replica gave an answer in time. It may appear, once.
+            WriteUnknown: It may appear, once. With a given key, another call may have sent it, so
+                this is raised even if every copy of this call was refused.
         """
         return self._call(_calls.write(ops, if_exists, idempotency_key))
 

@@ -80,6 +80,8 @@ async fn the_exit_status_tells_refused_from_unknown() -> Result<()> {
     fails("incr shipments S1 scans --timeout 1s", 3, "may still appear").await?;
     cluster.kill(REPLICA).await?;
     fails("incr shipments S1 scans --retry-for 0s", 1, "will never appear").await?;
+    let resend = "incr shipments S1 scans --retry-for 0s --idempotency-key 1800000000.sent-before";
+    fails(resend, 3, "may still appear").await?;
     fails("get shipments S1 --retry-for 0s", 1, "tidemark dev").await
 }
 

@@ -86,6 +86,13 @@ async fn an_unknown_write_carries_the_key_with_which_to_send_it_again() -> Resul
     let Err(WriteError::Unknown { key, .. }) = outcome else { panic!("{outcome:?}") };
 
     let options = WriteOptions { key: Some(key), ..WriteOptions::default() };
+    // The proxy has gone, so this copy is never sent. That says nothing of the first.
+    let resent = alone.write_with([row.incr("scans", 1)], options.clone()).await;
+    assert!(matches!(resent, Err(WriteError::Unknown { .. })), "{resent:?}");
+    for token in ["malformed".into(), "x".repeat(1 << 20)] {
+        let resent = db.resume(token).write_with([row.incr("scans", 1)], options.clone()).await;
+        assert!(matches!(resent, Err(WriteError::Unknown { cause, .. }) if !cause.is_transient()));
+    }
     db.write_with([row.incr("scans", 1)], options.clone()).await?;
     let other = db.write_with([row.incr("scans", 100)], options).await;
     assert!(matches!(other, Err(WriteError::Refused(why)) if why.code() == Some(Code::KeyReused)));

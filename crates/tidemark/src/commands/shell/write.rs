@@ -112,12 +112,18 @@ struct WriteFlags {
 impl WriteFlags {
     async fn save(self, op: Op) -> Result<()> {
         let mut client = self.target.client()?;
+        let is_key_new = self.idempotency_key.is_none();
         let options = WriteOptions { if_exists: self.if_exists, key: self.idempotency_key };
         let saved = client.write_with([op], options).await.map_err(|error| match &error {
             WriteError::Refused(Error::Unreachable { .. }) => anyhow!("{error}. {NOBODY_THERE}"),
-            WriteError::Unknown { key, cause } if cause.code() != Some(Code::KeyExpired) => {
+            WriteError::Unknown { key, cause }
+                if is_key_new && cause.code() != Some(Code::KeyExpired) =>
+            {
                 let advice = format!("to try again safely, add --idempotency-key {key}");
                 anyhow::Error::from(error).context(advice)
+            }
+            WriteError::Unknown { cause, .. } if cause.is_transient() => {
+                anyhow::Error::from(error).context("it is safe to try again with the same key")
             }
             _ => error.into(),
         })?;
