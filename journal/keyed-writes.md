@@ -147,3 +147,11 @@ would settle it, at several bytes for every key. Instead a replica that has skip
 The next audit found a second way to two first answers. A replica that was shutting down had already
 let go of its log, and so ignored the list of dropped proposals. It now goes by the logs in which it has
 proposed. The simulator's oracle does not check this flag, which is why only the audit saw either case.
+
+## The same write, spelled differently
+
+The receipt's checksum covered each register's JSON text. A repeat whose members were in another order got
+`key_reused`, which tells the client that its write will never appear. Sorting the members before storing
+would change what reads return. Parsing into a tree fails on values that a register accepts: very deep
+nesting, and numbers such as `1e400`. So the hash is computed in one pass over the text, with a stack, and an
+object's hash is the sum of its members' hashes.

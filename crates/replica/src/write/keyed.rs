@@ -21,8 +21,8 @@ use tidemark_crdt::{
     RowKey, TideNo, WriteKey,
 };
 use tokio::time::Instant;
-use xxhash_rust::xxh3::xxh3_64;
 
+use super::request_hash::request_hash;
 use super::{Request, Saved, Stamped};
 use crate::state::{Shared, State};
 use crate::{Call, Error, Outcome, Replica, WriteError};
@@ -74,8 +74,7 @@ impl Replica {
 
 /// A library's keys are unique by construction, so half of the checksum is saved in every tide.
 fn checksum(key: &WriteKey, batch: &Batch, if_exists: bool) -> u32 {
-    let request = postcard::to_stdvec(&(batch.ops(), if_exists)).expect("a vector takes any bytes");
-    let hash = xxh3_64(&request) as u32;
+    let hash = request_hash(batch, if_exists) as u32;
     if key.home().is_some() { hash >> 16 } else { hash }
 }
 

@@ -20,6 +20,7 @@ mod own_log;
 mod purge;
 mod push;
 mod recent_keys;
+mod request_hash;
 
 use tidemark_crdt::{Admission, Batch, Op, Position, RowKey};
 use tokio::time::{Instant, timeout_at};

@@ -51,6 +51,19 @@ async fn a_repeat_gets_the_first_answer_from_any_replica() {
 }
 
 #[tokio::test]
+async fn the_order_of_members_does_not_make_another_write() {
+    let (_cluster, client) = start(1, &[]).await;
+    let client = client.with("Idempotency-Key", &format!("{}.x", now()));
+    let write = async |value: &str| {
+        let op = format!(r#"{{"op":"set","table":"t","key":"k","field":"f","value":{value}}}"#);
+        client.post("/v1/write?timeout_ms=60000", format!(r#"{{"ops":[{op}]}}"#)).await
+    };
+    write(r#"{"at":[{"lat":1,"lon":2}],"by":"é"}"#).await.ok();
+    assert_eq!(write(r#"{"by":"\u00e9","at":[{"lon":2,"lat":1}]}"#).await.ok()["replayed"], true);
+    write(r#"{"at":[{"lat":2,"lon":1}],"by":"é"}"#).await.refused(422, "key_reused");
+}
+
+#[tokio::test]
 async fn a_failed_if_exists_stays_failed() {
     let (_cluster, first, second) = two_replicas().await;
     let (key, body) = (format!("{}.x", now()), json!({"ops": [incr(1)], "if_exists": true}));
