@@ -19,10 +19,21 @@ use object_store::{
     ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 use tidemark_bucket::Key;
+use tidemark_folder::FolderLock;
 use tokio::sync::{Mutex, oneshot};
 
+/// The only folder under `--data` in which a replica writes or deletes. Its name shows whose it is,
+/// even if the mark beside it has been deleted, so a replica never has to refuse its own cache.
+const CACHE_FOLDER: &str = "tidemark-cache";
+
+/// Locks `data` against other replicas, and opens the cache in it. Blocks.
+pub(crate) fn lock_and_open(data: &std::path::Path) -> io::Result<(FolderLock, LocalFileSystem)> {
+    let lock = FolderLock::acquire(data, "replica", &[])?;
+    Ok((lock, open(&data.join(CACHE_FOLDER))?))
+}
+
 /// Opens `folder` as a store, and creates it if needed.
-pub(crate) fn open(folder: &std::path::Path) -> io::Result<LocalFileSystem> {
+fn open(folder: &std::path::Path) -> io::Result<LocalFileSystem> {
     fs::create_dir_all(folder)?;
     remove_unknown_files(folder, "")?;
     Ok(LocalFileSystem::new_with_prefix(folder)?.with_automatic_cleanup(false))

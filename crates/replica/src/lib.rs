@@ -51,6 +51,7 @@ use tidemark_bucket::format::{Gatherer, Role};
 use tidemark_bucket::{Bucket, Env, Task};
 use tidemark_compactor::gather::{self, Gathering};
 use tidemark_crdt::LogId;
+use tidemark_folder::FolderLock;
 
 pub use self::call::{Answer, Call, Pull, Version};
 pub use self::config::{Config, Hold};
@@ -76,6 +77,7 @@ const MAX_INLINE_ANSWER: usize = 4 << 20;
 pub struct Replica {
     shared: Arc<Shared>,
     tasks: Arc<Tasks>,
+    _folder: Option<Arc<FolderLock>>,
 }
 
 struct Tasks {
@@ -86,6 +88,9 @@ struct Tasks {
 
 impl Replica {
     /// Starts a replica of the database at `bucket_url`, with its caches in the folder `data`.
+    ///
+    /// No other replica can open that folder until the last clone of this one is dropped. If the
+    /// folder is in use, this blocks for up to 2 s and then fails.
     ///
     /// It keeps trying while the bucket is unreachable, and returns before the replica has caught
     /// up: see [`Self::ready`].
@@ -99,10 +104,10 @@ impl Replica {
             let data = data.display();
             tidemark_bucket::Error::Misconfigured(format!("cannot keep data in {data}: {why}"))
         };
-        // A folder of our own, since whatever is in it may be deleted.
-        let disk = disk::open(&data.join("cache")).map_err(|why| unusable(&why))?;
+        let (lock, disk) = disk::lock_and_open(data).map_err(|why| unusable(&why))?;
         let disk = Bucket::local(Arc::new(disk), env.clone());
-        Self::start(Bucket::connect(bucket_url, env)?, disk, config).await
+        let replica = Self::start(Bucket::connect(bucket_url, env)?, disk, config).await?;
+        Ok(Self { _folder: Some(Arc::new(lock)), ..replica })
     }
 
     /// As [`Self::open`], with any store for a bucket and any for a disk.
@@ -148,7 +153,7 @@ impl Replica {
                 env.spawn(health::tick_for_ever(shared.clone())),
             ],
         };
-        Ok(Self { shared, tasks: Arc::new(tasks) })
+        Ok(Self { shared, tasks: Arc::new(tasks), _folder: None })
     }
 
     /// Whether it is caught up and taking writes.

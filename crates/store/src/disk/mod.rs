@@ -27,7 +27,6 @@ mod recover;
 #[cfg(test)]
 mod tests;
 
-use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::path::Path;
@@ -59,7 +58,7 @@ pub struct Disk {
     // Fields are dropped in order: first the threads end, and then the directory is let go.
     _cleaner: Background,
     _committer: Background,
-    _lock: File,
+    _lock: tidemark_folder::FolderLock,
 }
 
 impl Disk {

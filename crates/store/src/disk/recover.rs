@@ -4,13 +4,12 @@
 //! were never acknowledged, or were deleted since, and are removed. Anything else amiss means that
 //! acknowledged data is gone, and the store refuses to start rather than pretend otherwise.
 
-use std::fs::{self, File, TryLockError};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
-use std::{io, thread};
+use std::{fs, io};
 
 use foldhash::{HashMap, HashSet};
+use tidemark_folder::FolderLock;
 
 use super::blob::{Blob, Blobs};
 use super::file::{self, Janitor};
@@ -19,17 +18,20 @@ use super::index::{Index, Object};
 use super::log::{Log, LogFile};
 
 pub struct Recovered {
-    pub lock: File,
+    pub lock: FolderLock,
     pub log: Log,
     pub blobs: Blobs,
     pub index: Index,
 }
 
 pub fn open(dir: &Path) -> io::Result<Recovered> {
+    create_dir_durably(&std::path::absolute(dir)?)?;
+    let lock = FolderLock::acquire(dir, "store", &["log", "blobs"])?;
+    // After a power loss, the log must not be there without the mark.
+    file::sync_dir(dir)?;
     let (log_dir, blob_dir) = (dir.join("log"), dir.join("blobs"));
     create_dir_durably(&std::path::absolute(&log_dir)?)?;
     create_dir_durably(&std::path::absolute(&blob_dir)?)?;
-    let lock = lock(&dir.join("lock"))?;
 
     let janitor = Janitor::start()?;
     let log = Log::open(&log_dir, janitor.clone())?;
@@ -52,19 +54,6 @@ fn create_dir_durably(dir: &Path) -> io::Result<()> {
     create_dir_durably(parent)?;
     fs::create_dir_all(dir)?;
     file::sync_dir(parent)
-}
-
-/// Waits a little for the lock, since a store that was just killed may not have let go of it yet.
-fn lock(path: &Path) -> io::Result<File> {
-    let file = File::create(path)?;
-    for _ in 0..100 {
-        match file.try_lock() {
-            Ok(()) => return Ok(file),
-            Err(TryLockError::WouldBlock) => thread::sleep(Duration::from_millis(20)),
-            Err(TryLockError::Error(error)) => return Err(error),
-        }
-    }
-    Err(io::Error::other("another store is using it; stop that one or choose another directory"))
 }
 
 #[derive(Default)]

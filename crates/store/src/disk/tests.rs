@@ -188,5 +188,5 @@ async fn the_cleaner_cannot_undo_a_write_that_overtook_it() {
 fn two_stores_cannot_share_a_directory() {
     let dir = tempdir().unwrap();
     let _first = Disk::open(dir.path()).unwrap();
-    assert!(complaint(dir.path()).contains("another store is using it"));
+    assert!(complaint(dir.path()).contains("another `tidemark store` is using it"));
 }

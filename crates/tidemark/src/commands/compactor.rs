@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use tidemark_bucket::Env;
 use tidemark_compactor::tree::Effort;
 use tidemark_compactor::{Compactor, Config};
+use tidemark_folder::FolderLock;
 use tidemark_replica::Reaper;
 
 use crate::api::Node;
@@ -52,10 +53,11 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        if let Some(data) = &self.data {
-            std::fs::create_dir_all(data)
-                .with_context(|| format!("cannot create {}", data.display()))?;
-        }
+        let lock = self.data.as_deref().map(|data| {
+            FolderLock::acquire(data, "compactor", &[])
+                .with_context(|| format!("cannot keep data in {}", data.display()))
+        });
+        let _lock = lock.transpose()?;
         process::run(self.threads.get(), self.server.serve(self.start()))
     }
 

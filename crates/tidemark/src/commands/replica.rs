@@ -25,7 +25,8 @@ pub struct Args {
     #[arg(long, env = "TIDEMARK_REGION", value_parser = flags::label)]
     region: String,
 
-    /// The directory for its copy of the rows. It is only a cache: losing it loses nothing
+    /// The directory for its copy of the rows. It is only a cache: losing it loses nothing. Each
+    /// replica needs its own
     #[arg(long, env = "TIDEMARK_DATA", value_name = "DIR")]
     data: PathBuf,
 

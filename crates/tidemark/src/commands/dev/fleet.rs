@@ -1,12 +1,13 @@
 //! The processes of a development cluster, and the order in which they come and go.
 
-use std::fs::{self, File};
+use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::{join_all, select_all};
+use tidemark_folder::FolderLock;
 use tidemark_store::{Latency, Partition, Region, prices};
 use tokio::net::TcpSocket;
 use tokio::process::Command;
@@ -58,20 +59,16 @@ pub struct Fleet {
     pub replicas: Vec<Member>,
     children: Vec<Child>,
     http: reqwest::Client,
-    _lock: File,
+    _lock: FolderLock,
 }
 
 impl Fleet {
     /// Claims the directory and chooses the ports.
     pub fn plan(args: &Args) -> Result<Self> {
-        let dir = args.data.display();
-        let lock = fs::create_dir_all(args.data.join("logs"))
-            .and_then(|()| File::create(args.data.join("lock")))
-            .with_context(|| format!("cannot write to {dir}; choose another --data"))?;
-        ensure!(
-            lock.try_lock().is_ok(),
-            "another `tidemark dev` is using {dir}; stop it, or choose another --data and --port"
-        );
+        let unusable = || format!("cannot keep data in {}", args.data.display());
+        let lock =
+            FolderLock::acquire(&args.data, "dev", &["env", "logs"]).with_context(unusable)?;
+        fs::create_dir_all(args.data.join("logs")).with_context(unusable)?;
 
         let last = args.port.checked_add(args.replicas - 1).context("choose a lower --port")?;
         let places = (args.port..=last).zip(Region::ALL.into_iter().cycle()).enumerate();

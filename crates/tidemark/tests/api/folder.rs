@@ -1,0 +1,71 @@
+//! What a start does to the folder that `--data` names.
+
+use std::fs;
+use std::path::Path;
+
+use tidemark_lab::cluster::{Cluster, Node};
+use tokio::process::Command;
+
+use crate::client::Client;
+use crate::{BINARY, FIRST, config, set, start};
+
+/// Runs a command that must refuse to start, and returns what it says.
+async fn refusal(arguments: &str, data: &Path) -> String {
+    let mut command = Command::new(BINARY);
+    command.args(arguments.split(' ')).arg("--data").arg(data).kill_on_drop(true);
+    let output = tokio::time::timeout(std::time::Duration::from_secs(60), command.output());
+    let output = output.await.expect("it refuses to start").unwrap();
+    assert!(!output.status.success());
+    String::from_utf8(output.stderr).unwrap()
+}
+
+fn create(folder: &Path, names: &[&str]) {
+    for name in names {
+        fs::create_dir_all(folder.join(name).parent().unwrap()).unwrap();
+        fs::write(folder.join(name), name).unwrap();
+    }
+}
+
+fn assert_unchanged(folder: &Path, names: &[&str]) {
+    for name in names {
+        assert_eq!(fs::read_to_string(folder.join(name)).ok().as_deref(), Some(*name));
+    }
+}
+
+#[tokio::test]
+async fn a_replica_leaves_the_files_of_other_programs_alone() {
+    let cluster = Cluster::start(config(1, &[])).await.unwrap();
+    let theirs = ["cache/sessions.db", "cache/labels/S1.pdf", "lock", "lost+found/#12"];
+    cluster.wipe(FIRST).await.unwrap();
+    create(&cluster.data_dir(FIRST), &theirs);
+    for _ in 0..2 {
+        cluster.restart(FIRST).await.unwrap();
+        cluster.wait_ready(FIRST).await.unwrap();
+        Client::of(&cluster, FIRST).write(&[set("k", 1)]).await.ok();
+        assert_unchanged(&cluster.data_dir(FIRST), &theirs);
+    }
+}
+
+#[tokio::test]
+async fn a_store_and_dev_refuse_to_replace_the_files_of_other_programs() {
+    let folder = tempfile::tempdir().unwrap();
+    let theirs = ["blobs/cafe", "log/1", "env", "logs/store.log"];
+    create(folder.path(), &theirs);
+    for arguments in ["store --listen=127.0.0.1:0", "dev"] {
+        let said = refusal(arguments, folder.path()).await;
+        assert!(said.contains("did not create"), "{said}");
+        assert_unchanged(folder.path(), &theirs);
+    }
+}
+
+#[tokio::test]
+async fn a_folder_that_is_in_use_is_refused() {
+    let (cluster, client) = start(1, &[]).await;
+    for (node, role) in [(FIRST, "replica --name=b --region=b"), (Node::Compactor(0), "compactor")]
+    {
+        let arguments = format!("{role} --listen=127.0.0.1:0 --bucket=no-bucket");
+        let said = refusal(&arguments, &cluster.data_dir(node)).await;
+        assert!(said.contains("is using it"), "{said}");
+    }
+    client.write(&[set("k", 1)]).await.ok();
+}
