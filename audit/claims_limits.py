@@ -5,7 +5,8 @@ import os
 import select
 import socket
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
+from http.client import HTTPConnection
 from urllib.parse import quote
 
 from .claims_api import after, get, is_problem, op, write
@@ -15,7 +16,7 @@ from .wire import call, events, eventually, own_address
 
 HUGE = "a huge row is named, and read in pages"
 PATIENT = "pull=strong&timeout_ms=60000"
-MAX_PROTECTED_CONNECTIONS = 32  # Up to this many, a silent connection is kept for a second.
+MAX_OVER_LIMIT = 256  # Connections that may be open beyond --max-connections.
 
 
 def read(node, path):
@@ -146,20 +147,37 @@ def check_silent_sockets(cluster, verdict):
         flags = ["--token-file", file, "--max-connections", str(limit)]
         node = cluster.replica(limit, flags=flags).await_ready()
         with ExitStack() as sockets:
-            address = own_address(), node.port
-            start = time.monotonic()
-            first, *_ = (
-                sockets.enter_context(socket.create_connection(address)) for _ in range(4 * limit)
-            )
-            time.sleep(0.5)
-            if limit <= MAX_PROTECTED_CONNECTIONS:
-                closed, _, _ = select.select([first], [], [], 0)
-                if time.monotonic() < start + 1:
-                    verdict.expect("a new connection is safe for a second", not closed, limit)
-                time.sleep(1)
-            answer = get(node, "row0", headers=token)
-            verdict.expect("silent sockets keep nobody out", answer.status == 200, answer, limit)
+            open_silent_sockets(node, 4 * limit, sockets)
+            for pause in (0, 0.5):
+                time.sleep(pause)
+                answer = get(node, "row0", headers=token)
+                verdict.expect(
+                    "silent sockets keep nobody out", answer.status == 200, answer, limit
+                )
+        node.restart().await_ready()
+        check_eviction(node, limit, token, verdict)
         node.kill()
+
+
+def check_eviction(node, limit, token, verdict):
+    """The oldest connection of all has shown a token. Ten silent ones too many follow it."""
+    with ExitStack() as sockets:
+        client = sockets.enter_context(
+            closing(HTTPConnection(own_address(), node.port, timeout=10))
+        )
+        client.request("GET", "/v1/status", headers=token)
+        client.getresponse().read()
+        silent = open_silent_sockets(node, limit + MAX_OVER_LIMIT - 1 + 10, sockets)
+        time.sleep(0.5)
+        closed, _, _ = select.select([client.sock, *silent], [], [], 0)
+        places = [[client.sock, *silent].index(connection) for connection in closed]
+        only_oldest = places == list(range(1, 11))
+        verdict.expect("only the oldest silent sockets are closed", only_oldest, places, limit)
+
+
+def open_silent_sockets(node, count, sockets):
+    address = own_address(), node.port
+    return [sockets.enter_context(socket.create_connection(address)) for _ in range(count)]
 
 
 def check_watch_ends(cluster, node, verdict):

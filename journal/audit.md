@@ -74,6 +74,10 @@ failed. But the check is looser than the API's page: any grace from 0.5 to 1.5 s
 test that the oldest socket is the one replaced, or that one with a valid token never is. By hand, at
 limits of 16 and 32, calls got 429 for 1.0 s, the next was accepted, and only the oldest socket was closed.
 
+The server has [since been fixed](hostile-clients.md#silent-connections), and the old check is back. At all four
+limits it demands an answer at once and after 0.5 s. It also demands that exactly the oldest silent sockets are
+closed, and never one that has shown a token.
+
 In that earlier run four paused processes died when the shell that had started the audit ended. That
 this was the cause is not proven. In the foreground, no process died.
 

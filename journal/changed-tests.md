@@ -186,3 +186,11 @@ Those marked * follow a limit that was written into the documents after a test h
 | The races' `fetch_limiter` | Ported to the new limiter. | The same turns and schedules, and the limit cannot rise. |
 | A watch leaves a cut-off replica (new) | Waits 1 s before the write. | The deadline is the same, and the Python test does not wait. |
 | Other schedule tests; other recipes | Ported. | The limits on waits are equal or tighter. `restamp` fails 8 storms and `if_exists_then_stamp` 7. |
+
+## Silent sockets and the data folder
+
+| Test | Change | Reason |
+|---|---|---|
+| Audit: silent sockets | The check of `6868889` is back: an answer after 0.5 s at a limit of 16, and now at once too, at four limits. The check that a silent socket stays open for a second is replaced by one of exactly which sockets are closed. | The first check was right, and [the server is fixed](hostile-clients.md#silent-connections). |
+| The unit tests of `slots.rs` | Ported to one pool. A newcomer to a full server is refused at `confirm`, not at `take`. The flood also runs at limits of 1 and 16. | The same fix. |
+| The store's test of its lock | Expects ``another `tidemark store` `` in the message. | Every role now has the same message. |

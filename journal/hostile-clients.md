@@ -36,6 +36,16 @@ Each flood ran for 8 s against a TLS port, beside a client that opened a new con
 The last two did not reach the limit of 8,192; a test with a limit of 64 covers them. A client with a
 valid token can still take every connection.
 
+That grace period was wrong for a limit of 32 or less, where it always applied: the audit kept a client
+with a token out with 64 silent sockets. The check and the API's page were then loosened, which was a
+second mistake. The cause was that the server decided who got a place when it accepted a connection, before it
+could know whose that was. It now decides at the first call. Every connection is accepted into one pool of
+the limit plus 256, in place of two pools, and no silent one counts against a client with a token. Clients of a
+full server still get 429, and do not evict each other. The floods above were not repeated.
+
+Dropping the second of grace altogether would be simpler. It remains only on a server without tokens, where a new
+connection may as well be a client's, and where two older tests expect clients to be admitted in order of arrival.
+
 ## The client libraries
 
 All sessions of a client start at one replica, and any passing error moved them to the next. A forged

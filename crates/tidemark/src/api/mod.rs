@@ -174,7 +174,7 @@ impl Api {
     }
 
     fn admit(&self, peer: &Peer) -> Result<Share, Problem> {
-        if !peer.confirm() {
+        if !peer.confirm(self.tokens.is_some()) {
             return Err(Problem::too_many("connections are open"));
         }
         self.limits.requests.take(1).ok_or_else(|| Problem::too_many("requests are in flight"))

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use hyper::server::conn::http1;
@@ -15,7 +16,7 @@ use tokio_rustls::TlsAcceptor;
 
 use super::slots::Slot;
 use super::socket::Socket;
-use super::wire::{Conversation, HEAD_PATIENCE, IDLE_PATIENCE, Wire};
+use super::wire::{Conversation, HEAD_PATIENCE, Wire};
 use super::{Code, Outcome, Problem, Site};
 
 /// The most that a connection buffers each way, and so the longest head.
@@ -27,19 +28,21 @@ const LINGER: Duration = Duration::from_secs(5);
 pub struct Peer {
     socket: Socket,
     slot: Slot,
-    over_limit: bool,
+    over_limit: AtomicBool,
 }
 
 impl Peer {
     /// Whether the server has too many connections, and keeps this one only to say so.
     pub fn is_over_limit(&self) -> bool {
-        self.over_limit
+        self.over_limit.load(Ordering::Relaxed)
     }
 
     /// Notes that the client may use the API, so that its connection is never closed to make room
     /// for another. Returns false if the server has no room for this one.
-    pub fn confirm(&self) -> bool {
-        !self.over_limit && self.slot.confirm()
+    pub fn confirm(&self, has_token: bool) -> bool {
+        let has_room = self.slot.confirm(has_token);
+        self.over_limit.store(!has_room, Ordering::Relaxed);
+        has_room
     }
 
     /// Whether the client has closed the connection, as of this instant.
@@ -49,15 +52,9 @@ impl Peer {
 }
 
 /// Serves a connection until either side is done with it.
-pub async fn serve(
-    stream: TcpStream,
-    slot: Slot,
-    over_limit: bool,
-    tls: Option<TlsAcceptor>,
-    site: &impl Site,
-) {
+pub async fn serve(stream: TcpStream, slot: Slot, tls: Option<TlsAcceptor>, site: &impl Site) {
     let socket = Socket::new(stream);
-    let peer = Peer { socket: socket.clone(), slot, over_limit };
+    let peer = Peer { socket: socket.clone(), slot, over_limit: AtomicBool::new(false) };
     let Some(tls) = tls else { return converse(socket, &peer, site).await };
     // Boxed, so that plain connections do not carry room for the state of TLS.
     let encrypted = Box::pin(async {
@@ -72,8 +69,7 @@ pub async fn serve(
 }
 
 async fn converse<S: AsyncRead + AsyncWrite + Unpin>(mut stream: S, peer: &Peer, site: &impl Site) {
-    let patience = if peer.over_limit { HEAD_PATIENCE } else { IDLE_PATIENCE };
-    let conversation = Conversation::new(patience);
+    let conversation = Conversation::new();
     let service = service_fn(|request| {
         let turn = conversation.take_turn();
         async move {

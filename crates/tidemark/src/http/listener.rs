@@ -12,8 +12,6 @@ use super::{Site, Slots, connection};
 
 /// When a replica fails, all of its clients come to the next one at once.
 const BACKLOG: u32 = 4096;
-/// Connections beyond the limit that are kept just long enough to be told 429.
-const MAX_OVER_LIMIT: usize = 256;
 
 /// A bound port.
 pub struct Listener {
@@ -40,7 +38,6 @@ impl Listener {
     /// Serves `site` to as many clients as `connections` allows. Dropping the future closes the
     /// port, and leaves the connections that there are to finish.
     pub async fn serve(self, site: Arc<impl Site>, connections: Slots) {
-        let excess = Slots::new(MAX_OVER_LIMIT);
         loop {
             let stream = match self.socket.accept().await {
                 Ok((stream, _)) => stream,
@@ -51,15 +48,13 @@ impl Listener {
                     continue;
                 }
             };
-            let slot = connections.take();
-            let over_limit = slot.is_none();
-            let Some((slot, evicted)) = slot.or_else(|| excess.take()) else { continue };
+            let (slot, evicted) = connections.take();
             let (site, tls) = (site.clone(), self.tls.clone());
             tokio::spawn(async move {
                 tokio::select! {
                     biased;
                     _ = evicted => {}
-                    () = connection::serve(stream, slot, over_limit, tls, &*site) => {}
+                    () = connection::serve(stream, slot, tls, &*site) => {}
                 }
             });
         }

@@ -2,8 +2,9 @@
 //!
 //! Anyone who can reach the port can open connections and send nothing, or send slowly. A timeout
 //! does not help, since they can be opened again. So a connection is only *provisional* until a
-//! request on it has passed the check of its token. When all slots are taken, a new connection
-//! evicts the oldest provisional one. A connection that has been confirmed is never evicted.
+//! request on it has passed the check of its token, and the limit is applied at that moment. Every
+//! new connection is accepted. When too many are open, it evicts the oldest provisional one. A
+//! connection that has been confirmed is never evicted.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
@@ -13,11 +14,12 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-/// A provisional connection has this long to send its first request before it can be evicted.
-const GRACE_PERIOD: Duration = Duration::from_secs(1);
-/// With more provisional connections than this there is no grace period. Otherwise an attacker
-/// could hold every slot by opening connections quickly enough.
-const MAX_IN_GRACE_PERIOD: usize = 32;
+/// Connections that may be open beyond the limit, so that a full server can still answer 429.
+const MAX_OVER_LIMIT: usize = 256;
+/// A server without tokens cannot tell clients from strangers, and admits them in order of arrival.
+/// It reserves a place for a new connection for this long, and for this many at a time.
+const RESERVATION_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_RESERVATIONS: usize = 32;
 
 /// A fixed number of slots for connections.
 #[derive(Clone)]
@@ -29,6 +31,14 @@ struct State {
     /// In order of arrival. Dropping the sender tells the connection that it is evicted.
     provisional: BTreeMap<u64, (Instant, oneshot::Sender<()>)>,
     next_id: u64,
+}
+
+impl State {
+    /// How many places are reserved for connections that arrived before `id`.
+    fn reserved_before(&self, id: u64) -> usize {
+        let newest = self.provisional.range(..id).rev().take(MAX_RESERVATIONS);
+        newest.filter(|(_, (arrived, _))| arrived.elapsed() < RESERVATION_TIMEOUT).count()
+    }
 }
 
 /// One connection's slot, which is freed when dropped.
@@ -43,7 +53,7 @@ pub struct Slot {
 pub type Evicted = oneshot::Receiver<()>;
 
 impl Slots {
-    /// Room for `limit` connections.
+    /// Room for `limit` confirmed connections.
     pub fn new(limit: usize) -> Self {
         let state = State { limit, confirmed: 0, provisional: BTreeMap::new(), next_id: 0 };
         Self(Arc::new(Mutex::new(state)))
@@ -55,32 +65,32 @@ impl Slots {
         state.confirmed + state.provisional.len()
     }
 
-    /// A provisional slot, if one is free or can be freed.
-    pub fn take(&self) -> Option<(Slot, Evicted)> {
+    /// A provisional slot.
+    pub fn take(&self) -> (Slot, Evicted) {
         let mut state = self.0.lock();
-        if state.confirmed + state.provisional.len() >= state.limit {
-            let is_flood = state.provisional.len() > MAX_IN_GRACE_PERIOD;
-            let oldest = state.provisional.first_entry()?;
-            if !is_flood && oldest.get().0.elapsed() < GRACE_PERIOD {
-                return None;
-            }
-            oldest.remove();
+        if state.confirmed + state.provisional.len() >= state.limit + MAX_OVER_LIMIT {
+            state.provisional.pop_first();
             metrics::counter!("tidemark_http_evicted_connections_total").increment(1);
         }
         let (id, (sender, evicted)) = (state.next_id, oneshot::channel());
         state.next_id += 1;
         state.provisional.insert(id, (Instant::now(), sender));
-        Some((Slot { slots: self.clone(), id, confirmed: OnceLock::new() }, evicted))
+        (Slot { slots: self.clone(), id, confirmed: OnceLock::new() }, evicted)
     }
 }
 
 impl Slot {
-    /// Protects the connection from eviction. Returns false if it has been evicted already.
-    pub fn confirm(&self) -> bool {
+    /// Protects the connection from eviction. Returns false if the limit has been reached, or it has
+    /// been evicted already. A client that `has_token` goes ahead of every provisional connection.
+    pub fn confirm(&self, has_token: bool) -> bool {
         if self.confirmed.get().is_some() {
             return true;
         }
         let mut state = self.slots.0.lock();
+        let reserved = if has_token { 0 } else { state.reserved_before(self.id) };
+        if state.confirmed + reserved >= state.limit {
+            return false;
+        }
         let Some((_, sender)) = state.provisional.remove(&self.id) else { return false };
         state.confirmed += 1;
         self.confirmed.set(sender).is_ok()
@@ -102,31 +112,42 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn only_a_provisional_connection_past_its_grace_period_is_evicted() {
+    async fn only_the_oldest_provisional_connection_is_evicted() {
         let slots = Slots::new(2);
-        let (confirmed, mut confirmed_evicted) = slots.take().unwrap();
-        let (silent, mut silent_evicted) = slots.take().unwrap();
-        assert!(confirmed.confirm() && slots.take().is_none());
+        let (confirmed, mut confirmed_evicted) = slots.take();
+        assert!(confirmed.confirm(true));
+        let mut silent: Vec<_> = (0..=MAX_OVER_LIMIT).map(|_| slots.take()).collect();
+        assert_eq!(silent[0].1.try_recv(), Err(TryRecvError::Empty));
 
-        tokio::time::sleep(GRACE_PERIOD).await;
-        let (newcomer, _) = slots.take().unwrap();
-        assert_eq!(silent_evicted.try_recv(), Err(TryRecvError::Closed));
+        let (newcomer, _) = slots.take();
+        assert_eq!(silent[0].1.try_recv(), Err(TryRecvError::Closed));
+        assert_eq!(silent[1].1.try_recv(), Err(TryRecvError::Empty));
         assert_eq!(confirmed_evicted.try_recv(), Err(TryRecvError::Empty));
-        assert!(!silent.confirm() && newcomer.confirm());
+        assert!(!silent[0].0.confirm(true) && newcomer.confirm(true));
 
-        tokio::time::sleep(GRACE_PERIOD).await;
-        assert!(slots.take().is_none());
+        assert!(!slots.take().0.confirm(true));
         drop((confirmed, silent, newcomer));
         assert_eq!(slots.used(), 0);
     }
 
     #[tokio::test(start_paused = true)]
+    async fn without_tokens_a_new_connection_keeps_its_place_for_a_second() {
+        let slots = Slots::new(1);
+        let ((_silent, _), (client, _)) = (slots.take(), slots.take());
+        assert!(!client.confirm(false));
+        tokio::time::sleep(RESERVATION_TIMEOUT).await;
+        assert!(client.confirm(false));
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_flood_of_new_connections_keeps_nobody_out() {
-        let slots = Slots::new(100);
-        let _flood: Vec<_> = (0..1000).map(|_| slots.take().unwrap()).collect();
-        let (client, _) = slots.take().unwrap();
-        let _more: Vec<_> = (0..99).map(|_| slots.take().unwrap()).collect();
-        assert!(client.confirm());
-        assert_eq!(slots.used(), 100);
+        for (limit, has_token) in [(1, true), (16, true), (100, true), (100, false)] {
+            let slots = Slots::new(limit);
+            let _flood: Vec<_> = (0..1000).map(|_| slots.take()).collect();
+            let (client, _) = slots.take();
+            let _more: Vec<_> = (0..99).map(|_| slots.take()).collect();
+            assert!(client.confirm(has_token));
+            assert_eq!(slots.used(), limit + MAX_OVER_LIMIT);
+        }
     }
 }

@@ -47,9 +47,9 @@ pub struct Conversation(Arc<Mutex<Phase>>);
 pub struct Turn(Conversation);
 
 impl Conversation {
-    /// One whose client has `patience` to begin.
-    pub fn new(patience: Duration) -> Self {
-        Self(Arc::new(Mutex::new(Phase::Idle { until: Instant::now() + patience })))
+    /// One whose client has not spoken yet.
+    pub fn new() -> Self {
+        Self(Arc::new(Mutex::new(Phase::Idle { until: Instant::now() + IDLE_PATIENCE })))
     }
 
     /// Notes that a request's head has arrived.
@@ -234,7 +234,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_head_gets_less_time_than_the_silence_before_it() {
         let (mut client, mut server) = duplex(64);
-        let mut wire = Wire::new(&mut server, Conversation::new(IDLE_PATIENCE), &|| false);
+        let mut wire = Wire::new(&mut server, Conversation::new(), &|| false);
         sleep(IDLE_PATIENCE / 2).await;
 
         client.write_all(b"G").await.unwrap();
@@ -247,7 +247,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_client_that_stops_reading_is_given_up() {
         let (_client, mut server) = duplex(64);
-        let conversation = Conversation::new(IDLE_PATIENCE);
+        let conversation = Conversation::new();
         let _turn = conversation.take_turn();
         let written = Wire::new(&mut server, conversation, &|| false).write_all(&[0; 65]).await;
         assert_eq!(written.unwrap_err().kind(), io::ErrorKind::TimedOut);
@@ -262,7 +262,7 @@ mod tests {
                     sleep(Duration::from_secs(1)).await;
                 }
             });
-            let conversation = Conversation::new(IDLE_PATIENCE);
+            let conversation = Conversation::new();
             let (_turn, is_short) = (conversation.take_turn(), || short_of_memory);
             let written =
                 Wire::new(&mut server, conversation, &is_short).write_all(&[0; 200]).await;

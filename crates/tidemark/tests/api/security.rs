@@ -145,6 +145,21 @@ async fn connections_that_show_no_token_keep_nobody_out() {
     }
 }
 
+#[tokio::test]
+async fn silent_connections_keep_nobody_out_however_low_the_limit() {
+    let dir = tempfile::tempdir().unwrap();
+    let tokens = file(dir.path(), "tokens", "write secret\n");
+    let (_cluster, nobody) = start(1, &["--token-file", &tokens, "--max-connections", "16"]).await;
+    let reader = nobody.with("Authorization", "Bearer secret");
+    let mut strangers = Vec::new();
+    for count in [16, 48, 400] {
+        for _ in 0..count {
+            strangers.push(nobody.connect().await);
+        }
+        reader.get("/v1/status").await.ok();
+    }
+}
+
 #[test]
 fn an_unsafe_or_broken_setting_stops_the_start() {
     let dir = tempfile::tempdir().unwrap();
