@@ -257,5 +257,6 @@ the second is fixed.
 - A freeze beyond the default 60 s, a full disk, damaged segments and tides, and lost seals.
 - The Rust client, the embedded replica, the console, `deploy/`, and a watcher that is too slow.
 
-The audit is not part of `scripts/test`. Several of its checks are deadlines, and it has not been shown
-to meet them reliably with a debug build on two cores.
+`scripts/test` runs only a short audit: a `keyed` storm of 30 s, which has writes without keys too, and the
+claims `api`, `keys` and `edges`. Its deadlines are those of the whole audit. With a debug build on two cores
+that other work shared, it passed in 95 s. The whole audit has not been shown to meet them there.

@@ -76,6 +76,14 @@ fn keyed_writes_take_effect_once_in_storms() {
 }
 
 #[test]
+fn keyed_writes_take_effect_once_in_every_other_kind_of_storm() {
+    let total = tally_of(Kind::KeyedMixed, 100);
+    let Tally { accepted_proposals, replayed, throttled, lost_objects, halts, .. } = total;
+    assert!(accepted_proposals > 300 && replayed > 500, "{total:?}");
+    assert!(throttled > 100 && lost_objects > 10 && halts > 5, "{total:?}");
+}
+
+#[test]
 fn a_seed_replays_exactly_however_much_is_traced() {
     check_each(0..12, |seed| {
         let [first, second] = [(); 2].map(|()| storm(seed, Level::TRACE));
