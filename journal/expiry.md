@@ -30,6 +30,19 @@ The scan runs at 8 MiB/s and not the planned 4, at which a snapshot of 30 GB wou
   found rows that never expired. It now tries again.
 - **It left its log's seal behind** when it lost the epoch and could not finish within 4 s. Two more
   storms found that. It now goes on for as long as its process does.
+- **One busy row stopped all expiry.** The delete of a row that every tide touches is dropped each time.
+  The reaper tried for 15 s and then abandoned the file, so 10,000 other rows in it stayed. And if the
+  writer also set the old deadline again, each fold made a new file that was longest overdue, and went
+  before every other file. There were two faults: work on one row had no bound, and the order of files was
+  not fair. Now a row gets two attempts in a visit, and a pass visits each file that was due at its start.
+  A failed visit is logged as a warning.
+
+  A list of the rows to try again would save scanning their file in each pass. It was left out, because
+  it needs a limit, and then a second way for the rows beyond that limit.
+- **`_expires: 86400` deleted its row at once**, as did 0 and -1, while milliseconds or a string never did.
+  A write now takes only a number from 10^9 to 10^11 - 1, and the reaper ignores any other. An import keeps
+  such values and counts them. It does so for plain JSON Lines too, or the export of a restored database
+  could not be imported.
 
 ## Measurements
 

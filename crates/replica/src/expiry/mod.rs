@@ -8,11 +8,14 @@
 //! 3. Read each candidate again and, in the same step, propose its delete (`write::purge`). The
 //!    gatherer drops that if anyone has touched the row since.
 //!
+//! It works in passes. A pass visits once each file that was due when the pass began, so no file and
+//! no row can keep the others waiting. A row that cannot be deleted yet is left for a later pass.
+//!
 //! Safety does not depend on there being only one reaper, or on its being quick.
 
 mod scan;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,7 +34,7 @@ use crate::{Config, Hold, Replica, SHUTDOWN_PATIENCE};
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How soon it tries again if it cannot start.
 const RESTART_INTERVAL: Duration = Duration::from_secs(2);
-/// After a failure, a file waits until the clock has gone on by this much. The others go first.
+/// A file that still has due rows after a visit waits until the clock has gone on by this much.
 const RETRY_AFTER_MS: u64 = 2000;
 
 /// Deletes due rows while its compactor is the active one. Dropping it stops it as a crash would.
@@ -113,6 +116,7 @@ async fn supervise(
 
 async fn reap_for_ever(shared: &Arc<Shared>) {
     let (mut clock, mut next_visits) = (SettledClock::default(), BTreeMap::<Key, u64>::new());
+    let mut pass = BTreeSet::new();
     while let Err(error) =
         shared.require(Features::KEYED_WRITES, Instant::now() + Duration::from_secs(10)).await
     {
@@ -124,24 +128,28 @@ async fn reap_for_ever(shared: &Arc<Shared>) {
             let state = shared.lock();
             (clock.update(&state.header), state.layers.snapshot().clone())
         };
-        // A file never changes, so a visit tells when the next is needed. The longest overdue is first.
+        // A file never changes, so a visit tells when the next is needed.
         let visit_of = |table: &Table| {
             (table.key, *next_visits.get(&table.key).unwrap_or(&table.meta.earliest_deadline_ms))
         };
         next_visits = snapshot.files().map(|file| visit_of(file.table())).collect();
-        let visits = snapshot.files().map(|file| (next_visits[&file.table().key], file));
-        let first = visits.min_by_key(|&(visit_ms, _)| visit_ms).zip(due_by_ms);
-        let Some(((_, file), due_by_ms)) = first.filter(|((visit_ms, _), ms)| visit_ms <= ms)
-        else {
+        if pass.is_empty() {
+            let visits = next_visits.iter().map(|(&key, &visit_ms)| (visit_ms, key));
+            pass.extend(visits.filter(|&(visit_ms, _)| Some(visit_ms) <= due_by_ms));
+        }
+        // The longest overdue is first. If a file has been merged away, the next pass has its rows.
+        let Some(((_, key), due_by_ms)) = pass.pop_first().zip(due_by_ms) else {
             sleep(POLL_INTERVAL).await;
             continue;
         };
-        let next_visit = scan::reap_file(shared, file, due_by_ms).await.unwrap_or_else(|error| {
-            tracing::debug!(%error, "cannot delete due rows yet");
+        let Some(file) = snapshot.files().find(|file| file.table().key == key) else { continue };
+        let left_ms = scan::reap_file(shared, file, due_by_ms).await.unwrap_or_else(|error| {
+            tracing::warn!(%key, %error, "cannot delete the due rows of this file yet");
             shared.upkeep_wanted.notify_one();
-            due_by_ms + RETRY_AFTER_MS
+            due_by_ms
         });
-        next_visits.insert(file.table().key, next_visit);
+        let next_visit = if left_ms > due_by_ms { left_ms } else { due_by_ms + RETRY_AFTER_MS };
+        next_visits.insert(key, next_visit);
     }
 }
 

@@ -26,12 +26,12 @@ struct Found {
     due: Vec<RowKey>,
     /// Rows that are stored in parts. The scan does not read those, so they may be due.
     large: Vec<RowKey>,
-    /// The earliest deadline that is not due yet.
+    /// The earliest deadline of a row that is not deleted.
     next_ms: u64,
 }
 
 /// Deletes the rows that have a deadline up to `due_by_ms` in `file`, and still have. Returns the
-/// earliest later deadline in the file.
+/// earliest deadline that is left, which is `due_by_ms` if some row could not be deleted.
 pub(super) async fn reap_file(
     shared: &Shared,
     file: &Arc<Handle>,
@@ -53,7 +53,7 @@ pub(super) async fn reap_file(
 
         while found.due.len() >= PURGE_BATCH || is_last && !found.due.is_empty() {
             let batch = found.due.split_off(found.due.len().saturating_sub(PURGE_BATCH));
-            shared.purge(batch, due_by_ms).await?;
+            found.next_ms = found.next_ms.min(shared.purge(batch, due_by_ms).await?);
         }
         for row in std::mem::take(&mut found.large) {
             found.next_ms = found.next_ms.min(shared.purge(vec![row], due_by_ms).await?);

@@ -16,16 +16,19 @@ use crate::state::{Shared, State};
 use crate::{Call, Error};
 
 const PURGE_TIMEOUT: Duration = Duration::from_secs(15);
+/// The delete of a row that is still being written is dropped each time, however often it is tried.
+const MAX_ATTEMPTS: usize = 2;
 
 impl Shared {
     /// Deletes those of `rows` whose deadline is at or before `due_by_ms`. Every write that was
-    /// stamped before that time must be in the tides applied. Returns the earliest later deadline.
+    /// stamped before that time must be in the tides applied. Returns the earliest deadline that may
+    /// be left: a later one, or `due_by_ms` if a delete may have been dropped.
     pub(crate) async fn purge(&self, mut rows: Vec<RowKey>, due_by_ms: u64) -> Result<u64, Error> {
         let call = &Call { timeout: PURGE_TIMEOUT, ..Call::default() };
         let request = Request::unconditional(call);
         let mut next_ms = u64::MAX;
         // A row leaves the list only when a read shows that it is not due, for example deleted.
-        while !rows.is_empty() {
+        for _ in 0..MAX_ATTEMPTS {
             let Some((chunks, tide)) = self.read_deadlines(&rows, request.deadline).await? else {
                 continue;
             };
@@ -56,8 +59,11 @@ impl Shared {
                     self.decision_on(dot, request.deadline).await.ok_or(Error::Timeout)?;
                 metrics::counter!("tidemark_expired_rows_total").increment(u64::from(!was_dropped));
             }
+            if rows.is_empty() {
+                return Ok(next_ms);
+            }
         }
-        Ok(next_ms)
+        Ok(due_by_ms)
     }
 
     /// The part of each of `rows` that has its deadline, and the tide as of which that is. `None`

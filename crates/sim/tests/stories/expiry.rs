@@ -1,7 +1,8 @@
 //! Rows with a deadline.
 
-use tidemark_bucket::Key;
+use tidemark_bucket::{Key, Task};
 use tidemark_crdt::{Change, DEADLINE_FIELD, Json, Op};
+use tidemark_replica::Pull;
 use tidemark_sim::{Plan, Request, World};
 use tokio::time::sleep;
 
@@ -33,6 +34,50 @@ fn a_row_is_gone_within_a_minute_of_its_deadline_and_watchers_hear_of_it() {
         assert_eq!(watcher.is_current(), Ok(()));
         world.settle().await
     });
+}
+
+/// Keeps writing `ops` until it is dropped, so that every tide touches their rows.
+fn keep_writing(world: &World, ops: Vec<Op>) -> Vec<Task<()>> {
+    let writer = |_| {
+        let (world, ops) = (world.clone(), ops.clone());
+        world.clone().spawn(async move {
+            let mut client = world.client();
+            loop {
+                client.write(&world.replicas[0], ops.clone()).await.ok();
+            }
+        })
+    };
+    (0..2).map(writer).collect()
+}
+
+#[test]
+fn a_row_that_is_written_after_its_deadline_does_not_delay_the_others() {
+    // If the deadline is written each time too, every fold makes a new file that is long overdue.
+    for rewrites_deadline in [false, true] {
+        tell(expiring(), async |world| {
+            all_ready(world).await?;
+            let ([us_east, ..], mut client) = (regions(world), world.client());
+            // The busy row sorts last, and there are more rows than the reaper deletes at once.
+            let (names, busy) = (Vec::from_iter((0..600).map(|n| format!("S{n}"))), "T");
+            let mut ops = Vec::from_iter(names.iter().flat_map(|it| expires_in(world, it, 15)));
+            let overdue = expires_in(world, busy, 0);
+            ops.extend(overdue.clone());
+            client.write(us_east, ops).await.unwrap();
+            let writers =
+                keep_writing(world, if rewrites_deadline { overdue } else { set(busy, "moving") });
+
+            sleep(secs(15 + 60)).await;
+            let rows = names.iter().map(|name| key(name)).collect();
+            let rows = client.read(us_east, rows, Pull::Recent).await.unwrap().value;
+            assert_eq!(rows.iter().flatten().count(), 0);
+
+            client.write(us_east, expires_in(world, busy, 0)).await.unwrap();
+            drop(writers);
+            sleep(secs(60)).await;
+            assert!(!shows(world, us_east, busy).await, "it expires once it is left alone");
+            Ok(())
+        });
+    }
 }
 
 #[test]
