@@ -2,10 +2,15 @@
 //!
 //! It is an ordinary register, and reads hide nothing. A reaper deletes the rows that are due.
 
-use crate::{ElementKey, FieldKind, Json, Row, Text};
+use std::ops::RangeInclusive;
+
+use crate::{ElementKey, FieldKind, Invalid, Json, Row, Text};
 
 /// The register that holds a row's deadline.
 pub const DEADLINE_FIELD: &str = "_expires";
+/// The years 2001 to 5138. A lower number is probably a duration or means "never", and a higher one
+/// is probably in milliseconds. A write with any other value is invalid, but an import may have one.
+const VALID_SECONDS: RangeInclusive<f64> = 1_000_000_000.0..=99_999_999_999.0;
 
 impl ElementKey {
     /// The element that holds a row's deadline.
@@ -29,9 +34,28 @@ impl Row {
     }
 }
 
-/// Only a number is a deadline. The cast saturates, so a negative one is long past.
+impl Json {
+    /// Whether a row expires if its [`DEADLINE_FIELD`] has this value.
+    pub fn is_deadline(&self) -> bool {
+        millis(self).is_some()
+    }
+
+    pub(crate) fn check_deadline(&self) -> Result<(), Invalid> {
+        if self.is_deadline() {
+            return Ok(());
+        }
+        Err(Invalid::Malformed(format!(
+            "`{DEADLINE_FIELD}` takes a time in Unix seconds, a number from {} to {}; \
+             unset it to cancel a deadline",
+            VALID_SECONDS.start(),
+            VALID_SECONDS.end()
+        )))
+    }
+}
+
 fn millis(seconds: &Json) -> Option<u64> {
-    seconds.as_str().parse::<f64>().ok().map(|seconds| (seconds * 1000.0).ceil() as u64)
+    let seconds = seconds.as_str().parse().ok().filter(|it| VALID_SECONDS.contains(it))?;
+    Some((seconds * 1000.0).ceil() as u64)
 }
 
 #[cfg(test)]
@@ -39,12 +63,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_number_is_a_deadline() {
+    fn only_a_number_that_can_be_a_unix_second_is_a_deadline() {
         for (json, expected) in [
-            ("1800000000", Some(1_800_000_000_000)),
-            ("1.5", Some(1500)),
-            ("-1", Some(0)),
-            ("1e400", Some(u64::MAX)),
+            ("1000000000", Some(1_000_000_000_000)),
+            ("1800000000.5", Some(1_800_000_000_500)),
+            ("99999999999", Some(99_999_999_999_000)),
+            ("999999999", None),
+            ("100000000000", None),
+            ("-1", None),
+            ("1e400", None),
             ("\"1800000000\"", None),
             ("null", None),
             ("[1]", None),

@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::key::check_length;
-use crate::{Admission, Invalid, Json, RowKey, Text, TideNo, Timestamp, check_name, limits};
+use crate::{
+    Admission, DEADLINE_FIELD, Invalid, Json, RowKey, Text, TideNo, Timestamp, check_name, limits,
+};
 
 /// What an operation does to its row.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +53,9 @@ impl Op {
     fn check(&self) -> Result<(), Invalid> {
         RowKey::new(self.row.table(), self.row.key())?;
         match &self.change {
+            Change::Set { field, value } if field == DEADLINE_FIELD => {
+                value.check().and(value.check_deadline())
+            }
             Change::Set { field, value } => check_name("field", field).and(value.check()),
             Change::Unset { field } | Change::Incr { field, .. } => check_name("field", field),
             Change::Add { field, member } | Change::Remove { field, member } => {

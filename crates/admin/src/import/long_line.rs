@@ -9,10 +9,11 @@ use std::io::{self, BufRead, BufReader, Read};
 
 use serde::de::{self, DeserializeSeed, Deserializer, MapAccess, SeqAccess, Visitor};
 use tidemark_bucket::table::{KeyRange, Part, Splitter, TableOptions};
-use tidemark_crdt::{ElementKey, FieldKind, Json, Row, RowKey, RowValue, Text};
+use tidemark_crdt::{DEADLINE_FIELD, ElementKey, FieldKind, Json, Row, RowKey, RowValue, Text};
 
 use super::batch::Batch;
 use super::merge::merge_entries;
+use super::parse::DeadlineTally;
 use super::spill::{Entry, Spill, SpillWriter};
 use crate::scratch::Scratch;
 use crate::{Error, Result};
@@ -30,6 +31,7 @@ pub(super) fn spill_row(
     line: u64,
     memory: usize,
     scratch: &Scratch,
+    deadlines: &DeadlineTally,
 ) -> Result<Option<Spill>> {
     let allowance = Cell::new(MAX_ELEMENT_TEXT);
     let mut text = BufReader::new(Line { input, ended: false, allowance: &allowance });
@@ -46,7 +48,7 @@ pub(super) fn spill_row(
         None => Error::BadLine { line, why: super::parse::describe(&error) },
     })?;
     let elements = sorter.batch.finish()?;
-    let parts = spill_parts(&key, line, &elements, scratch)?;
+    let parts = spill_parts(&key, line, &elements, scratch, deadlines)?;
     elements.iter().for_each(|spill| spill.release(scratch));
     Ok(Some(parts))
 }
@@ -225,7 +227,13 @@ impl<'de> Visitor<'de> for Members<'_, '_> {
 }
 
 /// Merges the sorted `elements` of the row `key` into a spill of its parts.
-fn spill_parts(key: &RowKey, line: u64, elements: &[Spill], scratch: &Scratch) -> Result<Spill> {
+fn spill_parts(
+    key: &RowKey,
+    line: u64,
+    elements: &[Spill],
+    scratch: &Scratch,
+    deadlines: &DeadlineTally,
+) -> Result<Spill> {
     const VALID: &str = "it was an element when it was spilled";
     let part_size = TableOptions::BOTTOM.part_size;
     let (mut splitter, mut writer) = (Splitter::new(None, part_size), SpillWriter::new(scratch));
@@ -234,6 +242,7 @@ fn spill_parts(key: &RowKey, line: u64, elements: &[Spill], scratch: &Scratch) -
         writer.push(Entry { key: key.as_bytes(), line, row: &encoded })
     };
     let mut split = |chunk: RowValue| {
+        deadlines.note(line, chunk.registers.get(DEADLINE_FIELD));
         let elements = Row::from(chunk).into_elements();
         elements.filter_map(|element| splitter.push(element)).try_for_each(&mut write)
     };

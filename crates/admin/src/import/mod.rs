@@ -26,6 +26,7 @@ use std::sync::Arc;
 use tidemark_bucket::Bucket;
 
 use self::claim::Claim;
+use self::parse::DeadlineTally;
 use crate::scratch::Scratch;
 use crate::{Error, Progress, Result, backup};
 
@@ -59,6 +60,17 @@ pub struct Imported {
     pub files: usize,
     /// The bytes in those files.
     pub bytes: u64,
+    /// The rows whose `_expires` is no deadline, if there are any.
+    pub invalid_deadlines: Option<InvalidDeadlines>,
+}
+
+/// Rows with an `_expires` that a write may not have. They are stored unchanged, and never expire.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct InvalidDeadlines {
+    /// How many.
+    pub rows: u64,
+    /// The line of the first.
+    pub first_line: u64,
 }
 
 /// Loads the rows in `input`, which has `size` bytes if that is known, into a database on which
@@ -76,11 +88,14 @@ pub async fn import(
     let claim = Claim::make(bucket).await?;
 
     progress.begin("sorting", size);
+    let deadlines = Arc::new(DeadlineTally::default());
     let (spills, backup_clock) = {
+        let deadlines = deadlines.clone();
         let (scratch, options, progress) = (scratch.clone(), options.clone(), progress.clone());
         crate::compute(move || {
-            let (spills, clock) =
-                backup::read_rows(input, |rows| parse::sort(rows, &scratch, &options, &*progress))?;
+            let (spills, clock) = backup::read_rows(input, |rows| {
+                parse::sort(rows, &deadlines, &scratch, &options, &*progress)
+            })?;
             merge::thin_out(spills, &scratch, &options).map(|spills| (spills, clock))
         })
         .await?
@@ -93,6 +108,7 @@ pub async fn import(
             rows: files.iter().map(|file| u64::from(file.meta.rows)).sum(),
             files: files.len(),
             bytes: files.iter().map(|file| file.size()).sum(),
+            invalid_deadlines: deadlines.total(),
         };
         claim.publish(files, backup_clock).await.map(|()| imported)
     };

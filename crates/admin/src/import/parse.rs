@@ -4,11 +4,11 @@ use std::io::{self, BufRead, BufReader, Read};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
 use parking_lot::Mutex;
-use tidemark_crdt::{Row, RowKey, RowValue};
+use tidemark_crdt::{DEADLINE_FIELD, Json, Row, RowKey, RowValue};
 
 use super::batch::Batch;
 use super::spill::Spill;
-use super::{Options, long_line};
+use super::{InvalidDeadlines, Options, long_line};
 use crate::scratch::Scratch;
 use crate::{Error, Progress, Result};
 
@@ -42,9 +42,30 @@ impl Failure {
     }
 }
 
+/// Counts the rows whose `_expires` is no deadline.
+#[derive(Default)]
+pub(super) struct DeadlineTally(Mutex<Option<InvalidDeadlines>>);
+
+impl DeadlineTally {
+    /// Takes in the `_expires` of the row on `line`, if it has one.
+    pub fn note(&self, line: u64, value: Option<&Json>) {
+        if value.is_some_and(|value| !value.is_deadline()) {
+            let mut tally = self.0.lock();
+            let tally = tally.get_or_insert(InvalidDeadlines { rows: 0, first_line: line });
+            tally.rows += 1;
+            tally.first_line = tally.first_line.min(line);
+        }
+    }
+
+    pub fn total(&self) -> Option<InvalidDeadlines> {
+        *self.0.lock()
+    }
+}
+
 /// Reads all of `input` into spills.
 pub(super) fn sort(
     input: impl Read,
+    deadlines: &DeadlineTally,
     scratch: &Scratch,
     options: &Options,
     progress: &dyn Progress,
@@ -62,10 +83,10 @@ pub(super) fn sort(
         for _ in 0..threads {
             // The rest of the share is for chunks in flight, and the spill being written.
             let batch = Batch::new(share / 4 * 3, scratch);
-            scope.spawn(|| report(work(batch, &receiver, &failure)));
+            scope.spawn(|| report(work(batch, &receiver, deadlines, &failure)));
         }
         let input = BufReader::new(Reported { input, progress });
-        report(deal(input, share, sender, scratch, &failure));
+        report(deal(input, share, sender, scratch, deadlines, &failure));
     });
     failure.0.into_inner().map_or(Ok(spills.into_inner()), Err)
 }
@@ -89,6 +110,7 @@ fn deal(
     share: usize,
     chunks: SyncSender<Chunk>,
     scratch: &Scratch,
+    deadlines: &DeadlineTally,
     failure: &Failure,
 ) -> Result<Vec<Spill>> {
     let chunk_size = (share / 16).clamp(1, LARGEST_CHUNK);
@@ -105,7 +127,9 @@ fn deal(
             None if text.len() <= max_line => continue,
             None => {
                 let mut line = text.as_slice().chain(&mut input);
-                spills.extend(long_line::spill_row(&mut line, first_line, share / 4, scratch)?);
+                let row =
+                    long_line::spill_row(&mut line, first_line, share / 4, scratch, deadlines);
+                spills.extend(row?);
                 (text, first_line) = (Vec::new(), first_line + 1);
                 continue;
             }
@@ -124,23 +148,26 @@ fn deal(
 fn work(
     mut batch: Batch,
     chunks: &Mutex<Receiver<Chunk>>,
+    deadlines: &DeadlineTally,
     failure: &Failure,
 ) -> Result<Vec<Spill>> {
     let next = || chunks.lock().recv().ok();
     while let Some(chunk) = next() {
-        add_lines(&mut batch, &chunk).unwrap_or_else(|error| failure.note(error));
+        add_lines(&mut batch, &chunk, deadlines).unwrap_or_else(|error| failure.note(error));
     }
     if failure.happened() { Ok(Vec::new()) } else { batch.finish() }
 }
 
-fn add_lines(batch: &mut Batch, chunk: &Chunk) -> Result<()> {
+fn add_lines(batch: &mut Batch, chunk: &Chunk, deadlines: &DeadlineTally) -> Result<()> {
     let ends = memchr::memchr_iter(b'\n', &chunk.text).chain([chunk.text.len()]);
     let mut start = 0;
     for (line, end) in (chunk.first_line..).zip(ends) {
         let text = chunk.text[start..end].trim_ascii_end();
         start = end + 1;
         if !text.is_empty() {
-            let (key, row) = parse(text).map_err(|why| Error::BadLine { line, why })?;
+            let (key, value) = parse(text).map_err(|why| Error::BadLine { line, why })?;
+            deadlines.note(line, value.registers.get(DEADLINE_FIELD));
+            let row = Row::from(value);
             // A row without fields is not stored, but its key can still be a duplicate.
             batch.add(line, key.as_bytes(), |out| {
                 if row.exists() {
@@ -152,14 +179,14 @@ fn add_lines(batch: &mut Batch, chunk: &Chunk) -> Result<()> {
     Ok(())
 }
 
-fn parse(line: &[u8]) -> Result<(RowKey, Row), String> {
+fn parse(line: &[u8]) -> Result<(RowKey, RowValue), String> {
     let line = str::from_utf8(line).map_err(|_| "it is not UTF-8")?;
     // Serde would also take an array of the fields in order.
     if !line.trim_ascii_start().starts_with('{') {
         return Err("a row must be a JSON object".into());
     }
     let value: RowValue = serde_json::from_str(line).map_err(|error| describe(&error))?;
-    Ok((value.check().map_err(|why| why.to_string())?, value.into()))
+    Ok((value.check().map_err(|why| why.to_string())?, value))
 }
 
 /// The parser sees each line alone, and would call them all line 1.

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use tidemark_admin::export::{Exported, export_to_file};
-use tidemark_admin::import::Options;
+use tidemark_admin::import::{InvalidDeadlines, Options};
 use tidemark_admin::{Error, Result};
 
 use crate::stage::Stage;
@@ -87,4 +87,15 @@ async fn a_socket_is_not_replaced_by_a_backup() {
     let _listener = std::os::unix::net::UnixListener::bind(&path).unwrap();
     let error = back_up(&stage, &path).await.unwrap_err();
     assert!(error.to_string().contains("not a regular file"), "{error}");
+}
+
+#[tokio::test]
+async fn a_backup_from_an_earlier_version_is_restored_and_its_invalid_deadlines_never_fall_due() {
+    let (backup, stage) = (include_str!("../fixtures/942d316-backup.jsonl"), Stage::new().await);
+    let imported = stage.import(backup, &small()).await.unwrap();
+    assert_eq!(imported.invalid_deadlines, Some(InvalidDeadlines { rows: 5, first_line: 2 }));
+
+    let lines: Vec<_> = backup.split_inclusive('\n').collect();
+    assert_eq!(stage.export().await.unwrap(), lines[1..lines.len() - 1].concat());
+    assert_eq!(stage.files().await[0].meta.earliest_deadline_ms, 4_000_000_000_000);
 }

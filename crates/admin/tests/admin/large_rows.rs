@@ -132,3 +132,11 @@ async fn damage_to_a_file_of_a_large_row_costs_that_row_whole_or_not_at_all() {
         assert_eq!(skipped, Vec::from_iter(is_lost.then(|| KeyRange::of_key(row("b").as_bytes()))));
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_invalid_deadline_in_a_long_line_is_reported() {
+    let input = [short_line("a"), long_line("b").replace(r#""r7": 1"#, r#""_expires": 1"#)];
+    let imported = Stage::new().await.import(&input.join("\n"), &cramped()).await.unwrap();
+    let expected = import::InvalidDeadlines { rows: 1, first_line: 2 };
+    assert_eq!(imported.invalid_deadlines, Some(expected));
+}

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use indicatif::{HumanBytes, HumanCount};
-use tidemark_admin::import::{Options, import};
+use tidemark_admin::import::{InvalidDeadlines, Options, import};
 use tidemark_bucket::Env;
 
 use crate::flags::{self, BucketFlag};
@@ -53,6 +53,13 @@ impl Args {
                 HumanCount((done.rows as f64 / took) as u64),
                 HumanBytes(done.bytes),
             );
+            if let Some(InvalidDeadlines { rows, first_line }) = done.invalid_deadlines {
+                eprintln!(
+                    "In {} rows, `_expires` is not a time in Unix seconds; the first is on line \
+                     {first_line}. They were imported unchanged, and never expire.",
+                    HumanCount(rows),
+                );
+            }
             Ok(())
         })
     }

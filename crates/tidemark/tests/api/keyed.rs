@@ -95,7 +95,11 @@ async fn a_compactor_deletes_the_rows_that_are_due() {
     let cluster = cluster.await.unwrap();
     let client = Client::of(&cluster, FIRST);
     let expires = |key, value| json!({"op": "set", "table": "t", "key": key, "field": "_expires", "value": value});
-    let ops = [("due", json!(now())), ("later", json!(now() + 3600)), ("text", json!("0"))];
+    let ops = [("due", json!(now())), ("later", json!(now() + 3600))];
+    for value in [json!(86400), json!(0), json!(-1), json!(now() * 1000), json!(now().to_string())]
+    {
+        client.write(&[expires("invalid", value)]).await.refused(400, "invalid");
+    }
     client.write(&ops.map(|(key, value)| expires(key, value))).await.ok();
-    eventually("the row expired", async || client.keys().await == ["later", "text"]).await;
+    eventually("the row expired", async || client.keys().await == ["later"]).await;
 }
