@@ -101,6 +101,13 @@ Dropping its bad blocks in place was rejected. Replicas that had cached those ro
 showing them at a version where others do not, and a lost block in an upper run would bring deleted
 rows back. `repair` names the key ranges, and `export --skip-corrupt` writes out all rows outside them.
 
+A file that was lost raised no alarm, because every reader took a 404 to mean that the file had been
+swept. `export --skip-corrupt` then wrote no rows and succeeded, while replicas still held them all. Now a
+reader that gets a 404 reads the manifest, and calls the file lost if that still names it, twice in a row.
+It sends no request if the manifest that it knows has dropped the file, so a slow reader adds little work.
+An export that has left anything out fails, and the runbook takes the rows from a replica. Nothing looks
+for a lost file that nobody reads, except `verify`.
+
 ## Fuzzing
 
 Random edits under recomputed checksums (20,000 in each test run) found nothing. The coverage-guided

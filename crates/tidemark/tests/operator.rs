@@ -212,8 +212,13 @@ async fn a_damaged_file_is_named_and_the_rest_can_be_saved() {
             site.fails(&format!("{command} --bucket s3://b/db"), "").contains(&bucket.name_of(key))
         );
     }
-    let rest = site.succeeds("export --bucket s3://b/db --skip-corrupt", "");
+    let partial = site.run("export --bucket s3://b/db --skip-corrupt", "");
+    let rest = String::from_utf8(partial.stdout).unwrap();
     assert!(!rest.is_empty() && rest.len() < rows().len() && rows().ends_with(&rest));
+    assert!(!partial.status.success());
+
+    bucket.delete(&[key]).await.unwrap();
+    assert!(site.fails("export --bucket s3://b/db --skip-corrupt", "").contains("incomplete"));
 }
 
 #[test]

@@ -27,7 +27,7 @@ pub struct Finding {
 pub enum Remedy {
     /// End its log at the slot before it, and lose these writes.
     Retire(LostWrites),
-    /// Put empty segments in place of missing ones, and lose the writes that those held.
+    /// Put empty segments in place of missing or corrupt ones, and lose the writes that those held.
     Skip {
         /// Their log.
         log: LogId,
@@ -183,7 +183,8 @@ impl fmt::Display for Finding {
                 write!(
                     f,
                     "  A snapshot file cannot be mended in place. Put a good copy back, if the \
-                     bucket keeps one. Otherwise restore from an export, or {MOVE}."
+                     bucket keeps one. Otherwise take the rows from a replica that holds them all, \
+                     as the runbook describes. Failing that, restore a backup, or {MOVE}."
                 )
             }
             Remedy::Incurable(why) if self.problem.key == Key::Manifest => write!(

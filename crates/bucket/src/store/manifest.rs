@@ -29,6 +29,14 @@ impl Bucket {
         self.1.manifest.lock().as_ref().map(|(known, at)| (known.value.clone(), *at))
     }
 
+    /// Whether the manifest still names the file `key`, which was not found. The file is then lost,
+    /// and was not swept. Sends no request if the known manifest does not name it.
+    pub(crate) async fn is_in_snapshot(&self, key: Key) -> Result<bool> {
+        let names_it = |manifest: &Manifest| manifest.files().any(|file| file.key() == key);
+        let was_named = self.known_manifest().is_some_and(|(known, _)| names_it(&known));
+        Ok(was_named && names_it(&self.manifest().await?.value))
+    }
+
     async fn fetch_manifest(&self) -> Result<Versioned<Arc<Manifest>>> {
         // Taken before the request is sent, so the store cannot rightly answer with an older one.
         let known = self.1.manifest.lock().as_ref().map(|(known, _)| known.clone());

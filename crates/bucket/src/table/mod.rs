@@ -204,14 +204,22 @@ impl Table {
         blocks.map(decode).collect()
     }
 
-    /// Fetches `range` and decodes it. Bytes that fail twice raise the alarm.
+    /// Fetches `range` and decodes it. Bytes that fail twice raise the alarm, and so does a snapshot
+    /// file that is lost.
     pub async fn fetch<T>(
         &self,
         bucket: &Bucket,
         range: Range<u64>,
         decode: impl Fn(Bytes) -> Result<T>,
     ) -> Result<T> {
-        let attempt = || async { decode(bucket.get_range(self.key, range.clone()).await?) };
+        let attempt = || async {
+            match bucket.get_range(self.key, range.clone()).await {
+                Err(Error::Gone(key)) if Box::pin(bucket.is_in_snapshot(key)).await? => {
+                    Err(Error::lost(key))
+                }
+                fetched => decode(fetched?),
+            }
+        };
         match twice_if_corrupt(attempt).await {
             Err(Error::Corrupt { .. }) if self.gave_way_to_seal(bucket).await? => {
                 Err(Error::Gone(self.key))

@@ -88,6 +88,28 @@ fn a_damaged_snapshot_file_gives_an_error_and_an_alarm_where_it_is_needed() {
 }
 
 #[test]
+fn a_lost_snapshot_file_gives_an_error_and_an_alarm_where_it_is_needed() {
+    tell(brisk(), async |world| {
+        let [us_east, london, sydney] = regions(world);
+        all_ready(world).await?;
+        world.client().write(us_east, set("S1", "booked")).await.unwrap();
+        sleep(secs(10)).await;
+        world.compactors.iter().for_each(Node::kill);
+        sleep(secs(2)).await;
+        assert_eq!(world.alarms(), 0, "a file that was swept is not lost");
+
+        world.manifest().files().for_each(|file| world.lose(file.key()));
+        london.kill();
+        london.start();
+        all_ready(world).await?;
+        let answer = world.client().read(london, vec![key("S1")], Pull::Recent).await;
+        assert!(matches!(answer, Err(Error::Corrupt(_))) && world.alarms() > 0);
+        assert!(shows(world, sydney, "S1").await, "it has a copy of its own");
+        Ok(())
+    });
+}
+
+#[test]
 fn bytes_that_are_damaged_on_their_way_are_fetched_again() {
     tell(brisk(), async |world| {
         world.set_weather(Weather { garbled: 0.03, ..Weather::default() });

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::os::fd::AsFd;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use indicatif::HumanCount;
 use tidemark_admin::Error;
 use tidemark_admin::export::{Options, export, export_to_file};
@@ -35,6 +35,8 @@ pub struct Args {
     direct: bool,
 
     /// Leave out the rows that damage has made unknowable, and name them on stderr
+    ///
+    /// The other rows are written, and then the command fails if it has left any out.
     #[arg(long, env = "TIDEMARK_SKIP_CORRUPT")]
     skip_corrupt: bool,
 }
@@ -70,6 +72,11 @@ impl Args {
                 eprintln!("Left out every change from the damaged {object} on.");
             }
             eprintln!("Exported {} rows as of tide {}.", HumanCount(done.rows), done.tide);
+            ensure!(
+                done.skipped.is_empty() && done.stopped_at.is_empty(),
+                "the export is incomplete. A replica that holds every row may still have the rest, \
+                 so read \"A snapshot file is lost or damaged\" in the runbook before you stop any"
+            );
             Ok(())
         })
     }
