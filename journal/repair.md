@@ -59,6 +59,11 @@ gave it the next generation, and the simulator showed that number being used twi
 the epoch now both jump by 1,000. It also lost a manifest before any process had stored a copy, so
 `init` now stores one.
 
+`init` used to succeed where only the manifest was lost, and `verify` then offered the real data for
+deletion. And one object of an earlier database made `repair` give up. Both now ask one question: which
+databases under this prefix have a copy of their manifest? Refusing `init` for any object at all was
+rejected, because a process that outlives its emptied bucket writes a few more.
+
 **What cannot be named.** The newest tide, when only its copy is left, looks the same as a gatherer that
 died between its two PUTs. `verify` says nothing, since that state follows ordinary crashes, and the
 next gatherer fills the slot from the copy.

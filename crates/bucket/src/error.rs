@@ -38,8 +38,8 @@ pub enum Error {
     Diverged(String),
     /// There is no manifest. Tell a person.
     #[error(
-        "there is no database in this bucket; check the URL, or create one with `tidemark init`. \
-         If there was one and its manifest is lost, run `tidemark repair`"
+        "there is no database in this bucket; check the URL. If there was one and its manifest is \
+         lost, run `tidemark repair`. Otherwise create one with `tidemark init`"
     )]
     NoDatabase,
 }

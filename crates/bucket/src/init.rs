@@ -19,6 +19,12 @@ pub enum InitError {
     /// One is there.
     #[error("there is already a database here; use it as it is, or choose another prefix")]
     Exists,
+    /// One is there, and lacks only its manifest.
+    #[error(
+        "there is a database here that has lost its manifest; run `tidemark repair` to put that \
+         back, or choose another prefix"
+    )]
+    LostManifest,
     /// The store would lose data.
     #[error(
         "this store is not safe for Tidemark: {0}. Use one with atomic conditional writes, such as \
@@ -32,8 +38,13 @@ pub enum InitError {
 
 /// Proves that the store honours conditional writes, then creates an empty database.
 pub async fn init(bucket: &Bucket, settings: Settings) -> Result<(), InitError> {
+    // In this order, a database that another `init` creates meanwhile does not seem damaged.
+    let with_copies = bucket.databases_with_manifest_copy().await?;
     if bucket.get(Key::Manifest).await?.is_some() {
         return Err(InitError::Exists);
+    }
+    if !with_copies.is_empty() {
+        return Err(InitError::LostManifest);
     }
     let keys: Vec<_> = (0..=RACES).map(|_| Key::Scratch(bucket.env().random())).collect();
     let proof = prove(bucket, &keys).await;

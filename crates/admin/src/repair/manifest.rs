@@ -16,12 +16,15 @@ use crate::verify::Content;
 /// files of the second. If a generation were used twice, a delayed copy could pass for the newest.
 const MARGIN: u64 = 1000;
 const MAX_CONCURRENT_READS: usize = 64;
+const NO_COPY: &str = "it has no copy, and nothing else says which files make up the snapshot";
 
 /// Replaces a manifest that is missing or corrupt.
 pub(super) async fn restore_lost(bucket: &Bucket, act: bool) -> Result<Outcome> {
     let incurable = |why| Ok((Remedy::Incurable(why), false));
-    let [id] = Vec::from_iter(bucket.stored_databases().await?)[..] else {
-        return incurable("the prefix does not hold the objects of exactly one database");
+    let id = match bucket.databases_with_manifest_copy().await?[..] {
+        [id] => id,
+        [] => return incurable(NO_COPY),
+        _ => return incurable("`copies/` has the manifests of several databases"),
     };
     let bucket = &bucket.for_database(id);
     let old = bucket.get_versioned(Key::Manifest).await?;
@@ -29,7 +32,7 @@ pub(super) async fn restore_lost(bucket: &Bucket, act: bool) -> Result<Outcome> 
         return Ok((Remedy::Healed, false));
     }
     let Some(copy) = newest_copy(bucket).await? else {
-        return incurable("it has no copy, and nothing else says which files make up the snapshot");
+        return incurable(NO_COPY);
     };
     let misses_import = !copy.opened
         && copy.files().next().is_none()

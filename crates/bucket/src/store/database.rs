@@ -66,6 +66,19 @@ impl Bucket {
         Ok(ids.into_iter().flatten().collect())
     }
 
+    /// Those of [`Self::stored_databases`] that have a copy of their manifest, as every database does
+    /// from its creation. The others were deleted, and an old process has written a few more objects.
+    pub async fn databases_with_manifest_copy(&self) -> Result<Vec<Nonce>> {
+        let mut ids = Vec::new();
+        for id in self.stored_databases().await? {
+            let copies = self.for_database(id).list(Folder::Copies, usize::MAX).await?;
+            if copies.iter().any(|copy| matches!(copy.key, Key::ManifestCopy(_))) {
+                ids.push(id);
+            }
+        }
+        Ok(ids)
+    }
+
     /// The name of an object as the store lists it, for people.
     pub fn name_of(&self, key: Key) -> String {
         self.1.id.get().map_or_else(|| key.to_string(), |&id| key.stored_name(id))
