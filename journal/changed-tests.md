@@ -18,6 +18,17 @@ below was held against [the promises](../docs/promises.md) and [the API](../docs
 | The damaged tide, `b2c6c32` | Yes | Yes, and it now runs at the default gap again too |
 | The audit's recorder, `8c952f8` | Yes | Yes |
 
+## When repair, export and `_expires` changed their documented behaviour
+
+| Test | Change | Reason |
+|---|---|---|
+| Admin: a log is retired at a bad segment | The segment is cut to the size of a seal, and the next does not acknowledge it. The assertions are the same. | Only such an object still retires a log. |
+| Admin: a log with a corrupt and a lost segment | Two tests. One demands that only the bad segments are lost. The other has a gap long enough to retire the log, and demands its true end as before. | `repair` keeps the writes behind a corrupt segment. |
+| Admin, live: strong reads work after a repair | The write behind the bad segment must appear, and the log need not be retired at once. | The same. |
+| Story: repair gets past a bad segment | The write behind the bad segment must appear. It is then deleted, since the checker's history does not have it. | The same. |
+| Operator: a damaged file | `export --skip-corrupt` must fail, and print the same rows. | An incomplete export is an error. |
+| API: a compactor deletes due rows; `deadline.rs` | A string in `_expires` must be refused, where it had to be ignored. 1.5, -1 and 1e400 are no deadlines. | Such values are `invalid`. |
+
 ## Stories on real processes
 
 **The watcher** hung up after at most 100 events, and so demanded that a resume get ahead within any

@@ -5,6 +5,11 @@ must keep the rule that a read is a function of its version vector. Where it can
 
 ## A segment that no tide includes
 
+A corrupt segment used to retire its log. One flipped bit in the first of 8 segments then cost all 8,
+where losing that segment altogether cost one. It is now treated as [a lost one](#lost-objects), provided
+that it is known to have been a segment: it is larger than a seal, or a later slot shows that it was stored.
+Otherwise it may have been a seal, and the writes behind it may have been refused, so the log ends there.
+
 Replacing it with a seal retires the log, but done alone that has two holes:
 
 1. The owner is only frozen. It wakes, fills its next slot, and reports "saved" behind the seal. So
@@ -47,7 +52,7 @@ the seal is what was lost, putting the copy back would fork the history. So the 
 something shows that the slot held a tide: a later `acknowledged`, a segment that had applied it, a
 later lineage, or damaged bytes that are too many for a seal.
 
-**A lost segment** could retire its log, as a corrupt one does. That would lose every later write of
+**A lost segment** could retire its log. That would lose every later write of
 the log, all of them reported as saved. An empty segment in its place loses only what the bucket lost.
 The price is that a later write can appear without an earlier one of the same session. The repair
 first waits for the owner, and then uses create-if-absent, so it never replaces the real segment.

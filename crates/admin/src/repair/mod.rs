@@ -6,8 +6,8 @@
 //! | A tide that the snapshot lacks | `tide`: put its copy back, or `rebuild` it | Nothing |
 //! | A seal among those tides | `reseal`: find its successor again | Nothing |
 //! | Tides that cannot be had again | `truncate` the chain, and gather the segments again | Some causal order |
-//! | A corrupt segment that no tide includes | `retire` its log at the slot before | The writes from there on |
-//! | Such a segment that is missing | `segment`: put an empty one in its place | Its own writes |
+//! | A missing or corrupt segment that no tide includes | `segment`: put an empty one in its place | Its own writes |
+//! | A corrupt slot that may have held a seal | `retire` its log at the slot before | The writes from there on |
 //! | A segment that has seen lost tides | `segment`: lower its `seen` | Some causal order |
 //! | Other objects of a lost history | Delete them | Writes of logs that never joined this one |
 //! | A snapshot file | None in place; export what is left | The rows in its bad blocks |

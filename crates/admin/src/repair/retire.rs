@@ -1,6 +1,6 @@
-//! Retiring a log at a damaged segment.
+//! Retiring a log at a damaged slot that `segment` cannot get past.
 //!
-//! Replacing that segment with a seal is all that the gatherer needs. Two things come first:
+//! Replacing that object with a seal is all that the gatherer needs. Two things come first:
 //!
 //! - The owner may only be frozen. It never looks back at a slot that it has filled, so it would
 //!   wake and go on "saving" behind the seal. The *end* of the log is therefore sealed too.
@@ -14,6 +14,7 @@ use tidemark_bucket::log::read_slot;
 use tidemark_bucket::{Bucket, Error as BucketError, Key, Nonce};
 use tidemark_crdt::Position;
 
+use super::segment::is_intact;
 use super::{LostWrites, Outcome, Remedy, Round, replace};
 use crate::verify::{Content, Damage};
 use crate::walk::Walk;
@@ -38,7 +39,7 @@ impl Round<'_> {
         let old = bucket.get_versioned(key).await?;
         let is_mended = match &old {
             Some(_) if *damage == Damage::Foreign => false,
-            Some(old) => Slot::<Segment>::decode(key, old.value.clone()).is_ok(),
+            Some(old) => is_intact(key, old.value.clone()),
             None => bucket.manifest().await?.value.header.vector.includes(slot),
         };
         if is_mended || newest.head.vector.includes(slot) {

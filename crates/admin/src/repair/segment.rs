@@ -1,6 +1,8 @@
 //! Choosing a remedy for a segment that stops its log.
 //!
-//! A missing segment becomes an empty one, so that the saved writes after it are gathered.
+//! A missing or corrupt segment becomes an empty one, so that the saved writes after it are gathered.
+//! If the corrupt object may have been a seal, the log ends there instead: the writes behind a seal
+//! were refused, and must never appear.
 //!
 //! A segment from a lost history says that its writes have seen tides whose numbers now mean other
 //! tides. Left so, such a write could bring back a row that was deleted in one of those. Its `seen`
@@ -9,9 +11,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
-use tidemark_bucket::Key;
-use tidemark_bucket::format::{Entry, Segment};
+use tidemark_bucket::format::{Entry, Seal, Segment, Slot};
+use tidemark_bucket::{Bucket, Key};
 use tidemark_crdt::{LogId, Position, Seq, TideNo};
 
 use super::{Outcome, Remedy, Round, replace};
@@ -40,6 +43,9 @@ impl Round<'_> {
         let outcome = match (damage, self.last_common_tide(log)) {
             // A longer gap is left by an old copy of the bucket, which was put back to undo writes.
             (Damage::Missing, _) if alike.len() < MAX_MISSING => self.skip(&run).await?,
+            (Damage::Corrupt(_), _) if self.held_segment(slot).await? => {
+                return self.skip(&[slot]).await;
+            }
             (Damage::Foreign, Some(common)) => self.restamp(&run, common).await?,
             _ => {
                 let outcome = self.retire(slot, damage).await?;
@@ -54,7 +60,13 @@ impl Round<'_> {
         Ok(outcome)
     }
 
-    /// Fills the missing `slots` with empty segments, unless their owner writes them again.
+    /// Whether the corrupt object in `slot` is known to have been a segment, and not a seal.
+    async fn held_segment(&self, slot: Position) -> Result<bool> {
+        Ok(slot.seq <= self.history.last_stored_segment(slot.log)
+            || self.bucket.head(Key::Segment(slot)).await? > Some(Seal::SIZE))
+    }
+
+    /// Puts empty segments in the missing or corrupt `slots`, unless their owner writes them again.
     async fn skip(&self, slots: &[Position]) -> Result<Outcome> {
         let (bucket, head, first) = (self.bucket, &self.history.walk.head, slots[0]);
         let (owner, last) = (&head.owners[&first.log], slots[slots.len() - 1]);
@@ -65,7 +77,9 @@ impl Round<'_> {
         }
         let gathered = &self.flushed().await?.head.vector;
         let is_back = async |slot| -> Result<bool> {
-            Ok(gathered.includes(slot) || bucket.head(Key::Segment(slot)).await?.is_some())
+            let key = Key::Segment(slot);
+            Ok(gathered.includes(slot)
+                || bucket.get(key).await?.is_some_and(|bytes| is_intact(key, bytes)))
         };
         match (is_back(first).await?, is_back(last).await?) {
             (true, true) => return Ok((Remedy::Healed, false)),
@@ -75,10 +89,10 @@ impl Round<'_> {
             (false, _) => {}
         }
         let empty = Segment { floor: owner.floor, ..Segment::empty(head.id()) };
-        let fill = |slot| bucket.create(Key::Segment(slot), empty.encode(slot));
+        let fill = |slot| fill_unless_intact(bucket, Key::Segment(slot), empty.encode(slot));
         let fills =
             futures::stream::iter(slots.to_vec()).map(fill).buffer_unordered(MAX_CONCURRENT_WRITES);
-        fills.try_collect::<Vec<_>>().await?;
+        fills.try_collect::<()>().await?;
         Ok((remedy, true))
     }
 
@@ -127,5 +141,17 @@ impl Round<'_> {
             Arc::make_mut(write).seen = write.seen.min(common);
         }
         replace(self.bucket, key, Some(old), segment.encode(slot)).await
+    }
+}
+
+pub(super) fn is_intact(key: Key, bytes: Bytes) -> bool {
+    Slot::<Segment>::decode(key, bytes).is_ok()
+}
+
+/// The write is conditional, so it never replaces a segment that the owner has written again.
+async fn fill_unless_intact(bucket: &Bucket, key: Key, empty: Bytes) -> Result<()> {
+    match bucket.get_versioned(key).await? {
+        Some(old) if is_intact(key, old.value.clone()) => Ok(()),
+        old => replace(bucket, key, old, empty).await.map(drop),
     }
 }

@@ -134,7 +134,7 @@ async fn under_load_an_export_is_exactly_its_version_and_verify_finds_nothing() 
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn after_a_repair_the_log_is_retired_and_strong_reads_work_again() {
+async fn after_a_repair_only_the_bad_segment_is_lost_and_strong_reads_work_again() {
     let cluster = Cluster::new().await;
     let slots = cluster.leave_ungathered(&["k1", "k2", "k3"]).await;
     let bucket = cluster.connect(0);
@@ -142,11 +142,11 @@ async fn after_a_repair_the_log_is_retired_and_strong_reads_work_again() {
 
     let (_compactor, reader) = (cluster.compactor().await, cluster.replica().await);
     let findings = repair(&bucket, true, Arc::new(())).await.unwrap();
-    assert!(matches!(&findings[0].remedy, Remedy::Retire(lost) if lost.rows == [row("k3")].into()));
+    let bad = slots[1].seq..=slots[1].seq;
+    assert!(matches!(&findings[0].remedy, Remedy::Skip { slots, .. } if *slots == bad));
 
     let strong = Call { pull: Pull::Strong, ..Call::default() };
     let rows = reader.read(&["k1", "k2", "k3"].map(row), &strong).await.unwrap().value;
-    assert!(rows.iter().flatten().map(|row| row.counters["n"]).eq([1, 0, 0]));
-    assert!(status(&bucket).await.unwrap().logs.iter().all(|log| log.log != slots[1].log));
+    assert!(rows.iter().flatten().map(|row| row.counters["n"]).eq([1, 0, 1]));
     assert_eq!(verify(&bucket, Arc::new(())).await.unwrap().problems, []);
 }

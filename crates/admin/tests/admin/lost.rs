@@ -7,7 +7,7 @@ use object_store::memory::InMemory;
 use tidemark_admin::repair::{Remedy, repair};
 use tidemark_admin::verify::{Damage, verify};
 use tidemark_bucket::format::Manifest;
-use tidemark_bucket::{Bucket, Env, Key};
+use tidemark_bucket::{Bucket, Env, Key, Nonce};
 use tokio::time::sleep;
 
 use crate::stage::{Stage, delete, incr};
@@ -48,16 +48,38 @@ async fn a_lost_segment_is_left_to_an_owner_that_writes_it_again() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_log_with_a_corrupt_and_a_lost_segment_is_sealed_at_its_true_end() {
+async fn corrupt_and_lost_segments_cost_only_their_own_writes() {
+    let mut stage = Stage::in_use().await;
+    let mut slots = Vec::new();
+    for key in ["gone", "kept-1", "gone", "gone", "kept-2", "gone"] {
+        slots.push(stage.push(1, vec![incr(key, 1)]).await);
+    }
+    stage.flip(slots[0], |size| size / 2).await;
+    stage.lose(&[slots[2]]).await;
+    stage.truncate(slots[3], 0).await;
+    stage.flip(slots[5], |size| size - 1).await;
+    let skipped = stage.repaired().await.into_iter().map(|remedy| match remedy {
+        Remedy::Skip { slots, .. } => slots,
+        other => panic!("{other:?}"),
+    });
+    assert_eq!(Vec::from_iter(skipped), [2..=2, 4..=4, 5..=5, 7..=7]);
+    let text = stage.export().await.unwrap();
+    assert!(text.matches("kept").count() == 2 && !text.contains("gone"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_is_retired_before_a_lost_segment_is_sealed_at_its_true_end() {
     let mut stage = Stage::in_use().await;
     let mut slots = Vec::new();
     for _ in 0..4 {
         slots.push(stage.push(1, vec![incr("a", 1)]).await);
     }
-    stage.flip(slots[0], |size| size / 2).await;
-    stage.lose(&[slots[2]]).await;
+    let far = Key::Segment(tidemark_crdt::Position { log: 1, seq: 5_000 });
+    stage.store_segment(far, stage.header.tide, vec![incr("a", 1)]).await;
+    stage.lose(&[slots[0], slots[2]]).await;
     let [Remedy::Retire(lost)] = &stage.repaired().await[..] else { panic!() };
-    assert_eq!((lost.last, lost.writes, &lost.unreadable[..]), (5, 2, &[2..=2, 4..=4][..]));
+    let unreadable = [2..=2, 4..=4, 6..=4_999];
+    assert_eq!((lost.last, lost.writes, &lost.unreadable[..]), (5_000, 3, &unreadable[..]));
 }
 
 #[tokio::test]
@@ -269,4 +291,26 @@ async fn the_manifest_has_a_copy_from_the_start() {
     connect().delete(&[Key::Manifest]).await.unwrap();
     assert!(repair(&connect(), true, Arc::new(())).await.unwrap()[0].applied);
     assert_eq!(verify(&connect(), Arc::new(())).await.unwrap().problems, []);
+}
+
+#[tokio::test]
+async fn init_refuses_a_database_that_has_lost_its_manifest() {
+    let (stage, connect) = with_manifest_copy().await;
+    stage.lose(&[Key::Manifest]).await;
+    let refusal = tidemark_bucket::init(&connect(), Default::default()).await.unwrap_err();
+    assert!(refusal.to_string().contains("tidemark repair"), "{refusal}");
+    assert_eq!(connect().get(Key::Manifest).await.unwrap(), None);
+}
+
+#[tokio::test]
+async fn a_lost_manifest_is_put_back_beside_what_an_earlier_database_left() {
+    let (mut stage, connect) = with_manifest_copy().await;
+    let earlier = connect().for_database(Nonce(0xaa));
+    for key in [Key::Join(Nonce(1)), Key::TideCopy(1, Nonce(1))] {
+        earlier.put(key, "left behind".into()).await.unwrap();
+    }
+    stage.lose(&[Key::Manifest]).await;
+    stage.bucket = connect();
+    assert!(matches!(stage.repaired().await[..], [Remedy::RestoreManifest { .. }]));
+    assert!(stage.export().await.unwrap() == stage.expected());
 }

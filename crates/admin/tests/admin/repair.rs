@@ -23,12 +23,14 @@ async fn mend(stage: &Stage, key: Key) -> Finding {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_log_is_retired_at_a_bad_segment_and_its_frozen_owner_can_save_no_more() {
+async fn a_log_is_retired_at_what_may_have_been_a_seal_and_its_frozen_owner_can_save_no_more() {
     let mut stage = Stage::in_use().await;
     stage.push(2, vec![incr("kept", 1)]).await;
     let bad = stage.push(2, vec![incr("unknown", 1)]).await;
+    // If a seal won the slot before this segment, the writes in it were refused.
+    stage.pipelined = true;
     stage.push(2, vec![incr("a", 1), delete("b")]).await;
-    stage.flip(bad, |size| size / 2).await;
+    stage.truncate(bad, Seal::SIZE as usize).await;
 
     let done = mend(&stage, bad).await;
     let Remedy::Retire(lost) = &done.remedy else { panic!("{done}") };

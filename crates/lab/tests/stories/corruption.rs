@@ -144,16 +144,17 @@ async fn a_bad_segment_is_written_again_by_its_owner() -> Result<()> {
 async fn repair_gets_past_a_bad_segment_whose_owner_is_gone() -> Result<()> {
     play("repair", 3, async |trial| {
         let (owner, others) = (Node::Replica(0), [1, 2].map(Node::Replica));
-        let [kept, lost, later] = ["kept", "lost", "later"].map(|key| RowId::new("shipments", key));
+        let [kept, behind, later] =
+            ["kept", "behind", "later"].map(|key| RowId::new("shipments", key));
         for node in trial.cluster.compactors().chain(others) {
             trial.cluster.kill(node).await?;
         }
         let last_words = async {
             trial.session().write(0, [kept.set("status", "booked")]).await.saved()?;
-            // These two are meant to be lost, so they are kept out of the checker's history.
+            // One of these is lost and the other held up, so they are kept out of the checker's history.
             let mut off_the_record = Recorder::new(trial.cluster)?.session();
             let segment = save_a_big_segment(trial, &mut off_the_record).await?;
-            off_the_record.write(0, [lost.set("status", "booked")]).await.saved()?;
+            off_the_record.write(0, [behind.set("status", "booked")]).await.saved()?;
             trial.cluster.wipe(owner).await.map(|()| segment)
         };
         let segment = trial.cut_during(owner, Severance::DEAF, last_words).await??;
@@ -170,13 +171,20 @@ async fn repair_gets_past_a_bad_segment_whose_owner_is_gone() -> Result<()> {
         let plan = trial.cluster.run_tool("repair", &[]).await.unwrap_or_else(|no| no.to_string());
         ensure!(plan.contains(&segment), "repair does not name {segment}: {plan}");
         let mut reader = trial.session();
-        let mut read_strongly = async || Ok(reader.read(2, Query::Digest, Pull::Strong).await?);
+        let mut read_strongly = async || reader.read(2, Query::Digest, Pull::Strong).await;
         ensure!(read_strongly().await.is_err(), "a strong read has skipped the bad segment");
 
         let report = trial.cluster.run_tool("repair", &["--accept-loss"]).await?;
         trial.note(format!("repair says: {report}"));
         ensure!(report.contains(&segment), "repair does not say that {segment} was lost");
-        within(TEN_SECONDS, read_strongly).await.context("strong reads do not resume")?;
+        let mut off_the_record = Recorder::new(trial.cluster)?.session();
+        let read_behind =
+            async || Ok(off_the_record.read(2, Query::Get(behind.clone()), Pull::Strong).await?);
+        let answer =
+            within(TEN_SECONDS, read_behind).await.context("strong reads do not resume")?;
+        ensure!(answer.row().is_some(), "repair has dropped the write behind the bad segment");
+        off_the_record.write(2, [behind.delete()]).await.saved()?;
+        read_strongly().await?;
         ensure!(trial.converge_since(trial.now()).await?.rows == 2, "repair changed the rows");
         trial.verify().await;
 
