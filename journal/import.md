@@ -56,3 +56,10 @@ A file being built was budgeted at two and a half times its size, and kept at 32
 memory. With `--memory 256MiB` that reached 426 MiB resident, and left room for only two ranges at
 once. The budget is now three and a half times, and with little memory the files are smaller. A small
 `--memory` is still overshot, by 43% above, so take it as a guide and not as a limit.
+
+## `remember` in a backup
+
+A restore turned `--remember 7d` into the default hour, and nothing showed it. The backup's header now has
+the setting, and the import applies it, also if there are no rows. It replaces whatever `init` was given,
+since the manifest does not say whether that was chosen or was the default. The other three settings
+change no answer that an application gets, so a backup leaves them out.

@@ -1,7 +1,7 @@
 //! The backup file: an export between a header line and a trailer line.
 //!
 //! ```text
-//! {"tidemark_backup":1,"database":"5f0c9a1e7b3d2c48","tide":1234,"clock":1800000000}
+//! {"tidemark_backup":1,"database":"5f0c9a1e7b3d2c48","tide":1234,"clock":1800000000,"remember_ms":3600000}
 //! {"table":"shipments","key":"S1","registers":{"status":"booked"},"counters":{},"sets":{}}
 //! {"tidemark_backup_end":1,"rows":1,"xxh3":"9b1f0e6c2d7a4853"}
 //! ```
@@ -10,12 +10,14 @@
 //! of a line look complete. The header tells an import that a trailer must follow.
 //!
 //! A backup has no receipts. `clock` is a Unix second after all its writes, so that the imported
-//! database can turn away the idempotency keys that were born by then.
+//! database can turn away the idempotency keys that were born by then. `remember_ms` is the database's
+//! setting. Older backups lack it.
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Cursor, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tempfile::NamedTempFile;
@@ -32,6 +34,19 @@ const MAX_HEADER: u64 = 4096;
 const MAX_TRAILER: usize = 128;
 const READ_SIZE: u64 = 256 << 10;
 const TRUNCATED: &str = "it does not end with its trailer, so it was cut short or added to";
+
+/// What a header says about idempotency keys. Plain JSON Lines say nothing.
+#[derive(Clone, Copy, Default, serde::Deserialize)]
+pub(crate) struct KeySettings {
+    pub clock: Option<u64>,
+    remember_ms: Option<u64>,
+}
+
+impl KeySettings {
+    pub fn remember(&self) -> Option<Duration> {
+        self.remember_ms.map(Duration::from_millis)
+    }
+}
 
 /// The count and the checksum of the bytes before the trailer.
 #[derive(Default)]
@@ -82,11 +97,19 @@ impl BackupWriter {
     }
 
     /// Writes the header, and returns a writer for the rows.
-    pub fn begin(&self, database: Nonce, tide: TideNo, clock: u64) -> io::Result<Appender> {
+    pub fn begin(
+        &self,
+        database: Nonce,
+        tide: TideNo,
+        clock: u64,
+        remember: Duration,
+    ) -> io::Result<Appender> {
         let file = self.file.as_file().try_clone()?;
         let mut rows = Appender { file, summary: self.summary.clone() };
         let header = format!(
-            "{HEADER_START}{VERSION},\"database\":\"{database}\",\"tide\":{tide},\"clock\":{clock}}}\n"
+            "{HEADER_START}{VERSION},\"database\":\"{database}\",\"tide\":{tide},\"clock\":{clock},\
+             \"remember_ms\":{}}}\n",
+            remember.as_millis()
         );
         rows.write_all(header.as_bytes())?;
         Ok(rows)
@@ -116,18 +139,18 @@ impl Write for Appender {
 /// Calls `consume` with the rows in `input`, which is a backup or plain JSON Lines.
 ///
 /// `consume` must read to the end: that is where a backup is checked. Its result is returned with
-/// the backup's `clock`, if there is one.
+/// what the header says.
 pub(crate) fn read_rows<T>(
     input: impl Read,
     consume: impl FnOnce(&mut dyn Read) -> Result<T>,
-) -> Result<(T, Option<u64>)> {
+) -> Result<(T, KeySettings)> {
     let (mut input, mut first) = (BufReader::new(input), Vec::new());
     input.by_ref().take(MAX_HEADER).read_until(b'\n', &mut first).map_err(Error::Input)?;
     if first.is_empty() {
         return Err(Error::EmptyInput);
     }
     if !first.starts_with(HEADER_START.as_bytes()) && !HEADER_START.as_bytes().starts_with(&first) {
-        return Ok((consume(&mut Cursor::new(first).chain(input))?, None));
+        return Ok((consume(&mut Cursor::new(first).chain(input))?, KeySettings::default()));
     }
     if !first.ends_with(b"\n") {
         return Err(Error::BadBackup(TRUNCATED));
@@ -138,8 +161,9 @@ pub(crate) fn read_rows<T>(
     let mut reader = BackupReader::after_header(&first, input);
     // An empty line in place of the header keeps the line numbers in error messages right.
     let consumed = consume(&mut b"\n".chain(&mut reader));
-    let header: Option<serde_json::Value> = serde_json::from_slice(&first).ok();
-    let consumed = consumed.map(|value| (value, header.and_then(|it| it["clock"].as_u64())));
+    // A header that cannot be parsed also fails the checksum.
+    let consumed =
+        consumed.map(|value| (value, serde_json::from_slice(&first).unwrap_or_default()));
     match reader.verdict {
         Some(Err(why)) => Err(Error::BadBackup(why)),
         Some(Ok(())) => consumed,

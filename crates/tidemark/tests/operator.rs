@@ -196,6 +196,19 @@ fn a_backup_restores_only_if_it_is_whole() {
     assert!(site.succeeds("export --bucket s3://b/new", "") == rows());
 }
 
+#[test]
+fn a_restored_database_remembers_keys_for_as_long_as_the_original() {
+    for rows in [rows(), "\n".into()] {
+        let site = Site::start();
+        site.succeeds("init --bucket s3://b/old --remember 7d", "");
+        site.succeeds("import --bucket s3://b/old -", &rows);
+        site.succeeds("export --bucket s3://b/old --to backup", "");
+        site.succeeds("init --bucket s3://b/db", "");
+        assert!(site.succeeds("import --bucket s3://b/db backup", "").contains("7days"));
+        assert_eq!(site.status()["settings"]["remember_ms"], 7 * 86_400_000);
+    }
+}
+
 #[tokio::test]
 async fn a_damaged_file_is_named_and_the_rest_can_be_saved() {
     let site = Site::start();

@@ -1,6 +1,7 @@
 //! Getting hold of one whole version.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidemark_bucket::format::{File, Manifest};
 use tidemark_bucket::table::{KeyRange, TableOptions, TableWriter, Value};
@@ -23,6 +24,8 @@ const DOWNLOADS: usize = 12;
 /// Everything that makes up the database at one version.
 pub(super) struct Version {
     pub database: Nonce,
+    /// For how long the database remembers an idempotency key.
+    pub remember: Duration,
     /// The last tide in it.
     pub tide: TideNo,
     /// The database's clock when the last keyed write in it was stamped, or later.
@@ -82,7 +85,17 @@ pub(super) async fn capture(
             let span = Span { after: manifest.header.tide, upto: tide };
             layers.extend(tides.finish(span, writes).await?);
             let stopped_at = damage.iter().map(|problem| problem.key).collect();
-            return Ok(Version { database, tide, clock_ms, vector, layers, lost, stopped_at });
+            let remember = manifest.settings.keys.remember;
+            return Ok(Version {
+                database,
+                remember,
+                tide,
+                clock_ms,
+                vector,
+                layers,
+                lost,
+                stopped_at,
+            });
         }
     }
 }

@@ -88,7 +88,7 @@ pub async fn export_to_file(
     let backup = BackupWriter::create(path).map_err(Error::Output)?;
     let version = capture::capture(bucket, options, &*progress).await?;
     let out = backup
-        .begin(version.database, version.tide, version.clock_ms / 1000)
+        .begin(version.database, version.tide, version.clock_ms / 1000, version.remember)
         .map_err(Error::Output)?;
     let exported = write_rows(bucket, version, out, options, &*progress).await?;
     crate::compute(|| backup.finish()).await.map_err(Error::Output)?;

@@ -9,6 +9,7 @@ use std::time::Duration;
 use tidemark_bucket::format::{File, Manifest};
 use tidemark_bucket::{Bucket, Folder, Key, Versioned};
 
+use crate::backup::KeySettings;
 use crate::{Error, Result};
 
 const OPENED: &str = "a replica or compactor has already run on this database";
@@ -62,15 +63,15 @@ impl<'a> Claim<'a> {
     }
 
     /// Makes `files` the bottom run. If they come from a backup, they may hold the effects of keyed
-    /// writes that were born up to `backup_clock`, so those keys are turned away from now on.
-    pub async fn publish(&self, files: Vec<File>, backup_clock: Option<u64>) -> Result<()> {
+    /// writes that were born up to its clock, so those keys are turned away from now on. The
+    /// backup's `remember` replaces the one given to `init`.
+    pub async fn publish(&self, files: Vec<File>, backup: KeySettings) -> Result<()> {
         self.check().await?;
-        if files.is_empty() {
-            return Ok(());
-        }
         let mut new = Manifest::clone(&self.manifest.value);
         new.runs[0].files = files;
-        new.settings.keys.first_born = backup_clock.map_or(0, |clock| clock.saturating_add(1));
+        let keys = &mut new.settings.keys;
+        keys.first_born = backup.clock.map_or(keys.first_born, |clock| clock.saturating_add(1));
+        keys.remember = backup.remember().unwrap_or(keys.remember);
         for _ in 0..ATTEMPTS {
             if let Ok(Some(_)) = self.bucket.swap_manifest(&self.manifest, new.clone()).await {
                 return Ok(());
@@ -106,7 +107,8 @@ impl<'a> Claim<'a> {
 /// Whether a swap to `ours` that did not report success took effect, given the manifest `now`.
 fn judge(ours: &Manifest, now: &Manifest) -> Result<()> {
     // File ids are random, so only our own swap can have put one of them there.
-    if now.files().any(|file| ours.files().any(|our| our.name == file.name)) {
+    let has_our_files = now.files().any(|file| ours.files().any(|our| our.name == file.name));
+    if has_our_files || ours.files().next().is_none() && now.settings == ours.settings {
         Ok(())
     } else if now.header.tide == ours.header.tide {
         Err(overtaken(now))

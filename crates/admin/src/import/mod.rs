@@ -22,6 +22,7 @@ mod spill;
 use std::io::Read;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidemark_bucket::Bucket;
 
@@ -62,6 +63,8 @@ pub struct Imported {
     pub bytes: u64,
     /// The rows whose `_expires` is no deadline, if there are any.
     pub invalid_deadlines: Option<InvalidDeadlines>,
+    /// The setting that the database has taken from the backup, if that had it.
+    pub remember: Option<Duration>,
 }
 
 /// Rows with an `_expires` that a write may not have. They are stored unchanged, and never expire.
@@ -89,14 +92,14 @@ pub async fn import(
 
     progress.begin("sorting", size);
     let deadlines = Arc::new(DeadlineTally::default());
-    let (spills, backup_clock) = {
+    let (spills, keys) = {
         let deadlines = deadlines.clone();
         let (scratch, options, progress) = (scratch.clone(), options.clone(), progress.clone());
         crate::compute(move || {
-            let (spills, clock) = backup::read_rows(input, |rows| {
+            let (spills, keys) = backup::read_rows(input, |rows| {
                 parse::sort(rows, &deadlines, &scratch, &options, &*progress)
             })?;
-            merge::thin_out(spills, &scratch, &options).map(|spills| (spills, clock))
+            merge::thin_out(spills, &scratch, &options).map(|spills| (spills, keys))
         })
         .await?
     };
@@ -109,8 +112,9 @@ pub async fn import(
             files: files.len(),
             bytes: files.iter().map(|file| file.size()).sum(),
             invalid_deadlines: deadlines.total(),
+            remember: keys.remember(),
         };
-        claim.publish(files, backup_clock).await.map(|()| imported)
+        claim.publish(files, keys).await.map(|()| imported)
     };
     match stored.await {
         Err(error) if !matches!(error, Error::Unknown(_)) => {

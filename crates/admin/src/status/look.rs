@@ -122,5 +122,6 @@ fn settings(settings: Settings) -> SettingsStatus {
         retire_after_ms: settings.retire_after.as_millis() as u64,
         snapshot_every_ms: settings.snapshot_every.as_millis() as u64,
         keep_ms: settings.keep.as_millis() as u64,
+        remember_ms: settings.keys.remember.as_millis() as u64,
     }
 }

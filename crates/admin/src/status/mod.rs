@@ -127,4 +127,5 @@ pub struct SettingsStatus {
     pub retire_after_ms: u64,
     pub snapshot_every_ms: u64,
     pub keep_ms: u64,
+    pub remember_ms: u64,
 }

@@ -13,11 +13,12 @@ impl fmt::Display for Status {
         let time = Duration::from_millis;
         writeln!(
             f,
-            "Database   {}  (retire after {:?}, snapshot every {:?}, keep {:?})",
+            "Database   {}  (retire after {:?}, snapshot every {:?}, keep {:?}, remember {:?})",
             self.database,
             time(self.settings.retire_after_ms),
             time(self.settings.snapshot_every_ms),
             time(self.settings.keep_ms),
+            time(self.settings.remember_ms),
         )?;
         self.roles(f)?;
         writeln!(f, "Tide       {}", self.tide)?;

@@ -53,6 +53,9 @@ impl Args {
                 HumanCount((done.rows as f64 / took) as u64),
                 HumanBytes(done.bytes),
             );
+            if let Some(remember) = done.remember.map(humantime::format_duration) {
+                println!("The setting `remember` is {remember}, as in the backup.");
+            }
             if let Some(InvalidDeadlines { rows, first_line }) = done.invalid_deadlines {
                 eprintln!(
                     "In {} rows, `_expires` is not a time in Unix seconds; the first is on line \

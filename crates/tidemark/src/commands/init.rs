@@ -30,7 +30,7 @@ pub struct Args {
     #[arg(value_name = "DURATION", value_parser = flags::duration)]
     keep: Duration,
 
-    /// How long after its first sending a keyed write can be sent again. It can never be changed
+    /// How long after its first sending a keyed write can be sent again. Importing a backup replaces it
     #[arg(long, env = "TIDEMARK_REMEMBER", default_value = "1h")]
     #[arg(value_name = "DURATION", value_parser = flags::period)]
     remember: Duration,
