@@ -28,6 +28,7 @@ below was held against [the promises](../docs/promises.md) and [the API](../docs
 | Story: repair gets past a bad segment | The write behind the bad segment must appear. It is then deleted, since the checker's history does not have it. | The same. |
 | Operator: a damaged file | `export --skip-corrupt` must fail, and print the same rows. | An incomplete export is an error. |
 | API: a compactor deletes due rows; `deadline.rs` | A string in `_expires` must be refused, where it had to be ignored. 1.5, -1 and 1e400 are no deadlines. | Such values are `invalid`. |
+| Keyed storms: `any_deadline` | A deadline is at least 10^9. Before the first tide it was near 0. | The same. Both are long past, and the dice are drawn as before. |
 
 ## Stories on real processes
 
