@@ -66,7 +66,7 @@ impl Round<'_> {
     /// Adds the slots after `lost.last` to it. Returns the first slot that was never filled, unless
     /// a seal comes first.
     async fn read_to_end(&self, lost: &mut LostWrites) -> Result<Option<Key>> {
-        let stored = self.history.last_stored_segment(lost.log);
+        let stored = self.history.last_stored_segment(lost.log, lost.first - 1);
         loop {
             let mut seq = lost.last + 1;
             let key = Key::Segment(Position { log: lost.log, seq });

@@ -26,9 +26,10 @@ impl History {
         )
     }
 
-    /// The last slot of `log` that is known to have held a segment that counts.
-    pub fn last_stored_segment(&self, log: LogId) -> Seq {
-        let mut last = self.walk.head.vector.logs.get(&log).copied().unwrap_or(0);
+    /// The last slot of `log` that is known to have held a segment that counts, given that the
+    /// slot `included` did.
+    pub fn last_stored_segment(&self, log: LogId, included: Seq) -> Seq {
+        let mut last = included;
         for (seq, content) in self.slots_after(log, last) {
             match content {
                 Content::Seal { .. } => return seq - 1,

@@ -93,11 +93,11 @@ impl History {
             unread.extend(slots.map(|slot| log.slot(slot)).filter(is_unread).take(MAX_MISSING));
         };
         expect(Log::Term(self.walk.term()), head.tide + 1..=self.last_stored_tide());
-        for (&log, &last) in included {
-            expect(Log::Replica(log), covered.logs.get(&log).map_or(1, |seq| seq + 1)..=last);
-        }
-        for (&log, &last) in &head.vector.logs {
-            expect(Log::Replica(log), last + 1..=self.last_stored_segment(log));
+        // The tide that retires a log does not say where it ended, so only the log itself can.
+        for log in covered.logs.keys().copied().chain(covered.next_log..head.vector.next_log) {
+            let covered = covered.logs.get(&log).copied().unwrap_or(0);
+            let included = included.get(&log).copied().unwrap_or(covered);
+            expect(Log::Replica(log), covered + 1..=self.last_stored_segment(log, included));
         }
 
         let listed = unread.iter().map(|&key| Listed { key, size: 0 }).collect();

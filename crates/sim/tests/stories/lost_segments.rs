@@ -1,6 +1,7 @@
 //! The bucket loses a segment, or a log's seal.
 
 use tidemark_bucket::Key;
+use tidemark_bucket::format::Settings;
 use tidemark_crdt::Position;
 use tidemark_replica::Pull;
 use tidemark_sim::{Broken, Node, Plan, Request, World};
@@ -126,4 +127,26 @@ fn an_owner_who_wakes_after_its_seal_was_lost_loses_no_write_silently() {
 
 fn is_log_seal(world: &World, key: Key) -> bool {
     matches!(key, Key::Segment(_)) && world.is_seal(key)
+}
+
+#[test]
+fn verify_names_a_lost_segment_of_a_log_that_was_retired_by_the_tide_that_took_it() {
+    let settings = Settings { snapshot_every: secs(120), ..Settings::DEFAULT };
+    tell(Plan { settings, ..Plan::default() }, async |world| {
+        let [us_east, ..] = regions(world);
+        all_ready(world).await?;
+        // The next gatherer finds the segment and the seal together.
+        world.compactors.iter().for_each(Node::kill);
+        let saved = world.client().write(us_east, set("S1", "booked")).await.unwrap().position;
+        us_east.kill();
+        world.seal(saved.log);
+        world.compactors.iter().for_each(Node::start);
+        let is_retired = || world.newest_tide().vector.is_retired(saved.log);
+        expect(world, secs(10), "its log is retired", is_retired).await?;
+
+        world.lose(Key::Segment(saved));
+        let problems = world.verify().await.unwrap();
+        assert!(problems.iter().any(|problem| problem.key == Key::Segment(saved)));
+        Ok(())
+    });
 }
