@@ -19,7 +19,7 @@ mod row_cache;
 mod snapshot;
 
 use std::collections::{BTreeSet, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use tidemark_bucket::Key;
@@ -57,13 +57,19 @@ pub(crate) struct Layers {
     empty: Span,
     released: usize,
     memory: usize,
+    /// Each [`TidePin`] with the last tide before it, oldest first.
+    pins: VecDeque<(TideNo, Weak<TidePin>)>,
 }
+
+/// While it exists, the tides that arrive stay in memory, whatever the budget.
+pub(crate) struct TidePin;
 
 impl Layers {
     pub fn new(snapshot: Snapshot) -> Self {
         let (known_after, snapshot) = (snapshot.tide, Arc::new(snapshot));
         let empty = Span { after: known_after, upto: known_after };
-        Self { snapshot, tides: VecDeque::new(), known_after, empty, released: 0, memory: 0 }
+        let (tides, pins) = (VecDeque::new(), VecDeque::new());
+        Self { snapshot, tides, known_after, empty, released: 0, memory: 0, pins }
     }
 
     pub fn snapshot(&self) -> &Arc<Snapshot> {
@@ -122,20 +128,39 @@ impl Layers {
         fits
     }
 
+    /// Lets rows that are fetched from now on [catch up](Self::catch_up) when they come. Without
+    /// the tides in between they would be fetched again, and perhaps be too old again.
+    pub fn pin_new_tides(&mut self) -> Arc<TidePin> {
+        self.pinned_after();
+        let newest = self.pins.back().filter(|(tide, _)| *tide == self.empty.upto);
+        newest.and_then(|(_, pin)| pin.upgrade()).unwrap_or_else(|| {
+            let pin = Arc::new(TidePin);
+            self.pins.push_back((self.empty.upto, Arc::downgrade(&pin)));
+            pin
+        })
+    }
+
+    /// The last tide that no pin holds. Removes the older pins, which have been dropped.
+    fn pinned_after(&mut self) -> TideNo {
+        while self.pins.pop_front_if(|(_, pin)| pin.strong_count() == 0).is_some() {}
+        self.pins.front().map_or(TideNo::MAX, |&(tide, _)| tide)
+    }
+
     /// Brings the tides' memory within `budget`: first by forgetting history, then by leaving the
-    /// oldest tides that are still needed to be read from the bucket.
+    /// oldest tides that are still needed to be read from the bucket. Pinned tides stay.
     pub fn shed(&mut self, budget: usize) {
+        let pinned_after = self.pinned_after();
         while let Some(oldest) = self.tides.pop_front_if(|oldest| {
             let starts_run = self.snapshot.has_run_starting_in(self.known_after..oldest.number);
             let allowed = if starts_run { budget } else { budget / HISTORY_SHARE };
             let unwanted = self.memory > allowed || oldest.arrived.elapsed() > HISTORY;
-            oldest.number <= self.snapshot.tide && (unwanted || self.released > 0)
+            oldest.number <= self.snapshot.tide.min(pinned_after) && (unwanted || self.released > 0)
         }) {
             self.known_after = oldest.number;
             self.memory -= oldest.handle.resident_size();
             self.released = self.released.saturating_sub(1);
         }
-        while self.memory > budget {
+        while self.memory > budget && self.tides[self.released].number <= pinned_after {
             self.memory -= self.tides[self.released].handle.release();
             self.released += 1;
         }

@@ -88,6 +88,7 @@ impl Shared {
         deadline: Instant,
         finish: impl FnOnce(&mut State, Vec<Fetched>) -> T,
     ) -> Result<T, Error> {
+        let mut _pin;
         loop {
             let (view, tide) = {
                 let mut state = self.lock();
@@ -97,6 +98,7 @@ impl Shared {
                 if rows.iter().all(Option::is_some) {
                     return Ok(finish(&mut state, rows.into_iter().flatten().collect()));
                 }
+                _pin = state.layers.pin_new_tides();
                 (state.layers.view(), state.header.tide)
             };
             // Boxed, so that the warm path does not carry the cold path's state around.

@@ -147,3 +147,24 @@ fn a_far_batch_of_split_rows_is_finished_although_merges_keep_sweeping_its_files
         Ok(())
     });
 }
+
+#[test]
+fn a_busy_row_can_be_read_although_the_tides_of_one_fetch_exceed_the_memory() {
+    tell(hot_replicas(2_000), async |world| {
+        let (writer, reader) = (&world.replicas[0], &world.replicas[2]);
+        all_ready(world).await?;
+        let write = async {
+            loop {
+                world.client().write(writer, set("busy", "booked")).await.unwrap();
+            }
+        };
+        let read = async {
+            for _ in 0..5 {
+                sleep(secs(1)).await;
+                let answer = world.client().read(reader, vec![key("busy")], Pull::None).await;
+                assert!(answer.is_ok(), "{:?}", answer.err());
+            }
+        };
+        tokio::select! { biased; () = read => Ok(()), never = write => never }
+    });
+}
