@@ -206,3 +206,14 @@ Those marked * follow a limit that was written into the documents after a test h
 | Audit: silent sockets | The check of `6868889` is back: an answer after 0.5 s at a limit of 16, and now at once too, at four limits. The check that a silent socket stays open for a second is replaced by one of exactly which sockets are closed. | The first check was right, and [the server is fixed](hostile-clients.md#silent-connections). |
 | The unit tests of `slots.rs` | Ported to one pool. A newcomer to a full server is refused at `confirm`, not at `take`. The flood also runs at limits of 1 and 16. | The same fix. |
 | The store's test of its lock | Expects ``another `tidemark store` `` in the message. | Every role now has the same message. |
+
+## When the main path stopped needing LIST
+
+| Test | Change | Reason |
+|---|---|---|
+| Oracle: a log that is sealed at a hole | It was a violation if a later segment attested the slot when the seal *landed*. Now it is one if that was so at any time when the sealer was told that the slot is free. | In one storm a seal lost its slot to the segment, the segment was lost, and the seal's hedged request then landed, 8 ms after the next segment. Its sender had never seen the hole. `seal_holes` is the planted bug for this check. |
+| Oracle: what `verify` must name | Not a segment that no tide lists, that no segment acknowledges, and whose log's seal is gone. The evidence must be there before and after `verify` runs. | The tide that retires a log does not say where it ended, and the owner then deletes the seal. Nothing in the bucket shows that such a segment existed. A tide has its writes. |
+| Oracle: which seals of the tides may be lost | Any that leads to a tide, unless its own copy was lost. Before, the next tide's copy had to be there. | The evidence is now the seal's copy. A seal whose copy was never stored may be drawn, and must be overcome. |
+| `a_late_tide_in_the_slot_of_a_lost_seal_is_not_continued` | A follower must halt, where `examine_free_slot` had to fail. The seal has a copy. | The check has moved to a task of the follower. |
+| Storms | One more fault of the bucket, and an outage of LIST and DELETE during convergence. | New. Every seed draws another storm than before. |
+| Recipe `ignore_copies` | Replaced by `ignore_later_tides`. | Its line is gone. |

@@ -62,15 +62,54 @@ database forks. Two designs were worked through on paper:
   covers it. Whoever finds a free slot puts the copy there instead of a seal. That is safe even if the
   first PUT never landed, because the bytes are the ones that the gatherer tried to store.
 
-The copies cost 13 PUTs a second, which is $5.60 a day at the peak, and nobody waits for them. They
-are named by number first, so one LIST finds the evidence from every term. That also covers a lost
-seal between two terms. The manifest has a second copy for the same reason, but only `repair` puts it
+The copies cost 13 PUTs a second, which is $5.60 a day at the peak, and nobody waits for them.
+The manifest has a second copy for the same reason, but only `repair` puts it
 back: a missing manifest is also what an operator's deliberate `rm --recursive` looks like.
 
-One case nearly went wrong. A copy can outlive a tide that lost its slot to a seal. Taking such a copy
-as proof of a lost seal would have led the chain of terms in a circle, so the tide must be in its slot.
+A copy can outlive a tide that lost its slot to a seal, so a tide's copy alone is no evidence.
+
+## Evidence by known keys
+
+At first one LIST of `copies/` found the evidence from every term, and one LIST of a log that for a
+segment. Each check of a 404 and each takeover waited for it. So when only LIST failed, no replica
+could trust a 404 and no standby could take over: a check for a rare fault had made a common fault
+stop the fleet. `outage-of-list.md` has the rest of that story. The options, worked through on paper:
+
+- *List, but go on without the answer after a timeout.* Each takeover would be later by the timeout,
+  and a slow listing at a lost seal would fork the history.
+- *List in the background only.* The same fork, since nothing would hold the standby back.
+- **Probe known keys.** The later slots of the same log have known keys, and they carry `acknowledged`.
+  Only the name of the term after a lost seal could not be known, so now a seal has a copy too, under the
+  number and term of its slot. It is stored after the seal has won and before the new term's first tide,
+  so unlike a tide's copy it is evidence. A term can die between the two PUTs. Whoever seals that term
+  therefore copies the seal that led to it first.
+
+A reader probes 4 later slots of the tides, and the next 32 only if it finds something. A gatherer probes
+34 slots before it seals a replica's log. A listing saw any later object; the probes miss a log whose
+remaining segments all lie more than 32 slots after the free one and avoid the two far probes.
+
+The search for a seal that a chain has already passed (`fences.rs`) cannot know which slot to ask for. It
+still lists, in a task for which nothing waits.
+
+## One way to put a tide back
+
+A missing tide got its copy from whoever noticed. A damaged one was rewritten only by its own gatherer,
+from a cache, so with that gatherer dead the fleet waited for `repair` beside an intact copy. Now
+`restore_slot` does both, for followers, standbys, cold reads and `repair`, and the cache is gone. A damaged
+object that is larger than a seal was a tide. A smaller one needs a later slot or a seal's copy to say what
+it was, so a last tide that is cut down to the size of a seal still waits for `repair`.
+
+## Four storms that failed
+
+- `loss` 4751 and 200170. A tide took a log's last segments and retired the log at once. A header does not
+  list retired logs, and `verify` looked for seals and acknowledgements only in live ones, so it did not
+  name a lost segment there. It now looks in every log that the snapshot does not wholly cover.
+- `restore` 3570 and 201981 had nothing to do with the rollback. A cold read fetches rows as of one tide, and
+  then applies the tides that came meanwhile. A replica in Sydney with 2,000 bytes of memory had released
+  those already, so it fetched all 16 rows again, every 0.3 to 1 s, until the deadline. Any replica whose
+  memory for tides is less than what arrives during a fetch would do so. A fetch now pins the tides that
+  arrive after it began. They can exceed the budget, by what arrives during the longest fetch in flight.
 
 ## What it costs
 
-A takeover has one more round trip, and a replica's start one LIST and two HEADs. Session tokens are
-11 characters longer.
+A takeover has one more round trip and one more PUT. Session tokens are 11 characters longer.

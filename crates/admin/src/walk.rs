@@ -1,18 +1,16 @@
 //! Reading the tides once, from a manifest to their end.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use futures::StreamExt;
-use futures::stream::BoxStream;
 use tidemark_bucket::format::{Header, Manifest, Slot, Tide, TideId};
-use tidemark_bucket::log::read_slot;
+use tidemark_bucket::log::slots_from;
 use tidemark_bucket::{Bucket, Error as BucketError, Key, Nonce};
-use tidemark_crdt::TideNo;
 
 use crate::verify::{Damage, Problem};
 use crate::{Error, Result};
 
-const AT_ONCE: usize = 32;
 /// Each attempt starts from a newer manifest, so it takes bad luck for even a few to fail.
 const ATTEMPTS: usize = 50;
 
@@ -107,43 +105,19 @@ impl Walk {
     }
 
     async fn go_on(&mut self, bucket: &Bucket, visitor: &mut impl Visitor) -> Result<()> {
-        let mut reading = slots(bucket, self.term(), self.head.tide + 1);
+        let first = TideId { term: self.term(), tide: self.head.tide + 1 };
+        let mut reading = pin!(slots_from(bucket, first, self.terms.clone()));
         while let Some(slot) = reading.next().await {
             match slot {
-                Ok(None) => break,
-                Ok(Some(Slot::Filled(tide))) => {
+                Ok(Slot::Filled(tide)) => {
                     visitor.visit(&self.head, &tide).await?;
                     self.head = tide.header;
                 }
-                Ok(Some(Slot::Sealed(seal))) if self.terms.contains(&seal.successor) => {
-                    self.damage = Some(Damage::Corrupt("it leads back to an earlier term".into()));
-                    break;
-                }
-                Ok(Some(Slot::Sealed(seal))) => {
-                    self.terms.push(seal.successor);
-                    reading = slots(bucket, seal.successor, self.head.tide + 1);
-                }
-                Err(BucketError::Corrupt { why, .. }) => {
-                    self.damage = Some(Damage::Corrupt(why));
-                    break;
-                }
+                Ok(Slot::Sealed(seal)) => self.terms.push(seal.successor),
+                Err(BucketError::Corrupt { why, .. }) => self.damage = Some(Damage::Corrupt(why)),
                 Err(error) => return Err(error.into()),
             }
         }
         Ok(())
     }
-}
-
-/// What the slots of `term` hold, from `first` on and without end.
-fn slots(
-    bucket: &Bucket,
-    term: Nonce,
-    first: TideNo,
-) -> BoxStream<'static, Result<Option<Slot<Tide>>, BucketError>> {
-    let bucket = bucket.clone();
-    let read = move |tide| {
-        let reader = bucket.clone();
-        bucket.env().spawn(async move { read_slot(&reader, Key::Tide(term, tide)).await })
-    };
-    futures::stream::iter(first..).map(read).buffered(AT_ONCE).boxed()
 }

@@ -17,7 +17,8 @@ const TIDE_PREFIX_SHARDS: u64 = 4;
 pub struct Nonce(#[serde(with = "postcard::fixint::le")] pub u64);
 
 impl Nonce {
-    pub(crate) fn parse(text: &str) -> Option<Self> {
+    /// The inverse of `to_string`.
+    pub fn parse(text: &str) -> Option<Self> {
         u64::from_str_radix(text, 16).ok().map(Self)
     }
 }
@@ -53,10 +54,14 @@ pub enum Key {
     /// A compactor's request that the replica gathering in this term step down. It lies among the
     /// joins, which a gatherer lists anyway.
     Handover(Nonce),
+    /// One of [`Key::MAILBOXES`] objects that each name a join, for a gatherer that cannot list them.
+    Mailbox(u64),
     /// A slot in a replica's log.
     Segment(Position),
     /// A slot in a term's log.
     Tide(Nonce, TideNo),
+    /// A second copy of the seal that won this slot of a term's log, until the snapshot covers it.
+    SealCopy(TideNo, Nonce),
     /// A second copy of what a gatherer tried to store in its slot, until the snapshot covers it.
     /// Copies sort by number, whatever their term.
     TideCopy(TideNo, Nonce),
@@ -69,13 +74,17 @@ pub enum Key {
 }
 
 impl Key {
+    /// The number of [mailboxes](Key::Mailbox).
+    pub const MAILBOXES: u64 = 16;
+
     /// The inverse of `to_string`.
     pub fn parse(path: &str) -> Option<Self> {
         let key = match path.split('/').collect::<Vec<_>>()[..] {
             ["manifest"] => Self::Manifest,
-            ["joins", name] => match name.strip_prefix("handover-") {
-                Some(term) => Self::Handover(Nonce::parse(term)?),
-                None => Self::Join(Nonce::parse(name)?),
+            ["joins", name] => match name.split_once('-') {
+                Some(("handover", term)) => Self::Handover(Nonce::parse(term)?),
+                Some(("mailbox", number)) => Self::Mailbox(number.parse().ok()?),
+                _ => Self::Join(Nonce::parse(name)?),
             },
             ["logs", log, seq] => {
                 Self::Segment(Position { log: log.parse().ok()?, seq: seq.parse().ok()? })
@@ -83,6 +92,7 @@ impl Key {
             ["tides", _, term, tide] => Self::Tide(Nonce::parse(term)?, tide.parse().ok()?),
             ["copies", name] => match name.split('-').collect::<Vec<_>>()[..] {
                 ["tide", tide, term] => Self::TideCopy(tide.parse().ok()?, Nonce::parse(term)?),
+                ["seal", tide, term] => Self::SealCopy(tide.parse().ok()?, Nonce::parse(term)?),
                 ["manifest", generation] => Self::ManifestCopy(generation.parse().ok()?),
                 _ => return None,
             },
@@ -129,11 +139,13 @@ impl fmt::Display for Key {
             Self::Manifest => write!(f, "manifest"),
             Self::Join(nonce) => write!(f, "joins/{nonce}"),
             Self::Handover(term) => write!(f, "joins/handover-{term}"),
+            Self::Mailbox(number) => write!(f, "joins/mailbox-{number}"),
             Self::Segment(Position { log, seq }) => write!(f, "logs/{log}/{seq:012}"),
             Self::Tide(term, tide) => {
                 write!(f, "tides/{}/{term}/{tide:012}", tide % TIDE_PREFIX_SHARDS)
             }
             Self::TideCopy(tide, term) => write!(f, "copies/tide-{tide:012}-{term}"),
+            Self::SealCopy(tide, term) => write!(f, "copies/seal-{tide:012}-{term}"),
             Self::ManifestCopy(generation) => write!(f, "copies/manifest-{generation:012}"),
             Self::File(FileName { epoch, id }) => {
                 write!(f, "snapshots/{:02x}/{epoch}/{id}", id.0 >> 56)
@@ -146,7 +158,7 @@ impl fmt::Display for Key {
 /// A part of the bucket that can be listed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Folder {
-    /// Joins and handovers.
+    /// Joins, mailboxes and handovers.
     Joins,
     /// Every replica's log.
     Logs,
@@ -154,7 +166,7 @@ pub enum Folder {
     Log(LogId),
     /// Every term's log.
     Tides,
-    /// Second copies of the manifest and of recent tides.
+    /// Second copies of the manifest and of recent tides and seals.
     Copies,
     /// Snapshot files.
     Snapshots,

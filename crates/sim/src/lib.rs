@@ -28,7 +28,7 @@ pub use machine::CpuCost;
 pub use oracle::{Broken, Promise, Tally};
 pub use plan::{Plan, Region, ReplicaPlan};
 pub use run::{Report, for_each_in_parallel, simulate};
-pub use store::{Cut, Damage, Latency, Partition, Request, Weather};
+pub use store::{Cut, Damage, Failure, Latency, Partition, Request, RequestKind, Weather};
 pub use storm::{Kind, Workload, large_write, storm};
 pub use tracing::Level;
 pub use world::{Backup, Client, KeyedWrite, Node, Probes, Watcher, World};

@@ -20,7 +20,8 @@ pub(super) fn successor(history: &History, damaged: &[u8]) -> Option<Nonce> {
     if damaged.len() as u64 > Seal::SIZE {
         return None;
     }
-    from_bytes(history.walk.end(), damaged).or_else(|| from_terms(history))
+    let copied = history.copied_successor().filter(|term| !history.walk.terms.contains(term));
+    copied.or_else(|| from_bytes(history.walk.end(), damaged)).or_else(|| from_terms(history))
 }
 
 /// The term whose seal is all but the same as the `damaged` bytes.

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tidemark_bucket::format::{Entry, Seal, Tide, TideId};
-use tidemark_bucket::log::read_tide_copy;
+use tidemark_bucket::log::{FreeSlot, read_tide_copy, restore_slot};
 use tidemark_bucket::{Key, Nonce};
 
 use super::{Outcome, Remedy, Round, rebuild, replace, reseal};
@@ -12,7 +12,8 @@ use crate::verify::{Damage, Problem};
 impl Round<'_> {
     /// Mends the slot at which the tides end.
     pub(super) async fn mend_tide(&self) -> Result<Outcome> {
-        let (bucket, key) = (self.bucket, self.history.walk.end());
+        let (bucket, walk) = (self.bucket, &self.history.walk);
+        let key = walk.end();
         let old = bucket.get_versioned(key).await?;
         let damaged = old.as_ref().map(|old| &old.value[..]);
         let is_whole = |bytes: &Bytes| {
@@ -23,7 +24,16 @@ impl Round<'_> {
         if old.as_ref().is_some_and(|old| is_whole(&old.value)) {
             return Ok((Remedy::Healed, true));
         }
-        if let Some((remedy, bytes)) = self.recover_slot(damaged).await? {
+        // A copy shows only what the gatherer tried to store. A seal may have won the slot.
+        let slot = TideId { term: walk.term(), tide: walk.head.tide + 1 };
+        let held_tide = self.history.last_stored_tide() >= slot.tide
+            || damaged.is_some_and(|bytes| bytes.len() as u64 > Seal::SIZE);
+        if held_tide && read_tide_copy(bucket, slot).await?.is_some() {
+            let is_restored =
+                self.act && !matches!(restore_slot(bucket, slot, true).await?, FreeSlot::Lost);
+            return Ok((Remedy::RestoreTide, is_restored));
+        }
+        if let Some((remedy, bytes)) = self.recover_slot(damaged, held_tide).await? {
             return Ok((remedy, self.act && replace(bucket, key, old, bytes).await?));
         }
         match self.restore_later_manifest().await? {
@@ -37,17 +47,14 @@ impl Round<'_> {
     }
 
     /// What the slot held, if that can be told from its `damaged` bytes and the other objects.
-    async fn recover_slot(&self, damaged: Option<&[u8]>) -> Result<Option<(Remedy, Bytes)>> {
+    async fn recover_slot(
+        &self,
+        damaged: Option<&[u8]>,
+        held_tide: bool,
+    ) -> Result<Option<(Remedy, Bytes)>> {
         let (history, walk) = (self.history, &self.history.walk);
-        // A copy shows only what the gatherer tried to store. A seal may have won the slot.
-        let held_tide = history.last_stored_tide() > walk.head.tide
-            || damaged.is_some_and(|bytes| bytes.len() as u64 > Seal::SIZE);
         if !held_tide && let Some(successor) = reseal::successor(history, damaged.unwrap_or(&[])) {
             return Ok(Some((Remedy::Reseal, Seal { successor }.encode(walk.end()))));
-        }
-        let id = TideId { term: walk.term(), tide: walk.head.tide + 1 };
-        if held_tide && let Some((_, bytes)) = read_tide_copy(self.bucket, id).await? {
-            return Ok(Some((Remedy::RestoreTide, bytes)));
         }
         if !held_tide && damaged.is_none() {
             return Ok(None);

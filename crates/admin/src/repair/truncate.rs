@@ -75,7 +75,7 @@ impl Round<'_> {
         let (tides, copies) = futures::try_join!(list(Folder::Tides), list(Folder::Copies))?;
         let head = self.history.walk.head.tide;
         let is_later = |key: &Key| match *key {
-            Key::Tide(_, tide) | Key::TideCopy(tide, _) => tide > head,
+            Key::Tide(_, tide) | Key::TideCopy(tide, _) | Key::SealCopy(tide, _) => tide > head,
             _ => false,
         };
         Ok(tides.iter().chain(&copies).map(|object| object.key).filter(is_later).collect())

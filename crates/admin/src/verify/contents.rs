@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::StreamExt;
-use tidemark_bucket::format::{Entry, Header, Join, Manifest, Segment, Slot, Tide, TideId};
+use tidemark_bucket::format::{Entry, Header, Join, Manifest, Seal, Segment, Slot, Tide, TideId};
 use tidemark_bucket::log::read_slot;
 use tidemark_bucket::{Bucket, Error as BucketError, Key, Listed, Nonce};
 use tidemark_crdt::{Seq, TideNo, VersionVector};
@@ -97,6 +97,10 @@ async fn read(bucket: Bucket, key: Key) -> Result<Option<Content>, BucketError> 
         }),
         Key::TideCopy(tide, term) => (bucket.get(key).await?)
             .map(|bytes| Content::of_tide(Tide::decode(Key::Tide(term, tide), bytes)?)),
+        Key::SealCopy(tide, term) => bucket.get(key).await?.map(|bytes| {
+            let Seal { successor } = Seal::decode(Key::Tide(term, tide), &bytes)?;
+            Ok(Content::Seal { successor })
+        }),
         Key::ManifestCopy(_) => (bucket.get(key).await?)
             .map(|bytes| Ok(Content::Manifest(Arc::new(Manifest::decode(&bytes)?)))),
         Key::Join(nonce) => {

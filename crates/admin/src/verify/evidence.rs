@@ -1,14 +1,13 @@
 //! What the objects that were read show about those that were not found. No I/O.
 //!
-//! A later slot alone does not show that an earlier one was filled, because several are stored at
-//! once and their owner may have crashed. These do:
+//! [`last_stored`] has the rule. Running processes give it the later slots of the log. Here every
+//! object has been read, so there are more witnesses:
 //!
-//! - a later entry whose `acknowledged` has reached the slot;
-//! - a later seal, because a sealer has read every slot before its seal;
 //! - for a tide, a segment whose replica had applied it, or a later term that has it in its lineage;
-//! - for a seal of the tide log, any object of a later term.
+//! - for a seal of the tide log, its copy, or any object of a later term.
 
 use tidemark_bucket::format::Header;
+use tidemark_bucket::log::{Witness, last_stored};
 use tidemark_bucket::{Key, Nonce};
 use tidemark_crdt::{LogId, Position, Seq, TideNo};
 
@@ -29,15 +28,13 @@ impl History {
     /// The last slot of `log` that is known to have held a segment that counts, given that the
     /// slot `included` did.
     pub fn last_stored_segment(&self, log: LogId, included: Seq) -> Seq {
-        let mut last = included;
-        for (seq, content) in self.slots_after(log, last) {
-            match content {
-                Content::Seal { .. } => return seq - 1,
-                Content::Segment { acknowledged, .. } => last = last.max(*acknowledged),
-                _ => {}
-            }
-        }
-        last
+        let witnesses =
+            self.slots_after(log, included).filter_map(|(seq, content)| match content {
+                Content::Seal { .. } => Some(Witness::Seal(seq)),
+                Content::Segment { acknowledged, .. } => Some(Witness::Acknowledged(*acknowledged)),
+                _ => None,
+            });
+        last_stored(witnesses).max(included)
     }
 
     /// The headers beyond the end of the walk that may continue its chain.
@@ -56,14 +53,27 @@ impl History {
             true => Some(header.acknowledged),
             false => header.lineage.iter().find(|end| end.term == term).map(|end| end.tide),
         });
-        let objects = self.tides.iter().chain(&self.copies).chain(&self.segments);
-        let by_others = objects.filter_map(|object| match object {
-            (&Key::Tide(of, tide), Content::Seal { .. }) if of == term => tide.checked_sub(1),
-            (_, Content::Segment { applied, .. }) if applied.term == term => Some(applied.tide),
-            (_, Content::Manifest(copy)) if copy.header.term == term => Some(copy.header.tide),
+        let by_others =
+            self.copies.values().chain(self.segments.values()).filter_map(|it| match it {
+                Content::Segment { applied, .. } if applied.term == term => Some(applied.tide),
+                Content::Manifest(copy) if copy.header.term == term => Some(copy.header.tide),
+                _ => None,
+            });
+        let head = self.walk.head.tide;
+        let later = self.tides.range(Key::Tide(term, head + 2)..=Key::Tide(term, TideNo::MAX));
+        let seals = later.filter_map(|(key, content)| match *key {
+            Key::Tide(_, tide) if content.is_seal() => Some(Witness::Seal(tide)),
             _ => None,
         });
-        by_headers.chain(by_others).fold(self.walk.head.tide, u64::max)
+        last_stored(by_headers.chain(by_others).map(Witness::Acknowledged).chain(seals)).max(head)
+    }
+
+    /// The term that the slot at which the walk ended leads to, if it has the copy of a seal.
+    pub fn copied_successor(&self) -> Option<Nonce> {
+        match self.copies.get(&Key::SealCopy(self.walk.head.tide + 1, self.walk.term()))? {
+            Content::Seal { successor } => Some(*successor),
+            _ => None,
+        }
     }
 
     /// Whether the slot at which the walk ended is known to have been filled before it was read.
@@ -77,6 +87,7 @@ impl History {
             _ => false,
         };
         self.last_stored_tide() > walk.head.tide
+            || self.copied_successor().is_some()
             || self.later_headers().any(|header| is_unreached(header.term))
             || self.tides.iter().any(is_unreached_seal)
     }

@@ -1,25 +1,40 @@
-//! Reading the second copies of tides, and putting them in their slots.
+//! The second copies of tides and of the seals between terms, and putting them in their slots.
 //!
-//! A copy shows what the gatherer tried to store in the slot, and not that it succeeded.
+//! A tide's copy is sent together with the tide. It shows what the gatherer tried to store in the
+//! slot, and not that it succeeded. A seal is copied only after it has won its slot.
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 
-use crate::format::{Entry, Header, Tide, TideId};
-use crate::{Bucket, Error, Key, Listed, Result};
+use super::{FreeSlot, fill};
+use crate::format::{Entry, Header, Seal, Slot, Tide, TideId};
+use crate::{Bucket, Error, Key, Result};
 
 /// A copy that fails its checksum is read until the same bytes come twice, at most this often.
 const MAX_READS: usize = 4;
-/// The header of a tide with a few thousand logs lies within this many bytes of its start.
-const HEADER_READ_SIZE: u64 = 128 << 10;
 
 /// The header and bytes of the copy of the tide `id`, if there is an intact one.
 pub async fn read_tide_copy(bucket: &Bucket, id: TideId) -> Result<Option<(Header, Bytes)>> {
-    let (key, mut damaged) = (Key::TideCopy(id.tide, id.term), None);
+    let decode = |bytes| Ok(Header::clone(&Tide::decode(id.key(), bytes)?.header));
+    read_copy(bucket, Key::TideCopy(id.tide, id.term), decode).await
+}
+
+/// The seal that won `slot`, and its bytes, if there is an intact copy of one.
+pub(super) async fn read_seal_copy(bucket: &Bucket, slot: TideId) -> Result<Option<(Seal, Bytes)>> {
+    let decode = |bytes: Bytes| Seal::decode(slot.key(), &bytes);
+    read_copy(bucket, Key::SealCopy(slot.tide, slot.term), decode).await
+}
+
+async fn read_copy<T>(
+    bucket: &Bucket,
+    key: Key,
+    decode: impl Fn(Bytes) -> Result<T>,
+) -> Result<Option<(T, Bytes)>> {
+    let mut damaged = None;
     for _ in 0..MAX_READS {
         let Some(bytes) = bucket.get(key).await? else { return Ok(None) };
-        match Tide::decode(id.key(), bytes.clone()) {
-            Ok(tide) => return Ok(Some((Header::clone(&tide.header), bytes))),
+        match decode(bytes.clone()) {
+            Ok(decoded) => return Ok(Some((decoded, bytes))),
             // Without the copy the slot may be sealed, so damage on the way must not hide it.
             Err(Error::Corrupt { .. }) if damaged.as_ref() == Some(&bytes) => return Ok(None),
             Err(Error::Corrupt { .. }) => damaged = Some(bytes),
@@ -29,36 +44,9 @@ pub async fn read_tide_copy(bucket: &Bucket, id: TideId) -> Result<Option<(Heade
     Err(Error::Unreachable(format!("{key} has different bytes each time that it is read")))
 }
 
-/// A copy in a listing.
-#[derive(Clone, Copy)]
-pub(super) struct TideCopy {
-    pub id: TideId,
-    size: u64,
-}
-
-impl TideCopy {
-    pub fn among(objects: &[Listed]) -> Vec<Self> {
-        let copy = |&Listed { key, size }| match key {
-            Key::TideCopy(tide, term) => Some(Self { id: TideId { term, tide }, size }),
-            _ => None,
-        };
-        objects.iter().filter_map(copy).collect()
-    }
-
-    /// Its header, if that is intact. Every reader asks for this several times a second while no
-    /// tide comes, so the rows of a large tide are not fetched.
-    pub async fn header(self, bucket: &Bucket) -> Result<Option<Header>> {
-        let Self { id, size } = self;
-        if size > HEADER_READ_SIZE {
-            let start = bucket.get_range(Key::TideCopy(id.tide, id.term), 0..HEADER_READ_SIZE);
-            match start.await.and_then(|bytes| Tide::decode_header(id.key(), &bytes)) {
-                Ok((header, _)) => return Ok(Some(header)),
-                Err(Error::Gone(_) | Error::Corrupt { .. }) => {}
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(read_tide_copy(bucket, id).await?.map(|(header, _)| header))
-    }
+/// Returns once `seal`, which has been found in `slot`, has a copy.
+pub async fn store_seal_copy(bucket: &Bucket, slot: TideId, seal: Seal) {
+    fill(bucket, Key::SealCopy(slot.tide, slot.term), seal.encode(slot.key())).await;
 }
 
 /// Stores the copies of `tides` in those of their slots that are free, and says of each slot
@@ -66,25 +54,42 @@ impl TideCopy {
 pub async fn store_from_copies(bucket: &Bucket, tides: &[TideId]) -> Result<Vec<bool>> {
     let store = |&id: &TideId| async move {
         match futures::try_join!(bucket.head(id.key()), read_tide_copy(bucket, id))? {
-            (None, Some((_, bytes))) => restore(bucket, id.key(), bytes).await.map(|()| true),
+            (None, Some((_, bytes))) => bucket.create_or_get(id.key(), &bytes).await.map(|_| true),
             (size, _) => Ok(size.is_some()),
         }
     };
     try_join_all(tides.iter().map(store)).await
 }
 
-/// Puts back the tide `id`, which the caller has applied and has just found missing, unless it was
-/// swept. Followers that have passed it would never notice the loss.
-pub async fn restore_if_lost(bucket: &Bucket, id: TideId) -> Result<()> {
-    if bucket.manifest().await?.value.header.tide < id.tide {
-        Error::lost(id.key()).raise_alarm();
-        store_from_copies(bucket, &[id]).await?;
+/// Puts a copy into `slot`, which is known to have been filled, if it is missing or damaged now.
+///
+/// A tide's copy is used only if the caller has evidence that the slot `held_tide`, or if the
+/// damaged object is larger than a seal. The result is [`FreeSlot::Lost`] if no copy can be used.
+pub async fn restore_slot(bucket: &Bucket, slot: TideId, held_tide: bool) -> Result<FreeSlot> {
+    let key = slot.key();
+    let old = bucket.get_versioned(key).await?;
+    match old.as_ref().map(|old| Slot::<Tide>::decode(key, old.value.clone())) {
+        None | Some(Err(Error::Corrupt { .. })) => {}
+        Some(intact) => return intact.map(|_| FreeSlot::Filled),
     }
-    Ok(())
-}
-
-/// Returns once the slot `key` is filled, with `bytes` or otherwise.
-pub(super) async fn restore(bucket: &Bucket, key: Key, bytes: Bytes) -> Result<()> {
-    tracing::info!(%key, "filling a free slot from the copies of the tides");
-    bucket.create_or_get(key, &bytes).await.map(drop)
+    let copy = if held_tide || old.as_ref().is_some_and(|old| old.value.len() as u64 > Seal::SIZE) {
+        read_tide_copy(bucket, slot).await?.map(|(_, bytes)| bytes)
+    } else {
+        read_seal_copy(bucket, slot).await?.map(|(_, bytes)| bytes)
+    };
+    // This is read last, because the slot and its copy may have been swept.
+    let manifest = bucket.manifest().await?.value;
+    if manifest.header.tide >= slot.tide {
+        return Ok(FreeSlot::Covered(manifest));
+    }
+    if old.is_none() {
+        Error::lost(key).raise_alarm();
+    }
+    let Some(bytes) = copy else { return Ok(FreeSlot::Lost) };
+    tracing::warn!(%key, "putting a copy into a slot that is missing or damaged");
+    let is_restored = match old {
+        Some(old) => bucket.swap(key, bytes, &old.revision).await?.is_some(),
+        None => bucket.create_or_get(key, &bytes).await? == bytes,
+    };
+    Ok(if is_restored { FreeSlot::Restored } else { FreeSlot::Filled })
 }

@@ -1,55 +1,50 @@
 //! Noticing that a chain of tides has passed a seal.
 //!
 //! A seal stops a frozen gatherer only while it is in its slot. If the bucket loses it, a late PUT
-//! can put a tide there, and the tides fork. The copies of the later terms still show the seal,
-//! because each header says where the earlier terms ended. The seal came first, so its chain wins.
+//! can put a tide there, and the tides fork. The seal's copy still shows that the seal came first,
+//! so its chain wins.
+//!
+//! This is the only check of the tides that needs a listing, so nothing waits for it.
 
-use tidemark_crdt::TideNo;
+use std::pin::pin;
 
-use super::copies::TideCopy;
-use super::holes::newest_of_each_term;
+use futures::TryStreamExt;
+
+use super::chain::tides_from;
+use super::copies::read_seal_copy;
 use super::read_slot;
-use crate::format::{Header, Seal, Slot, Tide, TideId};
-use crate::{Bucket, Error, Key, Result};
+use crate::format::{Header, Slot, Tide, TideId};
+use crate::{Bucket, Error, Folder, Key, Nonce, Result};
 
-/// Fails with [`Error::Diverged`] if one of `copies` shows that a slot after the `snapshot`, in
-/// which the chain of `last` has a tide, was sealed. The seal is first put back, so that a process
-/// which starts again follows it.
-pub(super) async fn check_not_fenced(
-    bucket: &Bucket,
-    last: &Header,
-    snapshot: &Header,
-    copies: &[TideCopy],
-) -> Result<()> {
-    let is_own = |term| last.term == term || last.lineage.iter().any(|end| end.term == term);
-    for copy in newest_of_each_term(copies).into_iter().filter(|copy| !is_own(copy.id.term)) {
-        let Some(other) = copy.header(bucket).await? else { continue };
-        let Some((slot, seal)) = passed_seal(last, &other, snapshot.tide) else { continue };
-        let (key, first_after) = (slot.key(), TideId { term: seal.successor, ..slot }.key());
-        // A term that stored no tide has no history that must be kept.
-        if !holds_tide(bucket, first_after).await? {
+/// The copies of seals are listed before those of tides, and are few.
+const MAX_LISTED: usize = 64;
+
+/// Fails with [`Error::Diverged`] if a slot after the snapshot, in which the chain of `last` has a
+/// tide, was sealed. The seal is first put back, so that a process which starts again follows it.
+pub(super) async fn check_not_fenced(bucket: &Bucket, last: &Header) -> Result<()> {
+    let folded = bucket.known_manifest().map_or(0, |(known, _)| known.header.tide);
+    let before = Key::SealCopy(folded, Nonce(u64::MAX));
+    for copy in bucket.list_after(Folder::Copies, before, MAX_LISTED).await? {
+        let Key::SealCopy(tide, term) = copy.key else { break };
+        let (slot, key) = (TideId { term, tide }, Key::Tide(term, tide));
+        // A seal in a slot that the snapshot covers may be false.
+        if !last.descends_from(slot) || bucket.manifest().await?.value.header.tide >= tide {
             continue;
         }
-        if holds_tide(bucket, key).await? {
-            Error::lost(key).raise_alarm();
-            bucket.put(key, seal.encode(key)).await?;
+        let Some((seal, bytes)) = read_seal_copy(bucket, slot).await? else { continue };
+        // A term that stored no tide has no history that must be kept.
+        let mut after_seal = pin!(tides_from(bucket, TideId { term: seal.successor, tide }));
+        if after_seal.try_next().await?.is_none() {
+            continue;
         }
-        return Err(Error::Diverged(format!(
-            "the tide {key} was stored after its term was sealed"
-        )));
+        if let Some(Slot::Filled(_)) = read_slot::<Tide>(bucket, key).await? {
+            Error::lost(key).raise_alarm();
+            bucket.put(key, bytes).await?;
+        }
+        let why = format!("the tide {key} was stored after its term was sealed");
+        return Err(Error::Diverged(why));
     }
     Ok(())
-}
-
-/// A slot after tide `covered` that holds a tide in the chain of `own`, and its seal in that of `other`.
-fn passed_seal(own: &Header, other: &Header, covered: TideNo) -> Option<(TideId, Seal)> {
-    let mut sealed = other.lineage.iter().map(|&end| TideId { tide: end.tide + 1, ..end });
-    let slot = sealed.find(|&slot| slot.tide > covered && own.descends_from(slot))?;
-    Some((slot, Seal { successor: other.term_of(slot.tide)? }))
-}
-
-async fn holds_tide(bucket: &Bucket, key: Key) -> Result<bool> {
-    Ok(matches!(read_slot::<Tide>(bucket, key).await?, Some(Slot::Filled(_))))
 }
 
 #[cfg(test)]
@@ -59,9 +54,9 @@ mod tests {
     use object_store::memory::InMemory;
 
     use super::*;
-    use crate::format::{Pulse, Settings};
-    use crate::log::{FreeSlot, examine_free_slot};
-    use crate::{Env, Nonce};
+    use crate::Env;
+    use crate::format::{Pulse, Seal, Settings};
+    use crate::log::{FreeSlot, examine_free_slot, store_seal_copy};
 
     /// Stores the tide after `last` in `term`, and its copy.
     async fn store_next(bucket: &Bucket, last: &Header, term: Nonce) -> Header {
@@ -87,10 +82,18 @@ mod tests {
         let after_seal = store_next(&bucket, &shared, new_term).await;
         let newest = store_next(&bucket, &after_seal, new_term).await;
         let late = store_next(&bucket, &shared, old_term).await;
+        store_seal_copy(&bucket, late.id(), Seal { successor: new_term }).await;
 
+        check_not_fenced(&bucket, &newest).await.unwrap();
         assert!(matches!(examine_free_slot(&bucket, &newest, new_term).await, Ok(FreeSlot::End)));
-        let examined = examine_free_slot(&misled, &late, old_term).await;
-        assert!(matches!(examined, Err(Error::Diverged(_))), "{examined:?}");
+        let mut follower = crate::log::Follower::new(misled.clone(), Arc::new(late.clone()));
+        let _following = misled.env().spawn(async move {
+            loop {
+                follower.next().await;
+            }
+        });
+        let halted = tokio::time::timeout(std::time::Duration::from_secs(1), misled.halted()).await;
+        assert!(matches!(halted, Ok(Error::Diverged(_))), "{halted:?}");
         let slot = read_slot::<Tide>(&bucket, late.id().key()).await.unwrap();
         assert!(matches!(slot, Some(Slot::Sealed(seal)) if seal.successor == new_term));
     }

@@ -3,16 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
-use futures::{FutureExt, Stream, StreamExt};
 use tidemark_crdt::TideNo;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use super::holes::check_same_chain;
+use super::fences::check_not_fenced;
+use super::holes::{check_same_chain, examine_damaged_slot};
 use super::{Found, FreeSlot, Log, Tail, examine_free_slot, read_slot};
-use crate::format::{Header, Manifest, Pulse, Slot, Tide};
-use crate::{Bucket, Error, Key, Nonce, Result, RunningClock};
+use crate::format::{Header, Manifest, Pulse, Tide, TideId};
+use crate::{Bucket, Error, Key, Nonce, Result, RunningClock, Task};
 
 /// The most tides fetched at once, each over a connection of its own. From 300 ms away, that
 /// catches up at six times the rate at which tides are written.
@@ -25,6 +26,8 @@ const TRUST_FOR: Duration = Duration::from_millis(2500);
 const LONGEST_DOZE: Duration = Duration::from_millis(1500);
 /// The manifest is read at least this often, to notice a bucket that was replaced or rolled back.
 const MANIFEST_CHECK_INTERVAL: Duration = Duration::from_secs(6);
+/// While no tide comes, the search for a lost seal starts again this often.
+const FENCE_CHECK_INTERVAL: Duration = Duration::from_secs(4);
 
 /// What a [`Follower`] has learnt.
 pub enum Step {
@@ -50,8 +53,8 @@ pub struct Progress {
     pub current_at: Option<Instant>,
     /// The first and the latest of an unbroken run of probes that found the next slot free.
     pub silence: Option<(Instant, Instant)>,
-    /// The next slot, if it is damaged.
-    pub corrupt: Option<Key>,
+    /// The term whose seal led to `term`, until `term` has a tide.
+    pub sealed_term: Option<Nonce>,
     /// The terms that have ended since a tide last moved any log forward.
     pub stalled: StalledTerms,
     /// The database's clock. It has run on since the tides that showed it were read.
@@ -110,6 +113,8 @@ pub struct Follower {
     /// A look at the manifest, under way.
     check: Option<BoxFuture<'static, Verdict>>,
     next_check: Instant,
+    /// The latest search for a seal that these tides have passed, and when it began.
+    fence_check: Option<(Instant, Task<()>)>,
     catch_up: CatchUp,
 }
 
@@ -136,7 +141,7 @@ impl Follower {
                 pulse: Pulse::default(),
                 current_at: None,
                 silence: None,
-                corrupt: None,
+                sealed_term: None,
                 stalled: StalledTerms::default(),
             }),
             vouched_at: None,
@@ -144,6 +149,7 @@ impl Follower {
             lost: None,
             check: None,
             next_check: Instant::now(),
+            fence_check: None,
             catch_up,
         }
     }
@@ -201,8 +207,8 @@ impl Follower {
                         true => progress.stalled.with_tides += 1,
                         false => progress.stalled.empty += 1,
                     }
+                    (progress.silence, progress.sealed_term) = (None, Some(progress.term));
                     (progress.term, progress.pulse.steady) = (seal.successor, false);
-                    (progress.silence, progress.corrupt) = (None, None);
                 });
                 None
             }
@@ -210,6 +216,7 @@ impl Follower {
                 let unvouched_for = self.vouched_at.map_or(Duration::MAX, |at| asked - at);
                 if unvouched_for > SUSPECT_AFTER {
                     let Progress { header, term, .. } = self.progress.borrow().clone();
+                    self.start_fence_check(header.clone());
                     self.start_check(explain_free(self.bucket.clone(), header, term, asked));
                 }
                 if self.lost == Some(self.next_slot()) {
@@ -221,15 +228,13 @@ impl Follower {
                         progress.silence.filter(|&(_, last)| asked - last <= LONGEST_DOZE);
                     progress.silence = Some((unbroken.map_or(asked, |(first, _)| first), asked));
                     progress.current_at = progress.current_at.max(trusted.then_some(asked));
-                    progress.corrupt = None;
                 });
                 trusted.then_some(Step::Current)
             }
-            Found::Corrupt(key) => {
-                self.start_check(explain_corrupt(self.bucket.clone(), key));
-                self.progress.send_modify(|progress| {
-                    (progress.silence, progress.corrupt) = (None, Some(key));
-                });
+            Found::Corrupt(_) => {
+                let slot = TideId { term: self.progress.borrow().term, tide: self.tail.head() };
+                self.start_check(explain_corrupt(self.bucket.clone(), slot));
+                self.progress.send_modify(|progress| progress.silence = None);
                 None
             }
         }
@@ -259,6 +264,15 @@ impl Follower {
             let check = check.map(|verdict| verdict.unwrap_or(Verdict::Nothing));
             self.check = Some(check.boxed());
         }
+    }
+
+    fn start_fence_check(&mut self, last: Arc<Header>) {
+        self.fence_check.take_if(|(began, _)| began.elapsed() > FENCE_CHECK_INTERVAL);
+        let bucket = self.bucket.clone();
+        let check = async move {
+            check_not_fenced(&bucket, &last).await.unwrap_or_else(|it| bucket.halt_if_fatal(&it));
+        };
+        self.fence_check.get_or_insert_with(|| (Instant::now(), self.bucket.env().spawn(check)));
     }
 
     fn on_verdict(&mut self, verdict: Verdict) -> Option<Step> {
@@ -307,10 +321,10 @@ impl Follower {
             let is_stalled =
                 progress.stalled.with_tides > 0 && header.vector == progress.header.vector;
             let stalled = if is_stalled { progress.stalled } else { StalledTerms::default() };
-            let (silence, corrupt, mut clock) = (None, None, progress.clock);
+            let (silence, sealed_term, mut clock) = (None, None, progress.clock);
             clock.advance_to(header.clock_ms);
             *progress =
-                Progress { header, term, pulse, current_at, silence, corrupt, stalled, clock };
+                Progress { header, term, pulse, current_at, silence, sealed_term, stalled, clock };
         });
     }
 }
@@ -331,12 +345,11 @@ async fn explain_free(
     }
 }
 
-/// Finds out whether the snapshot offers a way past the damaged `slot`.
-async fn explain_corrupt(bucket: Bucket, slot: Key) -> Result<Verdict> {
-    let manifest = bucket.manifest().await?.value;
-    match slot {
-        Key::Tide(_, tide) if manifest.header.tide >= tide => {
-            explain_covered(&bucket, slot, tide, manifest).await
+/// Gets past the damaged `slot` by way of its copy, or of the snapshot.
+async fn explain_corrupt(bucket: Bucket, slot: TideId) -> Result<Verdict> {
+    match examine_damaged_slot(&bucket, slot).await? {
+        FreeSlot::Covered(manifest) => {
+            explain_covered(&bucket, slot.key(), slot.tide, manifest).await
         }
         _ => Ok(Verdict::Nothing),
     }
@@ -367,32 +380,6 @@ async fn look_ahead(bucket: Bucket, term: Nonce, slot: TideNo) -> Result<Verdict
 async fn look_for_shortcut(bucket: Bucket, beyond: TideNo) -> Result<Verdict> {
     let manifest = bucket.manifest().await?.value;
     Ok(if manifest.header.tide > beyond { Verdict::Leap(manifest) } else { Verdict::Nothing })
-}
-
-/// The tides after `header`, up to the first free slot. For one-off readers, which do not wait.
-///
-/// That slot may be free because it was swept: only a manifest read afterwards can tell.
-pub fn tides_after(bucket: &Bucket, header: &Header) -> impl Stream<Item = Result<Tide>> + use<> {
-    const AT_ONCE: usize = 32;
-    let bucket = bucket.clone();
-    let slots = move |term: Nonce, first: TideNo| {
-        let bucket = bucket.clone();
-        let read = move |tide| {
-            let bucket = bucket.clone();
-            async move { read_slot::<Tide>(&bucket, Key::Tide(term, tide)).await }
-        };
-        futures::stream::iter(first..).map(read).buffered(AT_ONCE).boxed()
-    };
-    let start = (slots(header.term, header.tide + 1), header.tide + 1, slots);
-    futures::stream::try_unfold(start, |(mut reading, next, slots)| async move {
-        loop {
-            match reading.next().await.transpose()?.flatten() {
-                Some(Slot::Filled(tide)) => return Ok(Some((tide, (reading, next + 1, slots)))),
-                Some(Slot::Sealed(seal)) => reading = slots(seal.successor, next),
-                None => return Ok(None),
-            }
-        }
-    })
 }
 
 #[cfg(test)]

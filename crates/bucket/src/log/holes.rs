@@ -2,49 +2,40 @@
 //!
 //! A free slot normally means that nothing has been stored there yet. If the bucket has lost an
 //! object, the slot looks the same, and a seal there would drop or fork all that came after it.
-//!
-//! A later object alone proves nothing, because a log has several PUTs in flight and its owner may
-//! have died between them. So each entry says which earlier slots its owner knew to be stored.
-//! The last tide of a dead gatherer has no later entry, so every tide is also stored a second time.
+//! So a free slot is compared with the `evidence` in later slots. The last tide of a dead gatherer
+//! has no later slot, and nor has a seal, so those are known by their `copies`.
 
 use std::sync::Arc;
 
-use futures::future::try_join_all;
 use tidemark_crdt::Position;
 
-use super::copies::{TideCopy, read_tide_copy, restore};
-use super::fences::check_not_fenced;
-use super::read_slot;
-use crate::format::{Header, Manifest, Seal, Segment, Slot, Tide, TideId};
-use crate::{Bucket, Error, Folder, Key, Nonce, Result};
+use super::copies::restore_slot;
+use super::evidence::{LaterObjects, MAX_IN_FLIGHT};
+use super::{Log, read_slot};
+use crate::format::{Header, Manifest, Seal, Slot, Tide, TideId};
+use crate::{Bucket, Error, Key, Nonce, Result};
 
-/// More objects than any log has in flight, so that the last of them knows about the first.
-const MAX_EXAMINED: usize = 64;
+/// How far after a free slot of the tides to look. Every reader does so whenever no tide comes, so
+/// the probes are few. The far ones find a log that goes on after a long hole.
+const TIDE_PROBE_DISTANCES: [u64; 4] = [1, 4, 16, 64];
+/// Segments have no copies, so every slot that can have been in flight is probed, and these too.
+const FAR_SEGMENT_PROBE_DISTANCES: [u64; 2] = [64, 256];
 
 /// Whether the free slot at `position` once held a segment that no snapshot covers.
 ///
 /// The last few segments of an owner that died before it heard that they were stored leave no
 /// evidence.
 pub async fn is_lost_segment(bucket: &Bucket, position: Position) -> Result<bool> {
-    let key = Key::Segment(position);
-    let later = bucket.list_after(Folder::Log(position.log), key, MAX_EXAMINED).await?;
-    for object in later.iter().rev() {
-        let was_stored = match read_slot::<Segment>(bucket, object.key).await {
-            Ok(Some(Slot::Filled(segment))) => segment.acknowledged >= position.seq,
-            // Whoever seals a log has read every slot before the seal.
-            Ok(Some(Slot::Sealed(_))) => true,
-            Ok(None) | Err(Error::Corrupt { .. }) => continue,
-            Err(error) => return Err(error),
-        };
-        // In this order: the segment may have been stored, or swept, since it was last asked for.
-        return Ok(was_stored
-            && bucket.head(key).await?.is_none()
-            && !bucket.manifest().await?.value.header.vector.includes(position));
-    }
-    Ok(false)
+    let key_of = |seq| Log::Replica(position.log).slot(seq);
+    let distances = (1..=MAX_IN_FLIGHT).chain(FAR_SEGMENT_PROBE_DISTANCES).collect();
+    let mut later = LaterObjects::probe(bucket, key_of, position.seq, distances).await?;
+    // In this order: the segment may have been stored, or swept, since it was last asked for.
+    Ok(later.show_stored().await?
+        && bucket.head(Key::Segment(position)).await?.is_none()
+        && !bucket.manifest().await?.value.header.vector.includes(position))
 }
 
-/// What is known about a slot of the tide log that was found free.
+/// What is known about a slot of the tide log that was found free or damaged.
 #[derive(Clone, Debug)]
 pub enum FreeSlot {
     /// The log ends here, so the slot may be sealed.
@@ -58,7 +49,7 @@ pub enum FreeSlot {
     Unconfirmed(Vec<TideId>),
     /// This manifest covers the slot, so it may have been swept.
     Covered(Arc<Manifest>),
-    /// A tide was stored here, and both it and its copy are lost.
+    /// The slot was filled, and no copy can replace what it held.
     Lost,
 }
 
@@ -71,19 +62,18 @@ pub async fn examine_free_slot(bucket: &Bucket, last: &Header, term: Nonce) -> R
     examination.run().await.inspect_err(|error| bucket.halt_if_fatal(error))
 }
 
-/// What a slot of the tide log holds.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Content {
-    Tide,
-    /// A seal, or nothing.
-    NoTide,
-    Damaged,
+/// Puts a copy into the damaged `slot`, if it can be told whether that held a tide or a seal.
+pub(super) async fn examine_damaged_slot(bucket: &Bucket, slot: TideId) -> Result<FreeSlot> {
+    let held_tide = later_slots(bucket, slot).await?.show_stored().await?;
+    restore_slot(bucket, slot, held_tide).await
 }
 
-impl Content {
-    fn may_be_tide(self) -> bool {
-        self != Self::NoTide
-    }
+async fn later_slots(
+    bucket: &Bucket,
+    slot: TideId,
+) -> Result<LaterObjects<'_, impl Fn(u64) -> Key>> {
+    let key_of = move |tide| Key::Tide(slot.term, tide);
+    LaterObjects::probe(bucket, key_of, slot.tide, TIDE_PROBE_DISTANCES.into()).await
 }
 
 struct Examination<'a> {
@@ -95,125 +85,68 @@ struct Examination<'a> {
 impl Examination<'_> {
     async fn run(&self) -> Result<FreeSlot> {
         let Self { bucket, last, slot } = *self;
-        let before_slot = Key::TideCopy(last.tide, Nonce(u64::MAX));
-        let (copies, holder_of_last, is_filled, manifest) = futures::try_join!(
-            bucket.list_after(Folder::Copies, before_slot, MAX_EXAMINED),
-            self.content(last.id()),
-            self.is_filled(),
+        let (mut later, tide_copy, seal_copy, size_of_last, size, manifest) = futures::try_join!(
+            later_slots(bucket, slot),
+            bucket.head(Key::TideCopy(slot.tide, slot.term)),
+            bucket.head(Key::SealCopy(slot.tide, slot.term)),
+            bucket.head(last.id().key()),
+            bucket.head(slot.key()),
             self.manifest(),
         )?;
         if manifest.header.tide >= slot.tide {
             return Ok(FreeSlot::Covered(manifest));
         }
-        let copies = TideCopy::among(&copies);
-        check_not_fenced(bucket, last, &manifest.header, &copies).await?;
-        if is_filled {
+        if size.is_some() {
             return Ok(FreeSlot::Filled);
         }
-        if !holder_of_last.may_be_tide() && manifest.header.tide < last.tide {
+        if size_of_last.is_none_or(|size| size <= Seal::SIZE) && manifest.header.tide < last.tide {
             self.restore_last().await?;
         }
-        if copies.is_empty() {
+        let held_tide = later.show_stored().await?;
+        if held_tide || seal_copy.is_some() {
+            return restore_slot(bucket, slot, held_tide).await;
+        }
+        if tide_copy.is_none() {
             return Ok(FreeSlot::End);
         }
-        self.judge_by(&copies).await
-    }
-
-    async fn judge_by(&self, copies: &[TideCopy]) -> Result<FreeSlot> {
-        let (mut was_stored, mut missing) = (false, None);
-        let headers = newest_of_each_term(copies).into_iter().map(|copy| copy.header(self.bucket));
-        for header in try_join_all(headers).await?.into_iter().flatten() {
-            if header.conflicts_with(self.last.id()) {
-                continue;
-            }
-            was_stored |= header.acknowledged >= self.slot.tide;
-            // A tide that is stored in this slot of another term was reached through a seal here.
-            let successor = header.term_of(self.slot.tide).filter(|&term| term != self.slot.term);
-            if let Some(successor) = successor
-                && self.content(TideId { term: successor, ..self.slot }).await? == Content::Tide
-            {
-                missing = Some(Seal { successor }.encode(self.slot.key()));
-                was_stored = true;
-                break;
-            }
+        let key_of = |tide| Key::TideCopy(tide, slot.term);
+        let mut copies = LaterObjects::probe(bucket, key_of, slot.tide, vec![1]).await?;
+        if copies.show_stored().await? {
+            return restore_slot(bucket, slot, true).await;
         }
-        let is_copied = copies.iter().any(|copy| copy.id == self.slot);
-        if !was_stored {
-            let of_this_term = copies.iter().map(|it| it.id).filter(|id| id.term == self.slot.term);
-            let unconfirmed = is_copied.then(|| FreeSlot::Unconfirmed(of_this_term.collect()));
-            return Ok(unconfirmed.unwrap_or(FreeSlot::End));
-        }
-        if missing.is_none() {
-            missing = read_tide_copy(self.bucket, self.slot).await?.map(|(_, bytes)| bytes);
-        }
-        // In this order, and after the evidence: the slot may have been filled, and then swept.
-        if self.is_filled().await? {
-            return Ok(FreeSlot::Filled);
-        }
-        let manifest = self.manifest().await?;
-        if manifest.header.tide >= self.slot.tide {
-            return Ok(FreeSlot::Covered(manifest));
-        }
-        Error::lost(self.slot.key()).raise_alarm();
-        let Some(bytes) = missing else { return Ok(FreeSlot::Lost) };
-        restore(self.bucket, self.slot.key(), bytes).await.map(|()| FreeSlot::Restored)
+        let later_copies = copies.found().into_iter().map(|(tide, _)| TideId { tide, ..slot });
+        Ok(FreeSlot::Unconfirmed([slot].into_iter().chain(later_copies).collect()))
     }
 
     /// Puts the tide `last` back. Without it, another process could go on from the tide before.
     async fn restore_last(&self) -> Result<()> {
         let (id, key) = (self.last.id(), self.last.id().key());
-        let copy = read_tide_copy(self.bucket, id).await?;
-        if self.manifest().await?.header.tide >= id.tide {
-            return Ok(());
-        }
-        let has_copy = copy.is_some();
-        if let Some((_, bytes)) = copy {
-            Error::lost(key).raise_alarm();
-            restore(self.bucket, key, bytes).await?;
-        }
-        if self.content(id).await?.may_be_tide() || self.manifest().await?.header.tide >= id.tide {
-            return Ok(());
-        }
-        if has_copy && !matches!(read_slot::<Tide>(self.bucket, key).await?, Some(Slot::Sealed(_)))
+        if let FreeSlot::Restored | FreeSlot::Covered(_) =
+            restore_slot(self.bucket, id, true).await?
         {
-            return Err(Error::Unreachable(format!("{key} was lost again after it was put back")));
+            return Ok(());
         }
-        Err(Error::Diverged(format!("the tide {key} is gone, and no snapshot covers it")))
-    }
-
-    async fn is_filled(&self) -> Result<bool> {
-        Ok(self.bucket.head(self.slot.key()).await?.is_some())
-    }
-
-    async fn content(&self, id: TideId) -> Result<Content> {
-        match self.bucket.head(id.key()).await? {
-            None => return Ok(Content::NoTide),
-            Some(size) if size > Seal::SIZE => return Ok(Content::Tide),
-            Some(_) => {}
+        let is_gone = match read_slot::<Tide>(self.bucket, key).await {
+            Ok(Some(Slot::Filled(_))) | Err(Error::Corrupt { .. }) => false,
+            Ok(Some(Slot::Sealed(_)) | None) => true,
+            Err(error) => return Err(error),
+        };
+        // If the chain has gone on from that tide meanwhile, it is only lost.
+        if is_gone
+            && self.bucket.head(self.slot.key()).await?.is_none()
+            && self.manifest().await?.header.tide < id.tide
+        {
+            return Err(Error::Diverged(format!(
+                "the tide {key} is gone, and no snapshot covers it"
+            )));
         }
-        // The size alone does not tell a seal from a truncated tide.
-        match read_slot::<Tide>(self.bucket, id.key()).await {
-            Ok(Some(Slot::Filled(_))) => Ok(Content::Tide),
-            Ok(Some(Slot::Sealed(_)) | None) => Ok(Content::NoTide),
-            Err(Error::Corrupt { .. }) => Ok(Content::Damaged),
-            Err(error) => Err(error),
-        }
+        Ok(())
     }
 
     async fn manifest(&self) -> Result<Arc<Manifest>> {
         let manifest = self.bucket.manifest().await?.value;
         check_same_chain(self.last, &manifest.header).map(|()| manifest)
     }
-}
-
-pub(super) fn newest_of_each_term(copies: &[TideCopy]) -> Vec<TideCopy> {
-    let mut newest: Vec<TideCopy> = Vec::new();
-    for &copy in copies.iter().rev() {
-        if newest.iter().all(|other| other.id.term != copy.id.term) {
-            newest.push(copy);
-        }
-    }
-    newest
 }
 
 /// Fails if the tide `known` and the last tide of the bucket's snapshot are in different chains.
@@ -223,4 +156,26 @@ pub(super) fn check_same_chain(known: &Header, snapshot: &Header) -> Result<()> 
     }
     let (known, snapshot) = (known.id().key(), snapshot.id().key());
     Err(Error::Diverged(format!("its snapshot ends at {snapshot}, in another chain than {known}")))
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::memory::InMemory;
+
+    use super::*;
+    use crate::Env;
+
+    #[tokio::test]
+    async fn a_lost_last_tide_means_another_history_only_while_the_next_slot_is_still_free() {
+        let bucket = &Bucket::new(Arc::new(InMemory::new()), Env::system(0));
+        crate::init(bucket, Default::default()).await.unwrap();
+        let first = bucket.manifest().await.unwrap().value.header.clone();
+        let last = &Header { tide: 2, ..Header::clone(&first) };
+        let slot = TideId { tide: 3, ..last.id() };
+        let examination = Examination { bucket, last, slot };
+        assert!(matches!(examination.restore_last().await, Err(Error::Diverged(_))));
+
+        bucket.put(slot.key(), Seal { successor: Nonce(1) }.encode(slot.key())).await.unwrap();
+        examination.restore_last().await.unwrap();
+    }
 }

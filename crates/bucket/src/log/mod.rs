@@ -15,8 +15,10 @@
 //!
 //! A [`Tail`] reads one log in order. A [`Follower`] reads the tides, from term to term.
 
+mod chain;
 mod copies;
 mod delay;
+mod evidence;
 mod fences;
 mod follower;
 mod holes;
@@ -27,8 +29,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-pub use self::copies::{read_tide_copy, restore_if_lost, store_from_copies};
-pub use self::follower::{CatchUp, Follower, Progress, StalledTerms, Step, tides_after};
+pub use self::chain::{slots_from, tides_after};
+pub use self::copies::{read_tide_copy, restore_slot, store_from_copies, store_seal_copy};
+pub use self::evidence::{Witness, last_stored};
+pub use self::follower::{CatchUp, Follower, Progress, StalledTerms, Step};
 pub use self::holes::{FreeSlot, examine_free_slot, is_lost_segment};
 pub use self::tail::{Found, Log, Tail, read_slot};
 use crate::format::Seal;

@@ -140,7 +140,7 @@ impl Bucket {
         self.0.sender.monitor().throttled_reads()
     }
 
-    /// As [`Self::is_throttling_reads`], for PUTs and deletes.
+    /// As [`Self::is_throttling_reads`], for PUTs.
     pub fn is_throttling_writes(&self) -> bool {
         self.0.sender.monitor().is_throttling(true)
     }

@@ -154,6 +154,10 @@ impl Monitor {
     }
 
     pub fn throttled(&mut self, class: RequestClass) {
+        // These can fail while GET and PUT work. If the store is short of capacity, those show it too.
+        if matches!(class, RequestClass::List | RequestClass::Delete) {
+            return;
+        }
         self.throttled_reads += u64::from(!class.is_write());
         self.directions[usize::from(class.is_write())].throttled.add(Instant::now());
     }

@@ -1,4 +1,8 @@
 //! Noticing replicas that want a log.
+//!
+//! A replica stores its join under a random name, which the gatherer finds by listing. A replica
+//! that has waited also writes that name into one of a few mailboxes, whose keys are known. The
+//! gatherer reads those whenever a listing fails.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -6,19 +10,18 @@ use std::time::Duration;
 use futures::future::join_all;
 use tidemark_bucket::format::{Header, Join};
 use tidemark_bucket::log::Progress;
-use tidemark_bucket::{Bucket, Folder, Key, Listed, Nonce, Task};
+use tidemark_bucket::{Bucket, Folder, Key, Nonce, Task};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 const LIST_EVERY: Duration = Duration::from_millis(300);
-/// Listings are not hedged, so one that is lost is given up early. The next gets twice as long.
-const PATIENCE: Duration = Duration::from_secs(1);
+/// A listing or a deletion is given up after this long. Neither is hedged, and joins wait meanwhile.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 const MOST_LISTED: usize = 2000;
 
 /// What the last listing of `joins/` held.
 #[derive(Clone)]
 pub(super) struct Joins {
-    pub listed_at: Instant,
     /// Each with its replica's wall clock.
     pub waiting: BTreeMap<Nonce, (Join, u64)>,
     /// Whether a compactor has asked this term's gatherer to step down.
@@ -31,40 +34,55 @@ pub(super) fn watch_joins(
     term: Nonce,
     progress: watch::Receiver<Progress>,
 ) -> (watch::Receiver<Joins>, Task<()>) {
-    let none = Joins { listed_at: Instant::now(), waiting: BTreeMap::new(), handover: false };
+    let none = Joins { waiting: BTreeMap::new(), handover: false };
     let (sender, receiver) = watch::channel(none);
     let bucket = bucket.clone();
     let task = bucket.env().clone().spawn(async move {
-        let mut patience = PATIENCE;
         loop {
-            let listing = timeout(patience, bucket.list(Folder::Joins, MOST_LISTED)).await;
-            patience = if listing.is_ok() { PATIENCE } else { 2 * patience };
-            let mut admitted = Vec::new();
-            if let Ok(Ok(listed)) = listing {
-                let known = sender.borrow().waiting.clone();
-                sender.send_replace(read(&bucket, term, &listed, &known).await);
-                admitted = admitted_among(&listed, &progress.borrow().header);
-            }
+            let listing = timeout(REQUEST_TIMEOUT, bucket.list(Folder::Joins, MOST_LISTED)).await;
+            let (found, known) = match listing {
+                Ok(Ok(listed)) => {
+                    (listed.iter().map(|it| it.key).collect(), sender.borrow().waiting.clone())
+                }
+                // A mailbox may name a join that has been deleted, so each is read again.
+                _ => (find_without_listing(&bucket, term).await, BTreeMap::new()),
+            };
+            sender.send_replace(read(&bucket, term, &found, &known).await);
             // Left in the bucket, a dead replica's join would be admitted again after each retirement.
-            let deletion = timeout(patience, bucket.delete(&admitted));
+            let admitted = admitted_among(&found, &progress.borrow().header);
+            let deletion = timeout(REQUEST_TIMEOUT, bucket.delete(&admitted));
             futures::future::join(sleep(LIST_EVERY), deletion).await.1.ok();
         }
     });
     (receiver, task)
 }
 
-fn admitted_among(listed: &[Listed], header: &Header) -> Vec<Key> {
+/// The joins that the mailboxes name, and the request for a handover if there is one.
+async fn find_without_listing(bucket: &Bucket, term: Nonce) -> Vec<Key> {
+    let read_mailbox = |number| async move {
+        let name = bucket.get(Key::Mailbox(number)).await.ok()??;
+        Nonce::parse(str::from_utf8(&name).ok()?).map(Key::Join)
+    };
+    let (joins, handover) = futures::join!(
+        join_all((0..Key::MAILBOXES).map(read_mailbox)),
+        bucket.head(Key::Handover(term)),
+    );
+    let handover = handover.ok().flatten().map(|_| Key::Handover(term));
+    joins.into_iter().flatten().chain(handover).collect()
+}
+
+fn admitted_among(found: &[Key], header: &Header) -> Vec<Key> {
     let live: BTreeSet<_> = header.owners.values().map(|owner| Key::Join(owner.nonce)).collect();
-    listed.iter().map(|object| object.key).filter(|key| live.contains(key)).collect()
+    found.iter().copied().filter(|key| live.contains(key)).collect()
 }
 
 async fn read(
     bucket: &Bucket,
     term: Nonce,
-    listed: &[Listed],
+    found: &[Key],
     known: &BTreeMap<Nonce, (Join, u64)>,
 ) -> Joins {
-    let handover = listed.iter().any(|object| object.key == Key::Handover(term));
+    let handover = found.contains(&Key::Handover(term));
     let read = async |key: Key| {
         let Key::Join(nonce) = key else { return None };
         if let Some(join) = known.get(&nonce) {
@@ -74,7 +92,7 @@ async fn read(
         let bytes = bucket.get(key).await.ok()??;
         Some((nonce, Join::decode(nonce, &bytes).unwrap_or_default()))
     };
-    let reads: Vec<_> = listed.iter().map(|object| read(object.key)).collect();
+    let reads: Vec<_> = found.iter().map(|&key| read(key)).collect();
     let waiting = join_all(reads).await.into_iter().flatten().collect();
-    Joins { listed_at: Instant::now(), waiting, handover }
+    Joins { waiting, handover }
 }

@@ -22,6 +22,8 @@ const WIDEST_WINDOW: u64 = 16;
 const MAX_WINDOW_BYTES: usize = 8 << 20;
 /// Enough for 300 busy logs from the far side of the world.
 const MAX_PROBES_IN_FLIGHT: usize = 1200;
+/// The logs being sealed at once. Each needs a few dozen probes to rule out a hole.
+const SEAL_CONCURRENCY: usize = 16;
 const SEAL_INTERVAL: Duration = Duration::from_millis(500);
 /// A log that needs repair is examined again this often.
 const DAMAGE_RECHECK_INTERVAL: Duration = Duration::from_secs(2);
@@ -64,6 +66,8 @@ pub(super) struct Readers {
     bucket: Bucket,
     /// Each request takes one of these.
     permits: Arc<Semaphore>,
+    /// Each attempt to seal a log takes one of these.
+    sealing: Arc<Semaphore>,
     /// One permit for each byte of [`MAX_BUFFERED_BYTES`].
     memory: Arc<Semaphore>,
 }
@@ -76,6 +80,7 @@ impl Readers {
             last_cut: watch::Sender::new(header.clone()),
             bucket: bucket.clone(),
             permits: Arc::new(Semaphore::new(MAX_PROBES_IN_FLIGHT)),
+            sealing: Arc::new(Semaphore::new(SEAL_CONCURRENCY)),
             memory: Arc::new(Semaphore::new(MAX_BUFFERED_BYTES)),
         };
         header.vector.logs.iter().for_each(|(&log, &included)| readers.add(log, included));
@@ -89,10 +94,9 @@ impl Readers {
         let tail = Tail::new(self.bucket.clone(), Log::Replica(log), included + 1, WIDEST_WINDOW)
             .taking_turns(self.permits.clone());
         let (bucket, last_cut) = (self.bucket.clone(), self.last_cut.subscribe());
-        let task = self.bucket.env().spawn(
-            ReaderTask { bucket, log, tail, last_cut, memory: self.memory.clone() }
-                .run(receiver, sender),
-        );
+        let (sealing, memory) = (self.sealing.clone(), self.memory.clone());
+        let reader = ReaderTask { bucket, log, tail, last_cut, sealing, memory };
+        let task = self.bucket.env().spawn(reader.run(receiver, sender));
         self.by_log.insert(log, Reader { reports, orders, _task: task });
     }
 }
@@ -125,6 +129,7 @@ struct ReaderTask {
     log: LogId,
     tail: Tail<Segment>,
     last_cut: watch::Receiver<Arc<Header>>,
+    sealing: Arc<Semaphore>,
     memory: Arc<Semaphore>,
 }
 
@@ -196,6 +201,7 @@ impl ReaderTask {
     async fn seal_unless_hole(&mut self) -> tidemark_bucket::Result<Option<Seq>> {
         let position = Position { log: self.log, seq: self.tail.head() };
         let key = Key::Segment(position);
+        let _permit = self.sealing.acquire().await;
         if is_lost_segment(&self.bucket, position).await? {
             Error::lost(key).raise_alarm();
             return Ok(Some(position.seq));

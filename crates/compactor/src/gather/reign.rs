@@ -33,9 +33,6 @@ const PRESSURE_LIFETIME: Duration = Duration::from_secs(1);
 const LARGEST_TIDE: usize = 4 << 20;
 /// A gatherer that cannot read must not look alive, or nobody would replace it.
 const BLIND_FOR: Duration = Duration::from_secs(2);
-const UNLISTED_FOR: Duration = Duration::from_secs(15);
-/// Recent tides are kept up to this many bytes, to write one again if it is found damaged.
-const SPARE_COPIES: usize = 8 << 20;
 
 pub(super) struct Reign<'a> {
     process: &'a Standby,
@@ -59,15 +56,10 @@ pub(super) struct Reign<'a> {
     /// The PUTs of the tides' second copies. Nothing waits for them.
     copying: VecDeque<Task<()>>,
     last_stored: Instant,
-    /// The latest tides that are known to be in their slots.
-    copies: VecDeque<(Key, Bytes)>,
-    mending: Option<(Instant, Task<()>)>,
 }
 
 /// The end of an attempt to store a tide.
 struct StoredTide {
-    key: Key,
-    bytes: Bytes,
     holder: Holder,
     beat: Instant,
     stored_at: Instant,
@@ -113,8 +105,6 @@ impl<'a> Reign<'a> {
             storing: FuturesOrdered::new(),
             copying: VecDeque::new(),
             last_stored: Instant::now(),
-            copies: VecDeque::new(),
-            mending: None,
         }
     }
 
@@ -146,16 +136,15 @@ impl<'a> Reign<'a> {
             Some("another gatherer has taken over")
         } else if joins.handover && self.process.config.gatherer.role == Role::Replica {
             Some("a compactor asked for the job")
-        } else if last_read.elapsed() > BLIND_FOR || joins.listed_at.elapsed() > UNLISTED_FOR {
+        } else if last_read.elapsed() > BLIND_FOR {
             Some("the bucket cannot be read")
         } else {
             None
         }
     }
 
-    fn on_stored(&mut self, StoredTide { key, bytes, beat, stored_at, is_large, .. }: StoredTide) {
+    fn on_stored(&mut self, StoredTide { beat, stored_at, is_large, .. }: StoredTide) {
         self.rhythm.stored(beat, stored_at);
-        self.keep_copy(key, bytes);
         if is_large {
             self.grace.large_tide_stored(beat.elapsed());
         }
@@ -167,7 +156,6 @@ impl<'a> Reign<'a> {
     fn on_beat(&mut self) {
         let shortage = self.shortage();
         let beat = self.rhythm.step(self.readers.by_log.len(), shortage);
-        self.mend();
         if self.storing.len() >= PIPELINE {
             return;
         }
@@ -297,36 +285,14 @@ impl<'a> Reign<'a> {
         }
         let copy = store_copy(bucket.clone(), id, encoded.clone());
         self.storing.push_back(env.spawn(async move {
-            let (key, bytes) = (id.key(), encoded.await);
-            let holder = fill(&bucket, key, bytes.clone()).await;
-            StoredTide { key, bytes, holder, beat, stored_at: Instant::now(), is_large }
+            let holder = fill(&bucket, id.key(), encoded.await).await;
+            StoredTide { holder, beat, stored_at: Instant::now(), is_large }
         }));
         self.copying.push_back(env.spawn(copy));
     }
-
-    fn keep_copy(&mut self, key: Key, bytes: Bytes) {
-        let size = |copies: &VecDeque<(Key, Bytes)>| copies.iter().map(|copy| copy.1.len()).sum();
-        while self.copies.len() >= 256 || SPARE_COPIES < size(&self.copies) {
-            self.copies.pop_front();
-        }
-        self.copies.push_back((key, bytes));
-    }
-
-    /// Writes a tide of ours again, if our own follower has found it damaged.
-    fn mend(&mut self) {
-        self.mending.take_if(|(since, _)| since.elapsed() > Duration::from_secs(5));
-        let Some(corrupt) = self.process.progress.borrow().corrupt else { return };
-        let copy = self.copies.iter().find(|(key, _)| *key == corrupt);
-        if let (Some((key, bytes)), None) = (copy.cloned(), &self.mending) {
-            tracing::warn!(%key, "writing a damaged tide again");
-            let bucket = self.process.bucket.clone();
-            let put = async move { bucket.put(key, bytes).await.unwrap_or(()) };
-            self.mending = Some((Instant::now(), self.process.bucket.env().spawn(put)));
-        }
-    }
 }
 
-/// Stores the second copy of a tide, from which any process can put a lost tide back.
+/// Stores the second copy of a tide, from which any process can put a lost or damaged tide back.
 async fn store_copy(bucket: Bucket, id: TideId, bytes: impl Future<Output = Bytes>) {
     if let Err(error) = bucket.put(Key::TideCopy(id.tide, id.term), bytes.await).await {
         tracing::debug!(%error, tide = id.tide, "a tide has no second copy");

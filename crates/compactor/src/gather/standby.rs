@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use tidemark_bucket::format::{Role, Seal};
+use tidemark_bucket::format::{Role, Seal, TideId};
 use tidemark_bucket::log::{
-    FreeSlot, Holder, Progress, examine_free_slot, fill, store_from_copies,
+    FreeSlot, Holder, Progress, examine_free_slot, fill, store_from_copies, store_seal_copy,
 };
 use tidemark_bucket::{Bucket, Key, Nonce};
 use tokio::sync::watch;
@@ -183,13 +183,21 @@ impl Standby {
     /// Ends the silent term at its first free slot. Returns our own term if that succeeded.
     async fn seal(&self, at: &Progress) -> Option<Nonce> {
         let (term, next) = (Nonce(self.bucket.env().random()), at.header.tide + 1);
-        let key = Key::Tide(at.term, next);
-        if fill(&self.bucket, key, Seal { successor: term }.encode(key)).await != Holder::Us {
+        // Every seal on the way to a tide has a copy. The silent term may not have stored its own.
+        if let Some(earlier) = at.sealed_term {
+            let slot = TideId { term: earlier, tide: next };
+            store_seal_copy(&self.bucket, slot, Seal { successor: at.term }).await;
+        }
+        let (slot, seal) = (TideId { term: at.term, tide: next }, Seal { successor: term });
+        if fill(&self.bucket, slot.key(), seal.encode(slot.key())).await != Holder::Us {
             return None;
         }
         // If this process was paused, the slot may have been filled and then swept or lost. The
         // seal is then false.
-        let slot = examine_free_slot(&self.bucket, &at.header, term).await.ok()?;
-        matches!(slot, FreeSlot::End).then_some(term)
+        let (first_slot, ()) = futures::join!(
+            examine_free_slot(&self.bucket, &at.header, term),
+            store_seal_copy(&self.bucket, slot, seal),
+        );
+        matches!(first_slot, Ok(FreeSlot::End)).then_some(term)
     }
 }

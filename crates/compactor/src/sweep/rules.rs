@@ -50,14 +50,16 @@ impl<'a> Judge<'a> {
             Key::Segment(_) => Verdict::Garbage,
             Key::Tide(_, tide) if may_be_seal || tide > header.tide => Verdict::Needed,
             Key::Tide(..) => Verdict::Superseded,
-            Key::TideCopy(tide, _) if tide > header.tide => Verdict::Needed,
+            Key::TideCopy(tide, _) | Key::SealCopy(tide, _) if tide > header.tide => {
+                Verdict::Needed
+            }
             Key::ManifestCopy(copied) if copied >= *generation => Verdict::Needed,
-            Key::TideCopy(..) | Key::ManifestCopy(_) => Verdict::Garbage,
+            Key::TideCopy(..) | Key::SealCopy(..) | Key::ManifestCopy(_) => Verdict::Garbage,
             // A later epoch's file may be about to be published, for all that we know.
             Key::File(name) if name.epoch > *epoch || self.files.contains(&name) => Verdict::Needed,
             Key::File(_) => Verdict::Superseded,
             Key::Join(nonce) if self.admitted.contains(&nonce) => Verdict::Garbage,
-            Key::Join(_) | Key::Handover(_) => Verdict::Request,
+            Key::Join(_) | Key::Mailbox(_) | Key::Handover(_) => Verdict::Request,
             Key::Manifest | Key::Scratch(_) => Verdict::Needed,
         }
     }

@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use tidemark_bucket::Key;
 use tidemark_bucket::format::TideId;
-use tidemark_bucket::log::restore_if_lost;
+use tidemark_bucket::log::restore_slot;
 use tidemark_crdt::{RowKey, RowValue, limits};
 use tokio::time::{Instant, timeout_at};
 
@@ -228,7 +228,8 @@ impl Shared {
             tidemark_bucket::Error::Gone(key) => {
                 self.upkeep_wanted.notify_one();
                 if let Key::Tide(term, tide) = key {
-                    let restore = restore_if_lost(&self.bucket, TideId { term, tide });
+                    // Followers that have passed the tide would never notice its loss.
+                    let restore = restore_slot(&self.bucket, TideId { term, tide }, true);
                     timeout_at(limit, Box::pin(restore)).await.ok();
                 }
             }

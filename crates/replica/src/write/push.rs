@@ -32,11 +32,12 @@ pub(crate) async fn push_for_ever(shared: Arc<Shared>) {
     while !shared.lock().closing {
         let life = async {
             let (log, nonce) = join(&shared).await?;
-            let join = [Key::Join(nonce)];
-            // Left lying, the join could be admitted a second time.
-            let (saved, _) =
-                futures::join!(Pusher::new(&shared).run(), shared.bucket.delete(&join));
-            Some(Position { log, seq: saved })
+            // Left lying, the join could be admitted a second time. The gatherer deletes it too,
+            // so the next log does not wait for this.
+            let bucket = shared.bucket.clone();
+            let delete_join = async move { bucket.delete(&[Key::Join(nonce)]).await };
+            let _deleting = shared.bucket.env().spawn(delete_join);
+            Some(Position { log, seq: Pusher::new(&shared).run().await })
         };
         let mut life = std::pin::pin!(life);
         let ended = loop {
@@ -57,9 +58,15 @@ async fn join(shared: &Shared) -> Option<(LogId, Nonce)> {
     let config = &shared.config;
     let join = Join::new(&config.name, &config.region);
     let ask = async {
+        let mut mailbox = None;
         loop {
             let request = join.encode(nonce, shared.reported_clock_ms());
             let asked = shared.bucket.put(Key::Join(nonce), request).await.is_ok();
+            // After the first request, the reason may be that the gatherer cannot list the joins.
+            if let Some(mailbox) = mailbox.filter(|_| asked) {
+                shared.bucket.put(mailbox, nonce.to_string().into()).await.ok();
+            }
+            mailbox = Some(Key::Mailbox(shared.bucket.env().random() % Key::MAILBOXES));
             sleep(if asked { REPEAT_JOIN_EVERY } else { REPEAT_JOIN_EVERY / 10 }).await;
             // While behind, we cannot tell whether we have been admitted already.
             shared.wait(|state| state.health.age().filter(|&age| age <= CAUGHT_UP)).await;

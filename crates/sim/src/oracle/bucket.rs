@@ -121,7 +121,7 @@ impl Oracle {
         self.tally.ghosts += u64::from(is_slot && self.swept.contains(&key));
         let was_lost = self.losses.missing.remove(&key);
         if was_lost {
-            self.refilled(key, bytes)?;
+            self.refilled(key, bytes, sender)?;
             if let Key::Segment(position) = key
                 && &*sender.name == OPERATOR
                 && let Ok(Slot::Filled(segment)) = Slot::<Segment>::decode(key, bytes.clone())

@@ -13,7 +13,8 @@
 //! The writes that a log loses in either way are *forfeited*. Each one that was reported saved
 //! must be in a report of `repair`, which may not give up a segment whose owner could write it
 //! again. There is one exception: a log may end without `repair` if nothing in the bucket showed
-//! that the slot had been filled. Its owner must then raise an alarm, if it is still alive.
+//! that the slot had been filled when its sealer found it free. Its owner must then raise an alarm,
+//! if it is still alive.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -36,6 +37,8 @@ pub(super) struct Losses {
     pub missing: BTreeSet<Key>,
     /// Every lost slot of a log, and when it was filled again.
     holes: BTreeMap<Position, Option<Instant>>,
+    /// Who has found a lost slot free while a later segment showed that it had been filled.
+    evident_to: BTreeSet<(Position, String)>,
     /// Whether the manifest has ever been lost.
     pub manifest_was_lost: bool,
     /// The slots that `repair` has said it gave up.
@@ -50,7 +53,7 @@ pub(super) struct Replaced {
     pub seq: Seq,
     /// Whether the seal came second.
     by_seal: bool,
-    /// Whether a later segment showed, before the seal came, that the slot had been filled.
+    /// Whether a later segment showed, when the sealer found the slot free, that the slot had been filled.
     was_attested: bool,
     /// Whether the log was retired at the seal.
     pub ended_log: bool,
@@ -73,6 +76,15 @@ impl Oracle {
     /// Takes in that an operator has put `key` back as it was.
     pub fn found(&mut self, key: Key) {
         self.losses.missing.remove(&key);
+    }
+
+    /// Takes in that `reader` was told that there is no object at `key`.
+    pub fn found_free(&mut self, key: Key, reader: &Process) {
+        if let Key::Segment(at) = key
+            && self.logs.get(&at.log).is_some_and(|log| log.acknowledged >= at.seq)
+        {
+            self.losses.evident_to.insert((at, reader.name.to_string()));
+        }
     }
 
     /// The lost objects that a process might still have to read.
@@ -102,8 +114,10 @@ impl Oracle {
                     || log.is_some_and(|log| log.acknowledged >= at.seq)
             }
             (Key::Tide(_, tide), _) if tide <= self.manifest().header.tide => true,
-            (Key::Tide(_, tide), Some(TideSlot::Sealed(_))) => {
-                self.tide(tide).is_some_and(|next| has_copy(next.header.term, tide))
+            (Key::Tide(term, tide), Some(TideSlot::Sealed(_))) => {
+                // A seal that leads to a tide must have a copy, unless that was lost too.
+                let is_copy_lost = self.losses.missing.contains(&Key::SealCopy(tide, term));
+                self.tide(tide).is_some() && !is_copy_lost
             }
             (Key::Tide(term, tide), _) => {
                 self.tide(tide).is_some_and(|it| it.header.term == term) && has_copy(term, tide)
@@ -122,8 +136,19 @@ impl Oracle {
     pub fn is_proven(&self, key: Key, objects: &Objects) -> bool {
         match self.tide_slots.get(&key) {
             Some(TideSlot::Filled(..)) => self.is_attested_by_later_copy(key, objects),
-            _ => self.is_attested(key, objects),
+            _ => self.is_attested(key, objects) && !self.is_unmarked_end(key, objects),
         }
+    }
+
+    /// Whether `key` is among the last segments of a retired log, and nothing says any more that the
+    /// log reached it: no tide lists it, no segment acknowledges it, and the seal has been deleted.
+    fn is_unmarked_end(&self, key: Key, objects: &Objects) -> bool {
+        let Key::Segment(at) = key else { return false };
+        let Some(log) = self.logs.get(&at.log) else { return false };
+        let listed = self.tides.iter().rev().find_map(|tide| tide.header.vector.logs.get(&at.log));
+        listed.is_none_or(|&seq| seq < at.seq)
+            && log.acknowledged < at.seq
+            && !objects.contains(Key::Segment(Position { seq: log.end(), ..at }))
     }
 
     /// Whether a later tide's copy says that the tide `key` was stored.
@@ -175,7 +200,12 @@ impl Oracle {
     }
 
     /// Takes in that `bytes` were stored in place of the lost object `key`.
-    pub(super) fn refilled(&mut self, key: Key, bytes: &Bytes) -> Result<(), Broken> {
+    pub(super) fn refilled(
+        &mut self,
+        key: Key,
+        bytes: &Bytes,
+        sender: &Process,
+    ) -> Result<(), Broken> {
         ensure!(!self.would_fork(key, bytes), Loss, "{key} was lost, and now holds something else");
         if let Key::Tide(term, number) = key
             && let Ok(Slot::Filled(new)) = Slot::<Tide>::decode(key, bytes.clone())
@@ -186,7 +216,7 @@ impl Oracle {
         }
         if let Key::Segment(at) = key {
             self.losses.holes.entry(at).and_modify(|filled| *filled = Some(Instant::now()));
-            self.refilled_segment(at, bytes);
+            self.refilled_segment(at, bytes, sender);
         }
         Ok(())
     }
@@ -205,12 +235,12 @@ impl Oracle {
         Ok(())
     }
 
-    fn refilled_segment(&mut self, at: Position, bytes: &Bytes) {
+    fn refilled_segment(&mut self, at: Position, bytes: &Bytes, sender: &Process) {
         let vector = self.newest_tide().vector.clone();
         let log = self.logs.entry(at.log).or_default();
         let (seq, by_seal) = (at.seq, bytes.len() as u64 == Seal::SIZE);
         if by_seal && seq < log.next_slot() && !vector.includes(at) {
-            let was_attested = log.acknowledged >= seq;
+            let was_attested = self.losses.evident_to.contains(&(at, sender.name.to_string()));
             log.replaced = Some(Replaced { seq, by_seal, was_attested, ended_log: false });
         } else if !by_seal && log.sealed && seq == log.next_slot() {
             let ended_log = vector.is_retired(at.log);

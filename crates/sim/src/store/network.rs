@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use super::objects::{Object, Response};
 use super::weather::Mishap;
-use super::{Damage, Latency, Objects, Request, Throttle, Weather};
+use super::{Damage, Failure, Latency, Objects, Request, RequestKind, Throttle, Weather};
 use crate::machine::Process;
 use crate::oracle::Referee;
 use crate::{Dice, Region};
@@ -32,6 +32,7 @@ pub(crate) struct Network {
     latency: Latency,
     pub throttle: Mutex<Option<Throttle>>,
     pub weather: Mutex<Weather>,
+    pub outages: Mutex<Vec<(RequestKind, Failure)>>,
     /// Delayed writes, each waiting for its key to change.
     ambushes: Mutex<BTreeMap<Key, Vec<oneshot::Sender<()>>>>,
     /// What the objects that are now damaged held before.
@@ -52,6 +53,7 @@ impl Network {
             latency,
             throttle: Mutex::default(),
             weather: Mutex::default(),
+            outages: Mutex::default(),
             ambushes: Mutex::default(),
             pristine: Mutex::default(),
             lost: Mutex::default(),
@@ -59,10 +61,11 @@ impl Network {
         }
     }
 
-    /// Ends the bad weather and the throttling. Whatever is delayed lands now.
+    /// Ends the bad weather, the throttling and the outages. Whatever is delayed lands now.
     pub fn calm(&self) {
         *self.weather.lock() = Weather::default();
         self.throttle.lock().take();
+        self.outages.lock().clear();
         self.ambushes.lock().clear();
         self.healed.notify_waiters();
     }
@@ -120,6 +123,9 @@ impl Network {
                 let objects = self.objects.lock();
                 self.referee.check(|oracle| oracle.stored(*key, bytes, sender, &objects));
                 self.ambushes.lock().remove(key);
+            }
+            (Request::Get { key, .. }, Response::Missing) => {
+                self.referee.oracle().found_free(*key, sender);
             }
             (Request::Delete(keys), _) => keys.iter().for_each(|&key| self.on_deleted(key)),
             _ => {}
@@ -185,7 +191,17 @@ impl Network {
         if let Some((before_effect, _)) = service {
             sleep(before_effect).await;
         }
-        let mishap = self.mishap(&request);
+        let kind = RequestKind::of(&request);
+        let failure = self.outages.lock().iter().find(|it| it.0 == kind).map(|it| it.1);
+        match failure {
+            Some(Failure::Hang) => return,
+            Some(Failure::Delay(time)) => drop(timeout(time, self.healed.notified()).await),
+            Some(Failure::Error) | None => {}
+        }
+        let mishap = match failure {
+            Some(Failure::Error) => Some(Mishap::Unavailable),
+            _ => self.mishap(&request),
+        };
         if let Some(mishap) = mishap {
             tracing::debug!("{}: {request} meets with a mishap: {mishap:?}", sender.name);
         }

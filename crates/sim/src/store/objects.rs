@@ -193,7 +193,7 @@ fn has_tag(object: &Object, e_tag: &Option<String>) -> bool {
 fn is_under(key: Key, prefix: &str) -> bool {
     // Joins are listed several times a second, and spelling out every key each time is slow.
     match prefix {
-        "joins/" => matches!(key, Key::Join(_) | Key::Handover(_)),
+        "joins/" => matches!(key, Key::Join(_) | Key::Mailbox(_) | Key::Handover(_)),
         _ => key.to_string().starts_with(prefix),
     }
 }

@@ -4,7 +4,7 @@ use futures::future::join_all;
 use tidemark_bucket::Key;
 use tokio::time::{Duration, sleep, timeout};
 
-use crate::{Cut, Damage, Node, Request, Weather, World};
+use crate::{Cut, Damage, Failure, Node, Request, RequestKind, Weather, World};
 
 /// A node that is to stop at a certain kind of request is spared if none comes for this long.
 const LIE_IN_WAIT_FOR: Duration = Duration::from_secs(5);
@@ -25,6 +25,7 @@ enum NodeFault {
 #[derive(Clone, Copy, Debug)]
 enum BucketFault {
     Outage,
+    OutageOfOneKind,
     Throttling,
     DamagedObject,
     StraySeal,
@@ -44,7 +45,7 @@ pub(super) async fn rage(world: World, omit: Omit) {
     let dice = world.dice();
     let mut of_nodes =
         vec![Freeze, Freeze, Crash, Crash, Restart, CutOff, ClockJump, FullDisk, DamagedDisk];
-    let mut of_bucket = vec![Outage, Throttling, DamagedObject, StraySeal];
+    let mut of_bucket = vec![Outage, OutageOfOneKind, Throttling, DamagedObject, StraySeal];
     of_nodes.retain(|_| dice.chance(0.45));
     of_bucket.retain(|_| dice.chance(0.3));
     of_nodes.retain(|fault| !matches!((fault, omit), (ClockJump, Omit::ClockJumps)));
@@ -146,6 +147,12 @@ impl BucketFault {
                 let retire_after = world.plan().settings.retire_after;
                 sleep(dice.pick(&[dice.long_or_short(), retire_after * 3 / 2])).await;
                 world.nodes().for_each(Node::reconnect);
+            }
+            Self::OutageOfOneKind => {
+                use RequestKind::*;
+                world.fail_requests(dice.pick(&[Get, Put, List, List, Delete]), Failure::any(dice));
+                sleep(dice.pick(&[dice.long_or_short(), dice.millis(5_000..=20_000)])).await;
+                world.serve_all_requests();
             }
             Self::Throttling => {
                 world.set_weather(Weather { unavailable: dice.pick(&[0.3, 0.8]), ..weather });

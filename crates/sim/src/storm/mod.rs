@@ -18,7 +18,7 @@ use tracing::Level;
 
 pub use self::slow::large_write;
 pub use self::workload::Workload;
-use crate::{Broken, Dice, Node, Plan, Promise, Report, World, simulate};
+use crate::{Broken, Dice, Failure, Node, Plan, Promise, Report, RequestKind, World, simulate};
 
 /// Under load, this long after the last fault, a write must again be shown everywhere so soon.
 const RECOVERS_IN: Duration = Duration::from_secs(10);
@@ -87,6 +87,11 @@ async fn story(world: &World) -> Result<(), Broken> {
     drop(faults);
 
     heal(world);
+    // Recovery needs only GET and PUT.
+    if dice.chance(0.2) {
+        world.fail_requests(RequestKind::List, Failure::any(dice));
+        world.fail_requests(RequestKind::Delete, Failure::any(dice));
+    }
     if dice.chance(0.25) {
         sleep(RECOVERS_IN).await;
         world.flows_within(FLOWS_IN).await?;
@@ -95,6 +100,7 @@ async fn story(world: &World) -> Result<(), Broken> {
     world.converge().await?;
     world.answers_every_key().await?;
     world.within(WATCH_CATCHES_UP_IN, Promise::Watch, || watcher.is_current()).await?;
+    world.serve_all_requests();
     world.sweep().await
 }
 

@@ -37,18 +37,21 @@ impl World {
         self.stage.referee.oracle().needed_losses()
     }
 
+    /// Those of them that the bucket shows to have been stored.
+    fn proven_losses(&self) -> Vec<Key> {
+        let (mut losses, objects) = (self.needed_losses(), self.stage.network.objects.lock());
+        losses.retain(|&key| self.stage.referee.oracle().is_proven(key, &objects));
+        losses
+    }
+
     /// Demands that `verify` names each lost object that is still needed, if the bucket shows that
     /// it was stored. Says whether `verify` ran to its end, as it need not while there are faults.
     pub async fn verify_names_losses(&self) -> Result<bool, Broken> {
-        let mut evident = self.needed_losses();
-        evident.retain(|&key| {
-            let objects = self.stage.network.objects.lock();
-            self.stage.referee.oracle().is_proven(key, &objects)
-        });
+        let evident = self.proven_losses();
         let Ok(problems) = self.verify().await else { return Ok(false) };
         // A damaged answer, or an earlier loss, can hide the objects that come after it.
         let is_blocked = problems.iter().any(|it| matches!(it.key, Key::Manifest | Key::Tide(..)));
-        for key in self.needed_losses().into_iter().filter(|key| evident.contains(key)) {
+        for key in self.proven_losses().into_iter().filter(|key| evident.contains(key)) {
             let named = problems.iter().any(|problem| problem.key == key);
             let excused = is_blocked && self.stage.network.weather.lock().garbled > 0.0;
             ensure!(named || excused, Loss, "verify does not name {key}, but finds {problems:?}");

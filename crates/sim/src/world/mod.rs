@@ -33,7 +33,10 @@ pub use self::watcher::Watcher;
 use crate::machine::{Process, Scheduler, WallClock};
 use crate::oracle::Referee;
 use crate::store::{Adapter, Line, Link, Network, Throttle};
-use crate::{Broken, Damage, Dice, Partition, Plan, Promise, Request, Tally, Weather, trace};
+use crate::{
+    Broken, Damage, Dice, Failure, Partition, Plan, Promise, Request, RequestKind, Tally, Weather,
+    trace,
+};
 
 /// The name of the process that runs an operator's command.
 pub(crate) const OPERATOR: &str = "operator";
@@ -151,6 +154,18 @@ impl World {
     pub fn throttle(&self, partition: Partition) {
         tracing::info!("FAULT: the bucket is one {partition:?}");
         *self.stage.network.throttle.lock() = Some(Throttle::new(partition));
+    }
+
+    /// Makes every request of one `kind` fail, until that is ended or everything heals.
+    pub fn fail_requests(&self, kind: RequestKind, failure: Failure) {
+        tracing::info!("FAULT: every {kind:?} meets with {failure:?}");
+        self.stage.network.outages.lock().push((kind, failure));
+    }
+
+    /// Ends what [`Self::fail_requests`] began.
+    pub fn serve_all_requests(&self) {
+        tracing::info!("every kind of request is served");
+        self.stage.network.outages.lock().clear();
     }
 
     /// Damages an object in the bucket.

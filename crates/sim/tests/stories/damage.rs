@@ -40,7 +40,6 @@ fn a_damaged_tide_is_written_again_or_else_passed_by_way_of_the_snapshot() {
 }
 
 fn a_tide_is_damaged(tide_gap: Option<Duration>) {
-    // The gatherer mends a tide only if it reads the damage itself.
     for (damage, gatherer_notices) in DAMAGES.into_iter().zip([true, false]) {
         tell(Plan { compactors: 1, tide_gap, ..brisk() }, async |world| {
             let (compactor, [.., sydney]) = (&world.compactors[0], regions(world));

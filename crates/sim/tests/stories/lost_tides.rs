@@ -3,7 +3,7 @@
 use tidemark_bucket::Key;
 use tidemark_bucket::format::Settings;
 use tidemark_replica::Pull;
-use tidemark_sim::{Broken, Node, Plan, Workload, World};
+use tidemark_sim::{Broken, Damage, Node, Plan, Request, Workload, World};
 use tokio::time::sleep;
 
 use crate::{all_ready, brisk, expect, gatherer, key, millis, regions, secs, set, shows, tell};
@@ -164,5 +164,62 @@ fn a_tide_that_waited_behind_a_free_slot_does_not_restart_the_wait_for_a_takeove
 
         world.heal();
         expect(world, secs(6), "a replica gathers", || world.newest_tide().term != last.term).await
+    });
+}
+
+#[test]
+fn a_damaged_last_tide_of_a_dead_gatherer_is_replaced_by_its_copy() {
+    tell(rare_snapshots(), async |world| {
+        applied_tide(world).await?;
+        world.nodes().for_each(Node::kill);
+        sleep(secs(1)).await;
+        let damaged = world.newest_tide().id().key();
+        world.damage(damaged, Damage::FlippedBit);
+
+        world.replicas.iter().for_each(Node::start);
+        world.converge().await?;
+        assert!(world.has_alarm_about(damaged));
+        world.is_sound().await
+    });
+}
+
+#[test]
+fn a_truncated_tide_and_a_damaged_seal_of_dead_gatherers_are_replaced_by_their_copies() {
+    tell(rare_snapshots(), async |world| {
+        let tide = applied_tide(world).await?;
+        gatherer(world).kill();
+        world.flows_within(secs(4)).await?;
+        world.nodes().for_each(Node::kill);
+        let last = *world.newest_tide().lineage.last().unwrap();
+        world.damage(tide, Damage::Truncation);
+        world.damage(Key::Tide(last.term, last.tide + 1), Damage::FlippedBit);
+
+        world.nodes().for_each(Node::start);
+        world.converge().await?;
+        world.is_sound().await
+    });
+}
+
+#[test]
+fn the_seal_before_a_term_without_tides_is_put_back() {
+    tell(rare_snapshots(), async |world| {
+        all_ready(world).await?;
+        let (first, old_term) = (gatherer(world), world.newest_tide().term);
+        let second = world.compactors.iter().find(|it| it.name() != first.name()).unwrap();
+        first.kill();
+        second
+            .freeze_at(false, |it| matches!(it, Request::Put { key: Key::SealCopy(..), .. }))
+            .await;
+        second.kill();
+        let has_gatherer = || world.newest_tide().term != old_term;
+        expect(world, secs(10), "a replica gathers", has_gatherer).await?;
+        world.nodes().for_each(Node::kill);
+        let seal = Key::Tide(old_term, world.newest_tide().lineage.last().unwrap().tide + 1);
+        world.lose(seal);
+
+        world.nodes().for_each(Node::start);
+        world.converge().await?;
+        assert!(world.is_seal(seal) && world.has_alarm_about(seal));
+        Ok(())
     });
 }

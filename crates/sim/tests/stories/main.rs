@@ -15,6 +15,7 @@ mod large_tides;
 mod lost_segments;
 mod lost_tides;
 mod outages;
+mod partial_outages;
 mod paused_replica;
 mod sessions;
 mod sleepers;

@@ -1,0 +1,131 @@
+//! Evidence that a slot of a log once held an entry.
+//!
+//! A later object alone proves nothing, because a log has several PUTs in flight and its owner may
+//! have died between them. So each entry says which earlier slots its owner knew to be stored.
+//!
+//! Later objects are looked for by their keys, so that the search works while LIST does not.
+
+use futures::future::try_join_all;
+
+use super::read_slot;
+use crate::format::{Seal, Segment, Slot, Tide, TideId};
+use crate::{Bucket, Error, Key, Result};
+
+/// No log has more PUTs in flight, so an entry this many slots later knows about the first.
+pub(super) const MAX_IN_FLIGHT: u64 = 32;
+/// The header of a tide with a few thousand logs lies within this many bytes of its start.
+const HEADER_READ_SIZE: u64 = 128 << 10;
+
+/// What an object shows about the slots of one log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Witness {
+    /// Its writer knew that the slots up to this one held entries.
+    Acknowledged(u64),
+    /// It is a seal in this slot. Whoever seals a log has read every slot before the seal.
+    Seal(u64),
+}
+
+/// The last slot that `witnesses` show to have held an entry that counts, or 0. Those in the log
+/// itself must come in order, since nothing behind a seal counts.
+pub fn last_stored(witnesses: impl IntoIterator<Item = Witness>) -> u64 {
+    let mut last = 0;
+    for witness in witnesses {
+        match witness {
+            Witness::Acknowledged(slot) => last = last.max(slot),
+            Witness::Seal(slot) => return last.max(slot.saturating_sub(1)),
+        }
+    }
+    last
+}
+
+/// The objects that were found in the slots after a given one, or among the copies of those slots.
+pub(super) struct LaterObjects<'a, K> {
+    bucket: &'a Bucket,
+    key_of: K,
+    slot: u64,
+    /// The slots that were probed, in order, with the size of each object.
+    probed: Vec<(u64, Option<u64>)>,
+}
+
+impl<'a, K: Fn(u64) -> Key> LaterObjects<'a, K> {
+    /// Probes the slots at these `distances` after `slot`.
+    pub async fn probe(
+        bucket: &'a Bucket,
+        key_of: K,
+        slot: u64,
+        distances: Vec<u64>,
+    ) -> Result<Self> {
+        let mut later = Self { bucket, key_of, slot, probed: Vec::new() };
+        later.probe_more(distances).await.map(|()| later)
+    }
+
+    async fn probe_more(&mut self, distances: Vec<u64>) -> Result<()> {
+        let mut slots = Vec::from_iter(distances.into_iter().map(|distance| self.slot + distance));
+        slots.retain(|slot| self.probed.iter().all(|(probed, _)| probed != slot));
+        let heads: Vec<_> = slots.iter().map(|&it| self.bucket.head((self.key_of)(it))).collect();
+        let sizes = try_join_all(heads).await?;
+        self.probed.extend(slots.into_iter().zip(sizes));
+        self.probed.sort_unstable();
+        Ok(())
+    }
+
+    /// The slots in which something was found, in order, and the size of each object.
+    pub fn found(&self) -> Vec<(u64, u64)> {
+        self.probed.iter().filter_map(|&(slot, size)| Some((slot, size?))).collect()
+    }
+
+    /// Whether the slot is shown to have held an entry. If the first probes found anything, this
+    /// looks at all slots that can have been in flight.
+    pub async fn show_stored(&mut self) -> Result<bool> {
+        if self.found().is_empty() {
+            return Ok(false);
+        }
+        self.probe_more((1..=MAX_IN_FLIGHT).collect()).await?;
+        let mut witnesses = Vec::new();
+        for (slot, size) in self.found().into_iter().rev() {
+            // The newest intact entry knows all that the earlier ones did.
+            if witnesses.is_empty() || size <= Seal::SIZE {
+                match read_witness(self.bucket, (self.key_of)(slot), slot, size).await {
+                    Err(Error::Gone(_) | Error::Corrupt { .. }) => {}
+                    witness => witnesses.push(witness?),
+                }
+            }
+        }
+        Ok(last_stored(witnesses.into_iter().rev()) >= self.slot)
+    }
+}
+
+/// Reads the object of `size` bytes at `key`, which is `slot` or its copy.
+async fn read_witness(bucket: &Bucket, key: Key, slot: u64, size: u64) -> Result<Witness> {
+    let id = match key {
+        Key::Tide(term, tide) | Key::TideCopy(tide, term) => TideId { term, tide },
+        _ => {
+            return Ok(match read_slot::<Segment>(bucket, key).await?.ok_or(Error::Gone(key))? {
+                Slot::Filled(segment) => Witness::Acknowledged(segment.acknowledged),
+                Slot::Sealed(_) => Witness::Seal(slot),
+            });
+        }
+    };
+    // Every reader asks for this while no tide comes, so the rows of a large tide are not fetched.
+    let read = || async {
+        let start = bucket.get_range(key, 0..size.min(HEADER_READ_SIZE)).await?;
+        if size <= Seal::SIZE {
+            return Seal::decode(key, &start).map(|_| Witness::Seal(slot));
+        }
+        Ok(Witness::Acknowledged(Tide::decode_header(id.key(), &start)?.0.acknowledged))
+    };
+    crate::error::twice_if_corrupt(read).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Witness::*;
+    use super::*;
+
+    #[test]
+    fn a_seal_vouches_for_every_slot_before_it_and_hides_all_behind_it() {
+        assert_eq!(last_stored([]), 0);
+        assert_eq!(last_stored([Acknowledged(4), Acknowledged(3)]), 4);
+        assert_eq!(last_stored([Acknowledged(4), Seal(8), Acknowledged(9), Seal(11)]), 7);
+    }
+}

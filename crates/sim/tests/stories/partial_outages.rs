@@ -1,0 +1,114 @@
+//! One kind of request fails or is slow. The main path needs only GET and PUT.
+
+use tidemark_bucket::Key;
+use tidemark_sim::{Broken, Failure, Node, Plan, RequestKind, Workload, World};
+use tokio::time::sleep;
+
+use crate::{all_ready, brisk, expect, gatherer, regions, secs, set, tell};
+
+/// Tells `story` while LIST and DELETE fail, in each of the ways that they can.
+fn without_list_and_delete(plan: Plan, story: impl AsyncFn(&World) -> Result<(), Broken> + Sync) {
+    for failure in [Failure::Error, Failure::Hang, Failure::Delay(secs(5))] {
+        tell(plan.clone(), async |world| {
+            all_ready(world).await?;
+            world.fail_requests(RequestKind::List, failure);
+            world.fail_requests(RequestKind::Delete, failure);
+            story(world).await?;
+            world.settle().await
+        });
+    }
+}
+
+#[test]
+fn writes_flow_under_one_gatherer_without_list_and_delete() {
+    without_list_and_delete(brisk(), async |world| {
+        let terms = world.tally().terms;
+        for _ in 0..20 {
+            world.flows_within(secs(2)).await?;
+        }
+        assert_eq!(world.tally().terms, terms);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_compactor_and_then_a_replica_take_over_without_list_and_delete() {
+    without_list_and_delete(brisk(), async |world| {
+        let _clients = Workload::default().start(world);
+        sleep(secs(2)).await;
+        gatherer(world).kill();
+        world.flows_within(secs(3)).await?;
+        gatherer(world).kill();
+        world.flows_within(secs(8)).await?;
+
+        let compactor = &world.compactors[0];
+        compactor.start();
+        let is_back = || gatherer(world).name() == compactor.name();
+        expect(world, secs(10), "the replica has handed over", is_back).await
+    });
+}
+
+#[test]
+fn a_whole_fleet_restarts_without_list_and_delete() {
+    without_list_and_delete(brisk(), async |world| {
+        let old_logs: Vec<_> = world.newest_tide().owners.keys().copied().collect();
+        world.nodes().for_each(Node::restart);
+        sleep(secs(1)).await;
+        all_ready(world).await?;
+        world.flows_within(secs(2)).await?;
+        let are_retired = || old_logs.iter().all(|&log| world.newest_tide().vector.is_retired(log));
+        expect(world, secs(10), "the old logs are retired", are_retired).await
+    });
+}
+
+#[test]
+fn a_replica_whose_log_is_sealed_gets_another_without_list_and_delete() {
+    without_list_and_delete(brisk(), async |world| {
+        let [.., sydney] = regions(world);
+        for _ in 0..2 {
+            let log = sydney.home().unwrap();
+            world.seal(log);
+            world.client().write(sydney, set("S1", "booked")).await.ok();
+            let has_joined = || sydney.home().is_some_and(|home| home != log);
+            expect(world, secs(10), "it has another log", has_joined).await?;
+        }
+        world.flows_within(secs(2)).await
+    });
+}
+
+#[test]
+fn a_lost_tide_and_a_lost_seal_are_put_back_without_list_and_delete() {
+    let mut plan = brisk();
+    plan.settings.snapshot_every = secs(25);
+    without_list_and_delete(plan, async |world| {
+        let old = world.newest_tide();
+        gatherer(world).kill();
+        world.flows_within(secs(4)).await?;
+        let last = *world.newest_tide().lineage.last().unwrap();
+        let lost = [old.id().key(), Key::Tide(last.term, last.tide + 1)];
+        world.nodes().for_each(Node::kill);
+        lost.iter().for_each(|&key| world.lose(key));
+
+        world.nodes().for_each(Node::start);
+        sleep(secs(10)).await;
+        all_ready(world).await?;
+        assert!(lost.iter().all(|key| world.objects().contains(key)));
+        world.flows_within(secs(2)).await
+    });
+}
+
+#[test]
+fn the_fleet_recovers_from_an_outage_of_get_or_of_put() {
+    for kind in [RequestKind::Get, RequestKind::Put] {
+        for failure in [Failure::Error, Failure::Hang, Failure::Delay(secs(5))] {
+            tell(brisk(), async |world| {
+                let clients = Workload::default().start(world);
+                sleep(secs(4)).await;
+                world.fail_requests(kind, failure);
+                sleep(secs(12)).await;
+                drop(clients);
+                world.settle().await
+            });
+        }
+    }
+}

@@ -1,0 +1,39 @@
+# Going on while LIST or DELETE fails
+
+## The problem
+
+Stores serve listings from an index of their own, which can fail or be slow while GET and PUT work. A
+proxy that answered only LIST with 503, or delayed it by 5 s, stopped every write in the fleet. The
+simulator had not shown it, because its faults struck all reads or all writes together.
+
+| What needed LIST or DELETE | Now |
+|---|---|
+| Trusting a 404, a takeover, and sealing a log | They probe [known keys](lost-objects.md#evidence-by-known-keys). |
+| A gatherer stepped down after 15 s without a listing of joins | The rule is gone. |
+| Finding joins, and a compactor's request for a handover | Known keys, whenever a listing fails. |
+| A replica's next log waited for the deletion of its last join | It does not wait. |
+| A 503 for LIST or DELETE counted as throttling, which stretches the gaps and limits cold reads | Only GET, HEAD and PUT count. |
+
+## Joining
+
+A replica that starts, or whose log was sealed, cannot save until a gatherer finds its join, which has
+a random name. Three designs were considered, and only the last was built.
+
+- *Leave it.* Every restart during the outage would then cost a replica for as long as the outage lasts.
+- *Number the joins*, with create-if-absent on the next free number. That needs no listing at all. But
+  each round of PUTs has one winner for each number, so hundreds of replicas that start together would
+  need hundreds of round trips, or a second mechanism for gaps. That would slow the common case.
+- **Mailboxes.** From its second request on, a replica also writes its join's name into one of 16 known
+  keys, chosen at random. The gatherer reads them when a listing has failed or taken a second. A name that is
+  overwritten is sent again 2 s later. A healthy fleet never reads a mailbox, and writes one only when
+  a join has waited. At most 16 replicas are admitted in each round, so a large fleet starts slowly
+  during an outage.
+
+The timeout of a listing used to double, so that a slow one would finish in the end. With the
+mailboxes it can stay at one second.
+
+## In the simulator
+
+Storms now make one kind of request fail, hang or take up to 6 s. In a fifth of the `faults` and `keyed`
+storms, LIST and DELETE stay out of service after all else has healed, and the fleet must converge in
+the usual time.
