@@ -18,6 +18,10 @@ use crate::{Bucket, Error, Key, Nonce, Result, RunningClock, Task};
 /// The most tides fetched at once, each over a connection of its own. From 300 ms away, that
 /// catches up at six times the rate at which tides are written.
 const MAX_WINDOW: u64 = 24;
+/// A short tide gap widens the window to the tides of this many milliseconds. A reader would fall
+/// behind for ever if its round trip held more tides than its window.
+const MIN_WINDOW_MS: u64 = 1000;
+const MAX_WIDENED_WINDOW: u64 = 128;
 /// After this long without a tide, a 404 is checked against the manifest.
 const SUSPECT_AFTER: Duration = Duration::from_millis(1300);
 /// After this long, an unchecked 404 no longer counts as a sign of being up to date.
@@ -187,6 +191,8 @@ impl Follower {
         match found {
             Found::Entry(tide, newest_until) => {
                 self.check_history(&tide.header)?;
+                let window = MIN_WINDOW_MS.checked_div(tide.timing.pulse.gap_ms.into());
+                self.tail.set_max_window(window.unwrap_or(0).clamp(MAX_WINDOW, MAX_WIDENED_WINDOW));
                 // The tail's sense of time rests on a 404, which needs to have been checked.
                 let newest_until = newest_until.filter(|_| self.vouched_at.is_some());
                 let newest_until = newest_until.max(self.reach_horizon(&tide.header));

@@ -6,7 +6,7 @@ use xorf::{BinaryFuse8, Descriptor, Filter as _};
 use crate::Key;
 
 /// A key, hashed once for all the filters that it will be shown to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct KeyHash(u64);
 
 impl KeyHash {

@@ -1,40 +1,41 @@
 //! Deciding which proposals count. No I/O.
 //!
 //! A proposal counts only if its guard row is known to be untouched since the tide that it has
-//! seen. The gatherer remembers only its own recent tides, and drops a proposal that is older than
-//! those. Dropping is always safe, so a successor still needs nothing but a header.
+//! seen. The gatherer remembers what its own tides touched, back to the tidemark if memory allows,
+//! and drops a proposal that is older than that. Dropping is always safe, so a successor still needs
+//! nothing but a header.
 
-use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use tidemark_bucket::table::KeyHash;
 use tidemark_crdt::{Dot, RowKey, TideNo, Write};
 
-/// The tides whose rows are remembered. They cover 4.5 s or more.
-const REMEMBERED_TIDES: usize = 64;
+/// The rows after which a generation takes no further tide. Two such generations take about 36 MB.
+const MAX_GENERATION_ROWS: usize = 800_000;
 
 pub(super) struct Proposals {
-    /// What each recent tide of this term touched, oldest first.
-    tides: VecDeque<Touched>,
+    /// The rows that the latest tides touched. Memory is freed a whole generation at a time.
+    newer: Generation,
+    /// Those of the tides before.
+    older: Generation,
     /// The last tide that was decided.
     last_tide: TideNo,
     /// The proposals that it dropped.
     last_dropped: Vec<Dot>,
 }
 
-/// The rows of one tide. Two rows with one hash can only cause a needless drop.
-struct Touched {
-    rows: Vec<KeyHash>,
-    /// Sorting waits for the first lookup, so that it costs nothing without proposals.
-    is_sorted: bool,
+/// What a span of tides touched.
+struct Generation {
+    /// The last tide before the span.
+    after: TideNo,
+    /// The last tide that touched each row. Two rows with one hash can only cause a needless drop.
+    #[allow(clippy::disallowed_types, reason = "it is never iterated")]
+    touched: std::collections::HashMap<KeyHash, TideNo>,
 }
 
-impl Touched {
-    fn contains(&mut self, row: KeyHash) -> bool {
-        if !std::mem::replace(&mut self.is_sorted, true) {
-            self.rows.sort_unstable();
-        }
-        self.rows.binary_search(&row).is_ok()
+impl Generation {
+    fn after(after: TideNo) -> Self {
+        Self { after, touched: Default::default() }
     }
 }
 
@@ -45,46 +46,56 @@ fn hash(row: &RowKey) -> KeyHash {
 impl Proposals {
     /// For the term that follows `last_tide`.
     pub fn new(last_tide: TideNo) -> Self {
-        Self { tides: VecDeque::new(), last_tide, last_dropped: Vec::new() }
+        let [newer, older] = [last_tide; 2].map(Generation::after);
+        Self { newer, older, last_tide, last_dropped: Vec::new() }
     }
 
-    /// Removes the proposals that do not count from `writes`, which are all of the next tide.
-    /// Returns those that this tide and the one before have dropped.
-    pub fn decide(&mut self, writes: &mut Vec<(Dot, Arc<Write>)>) -> Vec<Dot> {
-        let ordinary = writes.iter().filter(|(_, write)| !write.is_proposal());
-        let rows = ordinary.flat_map(|(_, write)| write.rows().map(hash)).collect();
-        let mut this_tide = Touched { rows, is_sorted: false };
-        let (mut accepted_rows, mut dropped) = (BTreeSet::new(), Vec::new());
+    /// Removes the proposals that do not count from `writes`, which are all of the next tide. That
+    /// tide has `tidemark`. Returns the proposals that it and the one before have dropped.
+    pub fn decide(&mut self, writes: &mut Vec<(Dot, Arc<Write>)>, tidemark: TideNo) -> Vec<Dot> {
+        self.last_tide += 1;
+        for (_, write) in writes.iter().filter(|(_, write)| !write.is_proposal()) {
+            self.note_touched(write);
+        }
+        let mut dropped = Vec::new();
         writes.retain(|(dot, write)| {
-            let Some(guard) = write.guard_row().map(hash) else { return true };
-            let is_contested = this_tide.contains(guard) || accepted_rows.contains(&guard);
-            let counts = !is_contested && self.is_untouched_since(write.seen, guard);
+            let Some(guard) = write.guard_row() else { return true };
+            let counts = self.is_untouched_since(write.seen, hash(guard));
             match counts {
-                true => accepted_rows.extend(write.rows().map(hash)),
+                true => self.note_touched(write),
                 false => dropped.push(*dot),
             }
-            let decision = if counts { "accepted" } else { "dropped" };
-            metrics::counter!("tidemark_proposals_total", "decision" => decision).increment(1);
+            count_decision(write, counts);
             counts
         });
 
-        this_tide.is_sorted &= accepted_rows.is_empty();
-        this_tide.rows.extend(accepted_rows);
-        if self.tides.len() == REMEMBERED_TIDES {
-            self.tides.pop_front();
+        // Every later proposal has seen the tides up to the tidemark.
+        if self.newer.after <= tidemark || self.newer.touched.len() >= MAX_GENERATION_ROWS {
+            self.older = std::mem::replace(&mut self.newer, Generation::after(self.last_tide));
         }
-        self.tides.push_back(this_tide);
-        self.last_tide += 1;
         let mut both = std::mem::replace(&mut self.last_dropped, dropped.clone());
         both.extend(dropped);
         both
     }
 
+    fn note_touched(&mut self, write: &Write) {
+        self.newer.touched.extend(write.rows().map(|row| (hash(row), self.last_tide)));
+    }
+
     /// Whether it is certain that no tide after `seen` has touched `row`.
-    fn is_untouched_since(&mut self, seen: TideNo, row: KeyHash) -> bool {
-        let unseen = self.last_tide.saturating_sub(seen) as usize;
-        let is_remembered = unseen <= self.tides.len();
-        is_remembered && !self.tides.iter_mut().rev().take(unseen).any(|tide| tide.contains(row))
+    fn is_untouched_since(&self, seen: TideNo, row: KeyHash) -> bool {
+        let is_remembered = seen >= self.older.after;
+        let touched = self.newer.touched.get(&row).or_else(|| self.older.touched.get(&row));
+        is_remembered && touched.is_none_or(|&tide| tide <= seen)
+    }
+}
+
+fn count_decision(proposal: &Write, counts: bool) {
+    let decision = if counts { "accepted" } else { "dropped" };
+    metrics::counter!("tidemark_proposals_total", "decision" => decision).increment(1);
+    // Only the reaper proposes without a receipt.
+    if counts && proposal.admission.receipt.is_none() {
+        metrics::counter!("tidemark_expired_rows_total").increment(1);
     }
 }
 
@@ -96,6 +107,14 @@ mod tests {
 
     /// Whether each of `writes` (its row, its `seen`, whether it is a proposal) counts.
     fn decide(proposals: &mut Proposals, writes: &[(&str, TideNo, bool)]) -> Vec<bool> {
+        decide_at(proposals, writes, 0)
+    }
+
+    fn decide_at(
+        proposals: &mut Proposals,
+        writes: &[(&str, TideNo, bool)],
+        tidemark: TideNo,
+    ) -> Vec<bool> {
         let stamp = |(index, &(row, seen, is_proposal)): (usize, &(&str, TideNo, bool))| {
             let ops = vec![Op { row: RowKey::new("t", row).unwrap(), change: Change::Delete }];
             let admission = Admission { is_proposal, receipt: None };
@@ -103,7 +122,7 @@ mod tests {
             (dot, Arc::new(Write { seen, timestamp: 0, ops, admission }))
         };
         let mut kept = writes.iter().enumerate().map(stamp).collect();
-        proposals.decide(&mut kept);
+        proposals.decide(&mut kept, tidemark);
         (0..writes.len()).map(|at| kept.iter().any(|(dot, _)| dot.index == at)).collect()
     }
 
@@ -117,10 +136,29 @@ mod tests {
     }
 
     #[test]
-    fn a_proposal_from_before_what_is_remembered_is_dropped() {
+    fn a_proposal_from_before_the_term_is_dropped() {
+        assert_eq!(decide(&mut Proposals::new(10), &[("a", 9, true)]), [false]);
+    }
+
+    #[test]
+    fn every_tide_above_the_tidemark_is_remembered_and_the_others_are_forgotten() {
         let mut proposals = Proposals::new(10);
-        assert_eq!(decide(&mut proposals, &[("a", 9, true)]), [false]);
-        (0..REMEMBERED_TIDES).for_each(|_| drop(decide(&mut proposals, &[])));
+        decide_at(&mut proposals, &[("a", 10, false)], 10);
+        (0..10_000).for_each(|_| drop(decide_at(&mut proposals, &[], 10)));
+        assert_eq!(decide(&mut proposals, &[("a", 10, true), ("b", 10, true)]), [false, true]);
+
+        (0..2).for_each(|_| drop(decide_at(&mut proposals, &[], TideNo::MAX)));
+        assert!(proposals.older.touched.is_empty() && proposals.newer.touched.is_empty());
+    }
+
+    #[test]
+    fn a_proposal_from_before_what_fits_in_memory_is_dropped() {
+        let mut proposals = Proposals::new(10);
+        for tide in [11, 12] {
+            let rows = (0..MAX_GENERATION_ROWS).map(|row| (KeyHash::of(&row.to_le_bytes()), tide));
+            proposals.newer.touched.extend(rows);
+            decide(&mut proposals, &[]);
+        }
         assert_eq!(decide(&mut proposals, &[("a", 10, true), ("b", 11, true)]), [false, true]);
     }
 }

@@ -266,7 +266,7 @@ impl<'a> Reign<'a> {
         self.readers.last_cut.send_replace(header.clone());
         let pulse = self.rhythm.pulse(beat, !writes.is_empty());
         let mut timing = Timing::new(pulse, &header, |log| Some(beat - *arrivals.get(&log)?));
-        timing.dropped = self.proposals.decide(&mut writes);
+        timing.dropped = self.proposals.decide(&mut writes, header.tidemark);
         timing.awaited_homes = self.ledger.homes.take_announcements();
         metrics::counter!("tidemark_tides_total").increment(1);
         metrics::counter!("tidemark_gathered_writes_total").increment(writes.len() as u64);
