@@ -4,18 +4,57 @@ use std::borrow::Borrow;
 
 use serde::{Deserialize, Serialize};
 
-use crate::causality::{Guard, Origin, sees};
+use crate::causality::{Beneath, Guard, Origin, sees};
 use crate::sorted::{InlineList, Keyed, NODE_CAPACITY, SortedList};
-use crate::{LogId, TideNo};
+use crate::{GATHERER_LOG, LogId, TideNo};
 
-/// `None` is an add that every remove will see.
-pub(crate) type Add = Option<Origin>;
+/// One add, and who can have seen it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Add {
+    /// Every remove will see it.
+    Settled,
+    /// A remove sees it through its tide, or as an earlier write of the same log.
+    Written(Origin),
+    /// It is part of a proposal, so a remove sees it only through its tide.
+    Proposed(Origin),
+}
+
+impl Add {
+    fn origin(self) -> Option<Origin> {
+        match self {
+            Self::Settled => None,
+            Self::Written(origin) | Self::Proposed(origin) => Some(origin),
+        }
+    }
+
+    /// What it becomes in the joined layer, unless a delete overrules it.
+    pub fn on_top_of(self, beneath: Beneath) -> Option<Self> {
+        match self {
+            Self::Settled => Some(self),
+            Self::Written(origin) => beneath.admit(origin).map(Self::Written),
+            Self::Proposed(origin) => beneath.admit(origin).map(Self::Proposed),
+        }
+    }
+
+    fn is_seen_by(self, guard: Option<Guard>) -> bool {
+        match self {
+            Self::Settled => true,
+            Self::Written(origin) => sees(guard, origin.tide, origin.log),
+            Self::Proposed(origin) => sees(guard, origin.tide, GATHERER_LOG),
+        }
+    }
+}
 
 impl Keyed for Add {
-    type Key = Option<(LogId, Option<TideNo>)>;
+    /// The log through which it is seen, and the guard that it still has.
+    type Key = Option<(LogId, Option<Guard>)>;
 
     fn key(&self) -> impl Borrow<Self::Key> {
-        self.map(|origin| (origin.log, origin.seen))
+        match self {
+            Self::Settled => None,
+            Self::Written(origin) => Some((origin.log, origin.guard())),
+            Self::Proposed(origin) => Some((GATHERER_LOG, origin.guard())),
+        }
     }
 }
 
@@ -32,7 +71,7 @@ pub(crate) struct Adds {
 type TideIndex = SortedList<((TideNo, Add), ())>;
 
 fn index_key(add: Add) -> (TideNo, Add) {
-    (add.map_or(0, |origin| origin.tide), add)
+    (add.origin().map_or(0, |origin| origin.tide), add)
 }
 
 impl Adds {
@@ -46,7 +85,7 @@ impl Adds {
 
     pub fn insert(&mut self, add: Add) {
         let old = self.by_log.get_mut(add.key().borrow()).copied();
-        if old.is_some_and(|old| old >= add) {
+        if old.is_some_and(|old| index_key(old) >= index_key(add)) {
             return;
         }
         if let Some(by_tide) = &mut self.by_tide {
@@ -58,7 +97,7 @@ impl Adds {
 
     /// Takes out the adds that a remove with `guard` has seen.
     pub fn remove_seen_by(&mut self, guard: Option<Guard>) {
-        let is_seen = |add: &Add| add.is_none_or(|add| sees(guard, add.tide, add.log));
+        let is_seen = |add: &Add| add.is_seen_by(guard);
         if self.by_log.len() <= NODE_CAPACITY && self.by_tide.is_none() {
             return self.by_log.retain_mut(&mut |add| !is_seen(add));
         }
@@ -67,7 +106,7 @@ impl Adds {
             keys.sort_unstable();
             Box::new(SortedList::from_sorted(keys))
         });
-        // A remove has seen the oldest adds of all logs, and every add of its own log.
+        // A remove has seen the oldest adds of all logs, and every ordinary add of its own log.
         let own_log = guard.map(|guard| (guard.log, None));
         while let Some(add) = (by_tide.first().map(|&((_, add), ())| add).filter(is_seen))
             .or_else(|| self.by_log.first_from(&own_log).copied().filter(is_seen))
@@ -77,12 +116,12 @@ impl Adds {
         }
     }
 
-    /// Replaces the adds that every later remove will see with a single `None`.
+    /// Replaces the adds that every later remove will see with a single [`Add::Settled`].
     pub fn trim(&mut self, tidemark: TideNo) {
         let count = self.by_log.len();
-        self.by_log.retain_mut(&mut |add| !add.is_some_and(|origin| origin.is_settled(tidemark)));
+        self.by_log.retain_mut(&mut |add| !add.origin().is_some_and(|it| it.is_settled(tidemark)));
         if self.by_log.len() < count {
-            self.by_log.insert(None);
+            self.by_log.insert(Add::Settled);
         }
         self.by_tide = None;
     }
@@ -92,7 +131,7 @@ impl Adds {
     }
 
     pub fn is_bare(&self) -> bool {
-        self.by_log.iter().all(Option::is_none)
+        self.by_log.iter().all(|&add| add == Add::Settled)
     }
 
     pub fn heap_size(&self) -> usize {
@@ -117,24 +156,26 @@ mod tests {
     proptest! {
         #[test]
         fn removes_through_the_index_take_out_exactly_what_they_have_seen(
-            steps in prop::collection::vec((0..30u8, 0..40u32, 0..5u64, 0..40u64), 0..300),
+            steps in prop::collection::vec((0..30u8, 1..40u32, 0..5u64, 0..40u64), 0..300),
         ) {
-            let (mut adds, mut expected) = (Adds::default(), Vec::<Origin>::new());
+            let (mut adds, mut expected) = (Adds::default(), Vec::<Add>::new());
             for (kind, log, seen, tide) in steps {
                 if kind == 0 {
                     let guard = (tide > 0).then_some(Guard { log, seen });
                     adds.remove_seen_by(guard);
-                    expected.retain(|add| !sees(guard, add.tide, add.log));
+                    expected.retain(|add| !add.is_seen_by(guard));
                 } else {
-                    let mut add = Origin { log, seen: Some(seen), tide };
-                    adds.insert(Some(add));
-                    for old in expected.extract_if(.., |old| old.guard() == Some(Guard { log, seen })) {
+                    let origin = Origin { log, seen: Some(seen), tide };
+                    let mut add = if kind < 8 { Add::Proposed(origin) } else { Add::Written(origin) };
+                    adds.insert(add);
+                    let key = *add.key().borrow();
+                    for old in expected.extract_if(.., |old| *old.key().borrow() == key) {
                         add = add.max(old);
                     }
                     expected.push(add);
-                    expected.sort_unstable();
+                    expected.sort_unstable_by_key(|add| *add.key().borrow());
                 }
-                prop_assert!(adds.by_log.iter().flatten().eq(&expected));
+                prop_assert!(adds.by_log.iter().eq(&expected));
             }
         }
     }

@@ -26,7 +26,8 @@ impl Span {
     }
 }
 
-/// The causal past of an operation: the tides up to `seen`, and what came before it in `log`.
+/// The causal past of an operation: the tides up to `seen`, and the ordinary writes before it in
+/// `log`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Guard {
     pub log: LogId,
@@ -92,7 +93,7 @@ impl Beneath {
 pub struct Tombstone {
     /// The tide of the newest delete.
     pub tide: TideNo,
-    /// Its log.
+    /// Its log, which is the gatherer's if it was a proposal.
     pub log: LogId,
     /// The tide of the newest delete from another log, or 0.
     pub other_tide: TideNo,

@@ -1,10 +1,10 @@
 //! What Tidemark's data means: rows, operations, version vectors and the join. No I/O.
 //!
 //! A replica stamps each [`Write`] with `seen`, the last tide it had applied. The write's causal
-//! past is then *the tides up to `seen`, plus its own log so far*: two numbers, however many
-//! replicas there are. The order of tides extends causal order, so history can be cut into
-//! **layers**, each covering a [`Span`] of tides, and the state of a row is its layers joined from
-//! the oldest up.
+//! past is then *the tides up to `seen`, plus the ordinary writes of its own log so far*: two
+//! numbers, however many replicas there are. The order of tides extends causal order, so history can
+//! be cut into **layers**, each covering a [`Span`] of tides, and the state of a row is its layers
+//! joined from the oldest up.
 //!
 //! A [`Row`] is what one layer knows about one row. Three functions do all the work:
 //!

@@ -2,12 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::adds::Add;
 use crate::causality::{Beneath, Origin};
 use crate::counter::Counter;
 use crate::fields::{Field, Fields};
 use crate::register::Register;
 use crate::set::Set;
-use crate::{Change, LogId, RowKey, RowValue, TideNo, Tombstone, Write};
+use crate::{Change, GATHERER_LOG, LogId, RowKey, RowValue, TideNo, Tombstone, Write};
 
 /// Stored bytes that do not hold what they should.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -42,6 +43,9 @@ impl Row {
 
     /// Puts one `change` of `log`'s `write` on top, as part of `tide`. The layer starts after
     /// tide `after`.
+    ///
+    /// A proposal has seen its log like any write. But no read shows it before its tide does, so the
+    /// later writes of its log have not seen it: its adds and deletes count as the gatherer's.
     pub fn apply(
         &mut self,
         change: &Change,
@@ -64,12 +68,15 @@ impl Row {
                 self.counters.update(field, |counter| counter.join(increment, beneath));
             }
             Change::Add { field, member } => {
-                self.sets.update(field, |set| set.add(member, Some(origin), beneath));
+                let add =
+                    if write.is_proposal() { Add::Proposed(origin) } else { Add::Written(origin) };
+                self.sets.update(field, |set| set.add(member, add, beneath));
             }
             Change::Remove { field, member } => {
                 self.sets.update(field, |set| set.remove(member, origin.guard(), beneath));
             }
             Change::Delete => {
+                let log = if write.is_proposal() { GATHERER_LOG } else { log };
                 let tombstone = Tombstone { tide, log, other_tide: 0, least_seen: write.seen };
                 self.join(Self { tombstone: Some(tombstone), ..Self::default() }, after);
             }
@@ -177,7 +184,7 @@ pub fn gather<'a>(
     let mut receipts = Vec::new();
     let mut ops: Vec<_> = (writes.into_iter())
         .inspect(|(_, write)| receipts.extend(&write.admission.receipt))
-        .flat_map(|(log, write)| write.ops.iter().map(move |op| (op, write, log)))
+        .flat_map(|(log, write)| write.effective_ops().map(move |op| (op, write, log)))
         .collect();
     ops.sort_by_key(|(op, ..)| &op.row);
     let mut ops = ops.into_iter().peekable();

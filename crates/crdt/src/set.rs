@@ -60,7 +60,7 @@ impl Set {
     pub fn bare(mut members: Vec<Text>) -> Self {
         members.sort_unstable();
         members.dedup();
-        let members = members.into_iter().map(|member| (member, Adds::of(None))).collect();
+        let members = members.into_iter().map(|member| (member, Adds::of(Add::Settled))).collect();
         Self { members: SortedList::from_sorted(members), ..Self::default() }
     }
 
@@ -84,17 +84,12 @@ impl Set {
 
     /// Puts one add on top, unless a delete overrules it.
     pub fn add(&mut self, member: &Text, add: Add, beneath: Beneath) {
-        let Some(add) = admit(add, beneath) else { return };
+        let Some(add) = add.on_top_of(beneath) else { return };
         match self.members.get_mut(member) {
             Some((_, adds)) => adds.insert(add),
             None => self.members.insert((member.clone(), Adds::of(add))),
         }
     }
-}
-
-/// What `add` becomes in the joined layer, unless a delete overrules it.
-fn admit(add: Add, beneath: Beneath) -> Option<Add> {
-    add.map_or(Some(None), |origin| beneath.admit(origin).map(Some))
 }
 
 impl Field for Set {
@@ -109,7 +104,9 @@ impl Field for Set {
         self.members = upper.members;
         self.members.retain_mut(&mut |(_, adds)| {
             let upper = std::mem::take(adds);
-            upper.consume(&mut |add| admit(add, beneath).into_iter().for_each(|a| adds.insert(a)));
+            upper.consume(&mut |add| {
+                add.on_top_of(beneath).into_iter().for_each(|it| adds.insert(it))
+            });
             !adds.is_empty()
         });
     }

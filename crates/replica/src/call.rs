@@ -13,14 +13,14 @@ use crate::{Reservation, Session};
 
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(86_400);
 
-/// How new a read must be.
+/// How new a read must be, or what a write must have seen.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Pull {
     /// Pulled within the last second if the bucket can be reached, and otherwise marked stale.
     #[default]
     Recent,
-    /// Includes every write that was saved anywhere before the read began, or fails.
+    /// Includes every write that was saved anywhere before the call began, or fails.
     Strong,
     /// Whatever is here.
     None,
@@ -33,7 +33,8 @@ pub struct Call {
     pub session: Option<Session>,
     /// How long it may take.
     pub timeout: Duration,
-    /// How new it must be, if it is a read.
+    /// How new it must be. A write waits only for [`Pull::Strong`]. But a keyed `if_exists` that finds
+    /// no row looks again as if that had been asked, unless this is [`Pull::None`].
     pub pull: Pull,
 }
 

@@ -208,7 +208,6 @@ impl State {
         self.layers = Layers::new(snapshot);
         self.rows.clear();
         self.barrens = Barrens::default();
-        self.keys.note_skipped(&header.vector);
         self.move_to(header);
     }
 

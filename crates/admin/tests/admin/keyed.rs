@@ -16,7 +16,7 @@ async fn with_ungathered_keyed_writes() -> Stage {
     let stage = Stage::in_use().await;
     let write = |name: &str, is_proposal| {
         let row = WriteKey::new(BORN, name).unwrap().receipt_row().clone();
-        let receipt = Receipt { decision: Decision::SavedInTide(0), checksum: 0 };
+        let receipt = Receipt { decision: Decision::SavedInTide(0), checksum: 0, proposal: None };
         let admission = Admission { is_proposal, receipt: Some((row, receipt)) };
         let write = Write::new(stage.header.tide, BORN * 1000 + 500, vec![incr(name, 1)]);
         Arc::new(Write { admission, ..write })

@@ -12,7 +12,8 @@ use tidemark_crdt::{
 use crate::objects::MANIFEST;
 
 const POSITION: Position = Position { log: 2, seq: 17 };
-const RECEIPT: Receipt = Receipt { decision: Decision::SavedAtHome(17), checksum: 0xbeef };
+const RECEIPT: Receipt =
+    Receipt { decision: Decision::SavedAtHome(17), checksum: 0xbeef, proposal: None };
 
 /// The fixture called `name`. With `SAMPLES_TO` set, `fresh` is written there under that name.
 fn fixture(name: &str, fresh: Bytes) -> [Bytes; 2] {
@@ -29,7 +30,9 @@ fn header() -> Header {
 
 fn keyed_write(key: &str, is_proposal: bool) -> Write {
     let row = key.parse::<WriteKey>().unwrap().receipt_row().clone();
-    let admission = Admission { is_proposal, receipt: Some((row, RECEIPT)) };
+    let proposal = is_proposal.then_some(Dot { position: POSITION, index: 1 });
+    let admission =
+        Admission { is_proposal, receipt: Some((row, Receipt { proposal, ..RECEIPT })) };
     Write { admission, ..Write::new(39, 1_800_000_000_039, Vec::new()) }
 }
 

@@ -28,11 +28,12 @@ fn skew() -> impl Strategy<Value = u64> {
     prop::sample::select(vec![0, 995, 1000, 1005, 2000])
 }
 
-fn step(mix: [u32; 4]) -> impl Strategy<Value = Step> {
+fn step(mix: [u32; 4], proposals: f64) -> impl Strategy<Value = Step> {
     let row = prop_oneof![4 => Just(0), 1 => Just(1)];
     prop_oneof![
-        30 => (0..3usize, row, change(mix))
-            .prop_map(|(replica, row, change)| Step::Write { replica, row, change }),
+        30 => (0..3usize, row, change(mix), prop::bool::weighted(proposals)).prop_map(
+            |(replica, row, change, is_proposal)| Step::Write { replica, row, change, is_proposal }
+        ),
         32 => (0..3usize, 1..6usize).prop_map(|(replica, tides)| Step::Pull { replica, tides }),
         20 => ([0..4usize, 0..4, 0..4], 0..3usize)
             .prop_map(|(take, first)| Step::Gather { take, first }),
@@ -43,8 +44,8 @@ fn step(mix: [u32; 4]) -> impl Strategy<Value = Step> {
 
 fn history() -> impl Strategy<Value = ([u64; 3], Vec<Step>)> {
     let mixes = vec![[1, 0, 2, 0], [1, 3, 0, 0], [0, 1, 0, 0], [0, 0, 0, 1], [1, 0, 0, 4], [1; 4]];
-    let steps =
-        prop::sample::select(mixes).prop_flat_map(|m| prop::collection::vec(step(m), 0..90));
+    let steps = (prop::sample::select(mixes), prop::sample::select(vec![0.0, 0.3]))
+        .prop_flat_map(|(mix, proposals)| prop::collection::vec(step(mix, proposals), 0..90));
     ([skew(), skew(), skew()], steps)
 }
 
@@ -55,7 +56,7 @@ fn played((skews, steps): ([u64; 3], Vec<Step>)) -> World {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(3000))]
+    #![proptest_config(ProptestConfig::with_cases(6000))]
 
     #[test]
     fn any_gathering_merging_and_trimming_reads_like_the_oracle((skews, steps) in history()) {

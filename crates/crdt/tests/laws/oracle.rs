@@ -43,7 +43,8 @@ pub fn read<'a>(events: impl Iterator<Item = &'a Event>, key: &RowKey) -> Option
             Change::Set { field, value } => {
                 let rivals = || counting.iter().filter(|other| other.register() == Some(field));
                 let concurrent = rivals().filter(|a| !rivals().any(|b| b.saw(a)));
-                let winner = concurrent.max_by_key(|event| (event.write.timestamp, event.log));
+                let winner =
+                    concurrent.max_by_key(|event| (event.write.timestamp, event.log, event.id));
                 if winner.is_some_and(|winner| winner.id == event.id) {
                     registers.insert(field.clone(), value.clone());
                 }

@@ -56,6 +56,8 @@ pub enum Step {
         replica: usize,
         row: usize,
         change: Change,
+        /// The gatherer accepts every proposal here.
+        is_proposal: bool,
     },
     Pull {
         replica: usize,
@@ -132,18 +134,21 @@ impl World {
         Replica { log: self.next_log, skew, clock, events: vec![], gathered: 0, cache }
     }
 
-    /// Everything in the tides that `replica` has applied, and then the rest of its own log.
+    /// Everything in the tides that `replica` has applied, and then its own later ordinary writes.
     fn known(&self, replica: &Replica) -> (Vec<Event>, Vec<Event>) {
         let tides = &self.tides[..replica.cache.span.upto as usize];
         let pulled: Vec<_> = tides.iter().flat_map(|tide| tide.events.clone()).collect();
         let covered = pulled.iter().filter(|event| event.log == replica.log).count();
-        (pulled, replica.events[covered..].to_vec())
+        let own = replica.events[covered..].iter().filter(|event| !event.write.is_proposal());
+        (pulled, own.cloned().collect())
     }
 
     pub fn step(&mut self, step: &Step) {
         self.now += 1;
         match *step {
-            Step::Write { replica, row, ref change } => self.write(replica, row, change.clone()),
+            Step::Write { replica, row, ref change, is_proposal } => {
+                self.write(replica, row, change.clone(), is_proposal);
+            }
             Step::Pull { replica, tides } => (0..tides).for_each(|_| self.pull(replica)),
             Step::Gather { take, first } => self.gather(take, first),
             Step::Restart { replica, skew } => {
@@ -165,7 +170,7 @@ impl World {
         }
     }
 
-    fn write(&mut self, index: usize, row: usize, change: Change) {
+    fn write(&mut self, index: usize, row: usize, change: Change, is_proposal: bool) {
         let (pulled, own) = self.known(&self.replicas[index]);
         let past = pulled.iter().chain(&own).map(|event| event.id).collect();
         let seen = self.replicas[index].cache.span.upto;
@@ -174,7 +179,8 @@ impl World {
         // The wall clock is coarse, so that timestamps tie.
         let timestamp = replica.clock.stamp(self.now as u64 / 8 + replica.skew, seen, highest);
         let batch = Batch::new(vec![Op { row: keys()[row].clone(), change }]).unwrap();
-        let write = batch.stamp(seen, timestamp);
+        let mut write = batch.stamp(seen, timestamp);
+        write.admission.is_proposal = is_proposal;
         replica.events.push(Event { id: self.now, log: replica.log, write, past });
     }
 

@@ -95,7 +95,6 @@ async fn apply(shared: &Arc<Shared>, tide: Tide) {
     if let Some(own) = &mut state.own {
         own.hear(&tide);
     }
-    state.keys.note_dropped(&tide);
     match prepared {
         Ok(Prepared::Inline(blocks)) => blocks.iter().for_each(|it| apply_block(&mut state, it)),
         Ok(Prepared::Staged(staged)) => staged.commit(&mut state),

@@ -39,7 +39,7 @@ impl Shared {
     ///
     /// The replica pushes a segment that asks for a drain. The tide that takes that segment is cut
     /// after now, and the gatherer then reads every log to its end.
-    async fn drain(&self, deadline: Instant) -> Result<(), Error> {
+    pub(crate) async fn drain(&self, deadline: Instant) -> Result<(), Error> {
         let drained = async {
             let asked_in = loop {
                 let position = self.wait(|state| self.ask_for_drain(state)).await?;

@@ -9,6 +9,10 @@
 //! 4. If the home could still take the fast path, the copy waits, and starts again.
 //! 5. The write is stamped as a **proposal**, guarded by its receipt. Of several proposals the
 //!    gatherer accepts at most one. Nothing shows a proposal, or answers it, before a tide has.
+//!    Its receipt names it, which tells its copy whether it was the first.
+//!
+//! A failed `if_exists` is recorded like a write, and every later copy gets that answer. So before a
+//! copy records one, it waits for all that is saved anywhere, and starts again.
 //!
 //! `journal/keyed-writes.md` has the simpler designs, and why they are wrong.
 
@@ -25,7 +29,7 @@ use tokio::time::Instant;
 use super::request_hash::request_hash;
 use super::{Request, Saved, Stamped};
 use crate::state::{Shared, State};
-use crate::{Call, Error, Outcome, Replica, WriteError};
+use crate::{Call, Error, Outcome, Pull, Replica, WriteError};
 
 /// A home keeps a key in memory until its fast path ends, so it takes none from further ahead.
 const MAX_FAST_PATH_AHEAD_MS: u64 = 30_000;
@@ -66,7 +70,15 @@ impl Replica {
         let checksum = checksum(key, &batch, if_exists);
         let request = Request::new(&batch, if_exists, call, abandoned);
         let (shared, ops) = (&*self.shared, batch.into_ops());
-        let mut copy = KeyedCopy { shared, key, checksum, ops, looked_up: None, fence: None };
+        let mut copy = KeyedCopy {
+            shared,
+            key,
+            checksum,
+            ops,
+            looked_up: None,
+            fence: None,
+            has_drained: false,
+        };
         let answer = copy.serve(&request).await;
         answer.unwrap_or_else(|failure| KeyedAnswer { result: Err(failure), replayed: false })
     }
@@ -88,6 +100,8 @@ struct KeyedCopy<'a> {
     looked_up: Option<(Arc<Row>, TideNo)>,
     /// A tide whose clock has ended the key's fast path.
     fence: Option<TideNo>,
+    /// Whether the tides applied hold every write that was saved before this copy arrived.
+    has_drained: bool,
 }
 
 /// How far one hold of the lock has brought a copy.
@@ -100,6 +114,8 @@ enum Step {
     Found(Receipt),
     /// The receipt's row must be fetched first.
     LookUp,
+    /// It must first see every write that is saved.
+    Drain,
     /// Nothing can be done until a tide after this one.
     Wait(TideNo),
 }
@@ -131,9 +147,16 @@ impl KeyedCopy<'_> {
                         break (receipt, true);
                     }
                 }
-                Step::Proposed(dot) => break self.decided(dot, deadline).await?,
+                Step::Proposed(dot) => {
+                    let receipt = self.decided(dot, deadline).await?;
+                    break (receipt, receipt.proposal != Some(dot));
+                }
                 Step::Found(receipt) => break (receipt, true),
                 Step::LookUp => self.look_up(deadline).await.map_err(|it| self.failure(it))?,
+                Step::Drain => {
+                    shared.drain_for(request).await.map_err(WriteError::refused)?;
+                    self.has_drained = true;
+                }
                 Step::Wait(tide) => {
                     shared.next_tide(tide, deadline).await.ok_or_else(|| self.too_slow())?;
                 }
@@ -170,8 +193,13 @@ impl KeyedCopy<'_> {
                 return Ok(Step::Wait(header.tide));
             }
         }
-        if request.waits_for_proposals(state) {
-            return Ok(Step::Wait(header.tide));
+        let must_drain = match request.call.pull {
+            Pull::Strong => true,
+            Pull::Recent => missing.is_some(),
+            Pull::None => false,
+        };
+        if must_drain && !self.has_drained {
+            return Ok(Step::Drain);
         }
 
         // A failed `if_exists` is recorded too. A delayed copy could otherwise make it untrue.
@@ -183,22 +211,21 @@ impl KeyedCopy<'_> {
             // The answer may yet be another copy's, which names one of these rows.
             None => self.ops.clone(),
         };
-        let receipt_at = |position: Position| {
-            let saved = match is_fast {
-                true => Decision::SavedAtHome(position.seq),
-                false => Decision::SavedInTide(0),
+        let receipt_at = |dot: Dot| {
+            let (saved, proposal) = match is_fast {
+                true => (Decision::SavedAtHome(dot.position.seq), None),
+                false => (Decision::SavedInTide(0), Some(dot)),
             };
-            Receipt { decision: refusal.unwrap_or(saved), checksum: self.checksum }
+            Receipt { decision: refusal.unwrap_or(saved), checksum: self.checksum, proposal }
         };
-        let stamped = self.shared.stamp(state, request, ops, |position| Admission {
+        let stamped = self.shared.stamp(state, request, ops, |dot| Admission {
             is_proposal: !is_fast,
-            receipt: Some((key.receipt_row().clone(), receipt_at(position))),
+            receipt: Some((key.receipt_row().clone(), receipt_at(dot))),
         })?;
         if !is_fast {
-            state.keys.note_proposal(stamped.dot);
             return Ok(Step::Proposed(stamped.dot));
         }
-        let (position, receipt) = (stamped.dot.position, receipt_at(stamped.dot.position));
+        let (position, receipt) = (stamped.dot.position, receipt_at(stamped.dot));
         state.keys.add_to_own_log(key, position, receipt);
         Ok(Step::Fast(stamped, receipt))
     }
@@ -264,22 +291,17 @@ impl KeyedCopy<'_> {
         Some(receipt)
     }
 
-    /// Waits for the tide that decides the proposal at `dot`. Returns the key's receipt, and whether
-    /// that may be another copy's.
-    async fn decided(
-        &mut self,
-        dot: Dot,
-        deadline: Instant,
-    ) -> Result<(Receipt, bool), WriteError> {
+    /// Waits for the tide that decides the proposal at `dot`, and returns the key's receipt.
+    async fn decided(&mut self, dot: Dot, deadline: Instant) -> Result<Receipt, WriteError> {
         let shared = self.shared;
-        let was_dropped = shared.decision_on(dot, deadline).await.ok_or_else(|| self.too_slow())?;
+        shared.until_decided(dot, deadline).await.ok_or_else(|| self.too_slow())?;
         loop {
             let found = {
                 let state = shared.lock();
                 self.current_receipt(&state).map(|it| (it, self.is_expired(&state.header)))
             };
             match found {
-                Some((Some(receipt), _)) => return Ok((receipt, was_dropped)),
+                Some((Some(receipt), _)) => return Ok(receipt),
                 Some((None, false)) => return Err(WriteError::refused(Error::NotReady)),
                 // `KeyExpired` would tell the client that this copy was not stored.
                 Some((None, true)) => return Err(WriteError::unknown(Error::Timeout)),
@@ -351,11 +373,9 @@ impl Shared {
         Err(Error::Invalid(why))
     }
 
-    /// Waits until a tide has decided the proposal at `dot`, and says whether it may have been dropped.
-    pub(super) async fn decision_on(&self, dot: Dot, deadline: Instant) -> Option<bool> {
-        let decided = |state: &mut State| {
-            state.header.vector.includes(dot.position).then(|| state.keys.may_be_dropped(dot))
-        };
+    /// Waits until a tide has decided the proposal at `dot`, or ended its log.
+    pub(super) async fn until_decided(&self, dot: Dot, deadline: Instant) -> Option<()> {
+        let decided = |state: &mut State| state.header.vector.includes(dot.position).then_some(());
         self.wait_until(deadline, decided).await
     }
 }

@@ -22,7 +22,7 @@ mod push;
 mod recent_keys;
 mod request_hash;
 
-use tidemark_crdt::{Admission, Batch, Op, Position, RowKey};
+use tidemark_crdt::{Admission, Batch, Dot, Op, Position, RowKey};
 use tokio::time::{Instant, timeout_at};
 
 pub(crate) use self::clock::StampClock;
@@ -34,7 +34,7 @@ pub(crate) use self::push::push_for_ever;
 pub(crate) use self::recent_keys::RecentKeys;
 use crate::health::CAUGHT_UP;
 use crate::state::{Shared, State};
-use crate::{Call, Error, Replica, Session, WriteError};
+use crate::{Call, Error, Pull, Replica, Session, WriteError};
 
 /// A write that is durably in the bucket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,7 +46,8 @@ pub struct Saved {
 }
 
 impl Replica {
-    /// Saves `batch`. With `if_exists`, only if every row that it names exists.
+    /// Saves `batch`. With `if_exists`, only if every row that it names exists. With
+    /// [`Pull::Strong`], it first sees every write that was saved anywhere before the call.
     pub async fn write(
         &self,
         batch: Batch,
@@ -96,13 +97,6 @@ impl<'a, F> Request<'a, F> {
         }
         Self { call, arrived: Instant::now(), deadline: call.deadline(), required, abandoned }
     }
-
-    /// Whether `if_exists` cannot be judged yet. A write has seen the earlier proposals of its log
-    /// that count, and one of those may turn out to have taken a required row away.
-    fn waits_for_proposals(&self, state: &State) -> bool {
-        let Some(own) = &state.own else { return false };
-        self.required.iter().any(|row| own.has_proposal_to_remove_from(row))
-    }
 }
 
 impl<'a> Request<'a, fn() -> bool> {
@@ -131,28 +125,28 @@ impl Stamped {
 }
 
 impl Shared {
-    /// Catches up with the session, and stamps an ordinary write.
+    /// Catches up as far as its call asks, and stamps an ordinary write.
     async fn admit(
         &self,
         batch: Batch,
         request: &Request<'_, impl Fn() -> bool>,
     ) -> Result<Stamped, Error> {
         self.check_session(request.call)?;
-        let mut ops = batch.into_ops();
-        loop {
-            let stamp = |state: &mut State, missing: Option<&RowKey>| match missing {
-                _ if request.waits_for_proposals(state) => Ok(Err(state.header.tide)),
-                Some(key) => Err(Error::NoSuchRow(key.clone())),
-                None => {
-                    let ops = std::mem::take(&mut ops);
-                    self.stamp(state, request, ops, |_| Admission::default()).map(Ok)
-                }
-            };
-            match self.when_writable(request, stamp).await? {
-                Ok(stamped) => return Ok(stamped),
-                Err(tide) => self.next_tide(tide, request.deadline).await.ok_or(Error::Timeout)?,
-            }
+        if request.call.pull == Pull::Strong {
+            self.drain_for(request).await?;
         }
+        let stamp = |state: &mut State, missing: Option<&RowKey>| match missing {
+            Some(key) => Err(Error::NoSuchRow(key.clone())),
+            None => self.stamp(state, request, batch.into_ops(), |_| Admission::default()),
+        };
+        self.when_writable(request, stamp).await
+    }
+
+    /// Waits until the tides applied hold every write that was saved before now. Unlike a strong
+    /// read, a write does not wait for a replica that is not ready.
+    async fn drain_for(&self, request: &Request<'_, impl Fn() -> bool>) -> Result<(), Error> {
+        self.may_write(&mut self.lock(), request.arrived)?;
+        Box::pin(self.drain(request.deadline)).await
     }
 
     /// Catches up with the session. Then calls `finish` under the lock, at a moment when the write
@@ -186,7 +180,7 @@ impl Shared {
         state: &mut State,
         request: &Request<'_, impl Fn() -> bool>,
         ops: Vec<Op>,
-        admission: impl FnOnce(Position) -> Admission,
+        admission: impl FnOnce(Dot) -> Admission,
     ) -> Result<Stamped, Error> {
         let State { own: Some(own), header, clock, .. } = state else {
             return Err(Error::NotReady);

@@ -6,7 +6,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use tidemark_bucket::table::KeyRange;
-use tidemark_crdt::{Change, Position, Row, RowKey, Seq, TideNo, Write};
+use tidemark_crdt::{Change, Dot, Position, Row, RowKey, Seq, TideNo, Write};
 
 /// A layer of more operations than this is kept until the next tide.
 const MAX_UNCACHED_OPS: usize = 16;
@@ -24,6 +24,10 @@ pub(crate) struct OwnOp {
 impl OwnOp {
     pub fn change(&self) -> &Change {
         &self.write.ops[self.index].change
+    }
+
+    pub fn dot(&self) -> Dot {
+        Dot { position: self.position, index: self.write_index }
     }
 
     /// False for a proposal, which only a tide may show.

@@ -13,8 +13,8 @@ use bytes::Bytes;
 use tidemark_bucket::format::{Header, Pulse, Segment, Tide, TideId};
 use tidemark_bucket::table::KeyRange;
 use tidemark_crdt::{
-    Admission, Change, Dot, LogId, Op, Position, Row, RowKey, Seq, TideNo, Timestamp, Tombstone,
-    Write,
+    Admission, Change, Dot, GATHERER_LOG, LogId, Op, Position, Row, RowKey, Seq, TideNo, Timestamp,
+    Tombstone, Write,
 };
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -89,8 +89,6 @@ pub(crate) struct OwnLog {
     saved: Seq,
     /// The last saved segment that had any writes.
     last_with_writes: Seq,
-    /// The last segment, sent or not, that has a proposal.
-    last_with_proposals: Seq,
     overlay: Overlay,
     uncovered_memory: usize,
     covered_memory: usize,
@@ -114,7 +112,6 @@ impl OwnLog {
             covered: 0,
             saved: 0,
             last_with_writes: 0,
-            last_with_proposals: 0,
             overlay: Overlay::default(),
             uncovered_memory: 0,
             covered_memory: 0,
@@ -145,11 +142,11 @@ impl OwnLog {
     }
 
     /// Stamps `ops` as having seen the tide with the header `applied`, and adds them to the log.
-    /// `admission` is told their segment.
+    /// `admission` is told their place.
     pub fn append(
         &mut self,
         ops: Vec<Op>,
-        admission: impl FnOnce(Position) -> Admission,
+        admission: impl FnOnce(Dot) -> Admission,
         applied: &Arc<Header>,
         timestamp: Timestamp,
     ) -> Stamped {
@@ -159,12 +156,9 @@ impl OwnLog {
         }
         let seq = self.next_position().seq + self.full.len() as Seq;
         let position = Position { log: self.id, seq };
-        let (dot, admission) =
-            (Dot { position, index: self.open.writes.len() }, admission(position));
+        let dot = Dot { position, index: self.open.writes.len() };
+        let admission = admission(dot);
         let write = Arc::new(Write { seen: applied.tide, timestamp, ops, admission });
-        if write.is_proposal() {
-            self.last_with_proposals = seq;
-        }
         let (waiter, fate) = oneshot::channel();
         let memory = memory_of(&write.ops);
         self.overlay.add(position, dot.index, &write);
@@ -351,16 +345,6 @@ impl OwnLog {
         self.overlay.layer(key, tide, self.covered, Seq::MAX)
     }
 
-    /// Whether a proposal that no tide has decided yet could leave the row `key` with no field.
-    pub fn has_proposal_to_remove_from(&self, key: &RowKey) -> bool {
-        let removes = |op: &OwnOp| {
-            matches!(op.change(), Change::Delete | Change::Unset { .. } | Change::Remove { .. })
-        };
-        let mut undecided =
-            self.overlay.ops(key.as_bytes(), self.covered, self.last_with_proposals);
-        undecided.any(|op| op.write.is_proposal() && removes(op))
-    }
-
     /// The rows for which [`Self::report_overruled`] may have something to report.
     pub fn written_rows(&self) -> impl Iterator<Item = &RowKey> {
         self.overlay.keys()
@@ -368,12 +352,16 @@ impl OwnLog {
 
     /// Logs each write to `key` that a new tide's `tombstone` overrules, and counts them.
     pub fn report_overruled(&mut self, key: &[u8], tombstone: Tombstone) -> u64 {
-        if tombstone.log == self.id && tombstone.other_tide == 0 {
-            return 0;
-        }
-        // No write stamped so far has seen this tide. What is left is whether the delete saw it.
+        let own_delete = self.last_delete_in(key, tombstone);
+        let has_other_deletes = tombstone.log != self.id || tombstone.other_tide > 0;
+        // No write stamped so far has seen this tide. What is left is whether the delete saw it, or
+        // the two are ordinary writes of this log.
         let mut by_segment = BTreeMap::<Seq, u64>::new();
         for op in self.overlay.ops(key, 0, Seq::MAX) {
+            let is_ordered_by_log = match Some(op.dot()) < own_delete {
+                true => !op.write.is_proposal(),
+                false => !has_other_deletes,
+            };
             let at = (op.position.seq - self.oldest) as usize;
             let segment = match at.checked_sub(self.segments.len()) {
                 None => &mut self.segments[at],
@@ -381,6 +369,7 @@ impl OwnLog {
             };
             let concurrent = segment.landed.is_none_or(|landed| landed > tombstone.least_seen);
             if concurrent
+                && !is_ordered_by_log
                 && *op.change() != Change::Delete
                 && segment.overruled.insert(op.write_index)
             {
@@ -392,6 +381,18 @@ impl OwnLog {
             tracing::info!(?row, log, seq, writes, "a concurrent delete overruled a write");
         }
         by_segment.values().sum()
+    }
+
+    /// The last write of this log that is among the deletes of `key` in a new tide's `tombstone`.
+    /// A tombstone does not name a proposal's log, so an own proposal that fits is taken to be it.
+    fn last_delete_in(&self, key: &[u8], tombstone: Tombstone) -> Option<Dot> {
+        let may_be_proposal = tombstone.log == GATHERER_LOG || tombstone.other_tide > 0;
+        let landed = |op: &OwnOp| self.segment(op.position.seq).and_then(|it| it.landed);
+        (self.overlay.ops(key, 0, self.covered))
+            .filter(|op| *op.change() == Change::Delete && landed(op) == Some(tombstone.tide))
+            .filter(|op| may_be_proposal || !op.write.is_proposal())
+            .map(OwnOp::dot)
+            .max()
     }
 
     /// Tells the writers of segment `first` and all after it that their writes will never appear.

@@ -47,17 +47,13 @@ impl Shared {
                     }
                     let ops = vec![Op { row: key.clone(), change: Change::Delete }];
                     let admission = |_| Admission { is_proposal: true, receipt: None };
-                    let dot = self.stamp(state, &request, ops, admission)?.dot;
-                    state.keys.note_proposal(dot);
-                    proposed.push(dot);
+                    proposed.push(self.stamp(state, &request, ops, admission)?.dot);
                     rows.push(key);
                 }
                 Ok(proposed)
             };
             for dot in self.when_writable(&request, propose).await? {
-                let was_dropped =
-                    self.decision_on(dot, request.deadline).await.ok_or(Error::Timeout)?;
-                metrics::counter!("tidemark_expired_rows_total").increment(u64::from(!was_dropped));
+                self.until_decided(dot, request.deadline).await.ok_or(Error::Timeout)?;
             }
             if rows.is_empty() {
                 return Ok(next_ms);

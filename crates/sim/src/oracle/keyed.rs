@@ -27,6 +27,8 @@ pub(super) struct Copies {
     refused: usize,
     /// Whether any was given a final answer.
     is_answered: bool,
+    /// Those that were given the write's answer without `replayed`.
+    firsts: usize,
     /// The latest time at which any of them may be stamped.
     pub stamp_deadline: Option<Instant>,
 }
@@ -44,8 +46,14 @@ impl Oracle {
         asked: Asked,
     ) -> (WriteId, Vec<Op>) {
         let (id, ops) = self.send(ops, if_exists, asked);
-        self.sent[id].copies =
-            Some(Copies { key, arrived: 0, refused: 0, is_answered: false, stamp_deadline: None });
+        self.sent[id].copies = Some(Copies {
+            key,
+            arrived: 0,
+            refused: 0,
+            is_answered: false,
+            firsts: 0,
+            stamp_deadline: None,
+        });
         (id, ops)
     }
 
@@ -129,9 +137,6 @@ impl Oracle {
             self.tally.accepted_proposals += 1;
             let id = self.count(dot, write, Some(this.tide))?;
             self.gathered(id, last, this)?;
-            // The later writes of its log turn out to have seen it.
-            let is_later = |it: &Counted| it.dot.position.log == log && it.dot > dot;
-            self.writes_where(is_later).ids().try_for_each(|later| self.check_if_exists(later))?;
         }
         Ok(())
     }
@@ -156,7 +161,7 @@ impl Oracle {
                 let Some(it) = counted.iter().rfind(is_it) else {
                     bail!(Saved, "write {id} was told that it is at {at:?}, and is not");
                 };
-                self.copies(id).is_answered = true;
+                self.check_replayed(id, answer, ids.len())?;
                 return Ok(Some(self.told_saved(it.id)));
             }
             Err(WriteError { outcome, error }) => (*outcome, error),
@@ -165,7 +170,7 @@ impl Oracle {
             Error::NoSuchRow(_) => {
                 let is_final = counted.iter().any(|it| it.write.ops.is_empty());
                 ensure!(is_final, Once, "write {id} failed `if_exists`, and another copy may not");
-                self.copies(id).is_answered = true;
+                self.check_replayed(id, answer, ids.len())?;
                 if !asked.has_lost_token && ids.len() == 1 {
                     self.check_refusal(id, error)?;
                 }
@@ -192,5 +197,22 @@ impl Oracle {
         let is_true = !all_are_refused || counted.iter().all(is_fair);
         ensure!(is_true, Refused, "write {id} counts, and its last copy was told: {error}");
         Ok(None)
+    }
+
+    /// Takes in that a copy was given the answer of write `id`, which has counted `times` times. That
+    /// is more than once only if the bucket has lost its receipt.
+    fn check_replayed(
+        &mut self,
+        id: WriteId,
+        answer: &KeyedAnswer,
+        times: usize,
+    ) -> Result<(), Broken> {
+        let copies = self.copies(id);
+        copies.is_answered = true;
+        copies.firsts += usize::from(!answer.replayed);
+        ensure!(copies.firsts <= times, Once, "two copies of write {id} were told they were first");
+        let is_alone = copies.arrived == 1;
+        ensure!(!(answer.replayed && is_alone), Once, "the only copy of write {id} is `replayed`");
+        Ok(())
     }
 }

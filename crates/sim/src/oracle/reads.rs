@@ -73,8 +73,7 @@ impl Oracle {
             bail!(Session, "a read at tide {tide} lacks write {id}");
         }
         if asked.call.pull == Pull::Strong {
-            let owed = asked.saved.without(&self.forfeited).without(&self.behind_holes(asked.at));
-            let missed = owed.missing_from(&shown);
+            let missed = self.saved_before(asked).missing_from(&shown);
             ensure!(missed.is_none(), Strong, "a read at tide {tide} lacks write {missed:?}");
             self.tally.strong_answers += 1;
         }
@@ -82,6 +81,11 @@ impl Oracle {
         ensure!(*got == expected, Answer, "at tide {tide}\n  got {got:?}\n  not {expected:?}");
         self.tally.answers += 1;
         Ok(shown)
+    }
+
+    /// The writes that a call with `pull=strong` must see.
+    pub(super) fn saved_before(&self, asked: &Asked) -> WriteSet {
+        asked.saved.without(&self.forfeited).without(&self.behind_holes(asked.at))
     }
 
     /// Most errors are fair while there are faults. These are not.

@@ -24,10 +24,7 @@ impl Event {
     }
 
     fn saw(&self, other: &Self) -> bool {
-        // `past` lacks the proposals of its own log that were undecided when it was stamped.
-        let is_later_in_log = self.dot.position.log == other.dot.position.log
-            && (self.dot, self.index) > (other.dot, other.index);
-        self.past.contains(other.id) || is_later_in_log
+        self.past.contains(other.id) || self.id == other.id && self.index > other.index
     }
 }
 
@@ -67,7 +64,7 @@ fn registers(events: &[&Event]) -> BTreeMap<Text, Json> {
     }
     let value = |rivals: Vec<&Event>| {
         let unseen = rivals.iter().filter(|event| !rivals.iter().any(|other| other.saw(event)));
-        match unseen.max_by_key(|event| (event.write.timestamp, event.dot.position.log))?.change() {
+        match unseen.max_by_key(|event| (event.write.timestamp, event.dot))?.change() {
             Change::Set { field, value } => Some((field.clone(), value.clone())),
             _ => None,
         }

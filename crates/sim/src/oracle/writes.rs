@@ -7,7 +7,7 @@ use tidemark_bucket::format::Header;
 use tidemark_crdt::{
     Change, Dot, GATHERER_LOG, Op, Position, RowKey, TideNo, VersionVector, Write,
 };
-use tidemark_replica::{Error, Outcome, Saved, WriteError};
+use tidemark_replica::{Error, Outcome, Pull, Saved, WriteError};
 use tokio::time::Instant;
 
 use super::expiry::purged_row;
@@ -46,6 +46,10 @@ impl WriteSet {
     fn with(mut self, id: WriteId) -> Self {
         self.insert(id);
         self
+    }
+
+    fn union(self, other: &Self) -> Self {
+        other.ids().fold(self, Self::with)
     }
 
     pub(super) fn without(&self, other: &Self) -> Self {
@@ -168,6 +172,16 @@ impl Oracle {
         if let Some(unseen) = sent.asked.known.without(&self.forfeited).missing_from(&past) {
             bail!(Session, "write {id} has not seen {unseen}, which its session has");
         }
+        // A write with no operations records that a keyed `if_exists` found no row.
+        let pull = sent.asked.call.pull;
+        if pull == Pull::Strong || write.ops.is_empty() && pull != Pull::None {
+            let unseen = self.saved_before(&sent.asked).missing_from(&past);
+            ensure!(
+                unseen.is_none(),
+                Strong,
+                "write {id} has not seen {unseen:?}, which was saved"
+            );
+        }
 
         for (index, op) in write.ops.iter().enumerate() {
             let event = Event { id, index, dot, write: write.clone(), past: past.clone() };
@@ -187,13 +201,15 @@ impl Oracle {
         self.check_if_exists(id).map(|()| id)
     }
 
-    /// With `if_exists`, write `id` must have seen each of its rows.
-    pub(super) fn check_if_exists(&self, id: WriteId) -> Result<(), Broken> {
-        let Sent { if_exists: true, counted: Some(it), .. } = &self.sent[id] else { return Ok(()) };
-        let is_earlier = |dot: Dot| dot.position.log == it.dot.position.log && dot < it.dot;
-        let past = self.writes_where(|other| it.past.contains(other.id) || is_earlier(other.dot));
-        for Op { row, .. } in &it.write.ops {
-            ensure!(self.row(row, &past).is_some(), IfExists, "write {id} did not see {row:?}");
+    /// With `if_exists`, write `id` must have seen each of its rows, or else record that it has not.
+    fn check_if_exists(&self, id: WriteId) -> Result<(), Broken> {
+        let Sent { if_exists: true, counted: Some(it), ops, .. } = &self.sent[id] else {
+            return Ok(());
+        };
+        let missing = ops.iter().map(|op| &op.row).find(|row| self.row(row, &it.past).is_none());
+        match it.write.ops.is_empty() {
+            true => ensure!(missing.is_some(), IfExists, "write {id} saw its rows, and failed"),
+            false => ensure!(missing.is_none(), IfExists, "write {id} did not see {missing:?}"),
         }
         Ok(())
     }
@@ -218,11 +234,12 @@ impl Oracle {
         Ok(id)
     }
 
-    /// Returns the write's causal past.
+    /// Returns the write's causal past: its tides, and the ordinary writes before it in its log.
     fn check_stamp(&self, id: WriteId, at: Dot, write: &Write) -> Result<WriteSet, Broken> {
         let (Sent { asked, arrived, if_exists, .. }, seen) = (&self.sent[id], write.seen);
-        // Only catching up with a session, or fetching rows, may come between arrival and stamp.
-        let may_wait = *if_exists || asked.call.session.is_some();
+        // Only catching up, or fetching rows, may come between arrival and stamp.
+        let may_wait =
+            *if_exists || asked.call.session.is_some() || asked.call.pull == Pull::Strong;
         let wait = if may_wait { asked.call.timeout } else { Duration::ZERO };
         let latest = arrived.map(|arrived| arrived.min(asked.at + UNNOTICED_FREEZE) + wait);
         // Any copy of a keyed write may be the one that counts.
@@ -296,7 +313,10 @@ impl Oracle {
     pub(super) fn check_refusal(&self, id: WriteId, error: &Error) -> Result<(), Broken> {
         let Sent { if_exists, asked, .. } = &self.sent[id];
         let Error::NoSuchRow(row) = error else { return self.check_error(asked, error) };
-        let known = &asked.known.without(&self.forfeited);
+        let mut known = asked.known.without(&self.forfeited);
+        if asked.call.pull == Pull::Strong {
+            known = known.union(&self.saved_before(asked));
+        }
         let takes_away = |op: &Op| {
             let change = &op.change;
             op.row == *row
@@ -306,7 +326,7 @@ impl Oracle {
             let may_count = sent.arrived.is_some() && sent.told != Some(Told::Refused);
             may_count && !known.contains(other) && sent.ops.iter().any(takes_away)
         });
-        let fair = *if_exists && (threatened || self.row(row, known).is_none());
+        let fair = *if_exists && (threatened || self.row(row, &known).is_none());
         ensure!(fair, IfExists, "write {id} was refused, though {row:?} exists");
         Ok(())
     }

@@ -74,6 +74,13 @@ impl Workload {
             if dice.chance(0.1) {
                 client.forget();
             }
+            if keyed_writes > 0.0 {
+                client.write_pull = match dice.below(10) {
+                    0 => Pull::Strong,
+                    1 => Pull::None,
+                    _ => Pull::Recent,
+                };
+            }
             let succeeded = if world.plan().expire && dice.chance(0.15) {
                 client.write(&node, keyed::any_deadline(&world, self.any_key(&dice))).await.is_ok()
             } else if keyed_writes > 0.0 && dice.chance(keyed_writes / 2.0) {

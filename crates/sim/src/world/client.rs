@@ -32,6 +32,8 @@ pub struct Client {
     pub timeout: Duration,
     /// Whether the replica notices when it gives up. If not, the call stays in the socket.
     pub hangs_up: bool,
+    /// What its writes ask to have seen.
+    pub write_pull: Pull,
     abandoned: Vec<BoxFuture<'static, ()>>,
 }
 
@@ -44,6 +46,7 @@ impl World {
             known: WriteSet::default(),
             timeout: Call::default().timeout,
             hangs_up: true,
+            write_pull: Pull::Recent,
             abandoned: Vec::new(),
         }
     }
@@ -130,7 +133,7 @@ impl Client {
         ops: Vec<Op>,
         if_exists: bool,
     ) -> Result<Saved, WriteError> {
-        let (asked, referee) = (self.ask(Pull::Recent), self.referee.clone());
+        let (asked, referee) = (self.ask(self.write_pull), self.referee.clone());
         let call = asked.call.clone();
         let (id, ops) = referee.oracle().send(ops, if_exists, asked);
         let batch = Batch::new(ops).expect("stories send only good writes");

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use tidemark_crdt::{Batch, LogId, Op, WriteKey};
-use tidemark_replica::{Error, KeyedAnswer, Outcome, WriteError};
+use tidemark_replica::{Error, KeyedAnswer, Outcome, Pull, WriteError};
 use tokio::time::{Instant, sleep};
 
 use super::{Client, Node, World};
@@ -23,6 +23,7 @@ pub struct KeyedWrite {
     key: WriteKey,
     batch: Batch,
     if_exists: bool,
+    pull: Pull,
     token: Option<Token>,
     known: WriteSet,
 }
@@ -43,11 +44,11 @@ impl World {
         ops: Vec<Op>,
         if_exists: bool,
     ) -> KeyedWrite {
-        let (referee, asked) = (self.stage.referee.clone(), client.ask(Default::default()));
-        let (token, known) = (client.token, asked.known.clone());
+        let (referee, asked) = (self.stage.referee.clone(), client.ask(client.write_pull));
+        let (pull, token, known) = (client.write_pull, client.token, asked.known.clone());
         let (id, ops) = referee.oracle().send_keyed(key.clone(), ops, if_exists, asked);
         let batch = Batch::new(ops).expect("stories send only good writes");
-        let write = KeyedWrite { referee, id, key, batch, if_exists, token, known };
+        let write = KeyedWrite { referee, id, key, batch, if_exists, pull, token, known };
         self.stage.keyed_writes.lock().push(write.clone());
         write
     }
@@ -79,9 +80,9 @@ impl KeyedWrite {
 impl Client {
     /// Sends one copy of `write`. If that is saved, the session goes on from the answer.
     pub async fn send(&mut self, node: &Node, write: &KeyedWrite) -> KeyedAnswer {
-        let KeyedWrite { referee, id, key, batch, if_exists, token, known } = write.clone();
+        let KeyedWrite { referee, id, key, batch, if_exists, pull, token, known } = write.clone();
         (self.token, self.known) = (token, known);
-        let asked = self.ask(Default::default());
+        let asked = self.ask(pull);
         let serving = node.serve(|replica, process| async move {
             tracing::debug!(if_exists, "write {id} arrives under {key}: {:?}", batch.ops());
             referee.oracle().copy_arrived(id, &asked);

@@ -17,6 +17,7 @@ mod lost_tides;
 mod outages;
 mod partial_outages;
 mod paused_replica;
+mod proposals;
 mod sessions;
 mod sleepers;
 mod slowness;

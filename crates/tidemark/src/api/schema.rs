@@ -148,6 +148,16 @@ pub struct Freshness {
     vector: Option<Vector>,
 }
 
+#[derive(IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct WriteFreshness {
+    /// With `strong`, the write first sees every write that was saved anywhere before it arrived.
+    /// With `recent`, the default, only a keyed `if_exists` that finds no row does that, and then
+    /// looks again. With `none`, no write does.
+    #[param(inline)]
+    pull: Option<Pull>,
+}
+
 #[derive(ToSchema)]
 #[schema(rename_all = "lowercase")]
 enum Pull {

@@ -44,7 +44,7 @@ struct WriteAnswer {
     post,
     path = "/v1/write",
     tag = "rows",
-    params(schema::SessionHeader, schema::KeyHeader, schema::Timeout),
+    params(schema::SessionHeader, schema::KeyHeader, schema::WriteFreshness, schema::Timeout),
     request_body = WriteRequest,
     responses(
         (status = 200, description = "Saved", body = WriteAnswer),

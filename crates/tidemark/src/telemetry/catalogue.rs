@@ -51,7 +51,7 @@ const COUNTERS: &[(&str, &str)] = &[
     ("tides_total", "Tides that this process has gathered."),
     ("gathered_writes_total", "Writes in those tides."),
     ("proposals_total", "Keyed writes and purges that this gatherer has accepted or dropped."),
-    ("expired_rows_total", "Rows that this compactor has deleted because they were due."),
+    ("expired_rows_total", "Deletes of due rows that this process has accepted as the gatherer."),
     ("compactions_total", "Folds and merges finished."),
     ("folded_bytes_total", "Bytes of tides folded into the snapshot."),
     ("compaction_written_bytes_total", "Bytes of snapshot files written."),

@@ -123,11 +123,7 @@ impl<'a> Causality<'a> {
         if this.slot().is_some() && this.call.answered < that.call.sent {
             return Truth::No;
         }
-        // A version holds the causal past of all that it holds, but for one case: a replica shows
-        // its own later write before a keyed one, which that has seen, is saved in a tide.
-        if that.is_saved_in_tide() && has_own_slot {
-            return Truth::Maybe;
-        }
+        // A version holds the causal past of all that it holds.
         let shown_without = |read: &ReadCall| self.read_includes(read, other) == Truth::No;
         if self.earliest_reads(write).any(shown_without) { Truth::No } else { Truth::Maybe }
     }

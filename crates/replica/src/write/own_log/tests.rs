@@ -12,11 +12,11 @@ fn row() -> RowKey {
     RowKey::new("t", "k").unwrap()
 }
 
-/// Sets `values` registers of 50 kB.
-fn ordinary(_: Position) -> Admission {
+fn ordinary(_: Dot) -> Admission {
     Admission::default()
 }
 
+/// Sets `values` registers of 50 kB.
 fn batch(values: usize) -> Vec<Op> {
     let value = Json::of(&"v".repeat(50_000)).unwrap();
     let change = Change::Set { field: "f".into(), value };

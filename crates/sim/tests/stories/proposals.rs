@@ -1,0 +1,199 @@
+//! Keyed writes that wait for the gatherer, and the writes that are made beside them.
+
+use futures::future::join_all;
+use tidemark_bucket::Key;
+use tidemark_crdt::{Change, Op};
+use tidemark_replica::{Error, KeyedAnswer, Pull};
+use tidemark_sim::{KeyedWrite, Node, Plan, Request, World};
+use tokio::time::{Instant, sleep};
+
+use crate::{all_ready, delete, key, millis, regions, secs, set, shows, tell};
+
+/// A write whose key has no home, so that each copy is a proposal.
+fn proposal(world: &World, ops: Vec<Op>, if_exists: bool) -> KeyedWrite {
+    world.keyed_write(&world.client(), world.new_key(0, None), ops, if_exists)
+}
+
+async fn send(world: &World, node: &Node, write: &KeyedWrite) -> KeyedAnswer {
+    world.client().send(node, write).await
+}
+
+fn add_tag(name: &str) -> Op {
+    Op { row: key(name), change: Change::Add { field: "tags".into(), member: "fragile".into() } }
+}
+
+fn remove_tag(name: &str) -> Op {
+    Op { row: key(name), change: Change::Remove { field: "tags".into(), member: "fragile".into() } }
+}
+
+/// Books the row `name` at `node`, and waits until every replica has it.
+async fn book(world: &World, node: &Node, name: &str) {
+    world.client().write(node, set(name, "booked")).await.unwrap();
+    sleep(secs(2)).await;
+}
+
+#[test]
+fn a_write_has_not_seen_an_undecided_proposal_of_its_own_replica() {
+    tell(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [.., sydney] = regions(world);
+        book(world, sydney, "S1").await;
+        let keyed = proposal(world, [delete("S1"), vec![add_tag("S2")]].concat(), false);
+        let other = async {
+            // By now the keyed write has found no receipt, and is on its way to the gatherer.
+            sleep(millis(100)).await;
+            let ops = [set("S1", "delivered"), vec![remove_tag("S2")]].concat();
+            world.client().write(sydney, ops).await.unwrap();
+        };
+        futures::join!(send(world, sydney, &keyed), other).0.result.unwrap();
+
+        assert!(!shows(world, sydney, "S1").await, "the delete wins");
+        assert!(shows(world, sydney, "S2").await, "the add wins");
+        assert_eq!(sydney.replica_status().unwrap().overruled_writes, 1);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_proposal_has_seen_its_own_operations_and_the_ordinary_writes_before_it() {
+    tell(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [.., sydney] = regions(world);
+        let mut client = world.client();
+        client.write(sydney, [set("S1", "booked"), vec![add_tag("S2")]].concat()).await.unwrap();
+        let ops = [delete("S1"), vec![remove_tag("S2"), add_tag("S3"), remove_tag("S3")]].concat();
+        let keyed = world.keyed_write(&client, world.new_key(0, None), ops, false);
+        client.send(sydney, &keyed).await.result.unwrap();
+
+        for name in ["S1", "S2", "S3"] {
+            assert!(!shows(world, sydney, name).await, "{name}");
+        }
+        assert_eq!(sydney.replica_status().unwrap().overruled_writes, 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn if_exists_does_not_wait_for_keyed_removes_from_its_row() {
+    tell(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [us_east, ..] = regions(world);
+        book(world, us_east, "S1").await;
+        let remove = async |number| {
+            sleep(millis(50) * number).await;
+            send(world, us_east, &proposal(world, vec![remove_tag("S1")], false)).await
+        };
+        let update = async {
+            sleep(secs(1)).await;
+            let began = Instant::now();
+            world.client().update(us_east, set("S1", "delivered")).await.unwrap();
+            assert!(began.elapsed() < secs(1), "{:?}", began.elapsed());
+        };
+        futures::join!(join_all((0..100).map(remove)), update);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_copy_behind_a_seal_is_not_told_that_it_was_first() {
+    tell(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [us_east, _, sydney] = regions(world);
+        let write = proposal(world, set("S1", "booked"), false);
+        let seal = async {
+            // Sydney's proposal is stamped, and has not reached the bucket.
+            sleep(millis(50)).await;
+            world.seal(sydney.home().unwrap());
+        };
+        sydney.delay_answers(secs(1), |it| matches!(it, Request::Get { .. }));
+        let (near, far, ()) =
+            futures::join!(send(world, us_east, &write), send(world, sydney, &write), seal);
+        assert!(near.result.is_ok() && far.result.is_ok(), "{near:?} {far:?}");
+        assert!(!near.replayed && far.replayed);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_keyed_if_exists_finds_a_row_that_was_just_saved_elsewhere() {
+    for has_home in [false, true] {
+        tell(Plan::default(), async |world| {
+            all_ready(world).await?;
+            let [us_east, _, sydney] = regions(world);
+            book(world, us_east, "other").await;
+            for (name, pull) in [("S1", Pull::Recent), ("S2", Pull::None)] {
+                world.client().write(us_east, set(name, "booked")).await.unwrap();
+                let mut client = world.client();
+                client.write_pull = pull;
+                let key = world.new_key(0, sydney.home().filter(|_| has_home));
+                let write = world.keyed_write(&client, key, set(name, "delivered"), true);
+                let result = client.send(sydney, &write).await.result;
+                match pull {
+                    Pull::None => assert!(matches!(result.unwrap_err().error, Error::NoSuchRow(_))),
+                    _ => assert!(result.is_ok(), "{result:?}"),
+                }
+            }
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_strong_write_has_seen_a_delete_that_was_just_saved_elsewhere() {
+    tell(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [us_east, _, sydney] = regions(world);
+        for (name, is_keyed) in [("S1", false), ("S2", true)] {
+            world.client().write(us_east, delete(name)).await.unwrap();
+            let (mut client, ops) = (world.client(), set(name, "booked"));
+            client.write_pull = Pull::Strong;
+            if is_keyed {
+                let write = world.keyed_write(&client, world.new_key(0, None), ops, false);
+                client.send(sydney, &write).await.result.unwrap();
+            } else {
+                client.write(sydney, ops).await.unwrap();
+            }
+            sleep(secs(2)).await;
+            assert!(shows(world, us_east, name).await, "{name}");
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_proposal_counts_however_many_tides_it_takes_to_reach_the_gatherer() {
+    tell(Plan { tide_gap: Some(millis(10)), ..Plan::default() }, async |world| {
+        all_ready(world).await?;
+        let [us_east, _, sydney] = regions(world);
+        let log = sydney.home().unwrap();
+        let is_from_sydney = move |request: &Request| matches!(request, Request::Get { key: Key::Segment(at), .. } if at.log == log);
+        world.compactors.iter().for_each(|it| it.delay_answers(secs(1), is_from_sydney));
+        // Other writes keep the tides coming.
+        let write = async |number| {
+            sleep(millis(50) * number).await;
+            world.client().write(us_east, set("other", "booked")).await
+        };
+        let propose = async {
+            sleep(secs(1)).await;
+            let (before, keyed) = (world.newest_tide().tide, proposal(world, delete("S1"), false));
+            let accepted_by = send(world, sydney, &keyed).await.result.unwrap().position.seq;
+            assert!(accepted_by - before > 100, "only {} tides passed", accepted_by - before);
+        };
+        futures::join!(join_all((0..80).map(write)), propose);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_far_replica_keeps_up_with_a_short_tide_gap() {
+    tell(Plan { tide_gap: Some(millis(10)), ..Plan::default() }, async |world| {
+        all_ready(world).await?;
+        let [.., sydney] = regions(world);
+        for _ in 0..30 {
+            let began = Instant::now();
+            send(world, sydney, &proposal(world, delete("S1"), false)).await.result.unwrap();
+            assert!(began.elapsed() < secs(2), "{:?}", began.elapsed());
+        }
+        Ok(())
+    });
+}
