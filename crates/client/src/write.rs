@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::client::json_body;
 use crate::fleet::{Attempt, Failure, Pace, check_token};
 use crate::keys::Hints;
-use crate::{Client, Code, Error, Op, Saved, WriteError};
+use crate::{Client, Code, Error, Op, Pull, Saved, WriteError};
 
 /// How to make a write.
 #[derive(Clone, Debug, Default)]
@@ -21,6 +21,9 @@ pub struct WriteOptions {
     ///
     /// Another call may have sent the same key, so most failures are then [`WriteError::Unknown`].
     pub key: Option<String>,
+    /// With [`Pull::Strong`], it first sees every write that was saved anywhere before. By default
+    /// only an `if_exists` that finds no row does that, and with [`Pull::None`] no write does.
+    pub pull: Pull,
 }
 
 /// What is known of the copies of one write.
@@ -73,14 +76,14 @@ impl Client {
         &mut self,
         ops: impl IntoIterator<Item = Op>,
     ) -> Result<Saved, WriteError> {
-        self.write_with(ops, WriteOptions { if_exists: true, key: None }).await
+        self.write_with(ops, WriteOptions { if_exists: true, ..WriteOptions::default() }).await
     }
 
     /// As [`Self::write`], with options.
     pub async fn write_with(
         &mut self,
         ops: impl IntoIterator<Item = Op>,
-        WriteOptions { if_exists, key }: WriteOptions,
+        WriteOptions { if_exists, key, pull }: WriteOptions,
     ) -> Result<Saved, WriteError> {
         #[derive(Serialize)]
         struct Write {
@@ -113,7 +116,7 @@ impl Client {
             let key = copies.key.take().filter(|_| copies.may_be_stored);
             let key = copies.key.insert(key.unwrap_or_else(|| keys.make(replica)));
             let request = attempt.request(Method::POST, "/v1/write", session);
-            let request = body(request).header("Idempotency-Key", &*key);
+            let request = body(request).query(&[("pull", pull)]).header("Idempotency-Key", &*key);
             async move {
                 let answer = attempt.send(request).await?.json::<Written>().await;
                 answer.inspect(|it| keys.learn(replica, it.hints)).map_err(|it| attempt.broken(&it))
@@ -123,7 +126,8 @@ impl Client {
             keys.learn(replica, failure.hints);
             lock().failed(failure);
         };
-        match self.fleet.persist_with(None, Pace::Quick, attempt, on_failure).await {
+        let pace = if pull == Pull::Strong { Pace::Slow } else { Pace::Quick };
+        match self.fleet.persist_with(None, pace, attempt, on_failure).await {
             Ok((Written { saved, session, .. }, replica)) => {
                 self.fleet.note_freshness(replica, false);
                 self.session = Some(session);

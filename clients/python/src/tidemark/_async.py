@@ -56,10 +56,15 @@ class AsyncClient:
         return other
 
     async def write(
-        self, ops: Iterable[Op], *, if_exists: bool = False, idempotency_key: str | None = None
+        self,
+        ops: Iterable[Op],
+        *,
+        if_exists: bool = False,
+        idempotency_key: str | None = None,
+        pull: Pull = "recent",
     ) -> Saved:
         """As `Client.write`. Cancelling it leaves the write's outcome unknown."""
-        return await self._call(_calls.write(ops, if_exists, idempotency_key))
+        return await self._call(_calls.write(ops, if_exists, idempotency_key, pull))
 
     async def get(self, row: RowId, *, pull: Pull = "recent") -> Answer[Row | None]:
         """One row, or `None` if it does not exist."""

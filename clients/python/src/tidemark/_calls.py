@@ -54,13 +54,13 @@ class Call(Generic[T]):
         return not (self.is_stream or is_strong or self.path == "/v1/digest")
 
 
-def write(ops: Iterable[Op], if_exists: bool, key: str | None) -> Call[Saved]:
+def write(ops: Iterable[Op], if_exists: bool, key: str | None, pull: Pull) -> Call[Saved]:
     def decode(response: httpx.Response) -> tuple[Saved, str]:
         body = response.json()
         return Saved(body["saved"]["log"], body["saved"]["seq"]), body["session"]
 
     body = _encode({"ops": [op.json for op in ops], "if_exists": if_exists})
-    return Call("/v1/write", decode, body=body, is_write=True, key=key)
+    return Call("/v1/write", decode, {"pull": pull}, body=body, is_write=True, key=key)
 
 
 def get(row: RowId, pull: Pull) -> Call[Answer[Row | None]]:

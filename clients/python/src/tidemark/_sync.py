@@ -67,12 +67,20 @@ class Client:
         return other
 
     def write(
-        self, ops: Iterable[Op], *, if_exists: bool = False, idempotency_key: str | None = None
+        self,
+        ops: Iterable[Op],
+        *,
+        if_exists: bool = False,
+        idempotency_key: str | None = None,
+        pull: Pull = "recent",
     ) -> Saved:
         """Saves operations in the bucket, exactly once. They apply in order and show together.
 
         With `if_exists` it raises `NoSuchRow` unless every row that it names exists, so it can
         never bring a deleted row back.
+
+        With `pull="strong"` it first sees every write that was saved anywhere before. By default
+        only an `if_exists` that finds no row does that, and with `pull="none"` no write does.
 
         The client makes an `idempotency_key` unless it is given one: that of a `WriteUnknown`, a
         UUIDv7, or `BORN.NAME`, where `BORN` is the Unix second of the write's first sending.
@@ -82,7 +90,7 @@ class Client:
             WriteUnknown: It may appear, once. With a given key, another call may have sent it, so
                 this is raised even if every copy of this call was refused.
         """
-        return self._call(_calls.write(ops, if_exists, idempotency_key))
+        return self._call(_calls.write(ops, if_exists, idempotency_key, pull))
 
     def get(self, row: RowId, *, pull: Pull = "recent") -> Answer[Row | None]:
         """One row, or `None` if it does not exist."""

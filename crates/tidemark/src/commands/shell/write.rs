@@ -113,7 +113,11 @@ impl WriteFlags {
     async fn save(self, op: Op) -> Result<()> {
         let mut client = self.target.client()?;
         let is_key_new = self.idempotency_key.is_none();
-        let options = WriteOptions { if_exists: self.if_exists, key: self.idempotency_key };
+        let options = WriteOptions {
+            if_exists: self.if_exists,
+            key: self.idempotency_key,
+            ..WriteOptions::default()
+        };
         let saved = client.write_with([op], options).await.map_err(|error| match &error {
             WriteError::Refused(Error::Unreachable { .. }) => anyhow!("{error}. {NOBODY_THERE}"),
             WriteError::Unknown { key, cause }
