@@ -217,3 +217,19 @@ Those marked * follow a limit that was written into the documents after a test h
 | `a_late_tide_in_the_slot_of_a_lost_seal_is_not_continued` | A follower must halt, where `examine_free_slot` had to fail. The seal has a copy. | The check has moved to a task of the follower. |
 | Storms | One more fault of the bucket, and an outage of LIST and DELETE during convergence. | New. Every seed draws another storm than before. |
 | Recipe `ignore_copies` | Replaced by `ignore_later_tides`. | Its line is gone. |
+
+## Seeing a proposal only through its tide
+
+The rules are in [the journal of keyed writes](keyed-writes.md#who-has-seen-a-proposal).
+
+| Test | Change | Reason |
+|---|---|---|
+| Oracle: what a write has seen | No longer the earlier proposals of its log. `if_exists` is judged on that past, once. Equal timestamps are ordered by dot. | The oracle shared the system's mistake, and contradicted the promises. A proposal and a later write of its log are now concurrent, and may tie. |
+| Oracle: new checks | At most one answer lacks `replayed`. A strong write, and a recorded `no_such_row`, have seen all that was saved before. That row was really missing. | New rules. |
+| Storms with keys: the workload | A tenth of the writes have `pull=strong`, and a tenth `pull=none`. This shifts every such storm. | New rules. Storms without keys draw as before. |
+| The laws of the join | Half of the histories have proposals. There are 6,000 cases in place of 3,000, so as many as before have none. | New rules. |
+| The torture's checker | No longer allows that a write has seen a keyed one which a version with that write lacks. | The exception described the mistake. |
+| The gatherer's test of its memory | A proposal is dropped for want of memory, and no longer after 64 tides. | The limit was the defect. |
+| Recipe `if_exists_ignores` | Replaced by `only_adds_move` and `only_deletes_move`. | The wait that it disabled is gone. |
+| Recipe `same_tide` | Also ignores the tide's ordinary writes. | The gatherer now keeps both in one map. |
+| The index of a set's adds; the fixture `v2-keyed-segment` | Have proposed adds; have a receipt with a dot. | The format has changed. |

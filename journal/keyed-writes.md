@@ -118,7 +118,6 @@ The storms of the kind `keyed` send each write up to eleven times, to any replic
 | `no_fence`, `fence_at_once`, `fence_by_clock` | 58, 6, 2 | Once |
 | `show_proposals` | 123 | Answer |
 | `answer_when_saved` | 143 | Saved |
-| `if_exists_ignores` | 13 | IfExists |
 | `age_by_wall` | 119 | Available |
 | `clock_goes_back` | 84 | Tides |
 
@@ -138,15 +137,85 @@ frozen replica. It now allows that answer only to a call that is as old as `reme
 
 ## Which copy was first
 
-The audit from outside got two answers without `replayed` for one key. Both copies were proposals at a
-replica that could not read the bucket. Only the deciding tide lists the dropped proposals, and it was
-swept before the replica came back. The write counted once. Naming the winning proposal in the receipt
-would settle it, at several bytes for every key. Instead a replica that has skipped that tide says
-`replayed` for all of its copies, so there is at most one first answer, and in this case none.
+The audit from outside got two answers without `replayed` for one key, three times over. Each time the
+write counted once. A replica took its proposal to be the first unless a tide had listed it as dropped.
 
-The next audit found a second way to two first answers. A replica that was shutting down had already
-let go of its log, and so ignored the list of dropped proposals. It now goes by the logs in which it has
-proposed. The simulator's oracle does not check this flag, which is why only the audit saw either case.
+| How the list failed | The patch |
+|---|---|
+| The deciding tide was swept before the replica read it | Say `replayed` for all copies in skipped tides |
+| The replica was shutting down, and had let go of its log | Remember the logs in which it has proposed |
+| The log was sealed before the proposal was stored, so no tide ever listed it | None |
+
+The absence of bad news was the wrong evidence. Now a proposal's receipt names its dot, and a copy is
+first only if it stamped that dot, or took the fast path itself. One call stamps each dot, so two cannot
+be first. Both patches and their state are gone. Naming only the log is not enough, since two copies can
+be proposed at one replica.
+
+The dot did not fit beside the answer in the receipt's 128-bit counter. It is the counter's name, which
+was empty, so the fast path pays nothing. We have not measured what it adds to a tide for other keys.
+
+The simulator's oracle did not check the flag, which is why only the audit saw these cases. It now does.
+
+## Who has seen a proposal
+
+A write's causal past was its tides and *all* of its log so far. So a write had "seen" an undecided
+keyed delete on its own replica, which no read could show. A client changed the row and read it back whole,
+and yet a stub of the row outlived the delete. Likewise a remove took out an add that nobody had seen.
+
+The same rule made `if_exists` wait for every undecided proposal that could empty its row. With 20 keyed
+removes a second there always was one, and a story's `if_exists` waited 4.4 s, until the removes ended.
+
+Now later writes see a proposal only through its tide, as reads do, and `if_exists` never waits.
+
+- A proposal's tombstone names log 0, in which no write is stamped.
+- An add needs its log for its own guard, and a mark that removes do not see it through that log. The mark
+  is a third variant where there was an `Option`, so it costs no byte.
+- A remove cannot see an add of its own proposal either, so that add is left out of the tide.
+- A tombstone no longer tells a replica that the delete was its own. To report overruled writes, it takes
+  its own proposal to delete that row in that tide for the one that counted. If another copy of that
+  delete counted instead, the writes before its own copy are not reported. This affects no read.
+
+## A missing row is confirmed
+
+A scan in Sydney was told `no_such_row` just after the booking was saved in US-East. With a key, every
+later delivery got that answer too. `?pull=strong` was accepted on a write, and ignored.
+
+Writes now honour it. That alone would make the client foresee the race, and pay for it on every success.
+So a keyed `if_exists` that finds no row waits as a strong read does, and looks again. Only a miss pays.
+These are medians of seven misses, in a debug build with standard latency, at a load average of about 100:
+
+| ms | Key with a home, `pull=none` | Confirmed | Key without a home, `pull=none` | Confirmed |
+|---|--:|--:|--:|--:|
+| us-east | 114 | 559 | 280 | 770 |
+| Sydney | 307 | 912 | 488 | 1,120 |
+
+The last is close to the 1.25 s after which a client tries another replica. That costs time, and the answer
+is the same.
+
+## How long a proposal may take
+
+The gatherer remembered 64 tides, and dropped any proposal that had seen an older one. That was 4.5 s at the
+default gap, but 0.64 s with `--tide-gap 10ms`, which is less than Sydney needs.
+
+A limit in seconds would only move the failure to a slow store. The gatherer needs no limit in time at all: every
+write still to come has seen the tidemark. So it remembers the tides above the tidemark, and forgets sooner only
+when it holds 1.6 million rows. One sorted list for each tide would then make a lookup cost as many searches as there
+are tides, so the rows are in two hash maps, of which the older is dropped whole.
+
+We expected that to be all, but four of five keyed writes in Sydney still failed. A replica asked for at most 24
+tides at once. That is 80 a second from 300 ms away, and the gatherer wrote 100, so the replica fell behind until
+it refused writes. Its window is now at least one second of tides. At gaps of 42 ms and more nothing changes.
+
+## Planted bugs for these corrections
+
+| Bug | Storms that fail, of 150 | The first broken promise |
+|---|--:|---|
+| `only_adds_move`, `only_deletes_move`, `sees_only_tides`, `keeps_removed_add` | 36, 13, 35, 12 | Answer |
+| `proposal_always_first`, `receipt_names_log`, `home_repeats_first` | 103, 93, 109 | Once |
+| `miss_unconfirmed`, `strong_key_ignored`, `strong_write_ignored` | 44, 50, 64 | Strong |
+| `older_generation_ignored` | 67 | Once |
+
+The laws of the join catch the first three too.
 
 ## The same write, spelled differently
 

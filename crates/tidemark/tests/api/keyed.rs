@@ -74,6 +74,22 @@ async fn a_failed_if_exists_stays_failed() {
 }
 
 #[tokio::test]
+async fn if_exists_finds_a_row_that_was_just_saved_at_another_replica() {
+    let (_cluster, first, second) = two_replicas().await;
+    let update = |key| {
+        let op = json!({"op": "incr", "table": "t", "key": key, "field": "n", "by": 1});
+        (op.clone(), json!({"ops": [op], "if_exists": true}))
+    };
+    let (create, body) = update("strong");
+    first.write(&[create]).await.ok();
+    second.post("/v1/write?pull=strong&timeout_ms=60000", body.to_string()).await.ok();
+
+    let (create, body) = update("keyed");
+    first.write(&[create]).await.ok();
+    send(&second, &format!("{}.x", now()), body).await.ok();
+}
+
+#[tokio::test]
 async fn a_key_must_carry_a_time_that_the_database_remembers() {
     let (_cluster, client) = start(1, &[]).await;
     let write = async |key: &str| send(&client, key, json!({"ops": [incr(1)]})).await;
