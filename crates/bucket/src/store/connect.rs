@@ -9,7 +9,6 @@ use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, ObjectStoreScheme, RetryConfig};
 use url::Url;
 
-use super::clock::ClockChecked;
 use super::credentials::refreshed;
 use super::http::Connector;
 use crate::{Bucket, Env, Error, Result};
@@ -81,5 +80,5 @@ fn open(url: &str, env: &Env) -> Result<Arc<dyn ObjectStore>, Box<dyn std::error
         ObjectStoreScheme::MicrosoftAzure => build!(MicrosoftAzureBuilder, AzureConfigKey),
         _ => return Err("that kind of store has no compare-and-swap".into()),
     };
-    Ok(Arc::new(ClockChecked(PrefixStore::new(store, prefix))))
+    Ok(Arc::new(PrefixStore::new(store, prefix)))
 }

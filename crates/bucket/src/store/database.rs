@@ -13,7 +13,6 @@ use tokio::sync::SetOnce;
 use tokio::time::Instant;
 
 use super::class::RequestClass;
-use super::hedge::with_timeout;
 use crate::format::Manifest;
 use crate::{Bucket, Error, Folder, Key, Nonce, Result, Versioned};
 
@@ -55,7 +54,11 @@ impl Bucket {
             let name = folder.stored_name(Self::PRIVATE);
             let top = Path::from(name.split_once('/').map_or(&*name, |(top, _)| top));
             let attempt = || async {
-                Ok(with_timeout(0, self.0.store.list_with_delimiter(Some(&top))).await??)
+                Ok(self
+                    .0
+                    .sender
+                    .with_timeout(0, self.0.store.list_with_delimiter(Some(&top)))
+                    .await??)
             };
             let below = self.0.sender.retry(RequestClass::List, attempt).await?.common_prefixes;
             let id_of =

@@ -16,6 +16,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::class::{KINDS, RequestClass};
+use super::clock::{InvalidClock, while_clock_is_valid};
 use super::monitor::{Monitor, SILENCE};
 use crate::{Env, Error, Result};
 
@@ -225,7 +226,7 @@ impl Sender {
     async fn upload<T>(&self, size: usize, request: impl Future<Output = Result<T>>) -> Result<T> {
         let doublings = self.timeout_doublings.load(Ordering::Relaxed);
         let (began, allowed) = (Instant::now(), size << doublings);
-        let result = with_timeout(allowed, request).await;
+        let result = self.with_timeout(allowed, request).await;
         if size > MAX_HEDGED_SIZE / 4 {
             let doublings = match result {
                 Err(_) => MAX_TIMEOUT_DOUBLINGS.min(doublings + 1),
@@ -236,15 +237,26 @@ impl Sender {
         }
         result?
     }
+
+    /// Gives `request`, which carries `size` bytes, its time. Every request across a network is
+    /// polled here, and fails while the system clock is [invalid](super::clock).
+    pub async fn with_timeout<T>(
+        &self,
+        size: usize,
+        request: impl Future<Output = T>,
+    ) -> Result<T> {
+        let limit = timeout_for(size);
+        let mut request = pin!(timeout(limit, request));
+        let answer = if self.is_local() {
+            request.await
+        } else {
+            let invalid = |error: InvalidClock| Error::Unreachable(error.to_string());
+            while_clock_is_valid(&mut request).await.map_err(invalid)?
+        };
+        answer.map_err(|_| Error::Unreachable(format!("no answer in {limit:.0?}")))
+    }
 }
 
 fn timeout_for(size: usize) -> Duration {
     REQUEST_TIMEOUT + Duration::from_micros(size as u64)
-}
-
-/// Gives `request`, which carries `size` bytes, its time.
-pub(super) async fn with_timeout<T>(size: usize, request: impl Future<Output = T>) -> Result<T> {
-    let limit = timeout_for(size);
-    let late = |_| Error::Unreachable(format!("no answer in {limit:.0?}"));
-    timeout(limit, request).await.map_err(late)
 }

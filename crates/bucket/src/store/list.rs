@@ -7,7 +7,6 @@ use object_store::path::Path;
 
 use super::PAGE;
 use super::class::RequestClass;
-use super::hedge::with_timeout;
 use crate::{Bucket, Error, Folder, Key, Listed, Result};
 
 type Objects = BoxStream<'static, object_store::Result<ObjectMeta>>;
@@ -80,8 +79,8 @@ impl Listing {
             self.request = Some((self.send().await?, 0));
         }
         let (objects, given) = self.request.as_mut().expect("a request was just sent");
-        let Some(ObjectMeta { location, size, .. }) = with_timeout(0, objects.try_next()).await??
-        else {
+        let next = self.bucket.0.sender.with_timeout(0, objects.try_next()).await??;
+        let Some(ObjectMeta { location, size, .. }) = next else {
             self.has_ended = true;
             return Ok(());
         };

@@ -27,7 +27,7 @@ use tokio::time::Instant;
 use self::class::RequestClass;
 pub use self::clock::{InvalidClock, check_clock, while_clock_is_valid};
 use self::database::Database;
-use self::hedge::{Sender, with_timeout};
+use self::hedge::Sender;
 pub use self::list::Listing;
 use crate::{Env, Error, Key, Result};
 
@@ -225,7 +225,7 @@ impl Bucket {
         let expected = answer.range.end - answer.range.start;
         let mut body = BytesMut::with_capacity(expected.min(1 << 28) as usize);
         let mut chunks = answer.into_stream();
-        while let Some(chunk) = with_timeout(0, chunks.try_next()).await?? {
+        while let Some(chunk) = self.0.sender.with_timeout(0, chunks.try_next()).await?? {
             body.extend_from_slice(&chunk);
         }
         self.0.sender.count_bytes(RequestClass::OtherRead, body.len());
@@ -288,7 +288,9 @@ impl Bucket {
                     paths.push(Ok(self.path(key).await?));
                 }
                 let mut results = self.0.store.delete_stream(futures::stream::iter(paths).boxed());
-                while let Some(result) = with_timeout(keys.len() << 14, results.next()).await? {
+                while let Some(result) =
+                    self.0.sender.with_timeout(keys.len() << 14, results.next()).await?
+                {
                     match result {
                         Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
                         Err(error) => return Err(error.into()),
