@@ -13,7 +13,7 @@ first is the old one, and the others add to its faults.
 | `slow` | Lognormal service times, a throttled partition, 2 to 20 MB/s, slow CPUs, writes of up to 3 MB | Every write becomes visible while the machines stay slow. |
 | `loss` | Any one object is lost, or a tide with its copy | The costs in `oracle/losses.rs`, and that the real `verify` names the object. |
 | `restore` | A rollback or a new `init`, with processes stopped, frozen and running | The costs in `oracle/history.rs`. Disks and session tokens are kept. |
-| `clocks` | A minority of wall clocks are wrong by years | Afterwards a write wins over one from 1.5 s earlier that it has not seen. |
+| `clocks` | Any machines' clocks are wrong, or the store's, or both ([why](clock.md#the-simulator)) | Afterwards a write wins over one from 1.5 s earlier that it has not seen. |
 
 ## Decisions
 

@@ -153,6 +153,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is refusing cold reads, because the store is throttling."
 
+      - alert: TidemarkClockSkew
+        expr: abs(tidemark_clock_skew_seconds) > 2
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from the store's."
+
       - alert: TidemarkStoreErrors
         expr: |
           sum without (kind) (rate(tidemark_store_failures_total[5m]))

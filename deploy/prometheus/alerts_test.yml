@@ -68,3 +68,17 @@ tests:
           - exp_labels: { job: tidemark-replica, instance: r, database: d, severity: page }
             exp_annotations:
               summary: r has read an object that fails its checksum.
+
+  - name: a clock is behind the store's
+    interval: 1m
+    input_series:
+      - series: tidemark_clock_skew_seconds{job="tidemark-compactor", instance="c", database="d"}
+        values: 0x4 -90x10
+    alert_rule_test:
+      - { alertname: TidemarkClockSkew, eval_time: 9m, exp_alerts: [] }
+      - alertname: TidemarkClockSkew
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { job: tidemark-compactor, instance: c, database: d, severity: ticket }
+            exp_annotations:
+              summary: The clock of c is 1m 30s from the store's.

@@ -1,10 +1,10 @@
-//! Keeping the database's clock between the moments at which it is reported.
+//! Keeping a clock between the moments at which it is reported.
 
 use tokio::time::Instant;
 
 /// The clock runs this much slower than real time unless a report moves it on. A machine whose
 /// timer runs fast therefore cannot carry the clock ahead of the reports for good.
-const RATE: f64 = 0.99;
+pub(crate) const RATE: f64 = 0.99;
 
 /// A clock in milliseconds since 1970 that runs by the monotonic timer, and never falls.
 #[derive(Clone, Copy, Debug)]

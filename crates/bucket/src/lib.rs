@@ -36,4 +36,4 @@ pub use init::{InitError, init};
 pub use key::{FileName, Folder, Key, Nonce};
 pub use latency::LatencyWindow;
 pub use store::{Bucket, Listed, Listing, Revision, Versioned};
-pub use store::{InvalidClock, check_clock, while_clock_is_valid};
+pub use store::{InvalidClock, StoreClock, check_clock, while_clock_is_valid};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parking_lot::{Mutex, MutexGuard};
 use tidemark_bucket::format::{Header, Manifest, Settings};
 use tidemark_bucket::table::KeyRange;
-use tidemark_bucket::{Bucket, Env, Nonce};
+use tidemark_bucket::{Bucket, Nonce};
 use tidemark_crdt::{Position, Row, RowKey, TideNo};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
@@ -23,7 +23,7 @@ const DIGESTS: usize = 2;
 pub(crate) struct Shared {
     pub bucket: Bucket,
     pub config: Config,
-    /// A reaper shares its process, its metrics and its wall clock with a compactor.
+    /// A reaper shares its process and its metrics with a compactor.
     pub is_reaper: bool,
     pub budget: Budget,
     pub database: Nonce,
@@ -55,7 +55,6 @@ pub(crate) struct State {
     /// The own log, from when a tide retires it until its waiting writes are seen to.
     pub retired: Option<OwnLog>,
     pub clock: StampClock,
-    env: Env,
     pub keys: RecentKeys,
     pub health: Health,
     /// The newest manifest seen, and when. It may be ahead of `header`, or behind `layers`.
@@ -92,7 +91,6 @@ impl Shared {
                 own: None,
                 retired: None,
                 clock: StampClock::new(&manifest.header),
-                env: bucket.env().clone(),
                 keys: RecentKeys::default(),
                 health: Health::new(),
                 manifest: (manifest, Instant::now()),
@@ -107,11 +105,6 @@ impl Shared {
             digests: Semaphore::new(DIGESTS),
             status_refresh: Default::default(),
         }
-    }
-
-    /// Its vote for the database's clock. A reaper must not give its machine a second one.
-    pub fn reported_clock_ms(&self) -> u64 {
-        if self.is_reaper { 0 } else { self.bucket.env().wall_clock_ms() }
     }
 
     pub fn lock(&self) -> MutexGuard<'_, State> {
@@ -219,8 +212,7 @@ impl State {
         if let Some(own) = &mut self.own {
             own.on_tide(&header);
         }
-        let cut_after = self.own.as_ref().and_then(OwnLog::last_covered_sent_at);
-        self.clock.observe(self.env.wall_clock_ms(), &header, cut_after);
+        self.clock.observe(&header);
         self.keys.advance_to(header.clock_ms);
         self.header = header;
     }

@@ -157,8 +157,6 @@ impl Shared {
         let age = state.health.age().map_or(f64::INFINITY, |age| age.as_secs_f64());
         metrics::gauge!("tidemark_ready").set(f64::from(ready));
         metrics::gauge!("tidemark_pull_age_seconds").set(age);
-        let skew_ms = state.clock.skew_ms(self.bucket.env().wall_clock_ms());
-        metrics::gauge!("tidemark_clock_skew_seconds").set(skew_ms / 1000.0);
         metrics::gauge!("tidemark_tide").set(header.tide as f64);
         metrics::gauge!("tidemark_tidemark_lag_tides").set((header.tide - header.tidemark) as f64);
         metrics::gauge!("tidemark_live_logs").set(header.owners.len() as f64);

@@ -43,11 +43,9 @@ pub struct Header {
     pub acknowledged: TideNo,
     /// How much longer than usual standbys should wait for the next tide, which may be large.
     pub grace_ms: u32,
-    /// The database's clock, in milliseconds since 1970. It follows the wall clocks of the majority
-    /// of machines, and never falls.
+    /// The database's clock, in milliseconds since 1970. It never falls, and steps forward only to a
+    /// time that both the store's clock and some machine's have reached.
     pub clock_ms: u64,
-    /// Whether that clock is far ahead of most wall clocks, because it once followed wrong ones.
-    pub clock_is_ahead: bool,
     /// The segments included in the tides so far.
     pub vector: VersionVector,
     /// An entry for each live log.
@@ -113,7 +111,6 @@ impl Header {
             acknowledged: 1,
             grace_ms: 0,
             clock_ms: 0,
-            clock_is_ahead: false,
             vector: VersionVector::default(),
             owners: BTreeMap::new(),
             tidemark: 1,

@@ -11,7 +11,7 @@ use url::Url;
 
 use super::credentials::refreshed;
 use super::http::Connector;
-use crate::{Bucket, Env, Error, Result};
+use crate::{Bucket, Env, Error, Result, StoreClock};
 
 /// [`Bucket`] times each request by its size, so the client's own flat limit must not get there first.
 const TIMEOUT: (ClientConfigKey, &str) = (ClientConfigKey::Timeout, "1h");
@@ -21,13 +21,14 @@ impl Bucket {
     /// Sends nothing yet.
     pub fn connect(url: &str, env: Env) -> Result<Self> {
         check_plain_http(url)?;
-        let store = open(url, &env).map_err(|why| {
+        let clock = StoreClock::new(env.clone());
+        let store = open(url, &env, &clock).map_err(|why| {
             Error::Misconfigured(format!(
                 "cannot use the bucket `{url}`: {why}. A bucket looks like s3://name/prefix, \
                  gs://name/prefix or az://container/prefix"
             ))
         })?;
-        Ok(Self::new(store, env))
+        Ok(Self::with_clock(store, env, clock))
     }
 }
 
@@ -58,7 +59,11 @@ fn check_plain_http(url: &str) -> Result<()> {
     }
 }
 
-fn open(url: &str, env: &Env) -> Result<Arc<dyn ObjectStore>, Box<dyn std::error::Error>> {
+fn open(
+    url: &str,
+    env: &Env,
+    clock: &StoreClock,
+) -> Result<Arc<dyn ObjectStore>, Box<dyn std::error::Error>> {
     // The three builders have the same methods, but no trait in common.
     macro_rules! build {
         ($builder:ty, $key:ident) => {{
@@ -68,7 +73,7 @@ fn open(url: &str, env: &Env) -> Result<Arc<dyn ObjectStore>, Box<dyn std::error
             let source = builder.clone().with_http_connector(Connector::Standard).build()?;
             let builder = builder
                 .with_credentials(refreshed(source.credentials(), env))
-                .with_http_connector(Connector::Pooled)
+                .with_http_connector(Connector::Pooled(clock.clone()))
                 .with_config($key::Client(TIMEOUT.0), TIMEOUT.1);
             Box::new(builder.build()?)
         }};

@@ -9,13 +9,14 @@ mod clock;
 mod connect;
 mod credentials;
 mod database;
+mod date;
 mod hedge;
 mod http;
 mod list;
 mod manifest;
 mod monitor;
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,6 +28,7 @@ use tokio::time::Instant;
 use self::class::RequestClass;
 pub use self::clock::{InvalidClock, check_clock, while_clock_is_valid};
 use self::database::Database;
+pub use self::date::StoreClock;
 use self::hedge::Sender;
 pub use self::list::Listing;
 use crate::{Env, Error, Key, Result};
@@ -66,17 +68,25 @@ struct Shared {
     store: Arc<dyn ObjectStore>,
     env: Env,
     sender: Sender,
+    /// Absent for a store that is not reached by HTTP.
+    clock: Option<StoreClock>,
 }
 
 impl Bucket {
-    /// The database at the root of `store`, across a network.
+    /// The database at the root of `store`, across a network. This machine's wall clock stands in
+    /// for the store's, so nothing checks it. Servers use [`Self::connect`].
     pub fn new(store: Arc<dyn ObjectStore>, env: Env) -> Self {
-        Self::with_lanes(store, env, false)
+        Self::with_lanes(store, env, None, false)
+    }
+
+    /// As [`Self::new`], for a `store` that reports the dates of its answers to `clock`.
+    pub fn with_clock(store: Arc<dyn ObjectStore>, env: Env, clock: StoreClock) -> Self {
+        Self::with_lanes(store, env, Some(clock), false)
     }
 
     /// A store on this machine's disk, whose requests are neither hedged nor counted.
     pub fn local(store: Arc<dyn ObjectStore>, env: Env) -> Self {
-        Self::with_lanes(store, env, true)
+        Self::with_lanes(store, env, None, true)
     }
 
     /// A [local](Self::local) store again, behind the layer that `wrap` puts on it.
@@ -87,9 +97,14 @@ impl Bucket {
         Self::local(wrap(self.0.store.clone()), self.env().clone())
     }
 
-    fn with_lanes(store: Arc<dyn ObjectStore>, env: Env, is_local: bool) -> Self {
+    fn with_lanes(
+        store: Arc<dyn ObjectStore>,
+        env: Env,
+        clock: Option<StoreClock>,
+        is_local: bool,
+    ) -> Self {
         let sender = Sender::new(env.clone(), is_local);
-        Self(Arc::new(Shared { store, env, sender }), Arc::default())
+        Self(Arc::new(Shared { store, env, sender, clock }), Arc::default())
     }
 
     /// Makes these connections retry a throttled request for minutes. A server gives up at once and
@@ -102,6 +117,25 @@ impl Bucket {
     /// The process's clock, dice and scheduler.
     pub fn env(&self) -> &Env {
         &self.0.env
+    }
+
+    /// The least and the most that the store's clock shows now, in milliseconds since 1970.
+    pub fn store_time_ms(&self) -> RangeInclusive<u64> {
+        let Some(clock) = &self.0.clock else {
+            let wall_clock_ms = self.env().wall_clock_ms();
+            return wall_clock_ms..=wall_clock_ms;
+        };
+        clock.now_ms().unwrap_or(0..=u64::MAX)
+    }
+
+    /// Fails if no answer so far has had a date. Every process begins with a GET, and so finds out.
+    fn require_date(&self) -> Result<()> {
+        if self.0.clock.as_ref().is_some_and(|clock| clock.now_ms().is_none()) {
+            let why = "the store's answers have no valid `Date` header, which Tidemark needs in \
+                       order to check this machine's clock; if there is a proxy, let it pass";
+            return Err(Error::Misconfigured(why.into()));
+        }
+        Ok(())
     }
 
     /// The usual time from sending a read to hearing back.
@@ -208,7 +242,9 @@ impl Bucket {
         let class = if is_range { RequestClass::RangeRead } else { RequestClass::read_of(key) };
         // Only the wait for the first byte is hedged, so a large body is never fetched twice.
         let once = || async {
-            match self.0.sender.send_hedged(class, 0, attempt).await? {
+            let answer = self.0.sender.send_hedged(class, 0, attempt).await?;
+            self.require_date()?;
+            match answer {
                 Ok(answer) => Ok(self.download(answer).await),
                 Err(nothing) => Ok::<_, Error>(Ok(nothing)),
             }

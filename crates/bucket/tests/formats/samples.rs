@@ -69,7 +69,6 @@ fn header(tide: u64) -> Header {
         acknowledged: 38,
         grace_ms: 2000,
         clock_ms: 1_800_000_000_077,
-        clock_is_ahead: true,
         vector: VersionVector { next_log: 6, logs: [(2, 17)].into() },
         owners: [(2, Owner { floor: 37, nonce: Nonce(0xb2), join: join() })].into(),
         tidemark: 36,

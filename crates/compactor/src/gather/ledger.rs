@@ -3,12 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidemark_bucket::format::{Header, Join, Owner, Role, Segment};
+use tidemark_bucket::format::{Header, Join, Owner, Segment};
 use tidemark_bucket::{Nonce, RunningClock};
 use tidemark_crdt::{LogId, Position, TideNo};
 
 use super::Config;
-use super::clock::MajorityClock;
 use super::homes::AwaitedHomes;
 use super::rhythm::SHORTEST_GAP;
 
@@ -28,7 +27,9 @@ pub(super) struct Ledger {
     admitted: BTreeSet<Nonce>,
     retired: BTreeMap<Nonce, Duration>,
     drain: Option<Drain>,
-    clock: MajorityClock,
+    clock: RunningClock,
+    /// The highest wall clock that was reported since the last tide.
+    reported_ms: u64,
     pub homes: AwaitedHomes,
 }
 
@@ -58,7 +59,8 @@ impl Ledger {
             retired: BTreeMap::new(),
             drain: None,
             homes: AwaitedHomes::default(),
-            clock: MajorityClock::new(clock, last.owners.keys().copied(), retire_after / 3),
+            clock,
+            reported_ms: 0,
         }
     }
 
@@ -73,7 +75,7 @@ impl Ledger {
         // It learns its id from this tide, so it will write nothing that has not seen it.
         self.next.owners.insert(log, Owner { floor: self.next.tide, nonce, join });
         self.still_for.insert(log, Duration::ZERO);
-        self.clock.report(log, wall_clock_ms);
+        self.reported_ms = self.reported_ms.max(wall_clock_ms);
         Some(log)
     }
 
@@ -86,7 +88,7 @@ impl Ledger {
             self.homes.forget(log);
             self.still_for.insert(log, Duration::ZERO);
         }
-        self.clock.report(log, segment.wall_clock_ms);
+        self.reported_ms = self.reported_ms.max(segment.wall_clock_ms);
         let timestamps = segment.writes.iter().map(|write| write.timestamp);
         self.next.highest = timestamps.fold(self.next.highest, u64::max);
         if segment.wants_drain {
@@ -101,7 +103,6 @@ impl Ledger {
     pub fn retire(&mut self, log: LogId) {
         self.next.vector.logs.remove(&log);
         self.still_for.remove(&log);
-        self.clock.retire(log);
         self.homes.forget(log);
         if let Some(Owner { nonce, .. }) = self.next.owners.remove(&log) {
             self.admitted.remove(&nonce);
@@ -115,7 +116,6 @@ impl Ledger {
     pub fn tide_stored(&mut self, elapsed: Duration) {
         self.next.acknowledged += 1;
         self.homes.tide_stored(elapsed);
-        self.clock.tide_stored(elapsed);
         self.still_for
             .values_mut()
             .chain(self.retired.values_mut())
@@ -156,13 +156,12 @@ impl Ledger {
 
     /// The header of the tide that holds all that has been noted. Starts on the next.
     ///
-    /// `wall_clock_ms` is this machine's.
-    pub fn cut(&mut self, wall_clock_ms: u64, grace_ms: u32) -> Header {
-        // A replica already has a vote through its log.
-        let own_vote = (self.next.gatherer.role == Role::Compactor).then_some(wall_clock_ms);
-        (self.next.clock_ms, self.next.grace_ms) = (self.clock.now_ms(own_vote), grace_ms);
-        self.next.clock_is_ahead =
-            self.clock.is_ahead(own_vote).unwrap_or(self.next.clock_is_ahead);
+    /// `wall_clock_ms` is this machine's, and the store's clock has reached `store_ms`.
+    pub fn cut(&mut self, wall_clock_ms: u64, store_ms: u64, grace_ms: u32) -> Header {
+        // The clock cannot be set back, so neither the store nor the machines may move it alone.
+        let machine_ms = wall_clock_ms.max(std::mem::take(&mut self.reported_ms));
+        self.clock.advance_to(machine_ms.min(store_ms));
+        (self.next.clock_ms, self.next.grace_ms) = (self.clock.now_ms(), grace_ms);
         if let Some(drain) = self.drain.take_if(|drain| drain.unread.is_empty()) {
             self.next.drained = drain.after;
         }
@@ -195,7 +194,7 @@ mod tests {
             let log = ledger.admit(Nonce(7), Join::default(), 0).unwrap();
             let tides_in = |seconds| Duration::from_secs(seconds).div_duration_f64(gap) as u32;
             let overdue_at = (1..tides_in(100)).find(|tide| {
-                let header = ledger.cut(0, 0);
+                let header = ledger.cut(0, 0, 0);
                 if tide % tides_in(10) == 0 {
                     ledger = take_over(&header);
                 }

@@ -9,10 +9,9 @@
 //! - `standby` watches for silence, and seals the old term to begin a new one.
 //! - `reign` is one term's work: cutting a tide at each beat, and storing it.
 //! - `reader` tails one log, and seals it when told to. `joins` lists who wants a log.
-//! - `ledger` decides what the next header says, with the help of `clock` and `grace`. No I/O.
+//! - `ledger` decides what the next header says, with the help of `grace`. No I/O.
 //! - `proposals` decides which of them count, and `homes` which logs hold resent writes up. No I/O.
 
-mod clock;
 mod grace;
 mod homes;
 mod joins;

@@ -262,7 +262,8 @@ impl<'a> Reign<'a> {
 
     fn cut(&mut self, beat: Instant, Haul { mut writes, arrivals, is_large, .. }: Haul) {
         let (bucket, env) = (self.process.bucket.clone(), self.process.bucket.env());
-        let header = Arc::new(self.ledger.cut(env.wall_clock_ms(), self.grace.grace_ms()));
+        let (wall_clock_ms, store_ms) = (env.wall_clock_ms(), *bucket.store_time_ms().start());
+        let header = Arc::new(self.ledger.cut(wall_clock_ms, store_ms, self.grace.grace_ms()));
         self.readers.last_cut.send_replace(header.clone());
         let pulse = self.rhythm.pulse(beat, !writes.is_empty());
         let mut timing = Timing::new(pulse, &header, |log| Some(beat - *arrivals.get(&log)?));

@@ -2,8 +2,9 @@
 //!
 //! The reaper is a replica that the active compactor runs for this purpose alone. It repeats:
 //!
-//! 1. Note a tide and its clock, and wait for the tidemark to reach that tide. Every write that was
-//!    stamped before that time is now gathered, so no timely extension can be missed.
+//! 1. Note a tide and its clock, or the store's if that is earlier, and wait for the tidemark to reach
+//!    that tide. Every write that was stamped before that time is now gathered, so no timely
+//!    extension can be missed.
 //! 2. `scan` a snapshot file that may have a deadline up to that time. This only finds candidates.
 //! 3. Read each candidate again and, in the same step, propose its delete (`write::purge`). The
 //!    gatherer drops that if anyone has touched the row since.
@@ -125,8 +126,8 @@ async fn reap_for_ever(shared: &Arc<Shared>) {
     }
     loop {
         let (due_by_ms, snapshot) = {
-            let state = shared.lock();
-            (clock.update(&state.header), state.layers.snapshot().clone())
+            let (store_ms, state) = (*shared.bucket.store_time_ms().start(), shared.lock());
+            (clock.update(&state.header, store_ms), state.layers.snapshot().clone())
         };
         // A file never changes, so a visit tells when the next is needed.
         let visit_of = |table: &Table| {
@@ -157,17 +158,19 @@ async fn reap_for_ever(shared: &Arc<Shared>) {
 #[derive(Default)]
 struct SettledClock {
     settled_ms: Option<u64>,
-    /// A tide that the tidemark has yet to reach, and its clock.
+    /// A tide that the tidemark has yet to reach, and the time that was noted with it.
     noted: Option<(TideNo, u64)>,
 }
 
 impl SettledClock {
-    /// Takes in the last tide applied, and returns that time if there is one yet.
-    fn update(&mut self, header: &Header) -> Option<u64> {
+    /// Takes in the last tide applied, and a time that the store's clock has reached. Returns the
+    /// settled time if there is one yet.
+    fn update(&mut self, header: &Header, store_ms: u64) -> Option<u64> {
         if let Some((_, clock_ms)) = self.noted.take_if(|(tide, _)| header.tidemark >= *tide) {
             self.settled_ms = Some(clock_ms);
         }
-        self.noted.get_or_insert((header.tide, header.clock_ms));
-        self.settled_ms
+        // The database's clock cannot fall again if it was ever carried ahead. The store's can.
+        self.noted.get_or_insert((header.tide, header.clock_ms.min(store_ms)));
+        self.settled_ms.map(|settled_ms| settled_ms.min(store_ms))
     }
 }

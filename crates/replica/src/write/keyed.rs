@@ -239,7 +239,7 @@ impl KeyedCopy<'_> {
             return Err(Error::KeyExpired);
         }
         // This only bounds how long receipts are kept, so a wall clock may help: after a long outage
-        // the database's clock is behind until most replicas have reported.
+        // the last tide's clock is behind.
         let now_ms = header.clock_ms.max(self.shared.bucket.env().wall_clock_ms());
         let ahead = Duration::from_millis((self.key.born() * 1000).saturating_sub(now_ms));
         if ahead > self.shared.settings.keys.remember {

@@ -195,7 +195,8 @@ impl Shared {
         if !own.has_unsent() {
             self.push_wanted.notify_one();
         }
-        let timestamp = clock.stamp(self.bucket.env().wall_clock_ms(), header);
+        let store_ms = *self.bucket.store_time_ms().end();
+        let timestamp = clock.stamp(self.bucket.env().wall_clock_ms(), store_ms, header);
         Ok(own.append(ops, admission, header, timestamp))
     }
 

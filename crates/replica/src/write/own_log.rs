@@ -82,9 +82,8 @@ pub(crate) struct OwnLog {
     wants_drain: bool,
     /// The homes for the next segment to name.
     awaited_homes: Vec<LogId>,
-    /// Whether a tide since the last segment has named this log as an awaited home, or begun a term.
+    /// Whether a tide since the last segment has named this log as an awaited home.
     is_awaited: bool,
-    last_covered_sent_at: Option<Instant>,
     covered: Seq,
     saved: Seq,
     /// The last saved segment that had any writes.
@@ -108,7 +107,6 @@ impl OwnLog {
             wants_drain: false,
             awaited_homes: Vec::new(),
             is_awaited: false,
-            last_covered_sent_at: None,
             covered: 0,
             saved: 0,
             last_with_writes: 0,
@@ -274,9 +272,6 @@ impl OwnLog {
         let tide_gap = Duration::from_millis(tide.timing.pulse.gap_ms.into());
         self.min_push_gap = if tide.timing.pulse.pressure > 0 { tide_gap } else { Duration::ZERO };
         self.is_awaited |= tide.timing.awaited_homes.contains(&self.id);
-        // A new gatherer needs the replicas' wall clocks in order to correct the database's.
-        let header = &tide.header;
-        self.is_awaited |= header.lineage.last().is_some_and(|end| end.tide + 1 == header.tide);
         if let Some(waited) = tide.wait_of(self.id) {
             self.echo = Some(Echo { seq: self.covered, waited, tide_gap });
         }
@@ -287,11 +282,6 @@ impl OwnLog {
         self.echo.take()
     }
 
-    /// When the last segment that the tides include was sent.
-    pub fn last_covered_sent_at(&self) -> Option<Instant> {
-        self.last_covered_sent_at
-    }
-
     /// Notes which segments are in the tide with `header`, or before it.
     fn note_landed(&mut self, header: &Header) {
         let Some(&covered) = header.vector.logs.get(&self.id) else { return };
@@ -300,8 +290,8 @@ impl OwnLog {
         for seq in self.covered + 1..=covered {
             let segment = self.segment_mut(seq);
             segment.landed = Some(header.tide);
-            let (memory, sent) = (segment.memory, segment.sent.take());
-            self.last_covered_sent_at = sent.map(|(at, _)| at);
+            segment.sent = None;
+            let memory = segment.memory;
             self.uncovered_memory -= memory;
             self.covered_memory += memory;
         }

@@ -60,7 +60,7 @@ async fn join(shared: &Shared) -> Option<(LogId, Nonce)> {
     let ask = async {
         let mut mailbox = None;
         loop {
-            let request = join.encode(nonce, shared.reported_clock_ms());
+            let request = join.encode(nonce, shared.bucket.env().wall_clock_ms());
             let asked = shared.bucket.put(Key::Join(nonce), request).await.is_ok();
             // After the first request, the reason may be that the gatherer cannot list the joins.
             if let Some(mailbox) = mailbox.filter(|_| asked) {
@@ -177,7 +177,7 @@ impl<'a> Pusher<'a> {
         } else {
             self.cadence.push(own.next_position().seq, now, own.has_unsent(), conditions)
         };
-        Some(own.cut(&applied, pulse, self.shared.reported_clock_ms()))
+        Some(own.cut(&applied, pulse, self.shared.bucket.env().wall_clock_ms()))
     }
 }
 

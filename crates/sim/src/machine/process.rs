@@ -29,6 +29,11 @@ impl WallClock {
         Arc::new(Self { began: Instant::now(), skew_ms: AtomicI64::new(0) })
     }
 
+    pub fn now_ms(&self) -> u64 {
+        let now = BEGINNING_MS + self.began.elapsed().as_millis() as i64;
+        (now + self.skew_ms.load(Ordering::Relaxed)).max(0) as u64
+    }
+
     pub fn set_skew(&self, skew_ms: i64) {
         self.skew_ms.store(skew_ms, Ordering::Relaxed);
     }
@@ -161,9 +166,7 @@ impl Process {
 
 impl Host for Process {
     fn wall_clock_ms(&self) -> u64 {
-        let WallClock { began, skew_ms } = &*self.clock;
-        let now = BEGINNING_MS + began.elapsed().as_millis() as i64;
-        (now + skew_ms.load(Ordering::Relaxed)).max(0) as u64
+        self.clock.now_ms()
     }
 
     fn random(&self) -> u64 {

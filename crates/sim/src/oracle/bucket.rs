@@ -208,6 +208,7 @@ impl Oracle {
         let (last, tide) = (self.newest_tide().clone(), header.tide);
         ensure!(header.vector.descends_from(&last.vector), Tides, "tide {tide} forgets segments");
         ensure!(header.clock_ms >= last.clock_ms, Tides, "tide {tide} sets the clock back");
+        self.clocks.check_tide(&header)?;
         let marks = last.tidemark..=tide;
         ensure!(
             marks.contains(&header.tidemark),

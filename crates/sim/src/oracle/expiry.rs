@@ -1,7 +1,8 @@
 //! The reaper's deletes.
 //!
-//! One may count only if its row was due and nobody has touched it since. It may overrule a write
-//! only if that was stamped after the database's clock had reached the deadline.
+//! One may count only if its row was due, both by the database's clock and by the true time, and
+//! nobody has touched it since. It may overrule a write only if that was stamped after the
+//! database's clock had reached the deadline.
 
 use tidemark_bucket::format::Header;
 use tidemark_crdt::{Change, DEADLINE_FIELD, Op, RowKey, Write};
@@ -33,7 +34,8 @@ impl Oracle {
 
     /// A row that is due, or will be within `margin_ms`.
     pub fn row_due_within(&self, margin_ms: u64) -> Option<&RowKey> {
-        let (all, limit_ms) = (self.counted(), self.newest_tide().clock_ms + margin_ms);
+        let now_ms = self.newest_tide().clock_ms.min(self.clocks.true_ms());
+        let (all, limit_ms) = (self.counted(), now_ms + margin_ms);
         self.row_keys().find(|row| self.deadline_ms(row, &all).is_some_and(|ms| ms <= limit_ms))
     }
 
@@ -53,6 +55,9 @@ impl Oracle {
         let Some(deadline_ms) = deadline_ms else {
             bail!(Expiry, "{row:?} was deleted after tide {}, when it was not due", last.tide);
         };
+        let early_ms = deadline_ms.saturating_sub(self.clocks.true_ms());
+        let is_due = deadline_ms <= self.clocks.latest_due_ms();
+        ensure!(is_due, Expiry, "{row:?} was deleted {early_ms} ms early");
         let purge = Purge { id, row: row.clone(), deadline_ms };
         for other in self.sent.iter().filter_map(|sent| sent.counted.as_ref()) {
             if !before.contains(other.id) && other.id != id {

@@ -8,11 +8,12 @@
 //! - `bucket` follows the logs, the tides and the manifest, and checks each as it is stored.
 //! - `writes` holds each write that counts against what its client sent and was told.
 //! - `keyed` does the same for the copies of a keyed write, and for proposals. `expiry` judges
-//!   the reaper's deletes.
+//!   the reaper's deletes, and `clocks` holds every time against the true one.
 //! - `rows` is the conflict rules, and `reads` checks answers by them.
 //! - `losses` and `history` say what it may cost when the bucket loses an object, or all of them.
 
 mod bucket;
+mod clocks;
 mod expiry;
 mod history;
 mod keyed;
@@ -32,6 +33,7 @@ use tidemark_crdt::{LogId, RowKey};
 use tokio::sync::Notify;
 
 use self::bucket::{Log, TideSlot, TrueTide};
+use self::clocks::Clocks;
 use self::expiry::Purge;
 use self::history::History;
 pub(crate) use self::history::Token;
@@ -143,6 +145,7 @@ pub(crate) struct Oracle {
     swept: BTreeSet<Key>,
     losses: Losses,
     history: History,
+    pub clocks: Clocks,
     /// The writes that a loss or a rollback has taken away. No session is owed them any more.
     forfeited: WriteSet,
     /// Whether the simulator has damaged any bytes, so that `corrupt` is a fair answer.

@@ -248,6 +248,11 @@ impl Oracle {
             bail!(Stamp, "write {id} has seen tide {seen}, from after it arrived");
         };
 
+        if purged_row(write).is_none() {
+            let owner = self.logs[&at.position.log].owner.as_ref().expect("it stored the write");
+            self.clocks.check_timestamp(id, write.timestamp, asked.at, &owner.name)?;
+        }
+
         let in_tides = |other: &Counted| self.is_in(&tide.header.vector, other);
         let in_log = |other: &Counted| other.dot.position.log == at.position.log && other.dot < at;
         let outranks = self.writes_where(|other| match (in_log(other), in_tides(other)) {

@@ -7,9 +7,9 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tidemark_bucket::{Host, Nonce};
+use tidemark_bucket::{Host, Nonce, StoreClock};
 use tokio::sync::oneshot;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::adapter::Backend;
 use super::bandwidth::{Bandwidth, CHUNK};
@@ -82,6 +82,7 @@ pub(crate) struct Link {
     pub network: Arc<Network>,
     pub line: Arc<Line>,
     pub process: Arc<Process>,
+    pub clock: StoreClock,
 }
 
 impl Backend for Link {
@@ -90,7 +91,8 @@ impl Backend for Link {
     }
 
     async fn send(&self, database: Option<Nonce>, request: Request) -> Response {
-        let Self { network, line, process } = self;
+        let Self { network, line, process, clock } = self;
+        let (sent, sent_ms) = (Instant::now(), network.clock.now_ms());
         process.compute(request.body_size()).await;
         line.upload.transfer(request.body_size()).await;
         process.checkpoint().await;
@@ -114,7 +116,13 @@ impl Backend for Link {
             sleep(lag).await;
         }
         match answer.await {
-            Ok(response) => response,
+            Ok(failure @ Response::Failed(_)) => failure,
+            Ok(response) => {
+                // The store may read its clock at any time in between. The two ends are the worst.
+                let ms = if sent_ms.is_multiple_of(2) { sent_ms } else { network.clock.now_ms() };
+                clock.observe(sent, ms / 1000);
+                response
+            }
             Err(_) => std::future::pending().await,
         }
     }

@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 use super::objects::{Object, Response};
 use super::weather::Mishap;
 use super::{Damage, Failure, Latency, Objects, Request, RequestKind, Throttle, Weather};
-use crate::machine::Process;
+use crate::machine::{Process, WallClock};
 use crate::oracle::Referee;
 use crate::{Dice, Region};
 
@@ -29,6 +29,8 @@ pub(crate) struct Network {
     pub objects: Mutex<Objects>,
     /// What processes have stored under the ids of other databases.
     leftovers: Mutex<Objects>,
+    /// The clock that dates the answers.
+    pub clock: Arc<WallClock>,
     latency: Latency,
     pub throttle: Mutex<Option<Throttle>>,
     pub weather: Mutex<Weather>,
@@ -50,6 +52,7 @@ impl Network {
             database: Mutex::default(),
             objects: Mutex::default(),
             leftovers: Mutex::default(),
+            clock: WallClock::new(),
             latency,
             throttle: Mutex::default(),
             weather: Mutex::default(),

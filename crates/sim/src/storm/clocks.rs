@@ -1,6 +1,8 @@
-//! Storms in which a minority of the machines have wall clocks that are wrong by years.
+//! Storms in which clocks are wrong, by seconds or by years: those of any number of machines, or
+//! the store's, or both. The oracle holds tides, timestamps and expiry against the true time.
 //!
-//! Register writes must still resolve in the order of real time afterwards.
+//! In the calm afterwards the store and one replica are right, and the others stay as they were.
+//! Register writes must then resolve in the order of real time, at every replica.
 
 use std::time::Duration;
 
@@ -16,13 +18,22 @@ use crate::oracle::ensure;
 use crate::{Broken, Dice, Node, Plan, Request, World};
 
 const YEAR_MS: i64 = 365 * 86_400_000;
+const ERRORS_MS: [i64; 6] = [4_000, 55_000, 600_000, YEAR_MS, 10 * YEAR_MS, 100 * YEAR_MS];
 /// Writes that are this far apart must resolve in order.
 const GAP: Duration = Duration::from_millis(1_500);
+
+/// Whose clocks go wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Wrong {
+    Machines,
+    Store,
+    Both,
+}
 
 pub(super) fn plan(mut plan: Plan, dice: &Dice) -> Plan {
     let size = dice.pick(&[3, 3, 4, 5]);
     plan.replicas = plan.replicas.into_iter().cycle().take(size).collect();
-    plan
+    Plan { expire: dice.chance(0.5), ..plan }
 }
 
 pub(super) async fn story(world: &World) -> Result<(), Broken> {
@@ -35,23 +46,45 @@ pub(super) async fn story(world: &World) -> Result<(), Broken> {
     if dice.chance(0.5) {
         sleep(dice.millis(1..=5_000)).await;
     }
-    // A minority of the replicas, and of the compactors.
-    for nodes in [&world.replicas, &world.compactors] {
-        for node in &nodes[..(nodes.len() - 1) / 2] {
-            node.skew_clock(dice.pick(&[1, 10, 10, -1, -100]) * YEAR_MS);
-        }
-    }
+    let wrong = dice.pick(&[Wrong::Machines, Wrong::Machines, Wrong::Store, Wrong::Both]);
+    let jumps = world.spawn(skew_clocks(world.clone(), wrong));
     sleep(dice.millis(6_000..=24_000)).await;
-    drop(faults);
+    drop((faults, jumps));
 
+    world.skew_store_clock(0);
+    dice.pick(&world.replicas).skew_clock(0);
     super::heal(world);
     drop(clients);
     world.converge().await?;
-    for (index, later) in world.replicas.iter().enumerate() {
-        let earlier = &world.replicas[(index + 1) % world.replicas.len()];
-        later_write_wins(world, earlier, later).await?;
+    // A timestamp that the store has confirmed stays the highest, however far ahead it is.
+    let is_ahead = world.newest_tide().highest > world.true_time_ms();
+    if !(wrong == Wrong::Both && is_ahead) {
+        for (index, later) in world.replicas.iter().enumerate() {
+            let earlier = &world.replicas[(index + 1) % world.replicas.len()];
+            later_write_wins(world, earlier, later).await?;
+        }
     }
     world.sweep().await
+}
+
+/// Makes clocks jump until it is dropped. Machines often jump together, as with one NTP server.
+async fn skew_clocks(world: World, wrong: Wrong) {
+    let dice = world.dice();
+    let any_error = || dice.pick(&ERRORS_MS) * dice.pick(&[1, 1, 1, -1, -1, 0]);
+    let longest_lull = dice.pick(&[4_000, 20_000, 100_000]);
+    loop {
+        if wrong != Wrong::Store {
+            let (share, common) = (dice.pick(&[0.3, 0.7, 1.0]), any_error());
+            let is_common = dice.chance(0.5);
+            for node in world.nodes().filter(|_| dice.chance(share)) {
+                node.skew_clock(if is_common { common } else { any_error() });
+            }
+        }
+        if wrong != Wrong::Machines {
+            world.skew_store_clock(any_error());
+        }
+        sleep(dice.millis(100..=longest_lull)).await;
+    }
 }
 
 /// Sets a register at two replicas, one after the other. The second is kept from reading tides

@@ -37,7 +37,7 @@ pub enum Kind {
     Loss,
     /// The bucket is rolled back, or emptied and initialised again.
     Restore,
-    /// A minority of the wall clocks are wrong by years.
+    /// Any of the machines' clocks are wrong, or the store's, or both. In half, rows expire.
     Clocks,
     /// Most writes have a key, and are sent many times. In half of these storms, rows expire.
     Keyed,

@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_bucket::format::{Header, Manifest, Seal};
-use tidemark_bucket::{Bucket, Key, Nonce, Task};
+use tidemark_bucket::{Bucket, Key, Nonce, StoreClock, Task};
 use tidemark_crdt::LogId;
 use tokio::time::{Instant, sleep};
 
@@ -61,9 +61,10 @@ impl Stage {
 
     /// A new client of the bucket, for `process`.
     fn connect(&self, process: &Arc<Process>, line: &Arc<Line>) -> Bucket {
+        let (network, clock) = (self.network.clone(), StoreClock::new(process.env()));
         let link =
-            Link { network: self.network.clone(), line: line.clone(), process: process.clone() };
-        Bucket::new(Arc::new(Adapter(Arc::new(link))), process.env())
+            Link { network, line: line.clone(), process: process.clone(), clock: clock.clone() };
+        Bucket::with_clock(Arc::new(Adapter(Arc::new(link))), process.env(), clock)
     }
 }
 
@@ -166,6 +167,18 @@ impl World {
     pub fn serve_all_requests(&self) {
         tracing::info!("every kind of request is served");
         self.stage.network.outages.lock().clear();
+    }
+
+    /// Sets the store's clock ahead of the true time, or behind it.
+    pub fn skew_store_clock(&self, skew_ms: i64) {
+        tracing::info!("FAULT: the clock of the store is off by {skew_ms} ms");
+        self.stage.referee.oracle().clocks.store_skewed(skew_ms);
+        self.stage.network.clock.set_skew(skew_ms);
+    }
+
+    /// What a correct clock shows, in milliseconds since 1970.
+    pub fn true_time_ms(&self) -> u64 {
+        self.stage.referee.oracle().clocks.true_ms()
     }
 
     /// Damages an object in the bucket.

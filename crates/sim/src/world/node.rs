@@ -183,6 +183,7 @@ impl Node {
     /// Sets its wall clock ahead of the true time, or behind it.
     pub fn skew_clock(&self, skew_ms: i64) {
         tracing::info!("FAULT: the clock of {} is off by {skew_ms} ms", self.name());
+        self.0.stage.referee.oracle().clocks.machine_skewed(self.name(), skew_ms);
         self.0.clock.set_skew(skew_ms);
     }
 

@@ -1,12 +1,11 @@
-//! One machine's wall clock is wrong by years.
+//! Wall clocks are wrong: one, most, all, or the store's.
 
+use tidemark_bucket::Key;
 use tidemark_replica::Pull;
-use tidemark_sim::{Broken, Node, Plan, World};
+use tidemark_sim::{Broken, Node, Plan, Request, World};
 use tokio::time::{Instant, sleep};
 
-use crate::{all_ready, gatherer, key, regions, secs, set, tell};
-
-const TEN_YEARS_MS: i64 = 10 * 365 * 86_400_000;
+use crate::{TEN_YEARS_MS, all_ready, gatherer, key, millis, regions, secs, set, tell};
 
 /// Sydney writes just after US-East has, and so before it can have seen that write.
 async fn later_write_wins(world: &World) -> Result<(), Broken> {
@@ -99,5 +98,98 @@ fn the_dead_logs_of_a_restarted_fleet_do_not_hold_the_clock_back_until_they_are_
         let lost = time_lost(world, restart).await;
         assert!(lost < 1000, "{lost} ms");
         Ok(())
+    });
+}
+
+/// Sets a register at `earlier`, and 1.5 s afterwards at `later`, which has not seen that.
+async fn assert_in_order(world: &World, earlier: &Node, later: &Node) {
+    later.delay_answers(secs(3), |it| matches!(it, Request::Get { key: Key::Tide(..), .. }));
+    world.client().write(earlier, set("S", "earlier")).await.unwrap();
+    sleep(millis(1_500)).await;
+    world.client().write(later, set("S", "later")).await.unwrap();
+    later.reconnect();
+    let answer = world.client().read(earlier, vec![key("S")], Pull::Strong).await.unwrap();
+    assert_eq!(answer.value[0].as_ref().unwrap().registers["status"].as_str(), r#""later""#);
+}
+
+/// Stops every node for 5 s, so that the next gatherer goes on from a clock that has lost time.
+async fn restart_all(world: &World) -> Result<(), Broken> {
+    world.nodes().for_each(Node::kill);
+    sleep(secs(5)).await;
+    world.nodes().for_each(Node::start);
+    all_ready(world).await
+}
+
+#[test]
+fn a_fast_machine_that_is_alone_for_a_moment_spoils_neither_the_clock_nor_the_order() {
+    tell(Plan { compactors: 0, ..crate::brisk() }, async |world| {
+        let [us_east, london, sydney] = regions(world);
+        all_ready(world).await?;
+        london.skew_clock(TEN_YEARS_MS);
+        [us_east, sydney].into_iter().for_each(Node::kill);
+        sleep(secs(20)).await;
+        restart_all(world).await?;
+        world.client().write(london, set("other", "booked")).await.unwrap();
+        assert_in_order(world, london, us_east).await;
+        assert_in_order(world, us_east, london).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_slow_machine_and_the_last_report_of_a_dead_log_do_not_hold_the_clock_back() {
+    tell(Plan { compactors: 0, ..Plan::default() }, async |world| {
+        let [us_east, london, sydney] = regions(world);
+        london.skew_clock(-TEN_YEARS_MS);
+        all_ready(world).await?;
+        // Only the next gatherer reads this segment, whose wall clock is old by then.
+        gatherer(world).freeze();
+        let other = world.replicas.iter().find(|it| it.name() != gatherer(world).name()).unwrap();
+        world.client().write(other, set("other", "booked")).await.unwrap();
+        sydney.skew_clock(-TEN_YEARS_MS);
+        restart_all(world).await?;
+        world.client().write(us_east, set("other", "delivered")).await.unwrap();
+        sleep(secs(2)).await;
+        assert_in_order(world, us_east, london).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn lost_time_is_made_up_although_the_gatherer_and_half_of_the_machines_are_behind() {
+    tell(Plan { compactors: 1, ..Plan::default() }, async |world| {
+        let [us_east, london, _] = regions(world);
+        all_ready(world).await?;
+        [london, &world.compactors[0]].into_iter().for_each(|it| it.skew_clock(-TEN_YEARS_MS));
+        world.nodes().for_each(Node::kill);
+        sleep(secs(5)).await;
+        world.compactors[0].start();
+        sleep(secs(10)).await;
+        world.replicas.iter().for_each(Node::start);
+        sleep(secs(70)).await;
+        assert_in_order(world, us_east, london).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn writes_stay_in_order_while_every_machine_is_years_ahead() {
+    tell(Plan::default(), async |world| {
+        let [us_east, london, _] = regions(world);
+        world.nodes().zip(1..).for_each(|(node, times)| node.skew_clock(times * TEN_YEARS_MS));
+        all_ready(world).await?;
+        sleep(secs(3)).await;
+        assert_in_order(world, london, us_east).await;
+        world.settle().await
+    });
+}
+
+#[test]
+fn a_store_whose_clock_is_years_ahead_changes_nothing() {
+    tell(Plan::default(), async |world| {
+        world.skew_store_clock(TEN_YEARS_MS);
+        all_ready(world).await?;
+        later_write_wins(world).await?;
+        world.settle().await
     });
 }

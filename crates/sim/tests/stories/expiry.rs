@@ -6,14 +6,18 @@ use tidemark_replica::Pull;
 use tidemark_sim::{Plan, Request, World};
 use tokio::time::sleep;
 
-use crate::{all_ready, key, regions, secs, set, shows, tell};
+use crate::{TEN_YEARS_MS, all_ready, key, regions, secs, set, shows, tell};
 
 fn expiring() -> Plan {
     Plan { expire: true, ..Plan::default() }
 }
 
 fn expires_in(world: &World, name: &str, seconds: u64) -> Vec<Op> {
-    let value = Json::of(&(world.newest_tide().clock_ms / 1000 + seconds)).unwrap();
+    expires_at(name, world.newest_tide().clock_ms / 1000 + seconds)
+}
+
+fn expires_at(name: &str, second: u64) -> Vec<Op> {
+    let value = Json::of(&second).unwrap();
     vec![Op { row: key(name), change: Change::Set { field: DEADLINE_FIELD.into(), value } }]
 }
 
@@ -130,9 +134,79 @@ fn a_compactor_whose_clock_is_years_ahead_deletes_nothing() {
         all_ready(world).await?;
         let replica = &world.replicas[0];
         world.client().write(replica, expires_in(world, "S1", 1_000)).await.unwrap();
-        world.compactors.iter().for_each(|node| node.skew_clock(10 * 365 * 86_400_000));
+        world.compactors.iter().for_each(|node| node.skew_clock(TEN_YEARS_MS));
         sleep(secs(90)).await;
         assert!(shows(world, replica, "S1").await);
+        Ok(())
+    });
+}
+
+#[test]
+fn no_row_goes_early_although_every_machine_is_years_ahead_and_then_the_store() {
+    tell(expiring(), async |world| {
+        all_ready(world).await?;
+        let ([us_east, london, _], mut client) = (regions(world), world.client());
+        for (name, seconds) in [("S1", 20), ("S2", 1_000)] {
+            client.write(us_east, expires_in(world, name, seconds)).await.unwrap();
+        }
+        world.nodes().for_each(|node| node.skew_clock(TEN_YEARS_MS));
+        sleep(secs(80)).await;
+        assert!(!shows(world, london, "S1").await && shows(world, london, "S2").await);
+
+        world.nodes().for_each(|node| node.skew_clock(0));
+        sleep(secs(5)).await;
+        world.skew_store_clock(TEN_YEARS_MS);
+        sleep(secs(80)).await;
+        assert!(shows(world, london, "S2").await);
+        Ok(())
+    });
+}
+
+#[test]
+fn rows_expire_on_time_again_once_the_store_that_carried_the_clock_ahead_is_corrected() {
+    tell(expiring(), async |world| {
+        all_ready(world).await?;
+        let ([us_east, london, _], mut client) = (regions(world), world.client());
+        london.skew_clock(TEN_YEARS_MS);
+        world.skew_store_clock(TEN_YEARS_MS);
+        sleep(secs(40)).await;
+        world.skew_store_clock(0);
+        assert!(world.newest_tide().clock_ms > world.true_time_ms() + 1_000_000);
+
+        for (name, seconds) in [("S1", 20), ("S2", 1_000)] {
+            let ops = expires_at(name, world.true_time_ms() / 1000 + seconds);
+            client.write(us_east, ops).await.unwrap();
+        }
+        sleep(secs(17)).await;
+        assert!(shows(world, london, "S1").await);
+        sleep(secs(60)).await;
+        assert!(!shows(world, london, "S1").await && shows(world, london, "S2").await);
+        Ok(())
+    });
+}
+
+#[test]
+fn an_extension_that_is_made_in_time_holds_although_the_clock_was_once_carried_ahead() {
+    tell(expiring(), async |world| {
+        all_ready(world).await?;
+        let ([us_east, london, sydney], mut client) = (regions(world), world.client());
+        london.skew_clock(TEN_YEARS_MS);
+        world.skew_store_clock(TEN_YEARS_MS);
+        sleep(secs(15)).await;
+        world.skew_store_clock(0);
+        sleep(secs(30)).await;
+
+        let deadline = world.true_time_ms() / 1000 + 15;
+        client.write(us_east, expires_at("S1", deadline)).await.unwrap();
+        sleep(secs(12)).await;
+        client.hangs_up = false;
+        let is_segment = |it: &Request| matches!(it, Request::Put { key: Key::Segment(_), .. });
+        let extension = client.write(sydney, expires_at("S1", deadline + 1_000));
+        let _ = tokio::join!(sydney.freeze_at(false, is_segment), extension);
+        sleep(secs(30)).await;
+        sydney.thaw();
+        sleep(secs(60)).await;
+        assert!(shows(world, us_east, "S1").await);
         Ok(())
     });
 }

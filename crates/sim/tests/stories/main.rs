@@ -37,6 +37,7 @@ use tidemark_sim::{
 
 /// The lines of a trace that are shown with a failure.
 const TRACE_SHOWN: usize = 80;
+const TEN_YEARS_MS: i64 = 10 * 365 * 86_400_000;
 
 /// Tells `story` with each of a few seeds.
 fn tell(plan: Plan, story: impl AsyncFn(&World) -> Result<(), Broken> + Sync) {

@@ -54,7 +54,7 @@ fn a_replaced_bucket_never_forks_silently() {
 }
 
 #[test]
-fn a_minority_of_wrong_clocks_leaves_writes_in_order() {
+fn wrong_clocks_leave_writes_in_order_and_expire_nothing_early() {
     assert!(tally_of(Kind::Clocks, 30).saved > 500);
 }
 

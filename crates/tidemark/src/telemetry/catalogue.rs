@@ -11,7 +11,10 @@ const GAUGES: &[(&str, &str)] = &[
     ("build_info", "Always 1. Its label is the version."),
     ("ready", "Whether /readyz succeeds."),
     ("pull_age_seconds", "The time since the replica's last successful pull."),
-    ("clock_skew_seconds", "How far this machine's wall clock is ahead of the database's clock."),
+    (
+        "clock_skew_seconds",
+        "How far this machine's wall clock is at least ahead of the store's. Negative if it is behind.",
+    ),
     ("tide", "The last tide that the replica has applied."),
     ("tidemark_lag_tides", "How far the tidemark is behind the last tide."),
     ("live_logs", "Replicas whose logs have not been retired."),

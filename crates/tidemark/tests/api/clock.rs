@@ -1,15 +1,19 @@
-//! A system clock that is set before 1970.
+//! System clocks that are wrong, and a store that does not show its own.
 
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::{SystemTime, UNIX_EPOCH};
 
+use serde_json::json;
 use tidemark_lab::cluster::{Cluster, Node};
 
 use crate::client::Client;
 use crate::{BINARY, FIRST, config, eventually, set};
 
-/// A library that sets the wall clock back by a century while the file `$CLOCK_FAULT` exists.
+/// A library that moves the wall clock by `$CLOCK_YEARS` while the file `$CLOCK_FAULT` exists.
 const LIBRARY: &str = r#"
 #include <stdlib.h>
 #include <sys/syscall.h>
@@ -19,27 +23,28 @@ const LIBRARY: &str = r#"
 int clock_gettime(clockid_t clock, struct timespec *time) {
     int result = syscall(SYS_clock_gettime, clock, time);
     if (clock == CLOCK_REALTIME && access(getenv("CLOCK_FAULT"), F_OK) == 0)
-        time->tv_sec -= 100L * 365 * 24 * 3600;
+        time->tv_sec += atol(getenv("CLOCK_YEARS")) * 365 * 24 * 3600;
     return result;
 }
 "#;
 
-/// The file that sets the clock back, and the environment of a process that has that clock.
-fn faulty_clock(dir: &Path) -> (PathBuf, Vec<(String, String)>) {
+/// The file that moves the clock by so many `years`, and the environment of a process that has that clock.
+fn faulty_clock(dir: &Path, years: i32) -> (PathBuf, Vec<(String, String)>) {
     let [source, library, fault] = ["clock.c", "clock.so", "fault"].map(|name| dir.join(name));
     fs::write(&source, LIBRARY).unwrap();
     let mut compiler = Command::new("cc");
     compiler.args(["-shared", "-fPIC", "-o"]).args([&library, &source]);
     assert!(compiler.status().unwrap().success());
-    let env = [("LD_PRELOAD", &library), ("CLOCK_FAULT", &fault)];
-    let env = env.map(|(name, path)| (name.to_owned(), path.display().to_string())).to_vec();
+    let [library, path] = [&library, &fault].map(|path| path.display().to_string());
+    let env = [("LD_PRELOAD", library), ("CLOCK_FAULT", path), ("CLOCK_YEARS", years.to_string())];
+    let env = env.map(|(name, value)| (name.to_owned(), value)).to_vec();
     (fault, env)
 }
 
 #[tokio::test]
 async fn servers_say_that_the_clock_is_wrong_and_recover_with_it() {
     let dir = tempfile::tempdir().unwrap();
-    let (fault, env) = faulty_clock(dir.path());
+    let (fault, env) = faulty_clock(dir.path(), -100);
     let mut config = config(1, &[]);
     (config.replica.env, config.compactor.env) = (env.clone(), env);
     let cluster = Cluster::start(config).await.unwrap();
@@ -74,10 +79,58 @@ async fn servers_say_that_the_clock_is_wrong_and_recover_with_it() {
 #[test]
 fn a_command_says_that_the_clock_is_wrong() {
     let dir = tempfile::tempdir().unwrap();
-    let (fault, env) = faulty_clock(dir.path());
+    let (fault, env) = faulty_clock(dir.path(), -100);
     fs::write(fault, "").unwrap();
     let mut status = Command::new(BINARY);
     let output = status.args(["status", "--bucket", "s3://b/db"]).envs(env).output().unwrap();
     let complaint = String::from_utf8(output.stderr).unwrap();
     assert!(output.status.code() == Some(1) && complaint.contains("before 1970"), "{complaint}");
+}
+
+#[tokio::test]
+async fn servers_that_are_all_years_ahead_report_it_and_keep_the_time_of_the_store() {
+    let dir = tempfile::tempdir().unwrap();
+    let (fault, env) = faulty_clock(dir.path(), 10);
+    fs::write(fault, "").unwrap();
+    let mut config = config(1, &[]);
+    (config.replica.env, config.compactor.env) = (env.clone(), env);
+    let cluster = Cluster::start(config).await.unwrap();
+
+    for node in [FIRST, Node::Compactor(0)] {
+        let skew = Client::of(&cluster, node).metric("tidemark_clock_skew_seconds").await.unwrap();
+        assert_eq!((skew / 86_400.0).round(), 3650.0);
+    }
+    // A database whose clock had jumped would turn this key away.
+    let key = format!("{}.a", SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs());
+    let (client, body) = (Client::of(&cluster, FIRST), json!({"ops": [set("k", 1)]}).to_string());
+    let keyed = client.with("Idempotency-Key", &key);
+    eventually("it is saved", async || keyed.post("/v1/write", body.clone()).await.status == 200)
+        .await;
+}
+
+#[test]
+fn a_store_that_sends_no_date_is_refused() {
+    let store = TcpListener::bind("127.0.0.1:0").unwrap();
+    let endpoint = format!("http://{}", store.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for mut socket in store.incoming().flatten() {
+            let answer = "HTTP/1.1 404 Not Found\r\nconnection: close\r\ncontent-length: 0\r\n\r\n";
+            std::thread::spawn(move || {
+                BufReader::new(&socket).lines().map_while(Result::ok).find(String::is_empty);
+                socket.write_all(answer.as_bytes()).ok();
+            });
+        }
+    });
+    let env = [
+        ("AWS_ENDPOINT_URL", &*endpoint),
+        ("AWS_ALLOW_HTTP", "true"),
+        ("AWS_SKIP_SIGNATURE", "true"),
+    ];
+    for command in [&["init"][..], &["compactor", "--listen", "127.0.0.1:0"]] {
+        let mut process = Command::new(BINARY);
+        let output =
+            process.args(command).args(["--bucket", "s3://b/db"]).envs(env).output().unwrap();
+        let complaint = String::from_utf8(output.stderr).unwrap();
+        assert!(!output.status.success() && complaint.contains("`Date` header"), "{complaint}");
+    }
 }

@@ -13,7 +13,7 @@
 //! - `exchange` runs one request, to its end even if the caller stops waiting.
 //!
 //! Whatever this client does not support (proxies, HTTP/2, unusual certificate settings, redirects)
-//! goes to the standard client of `object_store`.
+//! goes to the standard client of `object_store`. Either way, the date of each answer is noted.
 
 mod budget;
 mod class;
@@ -29,19 +29,23 @@ mod warm_up;
 
 use std::fmt;
 use std::sync::{Arc, OnceLock};
+use std::time::UNIX_EPOCH;
 
 use async_trait::async_trait;
-use http::header::LOCATION;
+use http::StatusCode;
+use http::header::{DATE, LOCATION};
 use hyper_util::client::proxy::matcher::Matcher;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
     ReqwestConnector,
 };
 use object_store::{ClientConfigKey, ClientOptions};
+use tokio::time::Instant;
 
 use self::class::Class;
 use self::dial::Dialer;
 use self::pool::Pool;
+use crate::StoreClock;
 
 /// The pool is used only if each of these options has its default value.
 const UNSUPPORTED_OPTIONS: [ClientConfigKey; 6] = [
@@ -54,11 +58,12 @@ const UNSUPPORTED_OPTIONS: [ClientConfigKey; 6] = [
 ];
 
 /// Makes the HTTP clients that `object_store` asks for.
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 pub(super) enum Connector {
-    /// With Tidemark's pool. Every request must be safe to send twice, and have its own timeout.
-    Pooled,
-    /// The standard client, which is not built until it is used.
+    /// For the store, with Tidemark's pool. Every request must be safe to send twice, and have its
+    /// own timeout. The dates of the answers go to this clock.
+    Pooled(StoreClock),
+    /// For the source of credentials: the standard client, which is not built until it is used.
     Standard,
 }
 
@@ -67,7 +72,12 @@ impl HttpConnector for Connector {
         let defaults = ClientOptions::default();
         let is_default = |key| options.get_config_value(key) == defaults.get_config_value(key);
         let supported = UNSUPPORTED_OPTIONS.iter().all(is_default);
+        let clock = match self {
+            Self::Pooled(clock) => Some(clock.clone()),
+            Self::Standard => None,
+        };
         let client = Client {
+            clock,
             options: options.clone(),
             pool: OnceLock::new(),
             standard: Default::default(),
@@ -84,6 +94,7 @@ impl HttpConnector for Connector {
 }
 
 struct Client {
+    clock: Option<StoreClock>,
     options: ClientOptions,
     /// For the host of the first request, which is how the store's address becomes known.
     pool: OnceLock<Option<Arc<Pool>>>,
@@ -114,11 +125,8 @@ impl Client {
         let client = ReqwestConnector::default().connect(&self.options)?;
         Ok(cell.get_or_init(|| client))
     }
-}
 
-#[async_trait]
-impl HttpService for Client {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+    async fn send(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let class = Class::of(&request);
         if let Some(pool) = self.pool(request.uri()) {
             let response = exchange::send(pool, class, &request).await?;
@@ -129,6 +137,29 @@ impl HttpService for Client {
         let invalid = |error| HttpError::new(HttpErrorKind::InvalidRequest, error);
         self.standard(class).map_err(invalid)?.execute(request).await
     }
+}
+
+#[async_trait]
+impl HttpService for Client {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let sent = Instant::now();
+        let response = self.send(request).await?;
+        if let Some(clock) = &self.clock
+            && let Some(seconds) = store_date(&response)
+        {
+            clock.observe(sent, seconds);
+        }
+        Ok(response)
+    }
+}
+
+/// The Unix second in the `Date` of `response`, unless that is an error which a proxy may have made.
+fn store_date(response: &HttpResponse) -> Option<u64> {
+    let status = response.status();
+    let is_from_store =
+        status.is_success() || matches!(status, StatusCode::NOT_MODIFIED | StatusCode::NOT_FOUND);
+    let date = response.headers().get(DATE).filter(|_| is_from_store)?.to_str().ok()?;
+    Some(httpdate::parse_http_date(date).ok()?.duration_since(UNIX_EPOCH).ok()?.as_secs())
 }
 
 impl fmt::Debug for Client {

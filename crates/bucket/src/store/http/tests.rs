@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Connector;
 use super::pool::spawn;
+use crate::{Env, StoreClock};
 
 const TIDE: &str = "tides/database/0/term/000000000004";
 
@@ -68,6 +69,12 @@ impl Server {
             }
             let (status, body) = match &*path {
                 "moved" => ("307 Moved\r\nlocation: /here", String::new()),
+                _ if path.ends_with("dated") => {
+                    ("404 Not Found\r\ndate: Fri, 15 Jan 2027 08:00:00 GMT", String::new())
+                }
+                _ if path.ends_with("failed") => {
+                    ("502 Bad Gateway\r\ndate: Thu, 15 Jan 2037 08:00:00 GMT", String::new())
+                }
                 TIDE => ("200 OK", format!("{number:60000}")),
                 _ => ("200 OK", number.to_string()),
             };
@@ -93,8 +100,12 @@ impl Server {
     }
 }
 
+fn connector() -> Connector {
+    Connector::Pooled(StoreClock::new(Env::system(0)))
+}
+
 fn client() -> HttpClient {
-    Connector::Pooled.connect(&ClientOptions::new().with_allow_http(true)).unwrap()
+    connector().connect(&ClientOptions::new().with_allow_http(true)).unwrap()
 }
 
 async fn get(client: &HttpClient, url: &str) -> Result<String, HttpError> {
@@ -191,14 +202,29 @@ async fn a_redirect_is_followed() {
 async fn a_proxy_is_used() {
     let (proxy, _) = Server::start().await;
     let options = ClientOptions::new().with_allow_http(true).with_proxy_url(&proxy.url);
-    get(&Connector::Pooled.connect(&options).unwrap(), "http://store.invalid/a").await.unwrap();
+    get(&connector().connect(&options).unwrap(), "http://store.invalid/a").await.unwrap();
     assert!(proxy.requests.lock()[0].1.ends_with("store.invalid/a"));
+}
+
+#[tokio::test]
+async fn the_date_of_the_store_is_noted_also_through_a_proxy_but_not_that_of_an_error() {
+    let (server, _) = Server::start().await;
+    let direct = ClientOptions::new().with_allow_http(true);
+    let proxied = direct.clone().with_proxy_url(&server.url);
+    for (options, url) in [(direct, &*server.url), (proxied, "http://store.invalid")] {
+        let clock = StoreClock::new(Env::system(0));
+        let client = Connector::Pooled(clock.clone()).connect(&options).unwrap();
+        get(&client, &format!("{url}/failed")).await.unwrap();
+        assert_eq!(clock.now_ms(), None);
+        get(&client, &format!("{url}/dated")).await.unwrap();
+        assert!(clock.now_ms().unwrap().contains(&1_800_000_000_999));
+    }
 }
 
 #[tokio::test]
 async fn plain_http_needs_permission() {
     let (server, _) = Server::start().await;
-    let client = Connector::Pooled.connect(&ClientOptions::new()).unwrap();
+    let client = connector().connect(&ClientOptions::new()).unwrap();
     assert!(server.get(&client, "a").await.is_err());
     assert_eq!(server.accepted.load(Ordering::SeqCst), 0);
 }
