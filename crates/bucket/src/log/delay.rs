@@ -33,6 +33,12 @@ impl DelayEstimator {
         self.median.clone()
     }
 
+    /// The delay after which to ask for an entry. A reader that was frozen during a probe has an
+    /// upper bound that includes the freeze, and must not stay that far behind.
+    pub fn wait(&self) -> Option<Ms> {
+        self.median.as_ref().map(|median| median.end().min(median.start() + MAX_OVERESTIMATE))
+    }
+
     /// Notes an entry that was absent at the delay `missed`, if any, and present at `found`.
     pub fn record(&mut self, missed: Option<Ms>, found: Ms) {
         if self.bounds.len() == MAX_SAMPLES {

@@ -167,7 +167,7 @@ impl Schedule {
     }
 
     fn due(&self, slot: u64) -> Option<Ms> {
-        let due = self.expected_send(slot)? + self.delay.median()?.end() + self.jitter();
+        let due = self.expected_send(slot)? + self.delay.wait()? + self.jitter();
         // Only a steady log is calibrated, so the estimate must not hold up any other for long, and
         // not at all while the reader is catching up.
         let latest = self.last_found

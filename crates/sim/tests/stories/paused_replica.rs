@@ -3,7 +3,7 @@
 use futures::future::join_all;
 use tidemark_bucket::Key;
 use tidemark_replica::{Hold, Pull};
-use tidemark_sim::{Broken, Plan, Request, Workload, World};
+use tidemark_sim::{Broken, Cut, Plan, Request, Workload, World};
 use tokio::time::sleep;
 
 use crate::{
@@ -110,5 +110,39 @@ fn a_new_gatherer_keeps_up_with_a_replica_whose_first_segment_came_very_late() {
         sleep(secs(2)).await;
         assert!(shows(world, london, "after").await);
         world.settle().await
+    });
+}
+
+/// The replica's first measurement of the new gatherer's delay then includes the whole pause.
+#[test]
+fn a_replica_that_is_paused_while_it_reads_the_first_tide_of_a_term_catches_up() {
+    tell(Plan { compactors: 0, ..Plan::default() }, async |world| {
+        let [us_east, london, sydney] = regions(world);
+        all_ready(world).await?;
+        let (old, old_term) = (gatherer(world), world.newest_tide().term);
+        let mut others = [us_east, london, sydney].into_iter().filter(|it| it.name() != old.name());
+        let (successor, paused) = (others.next().unwrap(), others.next().unwrap());
+        let _clients = Workload::default().start(world);
+        old.kill();
+
+        // The first tide is held up, so that the replica asks for it in vain.
+        let is_tide =
+            |it: &Request| matches!(it, Request::Put { key: Key::Tide(..), .. }) && !it.is_seal();
+        paused.cut_off(Cut { reads: false, writes: true, silent: false });
+        successor.freeze_at(false, is_tide).await;
+        paused.reconnect();
+        sleep(secs(1)).await;
+        successor.thaw();
+        let seen = world.clone();
+        let finds_tide = move |it: &Request| {
+            matches!(it, Request::Get { key: Key::Tide(..), .. })
+                && seen.newest_tide().term != old_term
+        };
+        paused.freeze_at(true, finds_tide).await;
+        old.start();
+        sleep(secs(15)).await;
+        paused.thaw();
+        sleep(secs(5)).await;
+        world.catches_up_within(secs(3)).await
     });
 }
