@@ -233,3 +233,13 @@ The rules are in [the journal of keyed writes](keyed-writes.md#who-has-seen-a-pr
 | Recipe `if_exists_ignores` | Replaced by `only_adds_move` and `only_deletes_move`. | The wait that it disabled is gone. |
 | Recipe `same_tide` | Also ignores the tide's ordinary writes. | The gatherer now keeps both in one map. |
 | The index of a set's adds; the fixture `v2-keyed-segment` | Have proposed adds; have a receipt with a dot. | The format has changed. |
+
+## The clock without a vote
+
+| Test | Change | Reason |
+|---|---|---|
+| `clocks` storms, and their test's name | Any machines are wrong, or the store, or both, by 4 s to 100 years and changing. In half, rows expire. Before the final check of order, the store and one replica are corrected. That check is left out only if both were wrong and the highest timestamp is still ahead. | They made only a minority wrong, which hid the loss of rows. With a correct store and a wrong minority, the same is demanded as before, and the oracle now checks more. |
+| Oracle: a row that must be gone before the bucket is compact | Due by the tides' clock and by the true time. | After a jump, a row that is not truly due must stay. |
+| Unit tests of `MajorityClock` and `StampClock` | Removed with their rules. | `store/date.rs` has new ones, and there are eight new stories about clocks. |
+| Recipes `trust_wall_clock` and `clock_goes_back` | Ported. The first is now tried on `clocks` storms, with nine new ones. | The code has changed. |
+| Format fixtures | The header has no `clock_is_ahead`. | The field is gone. |

@@ -1,4 +1,8 @@
-# One wrong wall clock
+# Wrong wall clocks
+
+The database's clock was first decided by a vote of the machines. It now needs
+[two witnesses](#two-witnesses-and-no-vote), the store and one machine. The sections before that one
+describe the vote, and why it failed.
 
 ## The problem
 
@@ -16,7 +20,7 @@ longer won, and that would have lasted ten years.
 - *Have the gatherer lower bad timestamps.* The writer has already shown its write with the original
   timestamp, so one version would have two meanings.
 - **A majority clock in each tide.** A replica whose wall clock is more than 1 s from it stamps with
-  the database's clock instead. This was built.
+  the database's clock instead. This was built first.
 
 Limiting a wrong clock to "the database's clock and 3 s" was the first version on paper. It would keep
 the highest timestamp 3 s ahead for as long as that replica writes, with the same effect on everyone.
@@ -90,3 +94,61 @@ The next audit found one more such pair in 14,312 writes, 0.29 s apart, at a rep
 4 s earlier. The likely cause is that the allowance for a new replica ended after 3 s of one term's
 tides, however late they were. Now it ends only on proof. A tide that includes an own segment was cut
 after that segment was sent, so its clock can be compared with the wall clock of that moment.
+
+## Why the vote had to go
+
+Each patch above added a rule, and tests on real processes then showed that the vote loses data. Four
+machines that were ten years ahead ran for 3 s, and every row that was due next year was deleted. Two
+of ten machines, 55 s ahead, were the first to report after a takeover, and a row went 43 s early.
+Voters come and go, and they share their NTP servers, so no count of them is safe.
+
+Four storms of the kind `clocks` still failed. They were traced on the old code, with each vote and
+each timestamp printed. Each cause is now a story that fails on the old code.
+
+| Seed | Cause |
+|---|---|
+| 2111 | Three of five votes were ten years ahead, although only one machine of four was wrong. The clock jumped, and then lost 13 s between terms. The wrong machine restarted, and as a new replica was allowed to stamp 11 s ahead of it. Two later writes, 1.5 s apart, both got that timestamp plus one. |
+| 2711 | A new gatherer began about 6 s behind. One slow machine and the last report of a dead log were half of the votes, so the clock stayed behind until that log was retired. The slow machine stamped by it, and a correct one by its wall clock. |
+| 7001216 | A takeover lost 3 s. The gatherer and one replica were slow, which was two votes of four, so the time was never made up. The result was the same. |
+| 201572 | Not the clock. A replica was frozen for 6.5 s while it fetched the first tide of a term. The freeze went into its only upper bound on the gatherer's delay, so it asked for each tide 6.5 s late, which confirmed that bound. It saw its own admission only after its new log had been sealed. A reader now waits at most 500 ms longer than the lower bound. |
+
+## Two witnesses, and no vote
+
+Exactly-once needs only that the clock never falls. A clock that is behind makes things late. One that
+is ahead deletes rows, and cannot be set back. A tide cannot prove that a wall clock is ahead, since
+the tide may be old, and most of the old rules tried to get around that. A round trip to the store can
+prove it.
+
+1. Each answer's `Date` bounds the store's clock from both sides (`store/date.rs`).
+2. The tides' clock runs 1% slow, as before. It steps only to the lesser of the store's lower bound
+   and the highest wall clock that the gatherer has just heard of.
+3. A replica stamps by its wall clock, unless that is over 1 s past the store's upper bound, and never
+   below the last tide's clock plus the time since.
+4. The reaper goes by the lesser of a tide's clock and the store's lower bound. It takes that bound
+   when it notes the tide, so that a timely extension holds, and again before each file, so that it
+   stops soon after the store is corrected.
+
+The first objection to the store's clock, that it may be one machine, is met by never trusting it alone.
+
+| Rejected | Why |
+|---|---|
+| `Last-Modified` in place of `Date` | It gives no upper bound without another request, and `object_store` reports 1970 if a store omits it. |
+| A replica that disagrees with the store takes the store's time, or refuses writes | One wrong store would spoil every timestamp, or stop the fleet. |
+| Each process judges a key's age by its own minimum | A key could count twice. |
+| Taking the date of every answer | A proxy dates its own errors. Only a success, a 304 and a 404 count. |
+| Failing each answer that has no date | It would turn stored writes into unknown ones. A process is refused at its first GET. If dates stop later, the bounds only widen. |
+
+**What is left.** If the store and a machine are ahead at once, the clock jumps for good. A timestamp
+from that time stays the highest, so concurrent register writes may then be ordered by chance. A later
+fault of the store alone then deletes rows early too. While the store is behind, correct wall clocks
+look ahead and are given up. No request has been sent to a real cloud.
+
+## The simulator
+
+The oracle used to judge expiry by the tides' clock, and so could not see that clock being wrong. It
+now knows the true time and every error that was injected (`oracle/clocks.rs`). In every kind of storm
+it checks each tide's clock, each delete of the reaper and each timestamp. The last is the order of
+registers in the middle of a storm, which was checked only afterwards.
+
+In `clocks` storms, any share of the machines jump, together or apart, by 4 s to 100 years. In a quarter
+the store jumps instead, and in a quarter both do. In half, rows expire.

@@ -161,12 +161,16 @@ fn lost_time_is_made_up_although_the_gatherer_and_half_of_the_machines_are_behin
         let [us_east, london, _] = regions(world);
         all_ready(world).await?;
         [london, &world.compactors[0]].into_iter().for_each(|it| it.skew_clock(-TEN_YEARS_MS));
-        world.nodes().for_each(Node::kill);
-        sleep(secs(5)).await;
-        world.compactors[0].start();
-        sleep(secs(10)).await;
-        world.replicas.iter().for_each(Node::start);
-        sleep(secs(70)).await;
+        let restart = async {
+            world.nodes().for_each(Node::kill);
+            sleep(secs(5)).await;
+            world.compactors[0].start();
+            sleep(secs(10)).await;
+            world.replicas.iter().for_each(Node::start);
+            sleep(secs(30)).await;
+        };
+        let lost = time_lost(world, restart).await;
+        assert!(lost < 1000, "{lost} ms");
         assert_in_order(world, us_east, london).await;
         Ok(())
     });
