@@ -175,7 +175,7 @@ impl Ledger {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_bucket::format::{Gatherer, Settings};
+    use tidemark_bucket::format::{Gatherer, Role, Settings};
 
     use super::*;
 

@@ -3,7 +3,7 @@
 use tidemark_bucket::{Key, Task};
 use tidemark_crdt::{Change, DEADLINE_FIELD, Json, Op};
 use tidemark_replica::Pull;
-use tidemark_sim::{Plan, Request, World};
+use tidemark_sim::{Client, Node, Plan, Request, World};
 use tokio::time::sleep;
 
 use crate::{TEN_YEARS_MS, all_ready, key, regions, secs, set, shows, tell};
@@ -19,6 +19,14 @@ fn expires_in(world: &World, name: &str, seconds: u64) -> Vec<Op> {
 fn expires_at(name: &str, second: u64) -> Vec<Op> {
     let value = Json::of(&second).unwrap();
     vec![Op { row: key(name), change: Change::Set { field: DEADLINE_FIELD.into(), value } }]
+}
+
+/// Has `replica` stamp a write of `ops`, and freezes it before that is sent to the bucket.
+async fn freeze_while_saving(client: &mut Client, replica: &Node, ops: Vec<Op>) {
+    client.hangs_up = false;
+    let is_segment = |it: &Request| matches!(it, Request::Put { key: Key::Segment(_), .. });
+    let write = client.write(replica, ops);
+    let _ = tokio::join!(replica.freeze_at(false, is_segment), write);
 }
 
 #[test]
@@ -91,10 +99,7 @@ fn an_extension_holds_although_it_reaches_the_bucket_long_after_the_deadline() {
         let ([us_east, _, sydney], mut client) = (regions(world), world.client());
         client.write(us_east, expires_in(world, "S1", 15)).await.unwrap();
         sleep(secs(12)).await;
-        client.hangs_up = false;
-        let is_segment = |it: &Request| matches!(it, Request::Put { key: Key::Segment(_), .. });
-        let extension = client.write(sydney, expires_in(world, "S1", 1_000));
-        let _ = tokio::join!(sydney.freeze_at(false, is_segment), extension);
+        freeze_while_saving(&mut client, sydney, expires_in(world, "S1", 1_000)).await;
         sleep(secs(30)).await;
         sydney.thaw();
         sleep(secs(60)).await;
@@ -113,10 +118,7 @@ fn an_extension_holds_although_the_tidemark_moves_between_the_deadline_and_its_a
         // London holds the tidemark at an earlier tide than Sydney will.
         london.freeze();
         sleep(secs(27)).await;
-        client.hangs_up = false;
-        let is_segment = |it: &Request| matches!(it, Request::Put { key: Key::Segment(_), .. });
-        let extension = client.write(sydney, expires_in(world, "S1", 1_000));
-        let _ = tokio::join!(sydney.freeze_at(false, is_segment), extension);
+        freeze_while_saving(&mut client, sydney, expires_in(world, "S1", 1_000)).await;
         london.thaw();
         sleep(secs(25)).await;
         sydney.thaw();
@@ -199,10 +201,7 @@ fn an_extension_that_is_made_in_time_holds_although_the_clock_was_once_carried_a
         let deadline = world.true_time_ms() / 1000 + 15;
         client.write(us_east, expires_at("S1", deadline)).await.unwrap();
         sleep(secs(12)).await;
-        client.hangs_up = false;
-        let is_segment = |it: &Request| matches!(it, Request::Put { key: Key::Segment(_), .. });
-        let extension = client.write(sydney, expires_at("S1", deadline + 1_000));
-        let _ = tokio::join!(sydney.freeze_at(false, is_segment), extension);
+        freeze_while_saving(&mut client, sydney, expires_at("S1", deadline + 1_000)).await;
         sleep(secs(30)).await;
         sydney.thaw();
         sleep(secs(60)).await;
