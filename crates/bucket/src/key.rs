@@ -67,6 +67,12 @@ pub enum Key {
     TideCopy(TideNo, Nonce),
     /// A second copy of the manifest of this generation.
     ManifestCopy(u64),
+    /// Overwritten by a gatherer while it uploads this tide. It holds the milliseconds since the
+    /// previous tide was stored, and lies among the copies, which the sweeper lists anyway.
+    SignOfLife(TideNo, Nonce),
+    /// How many living gatherers were replaced while the tides had this `drained`. It lies among
+    /// the copies too.
+    FalseTakeovers(TideNo),
     /// A snapshot file.
     File(FileName),
     /// Not part of the database: an object that tests the store, or a page of a disk cache.
@@ -94,6 +100,8 @@ impl Key {
                 ["tide", tide, term] => Self::TideCopy(tide.parse().ok()?, Nonce::parse(term)?),
                 ["seal", tide, term] => Self::SealCopy(tide.parse().ok()?, Nonce::parse(term)?),
                 ["manifest", generation] => Self::ManifestCopy(generation.parse().ok()?),
+                ["alive", tide, term] => Self::SignOfLife(tide.parse().ok()?, Nonce::parse(term)?),
+                ["false", "takeovers", drained] => Self::FalseTakeovers(drained.parse().ok()?),
                 _ => return None,
             },
             ["snapshots", _, epoch, id] => {
@@ -147,6 +155,8 @@ impl fmt::Display for Key {
             Self::TideCopy(tide, term) => write!(f, "copies/tide-{tide:012}-{term}"),
             Self::SealCopy(tide, term) => write!(f, "copies/seal-{tide:012}-{term}"),
             Self::ManifestCopy(generation) => write!(f, "copies/manifest-{generation:012}"),
+            Self::SignOfLife(tide, term) => write!(f, "copies/alive-{tide:012}-{term}"),
+            Self::FalseTakeovers(drained) => write!(f, "copies/false-takeovers-{drained:012}"),
             Self::File(FileName { epoch, id }) => {
                 write!(f, "snapshots/{:02x}/{epoch}/{id}", id.0 >> 56)
             }
@@ -166,7 +176,7 @@ pub enum Folder {
     Log(LogId),
     /// Every term's log.
     Tides,
-    /// Second copies of the manifest and of recent tides and seals.
+    /// Second copies of the manifest and of recent tides and seals, and the gatherers' signals.
     Copies,
     /// Snapshot files.
     Snapshots,

@@ -145,9 +145,13 @@ impl Board {
             Some(Key::Tide(..)) => (&mut swept.tides, "tide"),
             Some(Key::Join(_) | Key::Mailbox(_) | Key::Handover(_)) => (&mut swept.joins, "join"),
             Some(Key::File(_)) => (&mut swept.files, "file"),
-            Some(Key::TideCopy(..) | Key::SealCopy(..) | Key::ManifestCopy(_)) => {
-                (&mut swept.copies, "copy")
-            }
+            Some(
+                Key::TideCopy(..)
+                | Key::SealCopy(..)
+                | Key::ManifestCopy(_)
+                | Key::SignOfLife(..)
+                | Key::FalseTakeovers(_),
+            ) => (&mut swept.copies, "copy"),
             Some(Key::Manifest | Key::Scratch(_)) | None => return,
         };
         *total += keys.len() as u64;

@@ -64,6 +64,7 @@ pub(crate) enum Kind {
     Seal = b'X',
     Tide = b'T',
     File = b'F',
+    Signal = b'L',
 }
 
 impl Kind {

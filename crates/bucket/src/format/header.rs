@@ -41,8 +41,8 @@ pub struct Header {
     pub lineage: Vec<TideId>,
     /// The gatherer knew that all tides up to this one were stored when it cut this tide.
     pub acknowledged: TideNo,
-    /// How much longer than usual standbys should wait for the next tide, which may be large.
-    pub grace_ms: u32,
+    /// Whether the next tide may be so large that no reader should download it twice.
+    pub next_may_be_large: bool,
     /// The database's clock, in milliseconds since 1970. It never falls, and steps forward only to a
     /// time that both the store's clock and some machine's have reached.
     pub clock_ms: u64,
@@ -109,7 +109,7 @@ impl Header {
             tide: 1,
             lineage: Vec::new(),
             acknowledged: 1,
-            grace_ms: 0,
+            next_may_be_large: false,
             clock_ms: 0,
             vector: VersionVector::default(),
             owners: BTreeMap::new(),

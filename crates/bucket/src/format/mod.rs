@@ -10,6 +10,7 @@ mod header;
 mod manifest;
 mod retention;
 mod segment;
+mod signal;
 mod slot;
 mod tide;
 
@@ -18,5 +19,6 @@ pub use header::{Gatherer, Header, Owner, Role, TideId};
 pub use manifest::{File, Manifest, Run, Settings};
 pub use retention::{Retained, Retention};
 pub use segment::{Join, Segment};
+pub use signal::Signal;
 pub use slot::{Entry, Pulse, Seal, Slot};
 pub use tide::{Tide, Timing};

@@ -59,19 +59,8 @@ pub struct Progress {
     pub silence: Option<(Instant, Instant)>,
     /// The term whose seal led to `term`, until `term` has a tide.
     pub sealed_term: Option<Nonce>,
-    /// The terms that have ended since a tide last moved any log forward.
-    pub stalled: StalledTerms,
     /// The database's clock. It has run on since the tides that showed it were read.
     pub clock: RunningClock,
-}
-
-/// Counts terms that ended without progress.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct StalledTerms {
-    /// Those that stored a tide.
-    pub with_tides: u32,
-    /// Those that stored none.
-    pub empty: u32,
 }
 
 /// How a [`Follower`] that is behind gets back to the front.
@@ -146,7 +135,6 @@ impl Follower {
                 current_at: None,
                 silence: None,
                 sealed_term: None,
-                stalled: StalledTerms::default(),
             }),
             vouched_at: None,
             horizon: None,
@@ -170,7 +158,7 @@ impl Follower {
     /// Waits for the next step. Safe to cancel.
     pub async fn next(&mut self) -> Step {
         loop {
-            self.tail.expect_large_entries(self.progress.borrow().header.grace_ms > 0);
+            self.tail.expect_large_entries(self.progress.borrow().header.next_may_be_large);
             let verdict = OptionFuture::from(self.check.as_mut());
             let step = tokio::select! {
                 biased;
@@ -209,10 +197,6 @@ impl Follower {
             Found::Seal(seal) => {
                 self.tail = Self::tail(&self.bucket, seal.successor, self.tail.head());
                 self.progress.send_modify(|progress| {
-                    match progress.term == progress.header.term {
-                        true => progress.stalled.with_tides += 1,
-                        false => progress.stalled.empty += 1,
-                    }
                     (progress.silence, progress.sealed_term) = (None, Some(progress.term));
                     (progress.term, progress.pulse.steady) = (seal.successor, false);
                 });
@@ -324,13 +308,9 @@ impl Follower {
     fn move_to(&self, header: Arc<Header>, pulse: Pulse, current_at: Option<Instant>) {
         self.progress.send_modify(|progress| {
             let (term, current_at) = (header.term, progress.current_at.max(current_at));
-            let is_stalled =
-                progress.stalled.with_tides > 0 && header.vector == progress.header.vector;
-            let stalled = if is_stalled { progress.stalled } else { StalledTerms::default() };
             let (silence, sealed_term, mut clock) = (None, None, progress.clock);
             clock.advance_to(header.clock_ms);
-            *progress =
-                Progress { header, term, pulse, current_at, silence, sealed_term, stalled, clock };
+            *progress = Progress { header, term, pulse, current_at, silence, sealed_term, clock };
         });
     }
 }

@@ -3,7 +3,7 @@
 use std::fmt::Write;
 
 use bytes::Bytes;
-use tidemark_bucket::format::{File, Join, Manifest, Segment, Slot, Tide, Timing};
+use tidemark_bucket::format::{File, Join, Manifest, Segment, Signal, Slot, Tide, Timing};
 use tidemark_bucket::table::{KeyHash, Resident, Source, Value};
 use tidemark_bucket::{Error, Key, Result};
 use tidemark_crdt::{ElementRange, RowKey, gather};
@@ -25,15 +25,28 @@ pub const BOTTOM_FILE: Fixture =
     ("snapshots/00/3/00000000000000f0", include_bytes!("../fixtures/v2-bottom-file"));
 pub const UPPER_FILE: Fixture =
     ("snapshots/00/3/00000000000000f1", include_bytes!("../fixtures/v2-upper-file"));
+pub const SIGNAL: Fixture =
+    ("copies/alive-000000000043-00000000000000a1", include_bytes!("../fixtures/v2-signal"));
 
-pub const FIXTURES: [Fixture; 9] =
-    [MANIFEST, JOIN, SEGMENT, LOG_SEAL, TIDE, EMPTY_TIDE, TERM_SEAL, BOTTOM_FILE, UPPER_FILE];
+pub const FIXTURES: [Fixture; 10] = [
+    MANIFEST,
+    JOIN,
+    SEGMENT,
+    LOG_SEAL,
+    TIDE,
+    EMPTY_TIDE,
+    TERM_SEAL,
+    BOTTOM_FILE,
+    UPPER_FILE,
+    SIGNAL,
+];
 
 /// All that the object at `key` means, as text. A file is described by `manifest`.
 pub fn read_with(manifest: &[u8], key: Key, bytes: &[u8]) -> Result<String> {
     let bytes = Bytes::copy_from_slice(bytes);
     Ok(match key {
         Key::Join(nonce) => format!("{:?}", Join::decode(nonce, &bytes)?),
+        Key::SignOfLife(..) => format!("{:?}", Signal::decode(key, &bytes)?),
         Key::Segment(position) => {
             let slot = Slot::<Segment>::decode(key, bytes)?;
             if let Slot::Filled(segment) = &slot {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidemark_bucket::format::{
     Features, File, Gatherer, Header, Join, Manifest, Owner, Pulse, Role, Run, Seal, Segment,
-    Settings, Tide, TideId,
+    Settings, Signal, Tide, TideId,
 };
 use tidemark_bucket::table::{KeyRange, TableOptions, TableWriter};
 use tidemark_bucket::{FileName, Key, Nonce};
@@ -19,7 +19,7 @@ const PULSE: Pulse =
     Pulse { at_ms: 123_456, gap_ms: 100, steady: true, spread_ms: 35, pressure: 1 };
 
 /// Each object as this version writes it, in the order of the fixtures.
-pub fn encoded() -> [Bytes; 9] {
+pub fn encoded() -> [Bytes; 10] {
     let (position, writes) = (Position { log: 2, seq: 17 }, writes());
     let rows = |tide| gather(tide, [2, 5, 2].into_iter().zip(&writes));
     let shared = writes.iter().cloned().map(Arc::new).collect();
@@ -49,6 +49,7 @@ pub fn encoded() -> [Bytes; 9] {
         Seal { successor: Nonce(0xa2) }.encode(Key::Tide(TERM, 43)),
         bottom_bytes,
         upper_bytes,
+        Signal(350).encode(Key::SignOfLife(43, TERM)),
     ]
 }
 
@@ -67,7 +68,7 @@ fn header(tide: u64) -> Header {
         tide,
         lineage: vec![TideId { term: Nonce(0xa0), tide: 21 }],
         acknowledged: 38,
-        grace_ms: 2000,
+        next_may_be_large: true,
         clock_ms: 1_800_000_000_077,
         vector: VersionVector { next_log: 6, logs: [(2, 17)].into() },
         owners: [(2, Owner { floor: 37, nonce: Nonce(0xb2), join: join() })].into(),

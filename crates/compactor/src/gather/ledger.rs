@@ -53,7 +53,8 @@ impl Ledger {
             (shortest_gap * tides).min(retire_after.saturating_sub(FRESH_START))
         };
         Self {
-            next: last.succeeded_by(term, gatherer),
+            // The term's first drain shows when it has gathered the backlog. See `liveness`.
+            next: Header { drain_asked: last.tide + 1, ..last.succeeded_by(term, gatherer) },
             still_for: last.owners.iter().map(|(&log, owner)| (log, still_for(owner))).collect(),
             admitted: last.owners.values().map(|owner| owner.nonce).collect(),
             retired: BTreeMap::new(),
@@ -157,11 +158,12 @@ impl Ledger {
     /// The header of the tide that holds all that has been noted. Starts on the next.
     ///
     /// `wall_clock_ms` is this machine's, and the store's clock has reached `store_ms`.
-    pub fn cut(&mut self, wall_clock_ms: u64, store_ms: u64, grace_ms: u32) -> Header {
+    pub fn cut(&mut self, wall_clock_ms: u64, store_ms: u64, next_may_be_large: bool) -> Header {
         // The clock cannot be set back, so neither the store nor the machines may move it alone.
         let machine_ms = wall_clock_ms.max(std::mem::take(&mut self.reported_ms));
         self.clock.advance_to(machine_ms.min(store_ms));
-        (self.next.clock_ms, self.next.grace_ms) = (self.clock.now_ms(), grace_ms);
+        self.next.clock_ms = self.clock.now_ms();
+        self.next.next_may_be_large = next_may_be_large;
         if let Some(drain) = self.drain.take_if(|drain| drain.unread.is_empty()) {
             self.next.drained = drain.after;
         }
@@ -194,7 +196,7 @@ mod tests {
             let log = ledger.admit(Nonce(7), Join::default(), 0).unwrap();
             let tides_in = |seconds| Duration::from_secs(seconds).div_duration_f64(gap) as u32;
             let overdue_at = (1..tides_in(100)).find(|tide| {
-                let header = ledger.cut(0, 0, 0);
+                let header = ledger.cut(0, 0, false);
                 if tide % tides_in(10) == 0 {
                     ledger = take_over(&header);
                 }

@@ -7,15 +7,16 @@
 //! for it, and every process stands by to take over.
 //!
 //! - `standby` watches for silence, and seals the old term to begin a new one.
+//! - `liveness` tells a slow gatherer from a dead one.
 //! - `reign` is one term's work: cutting a tide at each beat, and storing it.
 //! - `reader` tails one log, and seals it when told to. `joins` lists who wants a log.
-//! - `ledger` decides what the next header says, with the help of `grace`. No I/O.
+//! - `ledger` decides what the next header says. No I/O.
 //! - `proposals` decides which of them count, and `homes` which logs hold resent writes up. No I/O.
 
-mod grace;
 mod homes;
 mod joins;
 mod ledger;
+mod liveness;
 mod pressure;
 mod proposals;
 mod reader;

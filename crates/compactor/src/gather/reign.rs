@@ -7,21 +7,21 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
-use tidemark_bucket::format::{Role, Tide, TideId, Timing};
-use tidemark_bucket::log::{Holder, Progress, fill};
+use tidemark_bucket::format::{Header, Role, Tide, TideId, Timing};
+use tidemark_bucket::log::{Holder, fill};
 use tidemark_bucket::{Bucket, Key, Nonce, Task};
 use tidemark_crdt::{Dot, LogId, TideNo, Write, gather};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
-use super::grace::{Grace, LARGE_TIDE};
 use super::joins::{Joins, watch_joins};
 use super::ledger::Ledger;
+use super::liveness::{SIGN_INTERVAL, give_signs_of_life, upload_timeout};
 use super::pressure::Shortage;
 use super::proposals::Proposals;
 use super::reader::{Readers, Report};
 use super::rhythm::{HEARTBEAT, Rhythm};
-use super::standby::Standby;
+use super::standby::{Standby, Takeover};
 
 /// Tides being stored at once.
 const PIPELINE: usize = 24;
@@ -31,6 +31,14 @@ const PRESSED_ONE_IN: usize = 8;
 const PRESSURE_LIFETIME: Duration = Duration::from_secs(1);
 /// A tide stops taking segments at this size, so that a backlog comes out in pieces.
 const LARGEST_TIDE: usize = 4 << 20;
+/// A tide with more bytes of operations than this is encoded and sent on a bulk thread, and the tide
+/// before it warns the readers.
+const LARGE_TIDE: usize = 1 << 20;
+/// Tides repeat that warning for this long after a large one.
+const LARGE_TIDE_WARNING_TIMEOUT: Duration = Duration::from_secs(1);
+/// No tide is cut while this many bytes of operations are being stored. More would only share the
+/// link with the oldest tide, which all readers wait for.
+const MAX_BYTES_IN_FLIGHT: usize = 2 * LARGEST_TIDE;
 /// A gatherer that cannot read must not look alive, or nobody would replace it.
 const BLIND_FOR: Duration = Duration::from_secs(2);
 
@@ -38,24 +46,41 @@ pub(super) struct Reign<'a> {
     process: &'a Standby,
     term: Nonce,
     first_tide: TideNo,
-    began: Instant,
+    /// When the term began, or when this process last woke from a stall.
+    running_since: Instant,
     ledger: Ledger,
     proposals: Proposals,
     rhythm: Rhythm,
     readers: Readers,
     /// The logs whose last segment reported pressure, and when it came.
     pressed: BTreeMap<LogId, Instant>,
-    grace: Grace,
-    /// What the readers have found, while it waits for the standbys to be warned of its size.
+    /// When there was last enough for a large tide.
+    last_large: Option<Instant>,
+    /// What has been collected, while it waits for the followers to be warned of its size.
     deferred: Option<Collected>,
     /// The log that the next tide takes from first, so that large tides starve none.
     first_served: LogId,
     joins: watch::Receiver<Joins>,
     _listing: Task<()>,
     storing: FuturesOrdered<Task<StoredTide>>,
+    /// The bytes of operations in each tide of `storing`.
+    sizes_in_flight: VecDeque<usize>,
+    /// The last tide that is known to be stored.
+    acknowledged: Arc<Header>,
+    signs_of_life: Option<Task<()>>,
+    doublings: u32,
     /// The PUTs of the tides' second copies. Nothing waits for them.
     copying: VecDeque<Task<()>>,
     last_stored: Instant,
+}
+
+/// Why a term has ended.
+pub(super) enum Ending {
+    /// A standby took this gatherer for dead. `drained` is from its last stored tide.
+    Replaced {
+        drained: TideNo,
+    },
+    Resigned(&'static str),
 }
 
 /// The end of an attempt to store a tide.
@@ -63,7 +88,7 @@ struct StoredTide {
     holder: Holder,
     beat: Instant,
     stored_at: Instant,
-    is_large: bool,
+    header: Arc<Header>,
 }
 
 /// The readers' reports since the last tide, and the bytes of operations in them.
@@ -80,48 +105,58 @@ struct Haul {
     /// When the last segment of each steady log came.
     arrivals: BTreeMap<LogId, Instant>,
     any_log_ended: bool,
-    is_large: bool,
+    /// The bytes of the operations.
+    size: usize,
 }
 
 impl<'a> Reign<'a> {
-    pub fn new(process: &'a Standby, term: Nonce, after: Progress, readers: Readers) -> Self {
+    pub fn new(process: &'a Standby, term: Nonce, takeover: Takeover) -> Self {
         let Standby { bucket, config, .. } = process;
+        let Takeover { after, readers, doublings } = takeover;
         let (joins, listing) = watch_joins(bucket, term, process.progress.clone());
         Self {
             process,
             term,
             first_tide: after.header.tide + 1,
-            began: Instant::now(),
+            running_since: Instant::now(),
             ledger: Ledger::new(&after.header, after.clock, term, config),
             proposals: Proposals::new(after.header.tide),
             rhythm: Rhythm::new(config.tide_gap, after.pulse),
-            readers,
+            readers: readers.unwrap_or_else(|| Readers::start(bucket, &after.header)),
             pressed: BTreeMap::new(),
-            grace: Grace::inherit(after.header.grace_ms),
+            last_large: None,
             deferred: None,
             first_served: 0,
             joins,
             _listing: listing,
             storing: FuturesOrdered::new(),
+            sizes_in_flight: VecDeque::new(),
+            acknowledged: after.header.clone(),
+            signs_of_life: None,
+            doublings,
             copying: VecDeque::new(),
             last_stored: Instant::now(),
         }
     }
 
     /// Gathers until it must stop, and says why.
-    pub async fn run(mut self) -> &'static str {
+    pub async fn run(mut self) -> Ending {
         loop {
             tokio::select! {
                 biased;
                 Some(stored) = self.storing.next() => {
                     if stored.holder != Holder::Us {
-                        return "another gatherer has sealed this term";
+                        return Ending::Replaced { drained: self.acknowledged.drained };
                     }
                     self.on_stored(stored);
                 }
                 () = sleep_until(self.rhythm.beat()) => {
-                    if let Some(why) = self.reason_to_stop() {
-                        return why;
+                    // A process that did not run has not found the bucket unreadable.
+                    if self.rhythm.beat().elapsed() > BLIND_FOR / 2 {
+                        self.running_since = Instant::now();
+                    }
+                    if let Some(ending) = self.reason_to_stop() {
+                        return ending;
                     }
                     self.on_beat();
                 }
@@ -129,42 +164,61 @@ impl<'a> Reign<'a> {
         }
     }
 
-    fn reason_to_stop(&self) -> Option<&'static str> {
+    fn reason_to_stop(&self) -> Option<Ending> {
         let (at, joins) = (self.process.progress.borrow(), self.joins.borrow());
-        let last_read = self.process.bucket.last_read().unwrap_or(self.began);
+        let last_read = self.process.bucket.last_read();
+        let last_read = last_read.map_or(self.running_since, |at| at.max(self.running_since));
         if at.header.tide >= self.first_tide && at.term != self.term {
-            Some("another gatherer has taken over")
+            Some(Ending::Replaced { drained: self.acknowledged.drained })
         } else if joins.handover && self.process.config.gatherer.role == Role::Replica {
-            Some("a compactor asked for the job")
+            Some(Ending::Resigned("a compactor asked for the job"))
         } else if last_read.elapsed() > BLIND_FOR {
-            Some("the bucket cannot be read")
+            Some(Ending::Resigned("the bucket cannot be read"))
         } else {
             None
         }
     }
 
-    fn on_stored(&mut self, StoredTide { beat, stored_at, is_large, .. }: StoredTide) {
+    fn on_stored(&mut self, StoredTide { beat, stored_at, header, .. }: StoredTide) {
         self.rhythm.stored(beat, stored_at);
-        if is_large {
-            self.grace.large_tide_stored(beat.elapsed());
-        }
         // In an outage no replica can raise its floor, so that time must not count against them.
         self.ledger.tide_stored(self.last_stored.elapsed().min(HEARTBEAT.mul_f64(1.1)));
         self.last_stored = Instant::now();
+        self.sizes_in_flight.pop_front();
+        (self.acknowledged, self.signs_of_life) = (header, None);
+        self.start_signs_of_life();
+    }
+
+    /// Gives signs of life for the oldest tide in flight, unless that is being done.
+    fn start_signs_of_life(&mut self) {
+        // The later tides count too, because they share the link with the oldest.
+        let timeout = upload_timeout(self.sizes_in_flight.iter().sum(), self.doublings);
+        if self.signs_of_life.is_none() && timeout > SIGN_INTERVAL {
+            let bucket = self.process.bucket.clone();
+            let oldest = TideId { term: self.term, tide: self.acknowledged.tide + 1 };
+            let signs =
+                give_signs_of_life(bucket, oldest, self.last_stored, Instant::now() + timeout);
+            self.signs_of_life = Some(self.process.bucket.env().spawn(signs));
+        }
     }
 
     fn on_beat(&mut self) {
         let shortage = self.shortage();
         let beat = self.rhythm.step(self.readers.by_log.len(), shortage);
-        if self.storing.len() >= PIPELINE {
+        let bytes_in_flight: usize = self.sizes_in_flight.iter().sum();
+        if self.storing.len() >= PIPELINE || bytes_in_flight >= MAX_BYTES_IN_FLIGHT {
             return;
         }
         let admitted = self.admit();
         let collected = self.deferred.take().unwrap_or_else(|| self.collect());
-        let is_first = self.readers.last_cut.borrow().term != self.term;
-        if collected.size > LARGE_TIDE && !self.grace.request_large_tide(is_first) {
-            self.deferred = Some(collected);
-            return self.cut(beat, Haul::default());
+        if collected.size > LARGE_TIDE {
+            self.last_large = Some(Instant::now());
+            // A term's first tide is overdue already, and does not wait for a warning.
+            let last = self.readers.last_cut.borrow().clone();
+            if !last.next_may_be_large && last.term == self.term {
+                self.deferred = Some(collected);
+                return self.cut(beat, Haul::default());
+            }
         }
         let haul = self.include(collected);
         let news =
@@ -227,7 +281,7 @@ impl<'a> Reign<'a> {
 
     /// Enters the reports in the ledger, and returns the input of the tide that must follow.
     fn include(&mut self, Collected { reports, size }: Collected) -> Haul {
-        let mut haul = Haul { is_large: size > LARGE_TIDE, ..Haul::default() };
+        let mut haul = Haul { size, ..Haul::default() };
         for (log, report) in reports {
             match report {
                 Report::Segment(segment, arrived) => {
@@ -260,10 +314,11 @@ impl<'a> Reign<'a> {
         haul
     }
 
-    fn cut(&mut self, beat: Instant, Haul { mut writes, arrivals, is_large, .. }: Haul) {
+    fn cut(&mut self, beat: Instant, Haul { mut writes, arrivals, size, .. }: Haul) {
         let (bucket, env) = (self.process.bucket.clone(), self.process.bucket.env());
         let (wall_clock_ms, store_ms) = (env.wall_clock_ms(), *bucket.store_time_ms().start());
-        let header = Arc::new(self.ledger.cut(wall_clock_ms, store_ms, self.grace.grace_ms()));
+        let warns = self.last_large.is_some_and(|at| at.elapsed() < LARGE_TIDE_WARNING_TIMEOUT);
+        let header = Arc::new(self.ledger.cut(wall_clock_ms, store_ms, warns));
         self.readers.last_cut.send_replace(header.clone());
         let pulse = self.rhythm.pulse(beat, !writes.is_empty());
         let mut timing = Timing::new(pulse, &header, |log| Some(beat - *arrivals.get(&log)?));
@@ -274,22 +329,30 @@ impl<'a> Reign<'a> {
         metrics::gauge!("tidemark_gap_doublings").set(pulse.pressure);
         metrics::gauge!("tidemark_tide_spread_seconds").set(f64::from(pulse.spread_ms) / 1000.0);
 
-        let id = header.id();
-        let encode = async move {
+        let (id, encoded_header) = (header.id(), header.clone());
+        let encoded = async move {
             let writes = writes.iter().map(|(dot, write)| (dot.position.log, &**write));
-            Tide::encode(&header, timing, gather(header.tide, writes))
-        };
-        let encoded =
-            if is_large { env.spawn_bulk(encode).boxed() } else { encode.boxed() }.shared();
+            Tide::encode(&encoded_header, timing, gather(id.tide, writes))
+        }
+        .boxed()
+        .shared();
         if self.copying.len() > 2 * PIPELINE {
             self.copying.pop_front();
         }
         let copy = store_copy(bucket.clone(), id, encoded.clone());
-        self.storing.push_back(env.spawn(async move {
+        let store = async move {
             let holder = fill(&bucket, id.key(), encoded.await).await;
-            StoredTide { holder, beat, stored_at: Instant::now(), is_large }
-        }));
-        self.copying.push_back(env.spawn(copy));
+            StoredTide { holder, beat, stored_at: Instant::now(), header }
+        };
+        // The serving thread must stay free to give signs of life.
+        let (store, copy) = match size > LARGE_TIDE {
+            true => (env.spawn_bulk(store), env.spawn_bulk(copy)),
+            false => (env.spawn(store), env.spawn(copy)),
+        };
+        self.storing.push_back(store);
+        self.copying.push_back(copy);
+        self.sizes_in_flight.push_back(size);
+        self.start_signs_of_life();
     }
 }
 

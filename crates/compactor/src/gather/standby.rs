@@ -13,8 +13,9 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Config;
+use super::liveness::{Detector, SIGN_INTERVAL, count_false_takeover};
 use super::reader::Readers;
-use super::reign::Reign;
+use super::reign::{Ending, Reign};
 use super::rhythm::{HEARTBEAT, SHORTEST_GAP};
 
 /// A compactor takes over when a tide is overdue by this and two gaps. A needless takeover costs
@@ -33,11 +34,8 @@ const REPLICA_PATIENCE: Duration = Duration::from_millis(3000);
 const STAGGER_PER_LOG: Duration = Duration::from_millis(50);
 const MIN_STAGGER: Duration = Duration::from_millis(500);
 const MAX_STAGGER: Duration = Duration::from_millis(1500);
-/// The compactors' wait doubles this many times at most, while takeovers move no log forward.
-const MAX_DOUBLINGS: u32 = 7;
-/// A term with no tide at all is more often a crash or a lost answer than slow work. If each one
-/// doubled the wait, recovery from a short period of faults would take longer than is promised.
-const EMPTY_TERMS_PER_DOUBLING: u32 = 4;
+/// Hundreds of replicas may be reading the gatherer's signals, so each does it less often.
+const REPLICA_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The time for this process to read the tides that it has just stored from their copies.
 const READ_BACK_TIMEOUT: Duration = Duration::from_secs(3);
 /// A replica always waits at least this much longer than a compactor's timeout.
@@ -51,19 +49,36 @@ pub(super) struct Standby {
     pub active: Arc<AtomicBool>,
 }
 
+/// What a standby has made ready for its term.
+pub(super) struct Takeover {
+    /// Where the silent term ends.
+    pub after: Progress,
+    pub readers: Option<Readers>,
+    /// How often false takeovers have doubled the timeouts.
+    pub doublings: u32,
+}
+
 impl Standby {
     pub async fn run(self) {
+        let mut _counting = None;
         loop {
-            let (silent, deadline) = self.wait_for_silence().await;
-            let Some((silent, readers)) = self.prepare(silent, deadline).await else { continue };
-            let Some(term) = self.seal(&silent).await else { continue };
-            tracing::info!(%term, after_tide = silent.header.tide, "gathering");
+            let luck = (self.bucket.env().random() % 1000) as f64 / 1000.0;
+            let (silent, since) = self.wait_for_silence(luck).await;
+            let Some(takeover) = self.wait_for_death(silent, since, luck).await else { continue };
+            let Some(term) = self.seal(&takeover.after).await else { continue };
+            tracing::info!(%term, after_tide = takeover.after.header.tide, "gathering");
             metrics::counter!("tidemark_takeovers_total").increment(1);
             self.set_active(true);
-            let readers = readers.unwrap_or_else(|| Readers::start(&self.bucket, &silent.header));
-            let why = Reign::new(&self, term, silent, readers).run().await;
+            let ending = Reign::new(&self, term, takeover).run().await;
             self.set_active(false);
-            tracing::info!(%term, why, "no longer gathering");
+            match ending {
+                Ending::Replaced { drained } => {
+                    tracing::info!(%term, why = "another has taken over", "no longer gathering");
+                    let count = count_false_takeover(self.bucket.clone(), drained);
+                    _counting = Some(self.bucket.env().spawn(count));
+                }
+                Ending::Resigned(why) => tracing::info!(%term, why, "no longer gathering"),
+            }
         }
     }
 
@@ -72,21 +87,20 @@ impl Standby {
         metrics::gauge!("tidemark_gathering").set(f64::from(active));
     }
 
-    /// Waits until it is time to [prepare](Self::prepare) a takeover, and says when to take over.
-    async fn wait_for_silence(&self) -> (Progress, Instant) {
+    /// Waits until it is time to [prepare](Self::prepare) a takeover, and says when the silence began.
+    async fn wait_for_silence(&self, luck: f64) -> (Progress, Instant) {
         let role = self.config.gatherer.role;
         let look_every = Duration::from_millis(if role == Role::Compactor { 25 } else { 250 });
-        let luck = (self.bucket.env().random() % 1000) as f64 / 1000.0;
         let mut next_request = Instant::now();
         loop {
             sleep(look_every).await;
             let at = self.progress.borrow().clone();
             // Silence is what answered probes report. Being cut off is not silence.
-            let patience = self.patience(&at, luck);
+            let patience = self.patience(&at, luck, 0);
             if let Some((first, last)) = at.silence
                 && last - first + self.preparation_time() >= patience
             {
-                return (at, first + patience);
+                return (at, first);
             }
             let replica_gathers =
                 at.header.gatherer.role == Role::Replica && at.term == at.header.term;
@@ -106,27 +120,65 @@ impl Standby {
         }
     }
 
-    fn patience(&self, at: &Progress, luck: f64) -> Duration {
+    fn patience(&self, at: &Progress, luck: f64, doublings: u32) -> Duration {
         let never_gathered = at.header.tide == 1 && at.term == at.header.term;
-        // If each gatherer is replaced before it can finish its work, the next must get longer.
-        let doublings = at.stalled.with_tides + at.stalled.empty / EMPTY_TERMS_PER_DOUBLING;
         let gap =
             if at.pulse.steady { at.pulse.gap_ms.into() } else { SHORTEST_GAP.as_millis() as u64 };
-        let timeout = (COMPACTOR_PATIENCE + 2 * Duration::from_millis(gap))
-            * (1 << doublings.min(MAX_DOUBLINGS));
-        let grace = Duration::from_millis(at.header.grace_ms.into());
-        let compactor = timeout + grace + if at.pulse.steady { Duration::ZERO } else { HEARTBEAT };
+        let timeout = (COMPACTOR_PATIENCE + 2 * Duration::from_millis(gap)) * (1 << doublings);
+        let compactor = timeout + if at.pulse.steady { Duration::ZERO } else { HEARTBEAT };
         match self.config.gatherer.role {
             Role::Compactor if never_gathered => Duration::ZERO,
             Role::Compactor => compactor,
             // The nearer to the bucket, the better the gatherer.
             Role::Replica => {
                 let distance = self.bucket.round_trip().min(Duration::from_millis(500));
-                let least = REPLICA_PATIENCE.max(timeout + grace + COMPACTOR_HEAD_START);
+                let least = REPLICA_PATIENCE.max(timeout + COMPACTOR_HEAD_START);
                 let stagger = STAGGER_PER_LOG * at.header.owners.len() as u32;
                 least + distance + stagger.clamp(MIN_STAGGER, MAX_STAGGER).mul_f64(luck)
             }
         }
+    }
+
+    /// Prepares a takeover, and returns when the gatherer that has been `silent` `since` counts as
+    /// dead. Gives up if its term goes on.
+    async fn wait_for_death(
+        &self,
+        silent: Progress,
+        since: Instant,
+        luck: f64,
+    ) -> Option<Takeover> {
+        let patience = |doublings| self.patience(&silent, luck, doublings);
+        let poll_interval = match self.config.gatherer.role {
+            Role::Compactor => SIGN_INTERVAL,
+            Role::Replica => REPLICA_POLL_INTERVAL,
+        };
+        let mut detector = Detector::new(&self.bucket, &silent, since, &patience, poll_interval);
+        let usual = detector.deadline();
+        // Usually there is no signal, and looking for one costs no time.
+        let prepared = futures::try_join!(
+            async { self.prepare(silent.clone(), usual).await.ok_or(()) },
+            async { detector.watch(Some(usual)).await.ok_or(()) },
+        );
+        let (after, readers) = match prepared {
+            Ok((prepared, ())) => prepared,
+            Err(()) if detector.deadline() <= usual => return None,
+            // The readers have been dropped, so that they leave the link free for the coming tide.
+            Err(()) => {
+                tokio::select! {
+                    biased;
+                    () = self.wait_to_pass(&silent) => return None,
+                    _ = detector.watch(None) => {}
+                }
+                self.prepare(silent.clone(), detector.deadline()).await?
+            }
+        };
+        Some(Takeover { after, readers, doublings: detector.doublings() })
+    }
+
+    /// Returns when the slot after `at` has been filled, with a tide or a seal.
+    async fn wait_to_pass(&self, at: &Progress) {
+        let has_passed = |now: &Progress| now.header.tide > at.header.tide || now.term != at.term;
+        self.progress.clone().wait_for(has_passed).await.ok();
     }
 
     /// Finds where the silent term ends, and has a compactor start on the logs. Gives up if the term
@@ -143,9 +195,7 @@ impl Standby {
         let end = self.find_end(silent).await?;
         let readers = if end.header.id() == known { readers } else { start(&end) };
 
-        let mut progress = self.progress.clone();
-        let goes_on = |now: &Progress| now.header.tide > end.header.tide || now.term != end.term;
-        let is_silent = timeout_at(deadline, progress.wait_for(goes_on)).await.is_err();
+        let is_silent = timeout_at(deadline, self.wait_to_pass(&end)).await.is_err();
         is_silent.then_some((end, readers))
     }
 

@@ -40,6 +40,8 @@ pub(crate) struct Line {
     pub download: Bandwidth,
     pub cut: Mutex<Option<Cut>>,
     pub lag: Mutex<Option<Lag>>,
+    /// The requests that vanish on their way.
+    pub loses: Mutex<Option<fn(&Request) -> bool>>,
     tripwire: Mutex<Option<Tripwire>>,
 }
 
@@ -51,6 +53,7 @@ impl Line {
             download: Bandwidth::default(),
             cut: Mutex::default(),
             lag: Mutex::default(),
+            loses: Mutex::default(),
             tripwire: Mutex::default(),
         }
     }
@@ -107,6 +110,9 @@ impl Backend for Link {
         if let Some(cut) = cut {
             sleep(if cut.silent { Duration::MAX } else { Duration::from_millis(2) }).await;
             return RESET;
+        }
+        if line.loses.lock().is_some_and(|matches| matches(&request)) {
+            return std::future::pending().await;
         }
         let lag = line.lag.lock().as_ref().filter(|lag| (lag.matches)(&request)).map(|lag| lag.by);
         let (reply, answer) = oneshot::channel();

@@ -158,8 +158,15 @@ impl Node {
         *self.0.line.lag.lock() = Some(Lag { matches: Box::new(matches), by: after });
     }
 
+    /// Until [`Self::reconnect`], each request that `matches` vanishes on its way.
+    pub fn lose_requests(&self, matches: fn(&Request) -> bool) {
+        tracing::info!("FAULT: some requests of {} are lost", self.name());
+        *self.0.line.loses.lock() = Some(matches);
+    }
+
     /// Mends its line to the bucket.
     pub fn reconnect(&self) {
+        self.0.line.loses.lock().take();
         self.0.line.lag.lock().take();
         if self.0.line.cut.lock().take().is_some() {
             tracing::info!("{} is reconnected", self.name());

@@ -22,6 +22,7 @@ mod sessions;
 mod sleepers;
 mod slowness;
 mod storms;
+mod takeovers;
 
 use std::num::NonZero;
 use std::ops::{ControlFlow, Range};

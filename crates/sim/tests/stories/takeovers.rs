@@ -1,0 +1,128 @@
+//! A slow gatherer must be left to finish, and a dead or stuck one must be replaced.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tidemark_bucket::Key;
+use tidemark_replica::Hold;
+use tidemark_sim::{
+    Broken, CpuCost, Level, Node, Plan, Region, ReplicaPlan, Request, Workload, World, large_write,
+    simulate,
+};
+use tokio::time::sleep;
+
+use crate::{all_ready, check_each, expect, gatherer, key, millis, secs};
+
+/// Tells `story` of a cluster with room for large writes, once all its `replicas` are ready.
+fn tell_large(replicas: usize, story: impl AsyncFn(&World) -> Result<(), Broken> + Sync) {
+    let replica = ReplicaPlan { memory: 2 << 30, ..ReplicaPlan::roomy(Region::UsEast, Hold::Hot) };
+    let mut plan = Plan { replicas: vec![replica; replicas], ..Plan::default() };
+    plan.effort.file_size = 4 << 20;
+    let when_ready = async |world: &World| {
+        all_ready(world).await?;
+        story(world).await
+    };
+    check_each(0..2, |seed| simulate(seed, plan.clone(), Level::INFO, when_ready));
+}
+
+async fn save(world: &World, replica: &Node, size: usize) {
+    let ops = large_write(&key(replica.name()), size, world.dice());
+    let mut client = world.client();
+    client.timeout = secs(60);
+    client.write(replica, ops).await.unwrap();
+}
+
+/// Keeps the first replica's log moving, while each of the others saves `size` bytes.
+async fn burst_beside_small_writes(world: &World, size: usize) -> impl Sized {
+    let small = world.clone();
+    let small = world.spawn(async move {
+        while small.client().write(&small.replicas[0], Vec::new()).await.is_ok() {}
+    });
+    join_all(world.replicas[1..].iter().map(|replica| save(world, replica, size))).await;
+    small
+}
+
+fn is_large_tide(request: &Request) -> bool {
+    matches!(request, Request::Put { key: Key::Tide(..) | Key::TideCopy(..), bytes, .. }
+        if bytes.len() > 1 << 20)
+}
+
+#[test]
+fn gatherers_on_slow_links_do_not_keep_replacing_each_other() {
+    tell_large(11, async |world| {
+        world.compactors.iter().for_each(|node| node.set_bandwidth(Some(5_000_000)));
+        let terms = world.tally().terms;
+        let _small = burst_beside_small_writes(world, 4_000_000).await;
+        world.catches_up_within(secs(60)).await?;
+        assert!(world.tally().terms - terms <= 3, "{} takeovers", world.tally().terms - terms);
+        Ok(())
+    });
+}
+
+/// Each gatherer stores small tides, and then decodes the large segments for seconds on end.
+#[test]
+fn small_segments_do_not_hide_that_no_gatherer_lasts_long_enough_for_the_large_ones() {
+    tell_large(5, async |world| {
+        for node in &world.compactors {
+            node.set_bandwidth(Some(5_000_000));
+            node.set_cpu_cost(CpuCost {
+                per_byte: Duration::from_nanos(400),
+                ..CpuCost::default()
+            });
+        }
+        let _small = burst_beside_small_writes(world, 3_000_000).await;
+        world.catches_up_within(secs(60)).await
+    });
+}
+
+#[test]
+fn gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any() {
+    tell_large(2, async |world| {
+        world.compactors.iter().for_each(|node| node.set_bandwidth(Some(1_500_000)));
+        let _clients = Workload::default().start(world);
+        save(world, &world.replicas[0], 4_000_000).await;
+        world.catches_up_within(secs(60)).await?;
+
+        save(world, &world.replicas[1], 4_000_000).await;
+        for _ in 0..5 {
+            // The download takes 2 s, and the upload of the tide and its copy 4 s more.
+            sleep(millis(3_500)).await;
+            let is_gathering =
+                |node: &&Node| node.compactor_status().is_some_and(|it| it.gathering);
+            let terms = world.tally().terms;
+            world.compactors.iter().find(is_gathering).expect("a compactor gathers").restart();
+            let is_sealed = || world.tally().terms > terms;
+            expect(world, secs(2), "the term is sealed", is_sealed).await?;
+        }
+        world.catches_up_within(secs(60)).await
+    });
+}
+
+#[test]
+fn a_gatherer_that_gives_signs_of_life_but_never_stores_its_tide_is_replaced() {
+    tell_large(1, async |world| {
+        let stuck = gatherer(world);
+        stuck.lose_requests(is_large_tide);
+        save(world, &world.replicas[0], 3_000_000).await;
+        sleep(secs(3)).await;
+        assert!(world.objects().iter().any(|key| matches!(key, Key::SignOfLife(..))));
+        world.catches_up_within(secs(7)).await?;
+        assert_ne!(gatherer(world).name(), stuck.name());
+        world.settle().await
+    });
+}
+
+#[test]
+fn false_takeovers_do_not_delay_a_takeover_once_the_backlog_is_gathered() {
+    tell_large(2, async |world| {
+        let _clients = Workload::default().start(world);
+        for _ in 0..5 {
+            sleep(secs(2)).await;
+            let victim = gatherer(world);
+            victim.freeze();
+            world.flows_within(secs(2)).await?;
+            victim.thaw();
+        }
+        Ok(())
+    });
+}
