@@ -75,12 +75,10 @@ pub(super) struct Reign<'a> {
 }
 
 /// Why a term has ended.
-pub(super) enum Ending {
-    /// A standby took this gatherer for dead. `drained` is from its last stored tide.
-    Replaced {
-        drained: TideNo,
-    },
-    Resigned(&'static str),
+pub(super) struct Ending {
+    pub why: &'static str,
+    /// If the gatherer should have been given more time, the `drained` of its last stored tide.
+    pub cut_short_at: Option<TideNo>,
 }
 
 /// The end of an attempt to store a tide.
@@ -146,7 +144,7 @@ impl<'a> Reign<'a> {
                 biased;
                 Some(stored) = self.storing.next() => {
                     if stored.holder != Holder::Us {
-                        return Ending::Replaced { drained: self.acknowledged.drained };
+                        return self.ending("another gatherer has sealed this term", true);
                     }
                     self.on_stored(stored);
                 }
@@ -169,14 +167,19 @@ impl<'a> Reign<'a> {
         let last_read = self.process.bucket.last_read();
         let last_read = last_read.map_or(self.running_since, |at| at.max(self.running_since));
         if at.header.tide >= self.first_tide && at.term != self.term {
-            Some(Ending::Replaced { drained: self.acknowledged.drained })
+            Some(self.ending("another gatherer has taken over", true))
         } else if joins.handover && self.process.config.gatherer.role == Role::Replica {
-            Some(Ending::Resigned("a compactor asked for the job"))
+            let has_backlog = self.acknowledged.drained < self.first_tide;
+            Some(self.ending("a compactor asked for the job", has_backlog))
         } else if last_read.elapsed() > BLIND_FOR {
-            Some(Ending::Resigned("the bucket cannot be read"))
+            Some(self.ending("the bucket cannot be read", false))
         } else {
             None
         }
+    }
+
+    fn ending(&self, why: &'static str, is_cut_short: bool) -> Ending {
+        Ending { why, cut_short_at: is_cut_short.then_some(self.acknowledged.drained) }
     }
 
     fn on_stored(&mut self, StoredTide { beat, stored_at, header, .. }: StoredTide) {

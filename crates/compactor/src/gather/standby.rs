@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::Config;
 use super::liveness::{Detector, SIGN_INTERVAL, count_false_takeover};
 use super::reader::Readers;
-use super::reign::{Ending, Reign};
+use super::reign::Reign;
 use super::rhythm::{HEARTBEAT, SHORTEST_GAP};
 
 /// A compactor takes over when a tide is overdue by this and two gaps. A needless takeover costs
@@ -71,13 +71,10 @@ impl Standby {
             self.set_active(true);
             let ending = Reign::new(&self, term, takeover).run().await;
             self.set_active(false);
-            match ending {
-                Ending::Replaced { drained } => {
-                    tracing::info!(%term, why = "another has taken over", "no longer gathering");
-                    let count = count_false_takeover(self.bucket.clone(), drained);
-                    _counting = Some(self.bucket.env().spawn(count));
-                }
-                Ending::Resigned(why) => tracing::info!(%term, why, "no longer gathering"),
+            tracing::info!(%term, why = ending.why, "no longer gathering");
+            if let Some(drained) = ending.cut_short_at {
+                let count = count_false_takeover(self.bucket.clone(), drained);
+                _counting = Some(self.bucket.env().spawn(count));
             }
         }
     }
@@ -148,15 +145,14 @@ impl Standby {
         luck: f64,
     ) -> Option<Takeover> {
         let patience = |doublings| self.patience(&silent, luck, doublings);
-        let poll_interval = match self.config.gatherer.role {
-            Role::Compactor => SIGN_INTERVAL,
-            Role::Replica => REPLICA_POLL_INTERVAL,
-        };
+        // Hundreds of replicas may be preparing at once, and only one of them will need readers.
+        let is_compactor = self.config.gatherer.role == Role::Compactor;
+        let poll_interval = if is_compactor { SIGN_INTERVAL } else { REPLICA_POLL_INTERVAL };
         let mut detector = Detector::new(&self.bucket, &silent, since, &patience, poll_interval);
         let usual = detector.deadline();
         // Usually there is no signal, and looking for one costs no time.
         let prepared = futures::try_join!(
-            async { self.prepare(silent.clone(), usual).await.ok_or(()) },
+            async { self.prepare(silent.clone(), usual, is_compactor).await.ok_or(()) },
             async { detector.watch(Some(usual)).await.ok_or(()) },
         );
         let (after, readers) = match prepared {
@@ -169,7 +165,8 @@ impl Standby {
                     () = self.wait_to_pass(&silent) => return None,
                     _ = detector.watch(None) => {}
                 }
-                self.prepare(silent.clone(), detector.deadline()).await?
+                // Reading a backlog now could keep this process busy past its turn.
+                self.prepare(silent.clone(), detector.deadline(), false).await?
             }
         };
         Some(Takeover { after, readers, doublings: detector.doublings() })
@@ -181,16 +178,15 @@ impl Standby {
         self.progress.clone().wait_for(has_passed).await.ok();
     }
 
-    /// Finds where the silent term ends, and has a compactor start on the logs. Gives up if the term
+    /// Finds where the silent term ends, and meanwhile `reads_logs` if asked. Gives up if the term
     /// goes on before `deadline`.
     async fn prepare(
         &self,
         silent: Progress,
         deadline: Instant,
+        reads_logs: bool,
     ) -> Option<(Progress, Option<Readers>)> {
-        // Hundreds of replicas may be preparing at once, and only one of them will need readers.
-        let is_compactor = self.config.gatherer.role == Role::Compactor;
-        let start = |at: &Progress| is_compactor.then(|| Readers::start(&self.bucket, &at.header));
+        let start = |at: &Progress| reads_logs.then(|| Readers::start(&self.bucket, &at.header));
         let (readers, known) = (start(&silent), silent.header.id());
         let end = self.find_end(silent).await?;
         let readers = if end.header.id() == known { readers } else { start(&end) };
