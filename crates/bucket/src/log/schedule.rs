@@ -27,6 +27,9 @@ const SLOTS_PER_CALIBRATION: u64 = 8;
 /// After this many calibration probes in a row have found their entries, the next is sent so early
 /// that it must miss, unless the reader has fallen behind.
 const HITS_BEFORE_LAG_CHECK: u32 = 3;
+/// A miss from more than this and a gap before the hit was only a look far ahead. As the estimate's
+/// lower bound, it would make a reader that is up to date believe that it is seconds behind.
+const MAX_MISS_AGE: Ms = 500.0;
 
 /// A request to send.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,6 +62,9 @@ pub(super) struct Schedule {
     last_found: Ms,
     delay: DelayEstimator,
     calibration_hits: u32,
+    /// Whether a calibration probe has missed since the estimate was begun. Until then it may rest
+    /// on entries that were read late or held up, so every slot gets a lag check.
+    is_confirmed: bool,
     slots: BTreeMap<u64, SlotProbes>,
     window: u64,
     max_window: u64,
@@ -84,6 +90,7 @@ impl Schedule {
             last_found: Ms::NEG_INFINITY,
             delay: DelayEstimator::default(),
             calibration_hits: 0,
+            is_confirmed: false,
             slots: BTreeMap::new(),
             window: 1,
             max_window,
@@ -186,15 +193,15 @@ impl Schedule {
         let median = self.delay.median().filter(|_| self.is_steady())?;
         let is_rough = median.end() - median.start() > self.jitter();
         let probes = self.slots.get(&slot);
-        if !(is_rough || slot.is_multiple_of(SLOTS_PER_CALIBRATION))
+        if !(is_rough || !self.is_confirmed || slot.is_multiple_of(SLOTS_PER_CALIBRATION))
             || probes.is_some_and(|probes| probes.is_calibrated || probes.is_fetched)
         {
             return None;
         }
         // Probes at one fixed time would never show where else the median may lie.
         let dither = ((slot as Ms * std::f64::consts::FRAC_1_PI).fract() - 0.5) * self.jitter();
-        let lead =
-            if self.calibration_hits < HITS_BEFORE_LAG_CHECK { 0.0 } else { self.lag_lead() };
+        let is_trusted = self.is_confirmed && self.calibration_hits < HITS_BEFORE_LAG_CHECK;
+        let lead = if is_trusted { 0.0 } else { self.lag_lead() };
         let at = self.expected_send(slot)? + median.start().midpoint(*median.end()) + dither - lead;
         (now < at + READER_JITTER).then_some(at)
     }
@@ -240,6 +247,7 @@ impl Schedule {
         let (Probe::Fetch(slot) | Probe::Calibrate(slot)) = probe;
         if probe == Probe::Calibrate(slot) {
             self.calibration_hits = if is_present { self.calibration_hits + 1 } else { 0 };
+            self.is_confirmed |= !is_present;
         }
         let Some(probes) = self.slots.get_mut(&slot) else { return };
         if probe == Probe::Fetch(slot) {
@@ -278,10 +286,12 @@ impl Schedule {
 
         let sent = pulse.at_ms as Ms;
         let earliest = self.delay.median().map(|median| median.start() - self.lag_lead() / 2.0);
-        if self.calibration_hits > HITS_BEFORE_LAG_CHECK && Some(found - sent) < earliest {
-            (self.delay, self.calibration_hits) = Default::default();
+        let is_in_doubt = !self.is_confirmed || self.calibration_hits > HITS_BEFORE_LAG_CHECK;
+        if is_in_doubt && Some(found - sent) < earliest {
+            (self.delay, self.calibration_hits, self.is_confirmed) = Default::default();
         }
-        self.delay.record(probes.last_miss.map(|missed| missed - sent), found - sent);
+        let missed = probes.last_miss.filter(|&missed| found - missed <= self.gap() + MAX_MISS_AGE);
+        self.delay.record(missed.map(|missed| missed - sent), found - sent);
 
         self.congestion_window = (self.congestion_window + 0.5).min(self.max_window as f64);
         let is_behind = self.head_absent_until().is_none_or(|until| until + self.gap() <= found);

@@ -1,10 +1,10 @@
 //! Losing the bucket.
 
 use tidemark_replica::{Error, Outcome, Pull, WriteError};
-use tidemark_sim::{Cut, Node, Workload};
+use tidemark_sim::{Cut, Level, Node, Partition, Plan, Workload, World, simulate};
 use tokio::time::sleep;
 
-use crate::{all_ready, brisk, key, regions, secs, set, shows, tell};
+use crate::{all_ready, brisk, check_each, expect, key, millis, regions, secs, set, shows, tell};
 
 #[test]
 fn a_cut_off_replica_refuses_writes_serves_stale_reads_and_recovers() {
@@ -76,4 +76,39 @@ fn an_outage_far_longer_than_retire_after_retires_nobody() {
             world.settle().await
         });
     }
+}
+
+/// The new replica probes many slots ahead while throttling has stretched the gaps. Those misses say
+/// nothing about when the tides arrive, and must not make it believe that it is seconds behind.
+#[test]
+fn a_replica_that_starts_while_the_tides_stall_stays_up_to_date() {
+    let story = async |world: &World| {
+        let ([_, london, _], gatherer) = (regions(world), &world.compactors[0]);
+        let _clients = Workload::default().start(world);
+        all_ready(world).await?;
+        london.kill();
+        // Throttling that comes back keeps the gaps long for several seconds after it has ended.
+        for pause in [millis(2_000), world.dice().millis(1_500..=4_000)] {
+            world.throttle(Partition { writes: 100, reads: 30 });
+            sleep(secs(3)).await;
+            world.throttle(Partition { writes: 10_000, reads: 10_000 });
+            sleep(pause).await;
+        }
+        gatherer.cut_off(Cut { reads: false, writes: true, silent: false });
+        sleep(millis(900)).await;
+        london.start();
+        sleep(millis(800)).await;
+        world.heal();
+
+        sleep(secs(3)).await;
+        for _ in 0..40 {
+            sleep(millis(250)).await;
+            expect(world, secs(0), "London takes writes", || london.is_ready()).await?;
+            let answer = world.client().read(london, Vec::new(), Pull::None).await.unwrap();
+            assert!(!answer.stale, "{:?}", answer.age);
+        }
+        Ok(())
+    };
+    let plan = Plan { compactors: 1, ..brisk() };
+    check_each(0..40, |seed| simulate(seed, plan.clone(), Level::INFO, story));
 }
