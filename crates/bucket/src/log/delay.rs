@@ -27,8 +27,11 @@ pub(super) struct DelayEstimator {
 }
 
 impl DelayEstimator {
-    /// Where the median delay lies. It is unknown while no recent probe has missed, because the
-    /// reader may then be any distance behind.
+    /// Where the median delay lies. GETs are timed from the end of the range, which is always a
+    /// delay at which an entry was found.
+    ///
+    /// It is unknown while no recent probe has missed, because the reader may then be any distance
+    /// behind.
     pub fn median(&self) -> Option<RangeInclusive<Ms>> {
         self.median.clone()
     }
@@ -46,8 +49,10 @@ impl DelayEstimator {
         }
         self.bounds.push_back([missed.map_or(Ms::NEG_INFINITY, |at| at.min(found)), found]);
         let mut all: Vec<Ms> = self.bounds.iter().flatten().copied().collect();
-        let (below, &mut upper, _) = all.select_nth_unstable_by(self.bounds.len(), Ms::total_cmp);
+        let (below, &mut middle, _) = all.select_nth_unstable_by(self.bounds.len(), Ms::total_cmp);
         let lower = below.iter().copied().fold(Ms::NEG_INFINITY, Ms::max);
+        let hits = self.bounds.iter().map(|&[_, found]| found);
+        let upper = hits.filter(|&found| found >= middle).fold(Ms::INFINITY, Ms::min);
         if upper > found + MAX_OVERESTIMATE {
             self.bounds.clear();
             return self.record(missed, found);

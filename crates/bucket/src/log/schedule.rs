@@ -198,8 +198,10 @@ impl Schedule {
         {
             return None;
         }
-        // Probes at one fixed time would never show where else the median may lie.
-        let dither = ((slot as Ms * std::f64::consts::FRAC_1_PI).fract() - 0.5) * self.jitter();
+        // Probes at one fixed time would never show where else the median may lie, and the answer
+        // to one that is far from the median is known beforehand.
+        let dither =
+            ((slot as Ms * std::f64::consts::FRAC_1_PI).fract() - 0.5) * self.jitter() / 2.0;
         let is_trusted = self.is_confirmed && self.calibration_hits < HITS_BEFORE_LAG_CHECK;
         let lead = if is_trusted { 0.0 } else { self.lag_lead() };
         let at = self.expected_send(slot)? + median.start().midpoint(*median.end()) + dither - lead;

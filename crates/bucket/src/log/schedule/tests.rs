@@ -138,7 +138,7 @@ fn a_reader_that_starts_behind_fetches_each_entry_about_once() {
 fn with_backups_an_uneven_log_rarely_costs_a_round_trip() {
     let run = |sends_backups| Run { path: UNEVEN, sends_backups, ..Run::steady(150, 8000, 200) };
     let (single, double) = (run(false).read(), run(true).read());
-    assert!(single.wait(0.9) <= 130 && single.wait(0.99) >= 200, "{}", single.wait(0.9));
+    assert!(single.wait(0.9) <= 110 && single.wait(0.99) >= 200, "{}", single.wait(0.9));
     assert!(double.wait(0.99) <= 130, "{}", double.wait(0.99));
 }
 
@@ -228,7 +228,7 @@ fn old_misses_do_not_keep_a_reader_from_catching_up_with_a_log_that_is_not_stead
 }
 
 #[test]
-fn a_probe_that_was_held_up_on_its_way_does_not_move_the_next_before_a_known_miss() {
+fn a_probe_that_was_held_up_on_its_way_does_not_make_the_reader_early() {
     let read = |schedule: &mut Schedule, answers: &[(Ms, bool)]| {
         let slot = schedule.head();
         schedule.slots.entry(slot).or_default().in_flight = answers.len();
@@ -238,13 +238,16 @@ fn a_probe_that_was_held_up_on_its_way_does_not_move_the_next_before_a_known_mis
         let at_ms = slot * GAP;
         schedule.advance(Pulse { at_ms, gap_ms: GAP as u16, steady: true, ..Pulse::default() });
     };
-    let mut schedule = Schedule::new(0, 32);
-    for at in [1000.0, 1000.0 + GAP as Ms] {
-        read(&mut schedule, &[(at - 10.0, false), (at, true)]);
-    }
-    let due = schedule.due(2).expect("a miss and a hit bracket the delay");
+    for earlier_entries in [1, 2] {
+        let mut schedule = Schedule::new(0, 32);
+        for at in (0..earlier_entries).map(|slot| (1000 + slot * GAP) as Ms) {
+            read(&mut schedule, &[(at - 10.0, false), (at, true)]);
+        }
+        let due = schedule.due(schedule.head()).expect("a miss and a hit bracket the delay");
 
-    // It went out 300 ms before the entry was due, and spent them on a handshake.
-    read(&mut schedule, &[(due - 300.0, true)]);
-    assert!(schedule.due(3) > Some(990.0 + 3.0 * GAP as Ms), "{:?}", schedule.due(3));
+        // It went out 300 ms before the entry was due, and spent them on a handshake.
+        read(&mut schedule, &[(due - 300.0, true)]);
+        let next = schedule.due(schedule.head());
+        assert!(next >= Some(due + GAP as Ms - 4.0), "{due} {next:?}");
+    }
 }
