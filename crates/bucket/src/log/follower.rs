@@ -1,5 +1,6 @@
 //! Following the tides: from term to term, and to the snapshot when they have been swept.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,13 +16,14 @@ use super::{Found, FreeSlot, Log, Tail, examine_free_slot, read_slot};
 use crate::format::{Header, Manifest, Pulse, Tide, TideId};
 use crate::{Bucket, Error, Key, Nonce, Result, RunningClock, Task};
 
-/// The most tides fetched at once, each over a connection of its own. From 300 ms away, that
-/// catches up at six times the rate at which tides are written.
-const MAX_WINDOW: u64 = 24;
-/// A short tide gap widens the window to the tides of this many milliseconds. A reader would fall
-/// behind for ever if its round trip held more tides than its window.
-const MIN_WINDOW_MS: u64 = 1000;
-const MAX_WIDENED_WINDOW: u64 = 128;
+/// The limit on the tides fetched at once, each over a connection of its own, lies in this range.
+const WINDOW_LIMITS: RangeInclusive<u64> = 24..=96;
+/// The window holds the tides of this many milliseconds. A reader would fall behind for ever if its
+/// round trip held more tides than its window.
+const WINDOW_MS: u64 = 1000;
+/// A follower that is behind may also fill its window up to this many bytes. While no compactor is
+/// alive, there may be thousands of small tides to read.
+const REPLAY_WINDOW_BYTES: u64 = 2 << 20;
 /// After this long without a tide, a 404 is checked against the manifest.
 const SUSPECT_AFTER: Duration = Duration::from_millis(1300);
 /// After this long, an unchecked 404 no longer counts as a sign of being up to date.
@@ -147,7 +149,7 @@ impl Follower {
     }
 
     fn tail(bucket: &Bucket, term: Nonce, head: TideNo) -> Tail<Tide> {
-        Tail::new(bucket.clone(), Log::Term(term), head, MAX_WINDOW)
+        Tail::new(bucket.clone(), Log::Term(term), head, *WINDOW_LIMITS.start())
     }
 
     /// Where it stands, now and later.
@@ -175,17 +177,28 @@ impl Follower {
         Key::Tide(self.progress.borrow().term, self.tail.head())
     }
 
+    fn is_behind(&self) -> bool {
+        self.progress.borrow().current_at.is_none_or(|at| at.elapsed() > TRUST_FOR)
+    }
+
+    /// The most tides to fetch at once, if the next ones are as large as `last`.
+    fn max_window(&self, last: &Tide) -> u64 {
+        let size = last.rows.as_ref().map_or(1, |rows| rows.object().len() as u64);
+        let to_keep_up = WINDOW_MS.checked_div(last.timing.pulse.gap_ms.into()).unwrap_or(0);
+        let to_catch_up = if self.is_behind() { REPLAY_WINDOW_BYTES / size } else { 0 };
+        to_keep_up.max(to_catch_up).clamp(*WINDOW_LIMITS.start(), *WINDOW_LIMITS.end())
+    }
+
     fn on_found(&mut self, found: Found<Tide>) -> Option<Step> {
         match found {
             Found::Entry(tide, newest_until) => {
                 self.check_history(&tide.header)?;
-                let window = MIN_WINDOW_MS.checked_div(tide.timing.pulse.gap_ms.into());
-                self.tail.set_max_window(window.unwrap_or(0).clamp(MAX_WINDOW, MAX_WIDENED_WINDOW));
                 // The tail's sense of time rests on a 404, which needs to have been checked.
                 let newest_until = newest_until.filter(|_| self.vouched_at.is_some());
                 let newest_until = newest_until.max(self.reach_horizon(&tide.header));
                 self.vouched_at = self.vouched_at.max(newest_until);
                 self.move_to(tide.header.clone(), tide.timing.pulse, newest_until);
+                self.tail.set_max_window(self.max_window(&tide));
                 if newest_until.is_some_and(|until| until.elapsed() > self.catch_up.longest_replay)
                 {
                     let worthwhile = tide.header.tide + self.catch_up.shortcut_tides;
@@ -195,7 +208,8 @@ impl Follower {
             }
             // A false seal leads to a term that has no tides, and from there to the manifest.
             Found::Seal(seal) => {
-                self.tail = Self::tail(&self.bucket, seal.successor, self.tail.head());
+                let next = Self::tail(&self.bucket, seal.successor, self.tail.head());
+                self.tail = if self.is_behind() { next.with_window_of(&self.tail) } else { next };
                 self.progress.send_modify(|progress| {
                     (progress.silence, progress.sealed_term) = (None, Some(progress.term));
                     (progress.term, progress.pulse.steady) = (seal.successor, false);

@@ -68,7 +68,7 @@ pub(super) struct Schedule {
     slots: BTreeMap<u64, SlotProbes>,
     window: u64,
     max_window: u64,
-    /// Limits the window after failures, as TCP's congestion window does.
+    /// Halves the window after a failure and widens it gradually, as TCP's congestion window does.
     congestion_window: f64,
     paused_until: Ms,
     /// The end of the log must be seen by a probe sent after this.
@@ -102,6 +102,11 @@ impl Schedule {
             sends_backups: false,
             expects_large_entries: false,
         }
+    }
+
+    pub fn with_window_of(self, earlier: &Self) -> Self {
+        let Self { window, max_window, congestion_window, .. } = *earlier;
+        Self { window, max_window, congestion_window, ..self }
     }
 
     pub fn head(&self) -> u64 {

@@ -90,6 +90,11 @@ impl<T: Entry> Tail<T> {
         Self { turns: Some(turns), ..self }
     }
 
+    /// Begins by asking for as many slots at once as `earlier` does, instead of one.
+    pub fn with_window_of(self, earlier: &Self) -> Self {
+        Self { schedule: self.schedule.with_window_of(&earlier.schedule), ..self }
+    }
+
     /// The first slot not yet returned.
     pub fn head(&self) -> u64 {
         self.schedule.head()

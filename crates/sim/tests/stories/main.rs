@@ -18,6 +18,7 @@ mod outages;
 mod partial_outages;
 mod paused_replica;
 mod proposals;
+mod replay;
 mod sessions;
 mod sleepers;
 mod slowness;
