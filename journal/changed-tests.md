@@ -138,6 +138,19 @@ The seeds were then run once, at `cc1eb6c`, and passed. The longest pause of thi
 the slowest refusal took 0.27 s. The machine was also less busy, so the verdict rests on the old record,
 and the new run only agrees with it.
 
+## Two tests of the probe schedule
+
+Neither test was wrong. Both have their old limits again and failed with them, and
+[the estimator was corrected](probe-estimator.md#two-tests-that-the-estimator-failed).
+
+**An uneven log.** `3da52c5` raised the limit on the p90 of the wait from 110 to 130 ms because the test
+failed, and did not list that here. The limit is 110 again, with the same path and seed.
+
+**A probe that was held up** may again make the next one at most 4 ms earlier. Its weaker replacement allowed
+anything after the last miss, and is gone. The test runs after one earlier entry, as the original did, and
+after two, as the replacement did. It is harder than the original in one way: that one told the schedule how
+long the probe had been held up, and this one does not.
+
 ## Version two
 
 A reader who wrote none of the changes compared every test, oracle and checker of `d10981a` with its
@@ -148,7 +161,7 @@ can be judged only by its journal. Of version one's planted bugs, all 49 were ru
 
 | Test | Change | Verdict |
 |---|---|---|
-| Schedule: a probe that was held up | Deleted with the old estimator. | **Weakened, and the system fails the old test.** Such a probe makes the next one 10 ms earlier, where 4 ms were allowed. That can cost a round trip, and breaks no promise. A new, weaker test demands that it stays after a known miss. |
+| Schedule: a probe that was held up | Deleted with the old estimator. | **Weakened, and the system fails the old test.** Such a probe makes the next one 10 ms earlier, where 4 ms were allowed. That can cost a round trip, and breaks no promise. [Restored since](#two-tests-of-the-probe-schedule). |
 | The planted bugs | `retire_unsealed` no longer compiled, so none could run. `--check` only matches text, and passed. | Mended. |
 | Story: a clock a year ahead, and a takeover | None, but a replica now ignores such a clock. The story no longer caught `no_clock_in_manifest`. | Restored by a second story, with a clock 50 s ahead. It catches the bug. |
 | Oracle: a write has seen only tides from before its stamp was due | Skipped for keyed writes. | Restored, with the deadline of the last copy. 600 `keyed` and 200 `keyed-mixed` storms pass. |

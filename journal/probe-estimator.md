@@ -31,6 +31,47 @@ One special case came back. If the path becomes seconds shorter, the median foll
 misses have aged out, and for those 13 s the reader would claim to be fresh. So after three calibration
 hits in a row, the next HEAD goes more than a gap early, and a hit there clears the estimate.
 
+## Two tests that the estimator failed
+
+Two of the model's tests had been [loosened](changed-tests.md#two-tests-of-the-probe-schedule) instead of
+the estimator being corrected.
+
+**On an uneven path, the p90 of the wait was 111 ms, against a limit of 110.** The HEADs were spread over
+the whole jitter, 84 ms in that test. Only 20 of them are among the last 160 entries, and most were so far
+from the median that their answers said nothing new. They are now spread over half of it.
+
+**One hit that came too early moved the next GET 10 ms forward.** With few samples, the bound just above the
+median could be a *miss*, and GETs were then timed from a delay at which the entry had been absent. The
+estimate's range now ends at the first *hit* at or above the median.
+
+The table has the mean wait in ms of 20 seeds of the model, 150 ms from the store, and the worst seed in
+brackets. The test's limits are 110 and 130. Requests per entry were 1.12 in every row, or 2.12 with two GETs.
+
+| Spread of the HEADs | GETs timed from | p90, one GET | p99, two GETs |
+|---|---|---|---|
+| The jitter (before) | The next bound | 112 (115) | 123 (130) |
+| The jitter | The middle of the range | 111 (113) | 121 (134) |
+| Half | The next bound | 106 (108) | 115 (142) |
+| **Half** | **The next hit** | 107 (109) | 116 (123) |
+| A quarter | The next hit | 103 (105) | 116 (173) |
+| 12 ms | The next hit | 103 (109) | 117 (171) |
+
+Only the chosen row keeps both limits in all 20 seeds. Timing from the middle of the range also made a reader
+that starts behind download 242 entries for 120.
+
+On real processes nothing changed. These runs alternated, with debug builds on a machine whose 32 cores were
+mostly busy with other work. The second row includes [the faster replay](replay.md).
+
+```sh
+tidemark-lab bench --replicas 12 --latency cloud --rows 20000 --rate 600 --reads 300 --seconds 30 \
+  --warm-up 15s --replica-niceness 0 --seed 1   # and 2 to 4
+```
+
+| | Visible p50 | Visible p99 | GETs a second |
+|---|---|---|---|
+| Before | 465, 475, 469, 481 | 582, 590, 586, 594 | 454, 450, 450, 452 |
+| After | 467, 467, 475, 463 | 582, 586, 590, 573 | 455, 453, 451, 452 |
+
 ## Sending twice
 
 A write is visible when the last of 100 replicas in Sydney has its tide, and tides are read in order. If

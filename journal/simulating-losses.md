@@ -99,7 +99,7 @@ Five failures in 15,000 further seeds at `a3e83f6` remain. None is a wrong answe
 | Seed | What happens |
 |---|---|
 | `slow` 5001 | No gatherer on a slow CPU lasts long enough to take in four 2 MB segments. Small segments of other logs count as progress, so the standbys' wait never grows. |
-| `loss` 3565, 4767 | With no compactor, a restarted Sydney replica has hundreds of tides to replay, and takes no writes after 10 s. |
+| `loss` 3565, 4767 | With no compactor, a restarted Sydney replica has hundreds of tides to replay, and takes no writes after 10 s. [Traced and fixed since](replay.md). |
 | `loss` 4751 | `verify` does not name a lost segment, while the log's owner is deleting its seal. Not traced further. |
 | `restore` 3570 | A strong read of 16 rows in Sydney times out while writes and sweeping go on. |
 
