@@ -33,6 +33,10 @@ Two other options were not built:
 - *Let a replica fold the tides while no compactor is alive.* Only this would bound the time of a start,
   but it is a second compactor.
 
+These changes shifted the simulator's schedules, and the story of a segment that takes seconds to decode then
+failed: gatherers on slow CPUs replaced each other for two minutes. That defect is older. The story failed with
+1 of 20 seeds before and 2 of 20 after, and with none once a gatherer gives a sign of life. It was left as it is.
+
 ## What remains
 
 A start still takes longer the longer the compactors have been dead. From Sydney, 96 tides in a round trip
