@@ -110,6 +110,18 @@ it was, so a last tide that is cut down to the size of a seal still waits for `r
   memory for tides is less than what arrives during a fetch would do so. A fetch now pins the tides that
   arrive after it began. They can exceed the budget, by what arrives during the longest fetch in flight.
 
+Storms after these changes found four more faults:
+
+- A process that was paused in the middle of a check took a tide that was lost with its copy for a
+  rollback, although the next slot had been filled since. It now looks at that slot again.
+- A replica that gave up its local copy needed tides that every follower had passed, and did not put
+  a lost one back. It calls `restore_slot` too.
+- A standby had followed a seal into a term without tides, and was paused during a rollback. It then took
+  over from that term, beside the true chain. The listing used to show it the other chain. It now reads
+  that seal again before it takes over.
+- The simulator listed keys in the order of `Key`'s variants, so the search for passed seals met a tide's
+  copy first and stopped. That order now agrees with the names of those copies.
+
 ## What it costs
 
 A takeover has one more round trip and one more PUT. Session tokens are 11 characters longer.

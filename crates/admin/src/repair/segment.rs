@@ -62,7 +62,7 @@ impl Round<'_> {
 
     /// Whether the corrupt object in `slot` is known to have been a segment, and not a seal.
     async fn held_segment(&self, slot: Position) -> Result<bool> {
-        Ok(slot.seq <= self.history.last_stored_segment(slot.log)
+        Ok(slot.seq <= self.history.last_stored_segment(slot.log, slot.seq - 1)
             || self.bucket.head(Key::Segment(slot)).await? > Some(Seal::SIZE))
     }
 

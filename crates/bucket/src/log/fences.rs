@@ -4,7 +4,8 @@
 //! can put a tide there, and the tides fork. The seal's copy still shows that the seal came first,
 //! so its chain wins.
 //!
-//! This is the only check of the tides that needs a listing, so nothing waits for it.
+//! The search for such a copy is the only check of the tides that needs a listing, so nothing waits
+//! for it.
 
 use std::pin::pin;
 
@@ -13,7 +14,7 @@ use futures::TryStreamExt;
 use super::chain::tides_from;
 use super::copies::read_seal_copy;
 use super::read_slot;
-use crate::format::{Header, Slot, Tide, TideId};
+use crate::format::{Header, Seal, Slot, Tide, TideId};
 use crate::{Bucket, Error, Folder, Key, Nonce, Result};
 
 /// The copies of seals are listed before those of tides, and are few.
@@ -47,6 +48,23 @@ pub(super) async fn check_not_fenced(bucket: &Bucket, last: &Header) -> Result<(
     Ok(())
 }
 
+/// Halts the process if `slot`, in which it has read `seal`, now leads elsewhere. The bucket was then
+/// rolled back, and a tide in the successor's term would start a second history.
+pub async fn check_seal_stands(bucket: &Bucket, slot: TideId, seal: Seal) -> Result<()> {
+    let key = slot.key();
+    match read_slot::<Tide>(bucket, key).await {
+        Ok(Some(Slot::Sealed(held))) if held == seal => Ok(()),
+        // Its copy puts that right.
+        Ok(None) | Err(Error::Corrupt { .. }) => Ok(()),
+        Ok(Some(_)) => {
+            let error = Error::Diverged(format!("the seal in {key} has been replaced"));
+            bucket.halt_if_fatal(&error);
+            Err(error)
+        }
+        Err(error) => Err(error),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
@@ -55,7 +73,7 @@ mod tests {
 
     use super::*;
     use crate::Env;
-    use crate::format::{Pulse, Seal, Settings};
+    use crate::format::{Pulse, Settings};
     use crate::log::{FreeSlot, examine_free_slot, store_seal_copy};
 
     /// Stores the tide after `last` in `term`, and its copy.
@@ -68,6 +86,21 @@ mod tests {
         bucket.put(header.id().key(), bytes.clone()).await.unwrap();
         bucket.put(Key::TideCopy(header.tide, term), bytes).await.unwrap();
         header
+    }
+
+    #[tokio::test]
+    async fn a_seal_that_was_replaced_halts_the_process_and_a_damaged_one_does_not() {
+        let bucket = Bucket::new(Arc::new(InMemory::new()), Env::system(0));
+        crate::init(&bucket, Settings::default()).await.unwrap();
+        let slot = TideId { term: Nonce(1), tide: 2 };
+        let [read, other] = [2, 3].map(|term| Seal { successor: Nonce(term) });
+        for bytes in [read.encode(slot.key()), "damaged".into()] {
+            bucket.put(slot.key(), bytes).await.unwrap();
+            check_seal_stands(&bucket, slot, read).await.unwrap();
+        }
+        bucket.put(slot.key(), other.encode(slot.key())).await.unwrap();
+        assert!(check_seal_stands(&bucket, slot, read).await.is_err());
+        assert!(bucket.check_not_halted().is_err());
     }
 
     #[tokio::test(start_paused = true)]

@@ -32,6 +32,7 @@ use bytes::Bytes;
 pub use self::chain::{slots_from, tides_after};
 pub use self::copies::{read_tide_copy, restore_slot, store_from_copies, store_seal_copy};
 pub use self::evidence::{Witness, last_stored};
+pub use self::fences::check_seal_stands;
 pub use self::follower::{CatchUp, Follower, Progress, Step};
 pub use self::holes::{FreeSlot, examine_free_slot, is_lost_segment};
 pub use self::tail::{Found, Log, Tail, read_slot};

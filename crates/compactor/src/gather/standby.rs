@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use tidemark_bucket::format::{Role, Seal, TideId};
 use tidemark_bucket::log::{
-    FreeSlot, Holder, Progress, examine_free_slot, fill, store_from_copies, store_seal_copy,
+    FreeSlot, Holder, Progress, check_seal_stands, examine_free_slot, fill, store_from_copies,
+    store_seal_copy,
 };
 use tidemark_bucket::{Bucket, Key, Nonce};
 use tokio::sync::watch;
@@ -231,8 +232,12 @@ impl Standby {
         let (term, next) = (Nonce(self.bucket.env().random()), at.header.tide + 1);
         // Every seal on the way to a tide has a copy. The silent term may not have stored its own.
         if let Some(earlier) = at.sealed_term {
-            let slot = TideId { term: earlier, tide: next };
-            store_seal_copy(&self.bucket, slot, Seal { successor: at.term }).await;
+            let (slot, seal) = (TideId { term: earlier, tide: next }, Seal { successor: at.term });
+            let (stands, ()) = futures::join!(
+                check_seal_stands(&self.bucket, slot, seal),
+                store_seal_copy(&self.bucket, slot, seal),
+            );
+            stands.ok()?;
         }
         let (slot, seal) = (TideId { term: at.term, tide: next }, Seal { successor: term });
         if fill(&self.bucket, slot.key(), seal.encode(slot.key())).await != Holder::Us {

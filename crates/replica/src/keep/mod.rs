@@ -16,9 +16,9 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use tidemark_bucket::Result;
-use tidemark_bucket::format::Manifest;
-use tidemark_bucket::log::tides_after;
+use tidemark_bucket::format::{Manifest, Slot, TideId};
+use tidemark_bucket::log::{restore_slot, slots_from};
+use tidemark_bucket::{Error, Result};
 use tokio::time::{Instant, sleep, timeout};
 
 use self::aids::Warming;
@@ -94,7 +94,7 @@ impl Keeper {
         }
     }
 
-    fn rest_disk(&mut self, error: &tidemark_bucket::Error) {
+    fn rest_disk(&mut self, error: &Error) {
         tracing::warn!(%error, "giving up the copy on disk; reading from the bucket for now");
         metrics::counter!("tidemark_local_copy_failures_total").increment(1);
         self.shared.caches.copy_is_damaged.store(true, Ordering::Relaxed);
@@ -169,17 +169,28 @@ impl Keeper {
         manifest: &Manifest,
         upto: u64,
     ) -> Result<Vec<(u64, Arc<Handle>)>> {
-        let mut tides = std::pin::pin!(tides_after(&self.shared.bucket, &manifest.header));
+        let (bucket, header) = (&self.shared.bucket, &manifest.header);
+        let mut next = TideId { term: header.term, tide: header.tide + 1 };
+        let mut slots = std::pin::pin!(slots_from(bucket, next, vec![next.term]));
         let mut handles = Vec::new();
-        for number in manifest.header.tide + 1..=upto {
-            let swept = tidemark_bucket::Error::Gone(tidemark_bucket::Key::Tide(
-                manifest.header.term,
-                number,
-            ));
-            if let Some(rows) = tides.try_next().await?.ok_or(swept)?.rows {
-                let handle = Handle::of_tide(rows, &self.shared.caches);
-                handle.release();
-                handles.push((number, handle));
+        while next.tide <= upto {
+            match slots.try_next().await {
+                Ok(Some(Slot::Sealed(seal))) => next.term = seal.successor,
+                Ok(Some(Slot::Filled(tide))) => {
+                    if let Some(rows) = tide.rows {
+                        let handle = Handle::of_tide(rows, &self.shared.caches);
+                        handle.release();
+                        handles.push((next.tide, handle));
+                    }
+                    next.tide += 1;
+                }
+                // Every follower may have passed this slot, so nobody else would put it back.
+                Ok(None) | Err(Error::Corrupt { .. }) => {
+                    let held_tide = self.shared.lock().header.descends_from(next);
+                    restore_slot(bucket, next, held_tide).await?;
+                    return Err(Error::Gone(next.key()));
+                }
+                Err(error) => return Err(error),
             }
         }
         Ok(handles)

@@ -2,7 +2,7 @@
 
 use tidemark_bucket::Key;
 use tidemark_bucket::format::Settings;
-use tidemark_replica::Pull;
+use tidemark_replica::{Hold, Pull};
 use tidemark_sim::{Broken, Damage, Node, Plan, Request, Workload, World};
 use tokio::time::sleep;
 
@@ -221,5 +221,23 @@ fn the_seal_before_a_term_without_tides_is_put_back() {
         world.converge().await?;
         assert!(world.is_seal(seal) && world.has_alarm_about(seal));
         Ok(())
+    });
+}
+
+#[test]
+fn a_replica_that_gives_up_its_local_copy_puts_back_a_lost_tide_that_all_have_passed() {
+    let mut plan = Plan { compactors: 0, ..brisk() };
+    plan.replicas[2].hold = Hold::All;
+    plan.replicas[2].memory = 200_000;
+    tell(plan, async |world| {
+        let [.., sydney] = regions(world);
+        let lost = applied_tide(world).await?;
+        let clients = Workload::default().start(world);
+        sleep(secs(20)).await;
+        drop(clients);
+        world.lose(lost);
+        sydney.set_disk_full(true);
+        expect(world, secs(10), "it is put back", || world.objects().contains(&lost)).await?;
+        world.converge().await
     });
 }
