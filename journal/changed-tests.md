@@ -251,7 +251,7 @@ The rules are in [the journal of keyed writes](keyed-writes.md#who-has-seen-a-pr
 
 | Test | Change | Reason |
 |---|---|---|
-| `clocks` storms, and their test's name | Any machines are wrong, or the store, or both, by 4 s to 100 years and changing. In half, rows expire. Before the final check of order, the store and one replica are corrected. That check is left out only if both were wrong and the highest timestamp is still ahead. | They made only a minority wrong, which hid the loss of rows. With a correct store and a wrong minority, the same is demanded as before, and the oracle now checks more. |
+| `clocks` storms, and their test's name | Any machines are wrong, or the store, or both, by 4 s to 100 years and changing. In half, rows expire. Before the final check of order, the store and one replica are corrected. That check is left out only if both were wrong and a timestamp is still ahead of the database's clock. | They made only a minority wrong, which hid the loss of rows. With a correct store and a wrong minority, the same is demanded as before, and the oracle now checks more. |
 | Oracle: a row that must be gone before the bucket is compact | Due by the tides' clock and by the true time. | After a jump, a row that is not truly due must stay. |
 | Unit tests of `MajorityClock` and `StampClock` | Removed with their rules. | `store/date.rs` has new ones, and there are eight new stories about clocks. |
 | Recipes `trust_wall_clock` and `clock_goes_back` | Ported. The first is now tried on `clocks` storms, with nine new ones. | The code has changed. |

@@ -152,3 +152,10 @@ registers in the middle of a storm, which was checked only afterwards.
 
 In `clocks` storms, any share of the machines jump, together or apart, by 4 s to 100 years. In a quarter
 the store jumps instead, and in a quarter both do. In half, rows expire.
+
+Seed 901999 failed the first version of these storms, with both sides ahead. A replica had stamped a
+write ten years ahead, which was then refused. No tide showed that timestamp, but the replica's next
+write went above it. That is the limit above, so the storm now has every replica write before it
+looks for such a timestamp. It also checks the order after the clock itself has jumped.
+
+Each of the ten recipes in `planted/clocks.bugs` is caught: nine by storms, and `note_tide_clock` by a story.

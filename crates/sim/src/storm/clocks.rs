@@ -56,15 +56,24 @@ pub(super) async fn story(world: &World) -> Result<(), Broken> {
     super::heal(world);
     drop(clients);
     world.converge().await?;
-    // A timestamp that the store has confirmed stays the highest, however far ahead it is.
-    let is_ahead = world.newest_tide().highest > world.true_time_ms();
-    if !(wrong == Wrong::Both && is_ahead) {
+    if wrong != Wrong::Both || !has_timestamp_ahead(world).await? {
         for (index, later) in world.replicas.iter().enumerate() {
             let earlier = &world.replicas[(index + 1) % world.replicas.len()];
             later_write_wins(world, earlier, later).await?;
         }
     }
     world.sweep().await
+}
+
+/// Whether a timestamp is ahead of the database's clock and of the true time. If the store has
+/// confirmed a wrong clock's timestamp, later ones are only just above it, and so in no order.
+async fn has_timestamp_ahead(world: &World) -> Result<bool, Broken> {
+    // A replica also stamps above its own writes that were never stored.
+    world.flows_within(super::FLOWS_IN).await?;
+    let tide = world.newest_tide();
+    let lead_ms = tide.highest.saturating_sub(tide.clock_ms.max(world.true_time_ms()));
+    tracing::info!("the highest timestamp is {lead_ms} ms ahead");
+    Ok(lead_ms > 0)
 }
 
 /// Makes clocks jump until it is dropped. Machines often jump together, as with one NTP server.
