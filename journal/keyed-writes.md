@@ -192,6 +192,10 @@ These are medians of seven misses, in a debug build with standard latency, at a 
 The last is close to the 1.25 s after which a client tries another replica. That costs time, and the answer
 is the same.
 
+At first a late copy waited for its home, and only then confirmed the miss. The storm `keyed` 9201985 had one
+replica, in Sydney, which also gathered and had no cache. The two waits took it more than the call's 5 s, and each
+copy began again, so the key was never answered. The waits now overlap.
+
 ## How long a proposal may take
 
 The gatherer remembered 64 tides, and dropped any proposal that had seen an older one. That was 4.5 s at the

@@ -176,6 +176,12 @@ impl KeyedCopy<'_> {
         self.check_age(&header)?;
         let own = state.own.as_ref().ok_or(Error::NotReady)?;
         let is_fast = key.home() == Some(own.id()) && header.clock_ms < key.fast_until_ms();
+        let wants_drain = match request.call.pull {
+            Pull::Strong => true,
+            Pull::Recent => missing.is_some(),
+            Pull::None => false,
+        };
+        let drain = (wants_drain && !self.has_drained).then_some(Step::Drain);
         if is_fast {
             if let Some((position, receipt)) = state.keys.in_own_log(key) {
                 return Ok(Step::InOwnLog(position, receipt));
@@ -190,16 +196,12 @@ impl KeyedCopy<'_> {
             }
             if !self.is_fast_path_closed(&header) {
                 self.ask_for_home(state);
-                return Ok(Step::Wait(header.tide));
+                // The two waits overlap, so that one call has time for both.
+                return Ok(drain.unwrap_or(Step::Wait(header.tide)));
             }
         }
-        let must_drain = match request.call.pull {
-            Pull::Strong => true,
-            Pull::Recent => missing.is_some(),
-            Pull::None => false,
-        };
-        if must_drain && !self.has_drained {
-            return Ok(Step::Drain);
+        if let Some(drain) = drain {
+            return Ok(drain);
         }
 
         // A failed `if_exists` is recorded too. A delayed copy could otherwise make it untrue.

@@ -3,11 +3,11 @@
 use futures::future::join_all;
 use tidemark_bucket::Key;
 use tidemark_crdt::{Change, Op};
-use tidemark_replica::{Error, KeyedAnswer, Pull};
-use tidemark_sim::{KeyedWrite, Node, Plan, Request, World};
+use tidemark_replica::{Error, Hold, KeyedAnswer, Pull};
+use tidemark_sim::{KeyedWrite, Node, Plan, Region, ReplicaPlan, Request, World};
 use tokio::time::{Instant, sleep};
 
-use crate::{all_ready, delete, key, millis, regions, secs, set, shows, tell};
+use crate::{all_ready, delete, expect, key, millis, regions, secs, set, shows, tell};
 
 /// A write whose key has no home, so that each copy is a proposal.
 fn proposal(world: &World, ops: Vec<Op>, if_exists: bool) -> KeyedWrite {
@@ -136,6 +136,28 @@ fn a_keyed_if_exists_finds_a_row_that_was_just_saved_elsewhere() {
             Ok(())
         });
     }
+}
+
+/// The only replica is far away and gathers too, so each of the two waits takes about 2 s.
+#[test]
+fn a_late_copy_confirms_a_missing_row_while_it_waits_for_its_home() {
+    let replicas = vec![ReplicaPlan::roomy(Region::Sydney, Hold::Hot)];
+    tell(Plan { replicas, compactors: 0, ..Plan::default() }, async |world| {
+        let sydney = &world.replicas[0];
+        expect(world, secs(30), "it is ready", || sydney.is_ready()).await?;
+        let mut elapsed = Vec::new();
+        for if_exists in [false, true] {
+            sleep(secs(5)).await;
+            let (key, name) = (world.new_key(10, sydney.home()), format!("S{}", elapsed.len()));
+            let write = world.keyed_write(&world.client(), key, set(&name, "booked"), if_exists);
+            let began = Instant::now();
+            send(world, sydney, &write).await;
+            assert!(write.is_answered());
+            elapsed.push(began.elapsed());
+        }
+        assert!(elapsed[1] < elapsed[0] + secs(1), "{elapsed:?}");
+        Ok(())
+    });
 }
 
 #[test]
