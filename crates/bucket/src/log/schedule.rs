@@ -231,7 +231,9 @@ impl Schedule {
             return Some(if slot == self.head { Ms::NEG_INFINITY } else { due - self.lag_lead() });
         }
         // The estimate moves a little all the time, and that must not repeat a probe in flight.
-        let [last, earlier] = probes.sent.map(|at| at.filter(|&at| at >= due - self.jitter()));
+        // Without an estimate, a probe is out of date once a later one has found an earlier entry.
+        let oldest = if due.is_finite() { due } else { self.last_found } - self.jitter();
+        let [last, earlier] = probes.sent.map(|at| at.filter(|&at| at >= oldest));
         let Some(last) = last else { return Some(due) };
         let interval = self.gap().max(self.min_interval);
         let is_timed = self.is_steady() && due.is_finite();
@@ -293,8 +295,8 @@ impl Schedule {
 
         let sent = pulse.at_ms as Ms;
         let earliest = self.delay.median().map(|median| median.start() - self.lag_lead() / 2.0);
-        let is_in_doubt = !self.is_confirmed || self.calibration_hits > HITS_BEFORE_LAG_CHECK;
-        if is_in_doubt && Some(found - sent) < earliest {
+        let usual_hits = if self.is_confirmed { HITS_BEFORE_LAG_CHECK } else { 0 };
+        if self.calibration_hits > usual_hits && Some(found - sent) < earliest {
             (self.delay, self.calibration_hits, self.is_confirmed) = Default::default();
         }
         let missed = probes.last_miss.filter(|&missed| found - missed <= self.gap() + MAX_MISS_AGE);
