@@ -196,6 +196,12 @@ At first a late copy waited for its home, and only then confirmed the miss. The 
 replica, in Sydney, which also gathered and had no cache. The two waits took it more than the call's 5 s, and each
 copy began again, so the key was never answered. The waits now overlap.
 
+A row that is too large to hold is searched without the lock, and a miss was believed although the row might have
+been created meanwhile. That was harmless while a refused write was never stamped, but a keyed one records its miss.
+The oracle's new check failed in the storms `keyed` 10003935, 10008940 and 10014666, each with a replica of 2,000
+bytes of memory. The replica now looks, at the stamp, at what has changed in the row since the search, and searches
+again if that has a visible element. Searching again after *any* change would let steady removes starve the write.
+
 ## How long a proposal may take
 
 The gatherer remembered 64 tides, and dropped any proposal that had seen an older one. That was 4.5 s at the

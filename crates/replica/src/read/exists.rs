@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use tidemark_bucket::table::{Chunk, Delta, Joined};
-use tidemark_crdt::{ElementKey, Row, RowKey};
+use tidemark_crdt::{ElementKey, ElementRange, LogId, Row, RowKey, TideNo, Tombstone};
 use tokio::time::Instant;
 
 use super::Fetched;
@@ -42,22 +42,24 @@ impl Shared {
             rows = held.into_iter().map(Some).collect();
             let search = self.find_visible(keys, &unknown, &mut rows, deadline);
             if let Some(missing) = Box::pin(search).await? {
-                return Ok(finish(&mut self.lock(), Some(missing)));
+                let mut state = self.lock();
+                if missing.is_still_missing(&state) {
+                    return Ok(finish(&mut state, Some(missing.key)));
+                }
             }
         }
     }
 
     /// Fetches a range with a visible element into each of the `unknown` among `rows`, or returns a
-    /// key that has none. It may also do neither, and should then be called again.
+    /// row that has none. It may also do neither, and should then be called again.
     async fn find_visible<'a>(
         &self,
         keys: &'a [RowKey],
         unknown: &[usize],
         rows: &mut [Option<Fetched>],
         deadline: Instant,
-    ) -> Result<Option<&'a RowKey>, Error> {
+    ) -> Result<Option<MissingRow<'a>>, Error> {
         let keys: Vec<_> = unknown.iter().map(|&at| &keys[at]).collect();
-        let own_log = |state: &State| state.own.as_ref().map(|own| own.id());
         let (view, tide, log, own) = {
             let state = self.lock();
             let stamped = |key: &&RowKey| state.stamped_layer(key).unwrap_or_default();
@@ -66,18 +68,53 @@ impl Shared {
         };
         let search = async {
             let stored = view.all_joined(&keys).await?.into_iter().zip(own);
-            let searches: Vec<_> = stored.map(|(stored, own)| visible_chunk(stored, own)).collect();
+            let search = async |(stored, own): (Joined, Row)| {
+                let tombstone = stored.tombstone();
+                let chunk = visible_chunk(stored, own.clone()).await;
+                chunk.map(|chunk| (chunk, tombstone, own))
+            };
+            let searches: Vec<_> = stored.map(search).collect();
             try_join_all(searches).await
         };
         let chunks = self.read_view(&view, deadline, search).await?.unwrap_or_default();
-        for ((chunk, &at), key) in chunks.into_iter().zip(unknown).zip(keys) {
-            // A refused write is never stamped, so it may be judged a moment earlier.
+        for (((chunk, tombstone, own), &at), key) in chunks.into_iter().zip(unknown).zip(keys) {
             let Some(Chunk { row, range }) = chunk else {
-                return Ok((own_log(&self.lock()) == log).then_some(key));
+                return Ok(Some(MissingRow { key, tide, tombstone, log, own }));
             };
             rows[at] = Some(Fetched { row: Arc::new(row), range: Some(Box::new(range)), tide });
         }
         Ok(None)
+    }
+}
+
+fn own_log(state: &State) -> Option<LogId> {
+    state.own.as_ref().map(|own| own.id())
+}
+
+/// A large row that had no visible element at `tide`, with the writes `own` of `log` on top.
+struct MissingRow<'a> {
+    key: &'a RowKey,
+    tide: TideNo,
+    tombstone: Option<Tombstone>,
+    log: Option<LogId>,
+    own: Row,
+}
+
+impl MissingRow<'_> {
+    /// Whether nothing since can have created the row. A keyed write records that it is missing, so
+    /// that must hold at the stamp. Removes alone never call for another search.
+    fn is_still_missing(&self, state: &State) -> bool {
+        let Self { key, tide, .. } = *self;
+        let own = state.stamped_layer(key).unwrap_or_default();
+        if own_log(state) != self.log || state.layers.has_split_delta(key, tide) {
+            return false;
+        }
+        if state.header.tide == tide && own == self.own {
+            return true;
+        }
+        let empty = Arc::new(Row::of_tombstone(self.tombstone));
+        let changes = state.layers.catch_up(key, empty, &ElementRange::ALL, tide);
+        changes.is_some_and(|row| !Fetched { row, range: None, tide }.beneath(Some(own)).exists())
     }
 }
 

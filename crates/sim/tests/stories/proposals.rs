@@ -161,6 +161,39 @@ fn a_late_copy_confirms_a_missing_row_while_it_waits_for_its_home() {
 }
 
 #[test]
+fn a_large_row_that_is_created_while_if_exists_searches_it_is_not_recorded_as_missing() {
+    let mut plan = Plan::default();
+    plan.replicas[2] = ReplicaPlan { memory: 2_000, disk: 1_000, ..plan.replicas[1] };
+    plan.settings.snapshot_every = secs(1);
+    tell(plan, async |world| {
+        all_ready(world).await?;
+        let [us_east, london, small] = regions(world);
+        // A dead replica holds the tidemark back, so the rows keep their many empty registers.
+        london.kill();
+        let names = Vec::from_iter((0..12).map(|number| format!("S{number}")));
+        for name in &names {
+            let unset = |it| Op { row: key(name), change: Change::Unset { field: it } };
+            let ops = (0..40).map(|number| unset(format!("f{number}").into())).collect();
+            world.client().write(us_east, ops).await.unwrap();
+        }
+        sleep(secs(5)).await;
+        for (number, name) in (0..).zip(&names) {
+            let mut client = world.client();
+            (client.write_pull, client.timeout) = (Pull::None, secs(30));
+            let key = world.new_key(0, small.home());
+            let update = world.keyed_write(&client, key, set(name, "delivered"), true);
+            let create = async {
+                sleep(millis(75) * number).await;
+                world.client().write(small, set(name, "booked")).await.unwrap();
+            };
+            let (answer, ()) = futures::join!(client.send(small, &update), create);
+            assert!(update.is_answered(), "{answer:?}");
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn a_strong_write_has_seen_a_delete_that_was_just_saved_elsewhere() {
     tell(Plan::default(), async |world| {
         all_ready(world).await?;
