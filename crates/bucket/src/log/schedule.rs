@@ -187,9 +187,10 @@ impl Schedule {
         Some(if self.is_steady() { due } else { due.min(latest) })
     }
 
-    /// Whether `head` is more than a gap overdue.
+    /// Whether `head` is more than a gap overdue. Without an estimate, any miss since the previous
+    /// entry was found shows that.
     fn has_stopped(&self) -> bool {
-        let overdue = self.due(self.head).map_or(Ms::NEG_INFINITY, |due| due + self.gap());
+        let overdue = self.due(self.head).map_or(self.last_found, |due| due + self.gap());
         let head = self.slots.get(&self.head);
         head.is_some_and(|head| !head.is_fetched && head.last_miss >= Some(overdue))
     }
