@@ -39,6 +39,9 @@ const LARGE_TIDE_WARNING_TIMEOUT: Duration = Duration::from_secs(1);
 /// No tide is cut while this many bytes of operations are being stored. More would only share the
 /// link with the oldest tide, which all readers wait for.
 const MAX_BYTES_IN_FLIGHT: usize = 2 * LARGEST_TIDE;
+/// A replica finishes the backlog that it took over before it hands over, because the compactor would
+/// have to read it all again. But it may be too weak ever to finish, so it gets only this long.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
 /// A gatherer that cannot read must not look alive, or nobody would replace it.
 const BLIND_FOR: Duration = Duration::from_secs(2);
 
@@ -46,6 +49,7 @@ pub(super) struct Reign<'a> {
     process: &'a Standby,
     term: Nonce,
     first_tide: TideNo,
+    began: Instant,
     /// When the term began, or when this process last woke from a stall.
     running_since: Instant,
     ledger: Ledger,
@@ -116,6 +120,7 @@ impl<'a> Reign<'a> {
             process,
             term,
             first_tide: after.header.tide + 1,
+            began: Instant::now(),
             running_since: Instant::now(),
             ledger: Ledger::new(&after.header, after.clock, term, config),
             proposals: Proposals::new(after.header.tide),
@@ -166,10 +171,15 @@ impl<'a> Reign<'a> {
         let (at, joins) = (self.process.progress.borrow(), self.joins.borrow());
         let last_read = self.process.bucket.last_read();
         let last_read = last_read.map_or(self.running_since, |at| at.max(self.running_since));
+        let has_backlog = self.acknowledged.drained < self.first_tide;
+        let may_hand_over =
+            !has_backlog || self.began.elapsed() > HANDOVER_TIMEOUT * (1 << self.doublings);
         if at.header.tide >= self.first_tide && at.term != self.term {
             Some(self.ending("another gatherer has taken over", true))
-        } else if joins.handover && self.process.config.gatherer.role == Role::Replica {
-            let has_backlog = self.acknowledged.drained < self.first_tide;
+        } else if joins.handover
+            && self.process.config.gatherer.role == Role::Replica
+            && may_hand_over
+        {
             Some(self.ending("a compactor asked for the job", has_backlog))
         } else if last_read.elapsed() > BLIND_FOR {
             Some(self.ending("the bucket cannot be read", false))
