@@ -5,18 +5,69 @@
 One burst of large writes made a tide that took longer to upload than the standby waited. The standby
 took over, had the same tide to store, and was replaced in its turn, for ever.
 
-The design's rule is that a takeover which moved no log forward doubles the next wait. That is built, but
-it is not enough under load: each new gatherer first stores a few small tides from the other logs, which
-resets the doubling, and is replaced when it reaches the large segment. Two stronger rules were rejected:
+Two rules were built against that, and both have been removed.
 
-- *Double after every short term.* A few crashes in a row would then break the promise of convergence
-  within 10 s.
+- *A takeover that moved no log forward doubles the next wait.* Each new gatherer first stores a few small
+  tides from the other logs, which reset the doubling, and is replaced when it reaches the large segments.
+  That was `slow` 5001. Crashes doubled the wait too, which delayed recovery.
+- *Before a large tide, ask the standbys for more time, and let each term double the request.* A term that
+  needed over 4 s to download the segments had forgotten the request by then, so two compactors on links of
+  5 MB/s replaced each other for ever. The request also delayed the takeover from a dead gatherer by up to
+  120 s, which was an exception to P5.
+
+Both guessed at what a standby needs to know: whether the gatherer is alive. Now a living gatherer
+[says so](../crates/compactor/src/gather/liveness.rs), and a dead one cannot make anyone wait.
+
+- **A sign of life.** While a tide is slow to upload, its gatherer overwrites a small object ten times a
+  second. It stops after 2 s for each megabyte in flight, so one whose uploads never finish is replaced.
+  A standby reads the object while it prepares, which adds no round trip. The object holds the age of the
+  silence, or else a replica that first looks after 3 s would wait a second time for a dead gatherer.
+- **A count of false takeovers.** A stalled CPU gives no sign of life. So a gatherer that finds itself
+  replaced adds one to a count, and each doubles the timeouts. Every term begins with a drain, and the count
+  is stored under the last drain. So it ends when the whole backlog is gathered, and small segments do not end it.
+
+Both objects lie in `copies/`, which the sweeper lists and every gatherer may write already. A folder of
+their own would have cost another LIST for each snapshot. The header keeps one bit, which tells readers to
+send one GET at a time for the next tide. At most 8 MiB of tides are begun at once, and large ones are sent
+from a bulk thread. A gatherer no longer counts its own stall as time in which it could not read the bucket.
+
+With ten writes of 4 MB and links of 5 MB/s, on real processes, seven showed after 24 s and one takeover.
+
+The first version failed the story in which a segment takes 5 s to decode. A replica took over and decoded
+it, was asked to hand over, and threw it away. The compactor then decoded it before its seal, missed its
+turn, and a replica took over again. Now a compactor whose wait was extended seals first. Counting such a
+handover as a false takeover was not enough: nobody gathered during the doubled waits, and one seed took
+over 120 s. So a replica finishes its backlog first, within a limit in case it is too weak ever to do so.
+
+Other options:
+
+- *Double after every short term, or after every term without a drain.* A few crashes in a row would then
+  break the promise of convergence within 10 s.
 - *Let a term move no log until it has read the first pending segment of each.* Every takeover would wait
   for the slowest of 300 GETs.
 
-The gatherer knows a tide's size before it uploads it. So before a large tide it stores a small one that
-asks the standbys for a second more, and each term that inherits that request doubles it. Large tides are
-encoded on a background thread.
+What remains: a gatherer that dies after false takeovers, and before the backlog is gathered, is replaced
+later by the doubled wait. A log that waits for `repair` stops every drain, so the count does not end until
+then. A store that limits writes to one object, as Google's does, may refuse signs of life, which leaves only
+the count. That has not been tried.
+
+## A replica that starts while the tides stall
+
+In `faults` 200882 a replica started during a stall, saved writes for 4 s, and then refused them to the end of
+the run, although it read every tide. Its [estimate of the tides' delay](../crates/bucket/src/log/delay.rs) was wrong.
+
+| Defect | Fix |
+|---|---|
+| It had probed 24 slots ahead at its start. One of those misses became the estimate's only lower bound, 4.3 s below the upper. Freshness is judged by the lower bound, so it believed that it was over 3 s behind until that sample aged out. | A miss counts only if it is shortly before the hit. |
+| Its first estimate came from tides that it read late, so it really was about a second behind. The check for that needed up to 32 tides. | A new estimate is checked at every slot until a check misses. |
+| With no estimate, the old misses made it fetch one tide for each round trip. Only the first fix brought this out. | Misses from before the previous entry was found are asked again. |
+
+The story needs gaps that shrink at the right moment. Without the fixes, 1 of 100 seeds refused writes, and 108
+reads were stale. Five earlier versions of the story never refused.
+
+The audit's replica that saved only after 10.4 s had another cause: it waited 8.5 s for a takeover. That fits the
+old doubling, since a paused and a cut-off compactor each ended a term without progress, on top of the long
+gaps of a throttled store. The run cannot be replayed, so this is not confirmed.
 
 ## The steps of a takeover
 
