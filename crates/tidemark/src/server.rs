@@ -73,7 +73,9 @@ impl ServerFlags {
         tracing::info!(url = %listener.url(), tokens = tokens.is_some(), "listening");
         let telemetry = Telemetry::install(self.dollars_per_gb)?;
         let api = Arc::new(Api::new(self.origins(), tokens, limits, telemetry));
-        let accepting = tokio::spawn(listener.serve(api.clone(), connections));
+        // Room for as many watches as HTTP/1.1 allows, beside the requests that are being answered.
+        let streams = Budget::new(self.max_connections.saturating_add(self.max_requests));
+        let accepting = tokio::spawn(listener.serve(api.clone(), connections, streams));
 
         let node = tokio::select! {
             node = open => node?,

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use http::HeaderName;
 use http::request::Parts;
-use hyper::body::Incoming;
 use serde::de::value::MapAccessDeserializer;
 use serde::de::{DeserializeOwned, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
@@ -16,7 +15,7 @@ use tidemark_replica::Call;
 use tokio::time::Instant;
 
 use super::params::Params;
-use crate::http::{Budget, Peer, Problem, Share, read_body};
+use crate::http::{Budget, Peer, Problem, RequestBody, Share, read_body};
 
 const SESSION: HeaderName = HeaderName::from_static("tidemark-session");
 const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
@@ -27,11 +26,11 @@ const BODY_PATIENCE: Duration = Duration::from_secs(30);
 /// A request.
 pub struct Input<'a> {
     pub head: &'a Parts,
-    pub body: &'a mut Incoming,
-    /// Set once all of the body is in. Otherwise the connection cannot carry another request.
+    pub body: &'a mut RequestBody,
+    /// Set once all of the body is in. Otherwise HTTP/1.1 cannot carry another request.
     pub body_read: &'a mut bool,
     pub bytes: &'a Budget,
-    pub peer: &'a Peer,
+    pub peer: &'a Peer<'a>,
     pub arrived: Instant,
 }
 

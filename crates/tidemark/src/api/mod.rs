@@ -28,9 +28,8 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use http::HeaderValue;
 use http::header::{ALLOW, CONNECTION};
-use hyper::body::Body as _;
+use http::{HeaderValue, Version};
 use parking_lot::Mutex;
 use tidemark_compactor::Compactor;
 use tidemark_origin::OriginPolicy;
@@ -196,7 +195,7 @@ impl Api {
 }
 
 impl Site for Api {
-    async fn answer(&self, request: Request, peer: &Peer) -> Response {
+    async fn answer(&self, request: Request, peer: &Peer<'_>) -> Response {
         let arrived = Instant::now();
         let (head, mut body) = request.into_parts();
         let route = Route::of(head.uri.path());
@@ -213,7 +212,8 @@ impl Site for Api {
         let answer = self.handle(route, input).await;
         self.meters.record(route.endpoint, answer.as_ref().err(), arrived.elapsed());
         let mut response = answer.unwrap_or_else(|problem| failure(route.endpoint, problem));
-        if !body_read || peer.is_over_limit() || self.closing.load(Ordering::Relaxed) {
+        let is_mid_body = !body_read && head.version != Version::HTTP_2;
+        if is_mid_body || peer.is_over_limit() || self.closing.load(Ordering::Relaxed) {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         response

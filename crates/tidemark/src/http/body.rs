@@ -117,12 +117,49 @@ impl hyper::body::Body for Body {
     }
 }
 
+/// The body of a request, which may still be on its way.
+pub enum RequestBody {
+    Http1(Incoming),
+    Http2 { stream: h2::RecvStream, announced: u64 },
+}
+
+impl RequestBody {
+    /// Whether nothing of it is left to read.
+    pub fn is_end_stream(&self) -> bool {
+        match self {
+            Self::Http1(body) => body.is_end_stream(),
+            Self::Http2 { stream, .. } => stream.is_end_stream(),
+        }
+    }
+
+    /// Its `Content-Length`, or else 0.
+    fn announced(&self) -> u64 {
+        match self {
+            Self::Http1(body) => body.size_hint().lower(),
+            Self::Http2 { announced, .. } => *announced,
+        }
+    }
+
+    async fn next_chunk(&mut self) -> Option<Result<Bytes, Problem>> {
+        let chunk = match self {
+            Self::Http1(body) => {
+                body.frame().await?.ok().map(|it| it.into_data().unwrap_or_default())
+            }
+            Self::Http2 { stream, .. } => {
+                let chunk = stream.data().await?.ok();
+                chunk.filter(|chunk| stream.flow_control().release_capacity(chunk.len()).is_ok())
+            }
+        };
+        Some(chunk.ok_or_else(|| Problem::invalid("the body broke off; send it again")))
+    }
+}
+
 /// Reads a request's body of up to `limit` bytes.
 ///
 /// `share` takes the announced length at once. If it grew only with the bytes that arrive, a crowd
 /// of large writes would each get a part of the budget, and none would get enough.
 pub async fn read_body(
-    body: &mut Incoming,
+    body: &mut RequestBody,
     limit: usize,
     deadline: Instant,
     share: &mut Share,
@@ -143,16 +180,15 @@ pub async fn read_body(
         let detail = "the body did not arrive in time; send it faster, or raise `timeout_ms`";
         Problem::new(Code::Timeout, detail)
     };
-    let announced = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
+    let announced = usize::try_from(body.announced()).unwrap_or(usize::MAX);
     make_room(announced)?;
     let mut bytes = Vec::with_capacity(announced);
     while !body.is_end_stream()
-        && let Some(frame) = timeout_at(deadline, body.frame()).await.map_err(too_slow)?
+        && let Some(chunk) = timeout_at(deadline, body.next_chunk()).await.map_err(too_slow)?
     {
-        let frame = frame.map_err(|_| Problem::invalid("the body broke off; send it again"))?;
-        let Some(chunk) = frame.data_ref() else { continue };
+        let chunk = chunk?;
         make_room(bytes.len() + chunk.len())?;
-        bytes.extend_from_slice(chunk);
+        bytes.extend_from_slice(&chunk);
     }
     Ok(bytes)
 }

@@ -17,49 +17,72 @@ use tokio_rustls::TlsAcceptor;
 use super::slots::Slot;
 use super::socket::Socket;
 use super::wire::{Conversation, HEAD_PATIENCE, Wire};
-use super::{Code, Outcome, Problem, Site};
+use super::{Budget, Code, Outcome, Problem, RequestBody, Share, Site, http2};
 
 /// The most that a connection buffers each way, and so the longest head.
-const BUFFER: usize = 64 << 10;
+pub(super) const BUFFER: usize = 64 << 10;
 /// How long a client may go on sending after the server has said its last.
-const LINGER: Duration = Duration::from_secs(5);
+pub(super) const LINGER: Duration = Duration::from_secs(5);
 
-/// The client at the other end of a connection.
-pub struct Peer {
-    socket: Socket,
+/// What the requests of one connection share.
+pub(super) struct Connection {
+    pub socket: Socket,
     slot: Slot,
     over_limit: AtomicBool,
+    /// The whole server's budget of HTTP/2 streams.
+    streams: Budget,
 }
 
-impl Peer {
+impl Connection {
+    /// Room for one more stream. A client without a valid token gets none.
+    pub fn extra_stream(&self) -> Option<Share> {
+        self.slot.is_confirmed().then(|| self.streams.take(1))?
+    }
+}
+
+/// The client that has sent a request.
+pub struct Peer<'a> {
+    pub(super) connection: &'a Connection,
+    /// Whether it has cancelled this request alone, which only HTTP/2 can.
+    pub(super) is_cancelled: &'a (dyn Fn() -> bool + Sync),
+}
+
+impl Peer<'_> {
     /// Whether the server has too many connections, and keeps this one only to say so.
     pub fn is_over_limit(&self) -> bool {
-        self.over_limit.load(Ordering::Relaxed)
+        self.connection.over_limit.load(Ordering::Relaxed)
     }
 
     /// Notes that the client may use the API, so that its connection is never closed to make room
     /// for another. Returns false if the server has no room for this one.
     pub fn confirm(&self, has_token: bool) -> bool {
-        let has_room = self.slot.confirm(has_token);
-        self.over_limit.store(!has_room, Ordering::Relaxed);
+        let has_room = self.connection.slot.confirm(has_token);
+        self.connection.over_limit.store(!has_room, Ordering::Relaxed);
         has_room
     }
 
-    /// Whether the client has closed the connection, as of this instant.
+    /// Whether the client has closed the connection or cancelled the request, as of this instant.
     pub fn has_hung_up(&self) -> bool {
-        self.socket.has_hung_up()
+        self.connection.socket.has_hung_up() || (self.is_cancelled)()
     }
 }
 
 /// Serves a connection until either side is done with it.
-pub async fn serve(stream: TcpStream, slot: Slot, tls: Option<TlsAcceptor>, site: &impl Site) {
+pub async fn serve(
+    stream: TcpStream,
+    slot: Slot,
+    streams: Budget,
+    tls: Option<TlsAcceptor>,
+    site: &impl Site,
+) {
     let socket = Socket::new(stream);
-    let peer = Peer { socket: socket.clone(), slot, over_limit: AtomicBool::new(false) };
-    let Some(tls) = tls else { return converse(socket, &peer, site).await };
+    let connection =
+        Connection { socket: socket.clone(), slot, over_limit: AtomicBool::new(false), streams };
+    let Some(tls) = tls else { return converse(socket, &connection, site).await };
     // Boxed, so that plain connections do not carry room for the state of TLS.
     let encrypted = Box::pin(async {
         match timeout(HEAD_PATIENCE, while_clock_is_valid(tls.accept(socket))).await {
-            Ok(Ok(Ok(stream))) => converse(stream, &peer, site).await,
+            Ok(Ok(Ok(stream))) => converse(stream, &connection, site).await,
             Ok(Ok(Err(error))) => tracing::debug!(%error, "a TLS handshake failed"),
             Ok(Err(error)) => tracing::debug!(%error, "a TLS handshake was abandoned"),
             Err(_) => tracing::debug!("a TLS handshake took too long"),
@@ -68,9 +91,16 @@ pub async fn serve(stream: TcpStream, slot: Slot, tls: Option<TlsAcceptor>, site
     encrypted.await;
 }
 
-async fn converse<S: AsyncRead + AsyncWrite + Unpin>(mut stream: S, peer: &Peer, site: &impl Site) {
+/// Speaks HTTP/1.1, unless `hyper` finds the preface of HTTP/2 in place of a request.
+async fn converse<S: AsyncRead + AsyncWrite + Unpin + Send>(
+    mut stream: S,
+    connection: &Connection,
+    site: &impl Site,
+) {
+    let peer = &Peer { connection, is_cancelled: &|| false };
     let conversation = Conversation::new();
-    let service = service_fn(|request| {
+    let service = service_fn(|request: http::Request<_>| {
+        let request = request.map(RequestBody::Http1);
         let turn = conversation.take_turn();
         async move {
             // Boxed, so that an idle connection does not carry room for the state of a request.
@@ -81,9 +111,20 @@ async fn converse<S: AsyncRead + AsyncWrite + Unpin>(mut stream: S, peer: &Peer,
     });
     let is_short_of_memory = || site.is_short_of_memory();
     let wire = TokioIo::new(Wire::new(&mut stream, conversation.clone(), &is_short_of_memory));
-    let serving = http1::Builder::new().max_buf_size(BUFFER).serve_connection(wire, service);
+    let mut serving = http1::Builder::new().max_buf_size(BUFFER).serve_connection(wire, service);
 
-    let complaint = match while_clock_is_valid(serving).await {
+    let ending = while_clock_is_valid(&mut serving).await;
+    let http1::Parts { io: wire, read_buf: unread, .. } = serving.into_parts();
+    let complaint = match ending {
+        Ok(Err(error)) if error.is_parse_version_h2() => {
+            // From here on the wire only limits how long a write may be blocked.
+            let _turn = conversation.take_turn();
+            let serving = Box::pin(http2::serve(wire.into_inner(), unread, connection, site));
+            if let Ok(Err(error)) = while_clock_is_valid(serving).await {
+                tracing::debug!(%error, "an HTTP/2 connection failed");
+            }
+            None
+        }
         Ok(ending) => ending.err().and_then(|error| complaint(&error, &conversation)),
         // A request that the site has been given may have had an effect, so it gets no answer.
         Err(_) if !conversation.is_clients_turn() => None,
@@ -99,7 +140,7 @@ fn complaint(error: &hyper::Error, conversation: &Conversation) -> Option<Proble
     let problem = if error.is_parse_too_large() {
         Problem::new(Code::TooLarge, "the URL and headers may have 64 KiB, in up to 100 headers")
     } else if error.is_parse() {
-        Problem::invalid(format!("this is not HTTP/1.1: {error}"))
+        Problem::invalid(format!("this is neither HTTP/1.1 nor HTTP/2: {error}"))
     } else if conversation.is_mid_head() {
         Problem::new(Code::Timeout, "a request's headers must arrive within 5 seconds")
     } else {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio_rustls::TlsAcceptor;
 
-use super::{Site, Slots, connection};
+use super::{Budget, Site, Slots, connection};
 
 /// When a replica fails, all of its clients come to the next one at once.
 const BACKLOG: u32 = 4096;
@@ -36,8 +36,8 @@ impl Listener {
     }
 
     /// Serves `site` to as many clients as `connections` allows. Dropping the future closes the
-    /// port, and leaves the connections that there are to finish.
-    pub async fn serve(self, site: Arc<impl Site>, connections: Slots) {
+    /// port, and leaves the connections that there are to finish. HTTP/2 connections share `streams`.
+    pub async fn serve(self, site: Arc<impl Site>, connections: Slots, streams: Budget) {
         loop {
             let stream = match self.socket.accept().await {
                 Ok((stream, _)) => stream,
@@ -49,12 +49,12 @@ impl Listener {
                 }
             };
             let (slot, evicted) = connections.take();
-            let (site, tls) = (site.clone(), self.tls.clone());
+            let (site, tls, streams) = (site.clone(), self.tls.clone(), streams.clone());
             tokio::spawn(async move {
                 tokio::select! {
                     biased;
                     _ = evicted => {}
-                    () = connection::serve(stream, slot, tls, &*site) => {}
+                    () = connection::serve(stream, slot, streams, tls, &*site) => {}
                 }
             });
         }

@@ -1,10 +1,11 @@
-//! An HTTP/1.1 server that stays small whatever its clients do.
+//! An HTTP server that stays small whatever its clients do.
 //!
-//! `hyper` speaks the protocol. This module adds what a database's front door needs around it:
+//! `hyper` speaks HTTP/1.1 and `h2` HTTP/2. This module adds what a database needs around them:
 //!
 //! - `listener` accepts connections, `slots` limits their number, and `tls` encrypts them.
 //! - `connection` serves one. Under it, `wire` gives every wait on the client a deadline, and
 //!   `socket` can tell at any moment whether the client is still there.
+//! - `http2` takes over a connection that starts with its preface, and reads through `intake`.
 //! - `tokens` knows who may do what, and `budget` bounds the requests and bytes in flight.
 //! - `body` reads requests and carries answers, and `problem` is the one form of every error.
 //!
@@ -14,6 +15,8 @@
 mod body;
 mod budget;
 mod connection;
+mod http2;
+mod intake;
 mod listener;
 mod problem;
 mod slots;
@@ -22,9 +25,7 @@ mod tls;
 mod tokens;
 mod wire;
 
-use hyper::body::Incoming;
-
-pub use body::{Body, guarded, json, read_body, respond};
+pub use body::{Body, RequestBody, guarded, json, read_body, respond};
 pub use budget::{Budget, Share};
 pub use connection::Peer;
 pub use listener::Listener;
@@ -34,14 +35,16 @@ pub use tls::acceptor;
 pub use tokens::{Role, Tokens};
 
 /// A request whose body may still be on its way.
-pub type Request = http::Request<Incoming>;
+pub type Request = http::Request<RequestBody>;
 /// An answer.
 pub type Response = http::Response<Body>;
 
 /// What a server serves.
 pub trait Site: Send + Sync + 'static {
-    /// Answers one request. The future is dropped if the client hangs up.
-    fn answer(&self, request: Request, peer: &Peer) -> impl Future<Output = Response> + Send;
+    /// Answers one request. The future is dropped if the client hangs up or cancels it.
+    ///
+    /// An answer with `Connection: close` ends the connection, in either protocol.
+    fn answer(&self, request: Request, peer: &Peer<'_>) -> impl Future<Output = Response> + Send;
 
     /// Whether requests are failing for lack of memory. Clients that are slow to read their answers
     /// are then disconnected sooner.

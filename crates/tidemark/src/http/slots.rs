@@ -80,6 +80,11 @@ impl Slots {
 }
 
 impl Slot {
+    /// Whether a request on the connection has passed the check of its token.
+    pub fn is_confirmed(&self) -> bool {
+        self.confirmed.get().is_some()
+    }
+
     /// Protects the connection from eviction. Returns false if the limit has been reached, or it has
     /// been evicted already. A client that `has_token` goes ahead of every provisional connection.
     pub fn confirm(&self, has_token: bool) -> bool {

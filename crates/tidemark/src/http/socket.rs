@@ -6,18 +6,36 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use parking_lot::Mutex;
+use rustix::net::{RecvFlags, recv};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 /// A shared handle to a connection. All clones live in one task, so the lock is never contended.
 #[derive(Clone)]
-pub struct Socket(Arc<Mutex<TcpStream>>);
+pub struct Socket(Arc<Mutex<State>>);
+
+struct State {
+    stream: TcpStream,
+    /// During [`Socket::with_arrived_bytes`], how many of them have not been read.
+    arrived: Option<usize>,
+}
 
 impl Socket {
     pub fn new(stream: TcpStream) -> Self {
         // This fails only on a connection that is dead already, as the first read will find.
         let _ = stream.set_nodelay(true);
-        Self(Arc::new(Mutex::new(stream)))
+        Self(Arc::new(Mutex::new(State { stream, arrived: None })))
+    }
+
+    /// Runs `read`, whose reads return what the kernel holds at this instant and are then pending,
+    /// with no wake-up. The runtime may not have heard of those bytes yet. Returns false if `read`
+    /// does, or if the connection is broken.
+    pub fn with_arrived_bytes(&self, read: impl FnOnce() -> bool) -> bool {
+        let Ok(arrived) = rustix::io::ioctl_fionread(&self.0.lock().stream) else { return false };
+        self.0.lock().arrived = Some(arrived as usize);
+        let result = read();
+        self.0.lock().arrived = None;
+        result
     }
 
     /// Asks the kernel whether the client has closed its end.
@@ -27,8 +45,8 @@ impl Socket {
     #[cfg(target_os = "linux")]
     pub fn has_hung_up(&self) -> bool {
         use rustix::event::{PollFd, PollFlags, Timespec, poll};
-        let stream = self.0.lock();
-        let mut watched = [PollFd::new(&*stream, PollFlags::RDHUP)];
+        let state = self.0.lock();
+        let mut watched = [PollFd::new(&state.stream, PollFlags::RDHUP)];
         let at_once = Timespec::default();
         rustix::io::retry_on_intr(|| poll(&mut watched, Some(&at_once))).is_ok_and(|n| n > 0)
     }
@@ -36,8 +54,7 @@ impl Socket {
     /// Asks the kernel whether the client has closed its end, and nothing is left to read.
     #[cfg(not(target_os = "linux"))]
     pub fn has_hung_up(&self) -> bool {
-        use rustix::net::{RecvFlags, recv};
-        match recv(&*self.0.lock(), &mut [0; 1], RecvFlags::PEEK) {
+        match recv(&self.0.lock().stream, &mut [0; 1], RecvFlags::PEEK) {
             Ok((_, waiting)) => waiting == 0,
             Err(error) => error == rustix::io::Errno::CONNRESET,
         }
@@ -50,7 +67,18 @@ impl AsyncRead for Socket {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut *self.0.lock()).poll_read(context, buffer)
+        let State { stream, arrived } = &mut *self.0.lock();
+        match arrived {
+            None => Pin::new(stream).poll_read(context, buffer),
+            Some(0) => Poll::Pending,
+            Some(arrived) => {
+                let room = buffer.initialize_unfilled_to(buffer.remaining().min(*arrived));
+                let (length, _) = recv(&*stream, room, RecvFlags::empty())?;
+                buffer.advance(length);
+                *arrived -= length;
+                Poll::Ready(Ok(()))
+            }
+        }
     }
 }
 
@@ -60,7 +88,7 @@ impl AsyncWrite for Socket {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut *self.0.lock()).poll_write(context, bytes)
+        Pin::new(&mut self.0.lock().stream).poll_write(context, bytes)
     }
 
     fn poll_write_vectored(
@@ -68,7 +96,7 @@ impl AsyncWrite for Socket {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut *self.0.lock()).poll_write_vectored(context, slices)
+        Pin::new(&mut self.0.lock().stream).poll_write_vectored(context, slices)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -80,6 +108,6 @@ impl AsyncWrite for Socket {
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut *self.0.lock()).poll_shutdown(context)
+        Pin::new(&mut self.0.lock().stream).poll_shutdown(context)
     }
 }

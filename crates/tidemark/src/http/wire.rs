@@ -29,7 +29,17 @@ const WRITE_PATIENCE: Duration = Duration::from_secs(30);
 /// While the server is short of memory, a client has this long to read all that is buffered for it.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// How often those two limits are checked while a write is blocked.
-const BLOCKED_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+pub const BLOCKED_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Whether to give up on a client for which an answer has been waiting `since` then.
+pub fn is_too_slow(
+    since: Instant,
+    last_progress: Instant,
+    is_short_of_memory: &dyn Fn() -> bool,
+) -> bool {
+    last_progress.elapsed() >= WRITE_PATIENCE
+        || (since.elapsed() >= DRAIN_TIMEOUT && is_short_of_memory())
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
@@ -153,9 +163,7 @@ impl<'a, S> Wire<'a, S> {
             Backlog { since: now, last_progress: now, next_check }
         });
         while backlog.next_check.as_mut().poll(context).is_ready() {
-            if now >= backlog.last_progress + WRITE_PATIENCE
-                || (now >= backlog.since + DRAIN_TIMEOUT && (self.is_short_of_memory)())
-            {
+            if is_too_slow(backlog.since, backlog.last_progress, self.is_short_of_memory) {
                 return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
             }
             backlog.next_check.as_mut().reset(now + BLOCKED_CHECK_INTERVAL);

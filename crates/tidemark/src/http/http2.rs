@@ -1,0 +1,213 @@
+//! A connection that speaks HTTP/2, and so carries many requests at once.
+//!
+//! `h2` speaks the protocol. One task polls it and all the connection's requests, so that a write
+//! can ask at the last moment whether its client has cancelled it: see [`Session::is_cancelled`].
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::{Context, Poll, Waker};
+
+use bytes::Bytes;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use h2::server::{Builder, SendResponse};
+use h2::{Reason, RecvStream, SendStream};
+use http::header::{CONNECTION, CONTENT_LENGTH, HOST};
+use http::{HeaderValue, Method};
+use http_body_util::BodyExt;
+use hyper::body::Body as _;
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::task::coop;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::connection::{BUFFER, Connection, LINGER, Peer};
+use super::intake::{Intake, Reading};
+use super::wire::{BLOCKED_CHECK_INTERVAL, IDLE_PATIENCE, is_too_slow};
+use super::{Body, Budget, Request, RequestBody, Share, Site, guarded};
+
+/// The requests that one connection may have open. A client with more opens another, or waits.
+const MAX_STREAMS: u32 = 2048;
+/// Every connection may have this many. Further ones need a valid token, and a share of a budget.
+const OWN_STREAMS: usize = 8;
+/// Requests that were cancelled before the server saw them, as all are that time out in a freeze.
+const MAX_CANCELLED_STREAMS: usize = 65_536;
+/// Bodies are read as they arrive, so these windows only keep a distant client from waiting.
+const STREAM_WINDOW: u32 = 1 << 20;
+const CONNECTION_WINDOW: u32 = 4 << 20;
+
+/// What the requests of one connection share. The lock is never contended.
+struct Session<'a, S, T> {
+    protocol: Mutex<h2::server::Connection<Intake<'a, S>, Bytes>>,
+    reading: &'a Mutex<Reading>,
+    connection: &'a Connection,
+    site: &'a T,
+}
+
+/// Serves HTTP/2 on a `stream` from which `unread` has been taken already.
+pub async fn serve<S: AsyncRead + AsyncWrite + Unpin + Send>(
+    stream: S,
+    unread: Bytes,
+    connection: &Connection,
+    site: &impl Site,
+) -> Result<(), h2::Error> {
+    let reading = &Mutex::new(Reading::Allowed);
+    let handshake = Builder::new()
+        .max_concurrent_streams(MAX_STREAMS)
+        .max_pending_accept_reset_streams(MAX_CANCELLED_STREAMS)
+        .max_header_list_size(BUFFER as u32)
+        .max_send_buffer_size(BUFFER)
+        .initial_window_size(STREAM_WINDOW)
+        .initial_connection_window_size(CONNECTION_WINDOW)
+        .handshake(Intake::new(stream, unread, reading));
+    let protocol = Mutex::new(handshake.await?);
+    Session { protocol, reading, connection, site }.run().await
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Site> Session<'_, S, T> {
+    async fn run(&self) -> Result<(), h2::Error> {
+        let (own_streams, mut requests) = (Budget::new(OWN_STREAMS), FuturesUnordered::new());
+        let (mut idle, mut is_leaving) = (pin!(sleep(IDLE_PATIENCE)), false);
+        poll_fn(|context| {
+            loop {
+                while let Poll::Ready(Some(_)) = requests.poll_next_unpin(context) {
+                    idle.as_mut().reset(Instant::now() + IDLE_PATIENCE);
+                }
+                if requests.is_empty() && idle.poll_unpin(context).is_ready() {
+                    if std::mem::replace(&mut is_leaving, true) {
+                        return Poll::Ready(Ok(()));
+                    }
+                    self.protocol.lock().graceful_shutdown();
+                    idle.as_mut().reset(Instant::now() + LINGER);
+                    continue;
+                }
+                let accepted = self.protocol.lock().poll_accept(context)?;
+                match accepted {
+                    Poll::Ready(Some((request, mut reply))) => {
+                        match own_streams.take(1).or_else(|| self.connection.extra_stream()) {
+                            Some(share) => requests.push(self.answer(request, reply, share)),
+                            None => reply.send_reset(Reason::REFUSED_STREAM),
+                        }
+                    }
+                    Poll::Ready(None) => return Poll::Ready(Ok(())),
+                    Poll::Pending if self.reading.lock().resume() => {}
+                    Poll::Pending => return Poll::Pending,
+                }
+                // One busy connection must not keep the thread from the replica's other tasks.
+                std::task::ready!(coop::poll_proceed(context)).made_progress();
+            }
+        })
+        .await
+    }
+
+    /// Answers one request. Leaving early resets its stream, and no other.
+    async fn answer(
+        &self,
+        request: http::Request<RecvStream>,
+        reply: SendResponse<Bytes>,
+        share: Share,
+    ) -> Option<()> {
+        let (reply, wants_body) = (Mutex::new(reply), request.method() != Method::HEAD);
+        let is_cancelled = || self.is_cancelled(&reply);
+        let peer = Peer { connection: self.connection, is_cancelled: &is_cancelled };
+        let response = tokio::select! {
+            biased;
+            response = self.site.answer(as_in_http1(request), &peer) => response,
+            _ = poll_fn(|context| reply.lock().poll_reset(context)) => return None,
+        };
+
+        let (mut head, body) = response.into_parts();
+        if head.headers.remove(CONNECTION).is_some() {
+            self.protocol.lock().graceful_shutdown();
+        }
+        if let Some(length) = body.size_hint().exact() {
+            head.headers.insert(CONTENT_LENGTH, length.into());
+        }
+        let head = http::Response::from_parts(head, ());
+        let stream = reply.lock().send_response(head, !wants_body).ok()?;
+        if wants_body { self.send_body(stream, body, share).await } else { Some(()) }
+    }
+
+    /// Whether the client has reset this stream, as of this instant.
+    ///
+    /// The reset may be in the socket still, behind other requests. So all that has arrived is read
+    /// first. If that cannot be done, the request counts as cancelled, which is always safe.
+    fn is_cancelled(&self, reply: &Mutex<SendResponse<Bytes>>) -> bool {
+        // `run` and `answer` poll both again before the task sleeps, with the real waker.
+        let context = &mut Context::from_waker(Waker::noop());
+        let read_all = poll_fn(|context| {
+            *self.reading.lock() = Reading::Allowed;
+            while self.protocol.lock().poll_closed(context).is_pending() {
+                let mut reading = self.reading.lock();
+                if !reading.resume() {
+                    return Poll::Ready(*reading == Reading::Exhausted);
+                }
+            }
+            Poll::Ready(false)
+        });
+        let read_all = || coop::unconstrained(read_all).now_or_never() == Some(true);
+        !self.connection.socket.with_arrived_bytes(read_all)
+            || reply.lock().poll_reset(context).is_ready()
+    }
+
+    /// Asks `body` for more only when the client has room for what came before.
+    async fn send_body(
+        &self,
+        mut stream: SendStream<Bytes>,
+        mut body: Body,
+        share: Share,
+    ) -> Option<()> {
+        loop {
+            let frame = tokio::select! {
+                biased;
+                frame = body.frame() => frame,
+                _ = poll_fn(|context| stream.poll_reset(context)) => return None,
+            };
+            let chunk = frame.and_then(|frame| frame.ok()?.into_data().ok());
+            let is_last = chunk.is_none() || body.is_end_stream();
+            let rest = self.send_until_it_fits(&mut stream, chunk.unwrap_or_default()).await?;
+            if is_last {
+                // The stream takes memory until its last byte has left.
+                return stream.send_data(guarded(rest, share), true).ok();
+            }
+            stream.send_data(rest, false).ok()?;
+        }
+    }
+
+    /// Sends the start of `chunk`, until the client's window has room for the rest, which it returns.
+    async fn send_until_it_fits(
+        &self,
+        stream: &mut SendStream<Bytes>,
+        mut chunk: Bytes,
+    ) -> Option<Bytes> {
+        let since = Instant::now();
+        let mut last_progress = since;
+        loop {
+            stream.reserve_capacity(chunk.len());
+            let room = stream.capacity();
+            if room >= chunk.len() {
+                return Some(chunk);
+            } else if room > 0 {
+                stream.send_data(chunk.split_to(room), false).ok()?;
+                last_progress = Instant::now();
+            }
+            let more = poll_fn(|context| stream.poll_capacity(context));
+            let is_open = |more: Option<Result<_, _>>| more.is_some_and(|it| it.is_ok());
+            if !timeout(BLOCKED_CHECK_INTERVAL, more).await.map_or(true, is_open)
+                || is_too_slow(since, last_progress, &|| self.site.is_short_of_memory())
+            {
+                return None;
+            }
+        }
+    }
+}
+
+/// Gives the request the `Host` header that the check of origins looks at.
+fn as_in_http1(request: http::Request<RecvStream>) -> Request {
+    let (mut head, stream) = request.into_parts();
+    if let Some(Ok(host)) = head.uri.authority().map(|it| HeaderValue::from_str(it.as_str())) {
+        head.headers.insert(HOST, host);
+    }
+    let length = head.headers.get(CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
+    Request::from_parts(head, RequestBody::Http2 { stream, announced: length.unwrap_or(0) })
+}
