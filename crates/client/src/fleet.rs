@@ -1,23 +1,20 @@
 //! The list of replicas: which one to ask, and whether to ask again.
 
 mod attempt;
+mod connections;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
-use reqwest::{Certificate, Url};
+use reqwest::Url;
 use tokio::time::{Instant, sleep};
 
-use self::attempt::root_cause;
 pub(crate) use self::attempt::{Attempt, Failure};
+use self::connections::Connections;
 use crate::health::{Condition, Health};
 use crate::keys::Keys;
 use crate::{Error, Options};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// Less than a replica keeps an idle connection, so that it never closes one under a write.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const READY_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 /// Far longer than any session token or bookmark, and far shorter than a replica's limit on headers.
 const MAX_TOKEN_LENGTH: usize = 1024;
@@ -27,7 +24,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// What all the sessions of one client share.
 #[derive(Debug)]
 pub(crate) struct Fleet {
-    http: reqwest::Client,
+    connections: Connections,
     replicas: Vec<String>,
     health: Arc<Health>,
     pub keys: Keys,
@@ -51,7 +48,8 @@ impl Fleet {
         let replicas: Vec<_> =
             replicas.iter().map(|url| base_url(url)).collect::<Result<_, _>>()?;
         let (health, keys) = (Arc::new(Health::new(replicas.len())), Keys::new(replicas.len()));
-        Ok(Self { http: connections(&options)?, replicas, health, keys, options })
+        let connections = Connections::new(&replicas, &options)?;
+        Ok(Self { connections, replicas, health, keys, options })
     }
 
     /// The replica at which calls start.
@@ -100,6 +98,9 @@ impl Fleet {
                 }
                 Err(failure) => failure,
             };
+            if let Error::Unanswered { .. } = failure.error {
+                self.connections.renew(sent, &self.options);
+            }
             on_failure(replica, &mut failure);
             if failure.is_final {
                 return Err(failure.error);
@@ -151,7 +152,7 @@ impl Fleet {
     }
 
     fn is_ready(&self, replica: usize) -> impl Future<Output = bool> + use<> {
-        let request = self.http.get(format!("{}/readyz", self.replicas[replica]));
+        let request = self.connections.exclusive.get(format!("{}/readyz", self.replicas[replica]));
         let answer = request.timeout(READY_CHECK_TIMEOUT).send();
         async { answer.await.is_ok_and(|answer| answer.status().is_success()) }
     }
@@ -172,29 +173,4 @@ fn base_url(text: &str) -> Result<String, Error> {
         }
         _ => Err(Error::Usage(format!("`{text}` is not a URL such as http://127.0.0.1:7400"))),
     }
-}
-
-fn connections(options: &Options) -> Result<reqwest::Client, Error> {
-    let mut headers = HeaderMap::new();
-    if let Some(token) = &options.token {
-        let mut value = HeaderValue::try_from(format!("Bearer {token}"))
-            .map_err(|_| Error::Usage("a bearer token must be one line of text".into()))?;
-        value.set_sensitive(true);
-        headers.insert(AUTHORIZATION, value);
-    }
-    // Nothing beneath this crate may send a request a second time, or to somewhere else.
-    let mut builder = reqwest::Client::builder()
-        .retry(reqwest::retry::never())
-        .redirect(reqwest::redirect::Policy::none())
-        .no_proxy()
-        .default_headers(headers)
-        .pool_idle_timeout(IDLE_TIMEOUT)
-        .connect_timeout(CONNECT_TIMEOUT.min(options.timeout));
-    if let Some(pem) = &options.ca_pem {
-        let roots = Certificate::from_pem_bundle(pem).ok().filter(|roots| !roots.is_empty());
-        let not_pem = || Error::Usage("the certificates to trust are not in PEM form".into());
-        builder = builder.tls_certs_only(roots.ok_or_else(not_pem)?);
-    }
-    let no_tls = |error| Error::Usage(format!("cannot set up TLS: {}", root_cause(&error)));
-    builder.build().map_err(no_tls)
 }

@@ -16,12 +16,15 @@ pub struct Options {
     /// How long to keep going round the replicas. Each is tried once however short this is.
     /// Fifteen seconds by default, which outlasts a replica's recovery.
     pub retry_for: Duration,
+    /// Speak HTTP/1.1, with a connection for each call in flight. By default all calls to a replica
+    /// share one HTTP/2 connection. Set this for an `http://` proxy that does not speak HTTP/2.
+    pub http1: bool,
 }
 
 impl Default for Options {
     fn default() -> Self {
         let (timeout, retry_for) = (Duration::from_secs(5), Duration::from_secs(15));
-        Self { token: None, ca_pem: None, timeout, retry_for }
+        Self { token: None, ca_pem: None, timeout, retry_for, http1: false }
     }
 }
 
@@ -31,6 +34,7 @@ impl fmt::Debug for Options {
         f.debug_struct("Options")
             .field("timeout", &self.timeout)
             .field("retry_for", &self.retry_for)
+            .field("http1", &self.http1)
             .finish_non_exhaustive()
     }
 }

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use reqwest::{Method, Response};
+use reqwest::Response;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -183,8 +183,7 @@ impl Subject {
         bookmark: Option<&str>,
     ) -> Result<(Connection, Option<String>), Error> {
         let attempt = |attempt| {
-            let request =
-                Attempt::request(attempt, Method::GET, &self.path, self.session.as_deref());
+            let request = Attempt::stream(attempt, &self.path, self.session.as_deref());
             let mut request = request.query(&[("prefix", &self.prefix)]);
             if let Some(bookmark) = bookmark {
                 request = request.header("Last-Event-ID", bookmark);

@@ -38,7 +38,15 @@ pub(crate) struct Failure {
 impl Attempt<'_> {
     /// A request for `path` on this replica, within a session.
     pub fn request(self, method: Method, path: &str, session: Option<&str>) -> RequestBuilder {
-        let request = self.fleet.http.request(method, self.url() + path);
+        self.with_terms(self.fleet.connections.shared().request(method, self.url() + path), session)
+    }
+
+    /// A GET whose answer is a stream, and so has a connection to itself.
+    pub fn stream(self, path: &str, session: Option<&str>) -> RequestBuilder {
+        self.with_terms(self.fleet.connections.exclusive.get(self.url() + path), session)
+    }
+
+    fn with_terms(self, request: RequestBuilder, session: Option<&str>) -> RequestBuilder {
         let request = request.query(&[("timeout_ms", self.timeout.as_millis())]);
         match session {
             Some(token) => request.header("Tidemark-Session", token),

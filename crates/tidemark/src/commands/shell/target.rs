@@ -46,7 +46,9 @@ impl Target {
             std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))
         };
         let ca_pem = tls_ca.map(read).transpose()?;
-        let client = Client::with_options(url, Options { token, ca_pem, timeout, retry_for })?;
+        // A verb makes one call at a time, and HTTP/1.1 passes every proxy.
+        let options = Options { token, ca_pem, timeout, retry_for, http1: true };
+        let client = Client::with_options(url, options)?;
         Ok(match session {
             Some(token) => client.resume(token),
             None => client,

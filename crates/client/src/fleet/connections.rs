@@ -1,0 +1,83 @@
+//! The connections to the replicas.
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
+use reqwest::{Certificate, ClientBuilder};
+use tokio::time::Instant;
+
+use super::attempt::root_cause;
+use crate::{Error, Options};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Less than a replica keeps an idle connection, so that it never closes one under a write.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Chooses the version of HTTP.
+type Version = fn(ClientBuilder) -> ClientBuilder;
+
+#[derive(Debug)]
+pub(crate) struct Connections {
+    /// HTTP/1.1, for a request that needs a connection to itself. A watch that is not being read
+    /// would fill a shared connection's window, and a probe must not depend on an old connection.
+    pub exclusive: reqwest::Client,
+    /// For all other calls, unless [`Options::http1`] is set. The time is when it was made.
+    shared: Mutex<Option<(reqwest::Client, Instant)>>,
+    version: Version,
+}
+
+impl Connections {
+    pub fn new(replicas: &[String], options: &Options) -> Result<Self, Error> {
+        // With TLS, the handshake chooses the version.
+        let has_tls = replicas.iter().any(|url| url.starts_with("https:"));
+        let version: Version = if has_tls { |it| it } else { ClientBuilder::http2_prior_knowledge };
+        let shared = (!options.http1).then(|| pool(options, version)).transpose()?;
+        let shared = Mutex::new(shared.map(|pool| (pool, Instant::now())));
+        Ok(Self { exclusive: pool(options, ClientBuilder::http1_only)?, shared, version })
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Option<(reqwest::Client, Instant)>> {
+        self.shared.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn shared(&self) -> reqwest::Client {
+        self.lock().as_ref().map_or(&self.exclusive, |(pool, _)| pool).clone()
+    }
+
+    /// Notes that a request that was `sent` then got no answer. Its connection may be dead without
+    /// anybody having said so, so later requests get new ones. Those in flight keep theirs.
+    pub fn renew(&self, sent: Instant, options: &Options) {
+        if let Some(shared) = self.lock().as_mut().filter(|(_, made)| *made <= sent)
+            && let Ok(pool) = pool(options, self.version)
+        {
+            *shared = (pool, Instant::now());
+        }
+    }
+}
+
+fn pool(options: &Options, version: Version) -> Result<reqwest::Client, Error> {
+    let mut headers = HeaderMap::new();
+    if let Some(token) = &options.token {
+        let mut value = HeaderValue::try_from(format!("Bearer {token}"))
+            .map_err(|_| Error::Usage("a bearer token must be one line of text".into()))?;
+        value.set_sensitive(true);
+        headers.insert(AUTHORIZATION, value);
+    }
+    // Nothing beneath this crate may send a request a second time, or to somewhere else.
+    let mut builder = reqwest::Client::builder()
+        .retry(reqwest::retry::never())
+        .redirect(reqwest::redirect::Policy::none())
+        .no_proxy()
+        .default_headers(headers)
+        .pool_idle_timeout(IDLE_TIMEOUT)
+        .connect_timeout(CONNECT_TIMEOUT.min(options.timeout));
+    builder = version(builder);
+    if let Some(pem) = &options.ca_pem {
+        let roots = Certificate::from_pem_bundle(pem).ok().filter(|roots| !roots.is_empty());
+        let not_pem = || Error::Usage("the certificates to trust are not in PEM form".into());
+        builder = builder.tls_certs_only(roots.ok_or_else(not_pem)?);
+    }
+    let no_tls = |error| Error::Usage(format!("cannot set up TLS: {}", root_cause(&error)));
+    builder.build().map_err(no_tls)
+}
