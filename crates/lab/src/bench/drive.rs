@@ -13,6 +13,7 @@ use super::Options;
 use super::clock::{Clock, Micros, SECOND, micros};
 use super::faults::{self, Fault, Injected};
 use super::fleet::Fleet;
+use super::load::http::Protocol;
 use super::load::subscriber::{self, Received};
 use super::load::watch::{self, Observations, SpotCheck};
 use super::load::{Counters, Load, Sampling, Tally, dispatch, on_thread};
@@ -56,7 +57,11 @@ pub async fn drive(
     cluster: Option<&Cluster>,
 ) -> Result<Run> {
     let takeovers_before = monitor::replica_takeovers(&fleet).await;
-    let (load, spot_checks) = plan(options, trace, fleet)?;
+    let protocol = match options.effort.http1 {
+        true => Protocol::Http1,
+        false => Protocol::of(fleet.replicas[0].address).await?,
+    };
+    let (load, spot_checks) = plan(options, trace, fleet, protocol)?;
     let (fault_sender, fault_receiver) = mpsc::unbounded_channel();
     let timetable = timetable(options, trace, &load);
     let probing = probing(options, &timetable);
@@ -132,6 +137,7 @@ fn plan(
     options: &Options,
     trace: Option<&Trace>,
     fleet: Arc<Fleet>,
+    protocol: Protocol,
 ) -> Result<(Arc<Load>, mpsc::UnboundedReceiver<SpotCheck>)> {
     let (measured, forecast) = match trace {
         Some(trace) => {
@@ -155,17 +161,21 @@ fn plan(
 
     let replicas = fleet.replicas.len();
     let connections = spare_descriptors(replicas)?;
+    // With HTTP/2 each thread may have a connection to each replica. A tenth more is kept in reserve.
+    let most_threads = (connections / (replicas + replicas / 10)).max(1);
     // A frozen tenth of the fleet may take half of the connections, and no more.
     let per_replica = (5 * connections / replicas).min(connections / 4);
     let (spot_checks, to_check) = mpsc::unbounded_channel();
     let load = Load {
         clock: Clock::starting_soon(),
+        failover: (0..replicas).map(|replica| fleet.failover_from(replica)).collect(),
+        protocol,
         fleet,
         measured,
         sampling,
         is_watched: options.watch.is_some(),
         keying: options.keying,
-        threads: options.effort.threads.map_or(enough_threads, usize::from),
+        threads: options.effort.threads.map_or(enough_threads.min(most_threads), usize::from),
         connections,
         gates: (0..replicas).map(|_| Semaphore::new(per_replica)).collect(),
         counters: Counters::default(),
@@ -175,11 +185,11 @@ fn plan(
 }
 
 /// What is left of the limit on open files after the watch and the harness, which holds a port
-/// and a connection for each node.
+/// and two connections for each node.
 fn spare_descriptors(replicas: usize) -> Result<usize> {
     crate::cluster::raise_open_file_limit();
     let limit = getrlimit(Resource::RLIMIT_NOFILE)?.0.min(100_000) as usize;
-    let reserved = watch::connections(replicas) + 2 * replicas + 200;
+    let reserved = watch::connections(replicas) + 3 * replicas + 300;
     ensure!(limit >= reserved + 4 * replicas + 100, "raise the limit on open files: `ulimit -n`");
     Ok(limit - reserved)
 }

@@ -14,6 +14,8 @@ use crate::cluster::{Cluster, Region, StoreControl};
 /// A replica counts as healthy again this long after its fault ends.
 const CONVALESCENCE: Micros = 10 * SECOND;
 
+const REPLICAS_PER_CLIENT: usize = 3;
+
 /// Everything that the benchmark talks to.
 #[derive(Debug)]
 pub struct Fleet {
@@ -61,6 +63,15 @@ impl Fleet {
 
     pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> {
         self.replicas.iter().map(|replica| replica.address)
+    }
+
+    /// The replicas that a client beside `replica` lists: that one, and then the nearest others.
+    pub fn failover_from(&self, replica: usize) -> Vec<usize> {
+        let count = self.replicas.len();
+        let mut order: Vec<_> = (replica..replica + count).map(|index| index % count).collect();
+        order.sort_by_key(|&other| self.replicas[other].region != self.replicas[replica].region);
+        order.truncate(REPLICAS_PER_CLIENT);
+        order
     }
 
     pub fn regions(&self) -> Vec<Region> {

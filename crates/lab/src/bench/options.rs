@@ -147,6 +147,10 @@ pub struct Effort {
     /// Threads that offer the load [default: one for each 8,000 requests a second].
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     pub threads: Option<u16>,
+    /// Speak HTTP/1.1, which takes a connection for each request in flight [default: HTTP/2, unless
+    /// the replicas do not speak it].
+    #[arg(long)]
+    pub http1: bool,
     /// Check the answers about one row in N [default: all, up to 10,000 reads a second].
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     pub check_one_in: Option<u64>,

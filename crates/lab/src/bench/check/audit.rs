@@ -154,12 +154,13 @@ impl Audit {
             let foreign = foreign.map(|&other| self.tides.of(other).earliest);
             seen.earliest = foreign.fold(seen.earliest, u64::max);
             tide = self.tides.of(dot);
-            let shown = self.fleet.replicas[attempt.replica].tide_shown_after(attempt.answered_at);
+            let replica = attempt.replica.map(|replica| &self.fleet.replicas[replica]);
+            let shown = replica.and_then(|replica| replica.tide_shown_after(attempt.answered_at));
             seen.latest = shown.unwrap_or(NEVER).min(tide.latest.saturating_sub(1));
         }
         tide.earliest = tide.earliest.max(seen.earliest + 1);
         Write {
-            replica: Some(attempt.replica),
+            replica: attempt.replica,
             dot: attempt.saved.filter(|dot| !dot.is_tide()),
             tide,
             seen,

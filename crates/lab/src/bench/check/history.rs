@@ -79,7 +79,7 @@ pub struct Bounds {
 /// One write's changes to one row. The write was saved, or its outcome is unknown.
 #[derive(Clone, Debug)]
 pub struct Write {
-    /// The replica that took it. A preloaded row has none.
+    /// The replica that took it, if that is known.
     pub replica: Option<usize>,
     /// Where it was saved, if the client was told.
     pub dot: Option<Dot>,
@@ -97,6 +97,10 @@ impl Write {
         Write { replica: None, dot: None, tide: origin, seen: origin, changes: row.into_changes() }
     }
 
+    fn may_be_from(&self, replica: Option<usize>) -> bool {
+        self.replica.zip(replica).is_none_or(|(mine, other)| mine == other)
+    }
+
     /// Whether this write is part of the version that a replica reported.
     pub fn is_in(&self, version: &Version, replica: Option<usize>) -> Truth {
         if let Some(dot) = self.dot
@@ -105,7 +109,7 @@ impl Write {
             return own.covers(dot).into();
         }
         let may_be_in_own_segments =
-            self.dot.is_none() && self.replica == replica && !version.plus.is_empty();
+            self.dot.is_none() && self.may_be_from(replica) && !version.plus.is_empty();
         if self.tide.latest <= version.tide {
             Truth::Yes
         } else if self.tide.earliest <= version.tide || may_be_in_own_segments {
@@ -124,7 +128,7 @@ impl Write {
             return if mine.seq == theirs.seq { Truth::Maybe } else { mine.covers(theirs).into() };
         }
         let may_share_a_log =
-            self.replica == other.replica && (self.dot.is_none() || other.dot.is_none());
+            self.may_be_from(other.replica) && (self.dot.is_none() || other.dot.is_none());
         let horizon = if may_share_a_log { self.tide.latest } else { self.seen.latest };
         if other.tide.latest <= self.seen.earliest {
             Truth::Yes

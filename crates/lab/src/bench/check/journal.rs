@@ -28,7 +28,8 @@ pub enum Entry {
 /// A write that was saved, or may have been.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Attempt {
-    pub replica: usize,
+    /// The replica that stamped it, unless its copies went to several and any of them may have.
+    pub replica: Option<usize>,
     /// What the replica must have reached before it stamped the write.
     pub after: Version,
     pub saved: Option<Dot>,

@@ -120,6 +120,5 @@ async fn finish(client: Rc<Client>) -> Tally {
     while Rc::strong_count(&client) > 1 {
         tokio::time::sleep(Duration::from_millis(5)).await;
     }
-    let tally = client.tally.take();
-    Tally { held_back: tally.held_back + client.pool.waits.get(), ..tally }
+    Tally { connection_waits: client.pool.waits.take(), ..client.tally.take() }
 }

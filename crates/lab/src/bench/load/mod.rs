@@ -1,13 +1,15 @@
 //! The clients: open-loop load over HTTP, from a few threads.
 //!
 //! The load shares a machine with what it measures, so it has to be cheap. Each thread has its own
-//! runtime, its own keep-alive connections ([`http`]) and its own [`Tally`], and parses no more of
+//! runtime, its own connections ([`http`]) and its own [`Tally`], and parses no more of
 //! an answer than it needs ([`wire`]). A request leaves when it is due, whether or not earlier ones
 //! have been answered ([`dispatch`]). A [`client`] sends it on a [`session`], times it and writes
-//! down what came back. One more thread, the [`watch`], keeps an eye on the tides that each replica
+//! down what came back. A write is sent again until it is saved ([`copies`]).
+//! One more thread, the [`watch`], keeps an eye on the tides that each replica
 //! shows, and another may be the [`subscriber`] to a stream of changes.
 
 pub mod client;
+mod copies;
 pub mod dispatch;
 pub mod http;
 pub mod keys;
@@ -29,15 +31,12 @@ use super::check::Findings;
 use super::check::history::Dot;
 use super::check::journal::Journal;
 use super::check::scans::Scan;
-use super::clock::{Clock, Micros, SECOND};
+use super::clock::{Clock, Micros};
 use super::fleet::Fleet;
-use super::measure::latency::Latencies;
+use super::measure::latency::{Durations, Latencies};
 use super::measure::throughput::Throughput;
 use super::measure::visibility::SavedWrite;
 use super::workload::Forecast;
-
-/// A request that finds no connection in this time is dropped, and counts as refused or failed.
-const SEND_WITHIN: Micros = 2 * SECOND;
 
 /// What all of the load's threads share.
 pub struct Load {
@@ -49,10 +48,13 @@ pub struct Load {
     /// Whether a client follows the stream of changes.
     pub is_watched: bool,
     pub keying: keys::Keying,
+    /// For each replica, the replicas that a write to it tries in turn, starting with itself.
+    pub failover: Vec<Vec<usize>>,
+    pub protocol: http::Protocol,
     pub threads: usize,
-    /// How many connections the threads may have open, in all.
+    /// How many HTTP/1.1 connections the threads may have open, in all.
     pub connections: usize,
-    /// Caps the requests in flight at each replica, or a frozen one would take every connection.
+    /// Caps the HTTP/1.1 requests at each replica, or a frozen one would take every connection.
     pub gates: Vec<Semaphore>,
     pub counters: Counters,
     pub spot_checks: mpsc::UnboundedSender<watch::SpotCheck>,
@@ -86,7 +88,7 @@ impl Sampling {
     }
 }
 
-/// The requests that did not succeed.
+/// The requests that did not succeed. Each copy of a write counts.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Failures {
     pub refused: u64,
@@ -131,8 +133,14 @@ pub struct Tally {
     pub last_write_sent: Micros,
     pub sessions: u64,
     pub failovers: u64,
-    /// Requests to healthy replicas that had to wait for a connection.
-    pub held_back: u64,
+    /// Copies of writes that were sent because an earlier one had failed.
+    pub resends: u64,
+    /// Writes that were given up.
+    pub unsaved_writes: u64,
+    /// Of the requests to healthy replicas that had to wait for a connection.
+    pub connection_waits: Durations,
+    /// How many of those were never sent.
+    pub found_no_connection: u64,
 }
 
 impl Tally {
@@ -168,7 +176,10 @@ impl Tally {
         self.last_write_sent = self.last_write_sent.max(other.last_write_sent);
         self.sessions += other.sessions;
         self.failovers += other.failovers;
-        self.held_back += other.held_back;
+        self.resends += other.resends;
+        self.unsaved_writes += other.unsaved_writes;
+        self.connection_waits.merge(&other.connection_waits);
+        self.found_no_connection += other.found_no_connection;
         self
     }
 }

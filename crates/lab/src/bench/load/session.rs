@@ -1,6 +1,7 @@
 //! A client session, and the promise that it never goes backward.
 
 use anyhow::{Result, ensure};
+use bytes::Bytes;
 
 use super::Tally;
 use super::wire::WriteAnswer;
@@ -9,7 +10,7 @@ use crate::bench::check::history::Version;
 /// What a client session carries from one request to the next.
 #[derive(Debug, Default)]
 pub struct Session {
-    pub token: String,
+    pub token: Bytes,
     /// The replica that gave it the token.
     home: Option<usize>,
     /// All that it has read and written, which any later answer must include.
@@ -25,7 +26,7 @@ impl Session {
     pub fn wrote(&mut self, replica: usize, WriteAnswer { saved, session, .. }: WriteAnswer) {
         self.frontier.plus.retain(|&dot| !saved.covers(dot));
         self.frontier.plus.push(saved);
-        (self.token, self.home) = (session, Some(replica));
+        (self.token, self.home) = (session.into(), Some(replica));
     }
 
     /// Moves on to the version of an answer, and fails if that is a step backward.
@@ -37,7 +38,7 @@ impl Session {
         tally: &mut Tally,
     ) -> Result<()> {
         let before = std::mem::replace(&mut self.frontier, version);
-        (self.token, self.home) = (token, Some(replica));
+        (self.token, self.home) = (token.into(), Some(replica));
         check_step(tally, &before, &self.frontier)
     }
 }

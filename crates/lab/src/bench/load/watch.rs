@@ -11,23 +11,26 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use rand::seq::IteratorRandom;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 
-use super::http::Pool;
+use super::Load;
+use super::http::{Message, Pool};
 use super::wire::{self, FullAnswer, ReadAnswer};
-use super::{Load, SEND_WITHIN};
 use crate::bench::check::history::{Answer, Dot};
 use crate::bench::check::row::RowId;
 use crate::bench::check::tides::{Sighting, Vector};
 use crate::bench::clock::{MILLISECOND, Micros, SECOND};
+use crate::bench::measure::latency::Durations;
 use crate::bench::measure::visibility::SavedWrite;
 use crate::bench::workload::Action;
 
 const QUIET: Micros = 10 * MILLISECOND;
+const PATROL_INTERVAL: Micros = MILLISECOND;
 const CATCH_UP_PATIENCE: Micros = 30 * SECOND;
 
 /// Two replicas pin a tide down, since each can be ahead only in its own log. The third is a spare.
@@ -56,6 +59,9 @@ pub struct Observations {
     /// The rows that the spot checks ended on, to be checked like any other answer.
     pub answers: Vec<(RowId, Answer)>,
     pub probes: u64,
+    /// For each moment of the measured time, how long it was until the watch next looked.
+    pub lag: Durations,
+    pub connection_waits: Durations,
     /// The replicas that showed every saved write in the end.
     pub caught_up: Vec<usize>,
 }
@@ -85,7 +91,7 @@ pub async fn run(
 ) -> Observations {
     let replicas = load.fleet.replicas.len();
     let watch = Rc::new(Watch {
-        pool: Pool::new(load.fleet.addresses(), connections(replicas)),
+        pool: Pool::new(load.clone(), connections(replicas)),
         load,
         probe_row: RowId { table: "lab".into(), key: "probe".into() },
         next_probe: vec![Cell::new(0); replicas],
@@ -95,7 +101,7 @@ pub async fn run(
     let last_saved = last_saved.await.unwrap_or_default();
     let catch_up = |replica| watch.catch_up(replica, &last_saved);
     let caught_up = join_all((0..replicas).map(catch_up)).await.into_iter().flatten().collect();
-    Observations { caught_up, ..watch.seen.take() }
+    Observations { caught_up, connection_waits: watch.pool.waits.take(), ..watch.seen.take() }
 }
 
 impl Watch {
@@ -130,7 +136,11 @@ impl Watch {
             while let Ok(check) = spot_checks.try_recv() {
                 spawn_local(self.clone().spot_check(check));
             }
-            sleep(Duration::from_millis(1)).await;
+            sleep(Duration::from_micros(PATROL_INTERVAL)).await;
+            if self.load.measured.contains(&now) {
+                let lag = self.load.clock.now().saturating_sub(now + PATROL_INTERVAL);
+                self.seen.borrow_mut().lag.record_stall(lag, PATROL_INTERVAL);
+            }
         }
     }
 
@@ -197,15 +207,15 @@ impl Watch {
     async fn read_short(&self, replica: usize, row: &RowId) -> Option<Answer> {
         let Load { fleet, clock, .. } = &*self.load;
         let asked = clock.now();
-        let body = self.get(replica, &wire::request(&Action::Read(row.clone()), "", None)).await?;
+        let body =
+            self.get(replica, &wire::request(&Action::Read(row.clone()), &Bytes::new())).await?;
         let answer = ReadAnswer::parse(&body).ok()?;
         fleet.replicas[replica].heard(answer.version.tide, asked, clock.now());
         answer.about(row, answer.row, replica).ok()
     }
 
-    async fn get(&self, replica: usize, request: &[u8]) -> Option<Vec<u8>> {
-        let send_by = self.load.clock.instant(self.load.clock.now() + SEND_WITHIN);
-        let response = self.pool.exchange(replica, request, send_by).await.ok()?;
+    async fn get(&self, replica: usize, request: &Message) -> Option<Vec<u8>> {
+        let response = self.pool.exchange(replica, request, None).await.ok()?;
         (response.status == 200).then_some(response.body)
     }
 }

@@ -1,58 +1,41 @@
 //! The API's requests and answers, as bytes.
 
 use anyhow::{Result, ensure};
+use bytes::Bytes;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
+use super::http::Message;
 use crate::bench::check::history::{Answer, Dot, Version};
 use crate::bench::check::row::{Name, Row, RowId};
 use crate::bench::check::tides::{Vector, sorted_dots};
 use crate::bench::workload::Action;
 
 /// The request for an action, with the session's token unless that is empty.
-pub fn request(action: &Action, token: &str, key: Option<&str>) -> Vec<u8> {
-    let mut text = String::with_capacity(256);
-    match action {
-        Action::Write(_) => text.push_str("POST /v1/write"),
-        Action::Read(row) => {
-            push_rows(&mut text, row, "/");
-            text.push_str("?vector=short");
-        }
+pub fn request(action: &Action, token: &Bytes) -> Message {
+    let (target, body) = match action {
+        Action::Write(ops) => ("/v1/write".into(), Some([r#"{"ops":"#, ops, "}"].concat().into())),
+        Action::Read(row) => (rows_target(row, "/", &["?vector=short"]), None),
         Action::Scan { start, limit } => {
-            push_rows(&mut text, start, "?prefix=");
-            text.extend(["&vector=short&limit=", itoa::Buffer::new().format(*limit)]);
+            let query = ["&vector=short&limit=", &limit.to_string()];
+            (rows_target(start, "?prefix=", &query), None)
         }
-    }
-    text.push_str(" HTTP/1.1\r\nhost: 127.0.0.1\r\n");
-    if !token.is_empty() {
-        text.extend(["tidemark-session: ", token, "\r\n"]);
-    }
-    if let Some(key) = key {
-        text.extend(["idempotency-key: ", key, "\r\n"]);
-    }
-    if let Action::Write(ops) = action {
-        let body = [r#"{"ops":"#, ops, "}"];
-        text.push_str("content-type: application/json\r\ncontent-length: ");
-        text.push_str(itoa::Buffer::new().format(body.map(str::len).iter().sum::<usize>()));
-        text.push_str("\r\n\r\n");
-        text.extend(body);
-    } else {
-        text.push_str("\r\n");
-    }
-    text.into_bytes()
+    };
+    Message { target, session: (!token.is_empty()).then(|| token.clone()), key: None, body }
 }
 
 /// A read with no token, which asks for the full version vector.
-pub fn full_read(row: &RowId) -> Vec<u8> {
-    let mut text = String::new();
-    push_rows(&mut text, row, "/");
-    (text + " HTTP/1.1\r\nhost: 127.0.0.1\r\n\r\n").into_bytes()
+pub fn full_read(row: &RowId) -> Message {
+    Message { target: rows_target(row, "/", &[]), ..Message::default() }
 }
 
-fn push_rows(text: &mut String, row: &RowId, before_key: &str) {
-    text.extend(["GET /v1/tables/", &row.table, "/rows", before_key]);
+fn rows_target(row: &RowId, before_key: &str, after_key: &[&str]) -> Bytes {
+    let mut text = String::with_capacity(128);
+    text.extend(["/v1/tables/", &row.table, "/rows", before_key]);
     text.extend(utf8_percent_encode(&row.key, NON_ALPHANUMERIC));
+    text.extend(after_key.iter().copied());
+    text.into()
 }
 
 #[derive(Deserialize)]
@@ -67,6 +50,21 @@ pub struct WriteAnswer {
 pub struct Problem {
     pub code: String,
     pub outcome: String,
+    /// Absent if no replica answered.
+    pub status: Option<u16>,
+    pub home: Option<u64>,
+}
+
+impl Problem {
+    /// Whether every other copy of the request would fail in the same way.
+    pub fn is_final(&self) -> bool {
+        self.status.is_some_and(|status| status < 429)
+    }
+
+    /// Whether the replica will probably come back with another log.
+    pub fn shows_unfit_replica(&self) -> bool {
+        self.status.is_none() || matches!(self.code.as_str(), "not_ready" | "bucket_unreachable")
+    }
 }
 
 #[derive(Deserialize)]

@@ -39,10 +39,42 @@ impl Default for Durations {
     }
 }
 
+impl FromIterator<Micros> for Durations {
+    fn from_iter<I: IntoIterator<Item = Micros>>(durations: I) -> Durations {
+        let mut all = Durations::default();
+        durations.into_iter().for_each(|duration| all.record(duration));
+        all
+    }
+}
+
 impl Durations {
     pub fn record(&mut self, duration: Micros) {
         self.histogram.record(duration).expect("the histogram grows as needed");
         self.max = self.max.max(duration);
+    }
+
+    /// Records a stall, and also what work that was due at each `interval` within it would have met.
+    pub fn record_stall(&mut self, stall: Micros, interval: Micros) {
+        self.histogram.record_correct(stall, interval).expect("the histogram grows as needed");
+        self.max = self.max.max(stall);
+    }
+
+    pub fn count(&self) -> u64 {
+        self.histogram.len()
+    }
+
+    /// Zero for a `quantile` that is not positive.
+    pub fn quantile(&self, quantile: f64) -> Micros {
+        if quantile > 0.0 { self.histogram.value_at_quantile(quantile).min(self.max) } else { 0 }
+    }
+
+    /// Zero and each recorded duration, with the count of those that are longer.
+    pub fn steps(&self) -> impl Iterator<Item = (Micros, u64)> {
+        let recorded = self.histogram.iter_recorded().scan(self.count(), |longer, step| {
+            *longer -= step.count_since_last_iteration();
+            Some((step.value_iterated_to().min(self.max), *longer))
+        });
+        std::iter::once((0, self.count())).chain(recorded)
     }
 
     pub fn merge(&mut self, other: &Durations) {
@@ -51,7 +83,7 @@ impl Durations {
     }
 
     pub fn percentiles(&self) -> Percentiles {
-        let at = |quantile| self.histogram.value_at_quantile(quantile).min(self.max) as f64 / 1e3;
+        let at = |quantile| self.quantile(quantile) as f64 / 1e3;
         let (max, count) = (self.max as f64 / 1e3, self.histogram.len());
         Percentiles { p50: at(0.5), p99: at(0.99), p999: at(0.999), max, count }
     }
@@ -69,9 +101,7 @@ pub struct Percentiles {
 
 impl Percentiles {
     pub fn of(durations: impl IntoIterator<Item = Micros>) -> Percentiles {
-        let mut all = Durations::default();
-        durations.into_iter().for_each(|duration| all.record(duration));
-        all.percentiles()
+        Durations::from_iter(durations).percentiles()
     }
 
     fn merged<'a>(parts: impl Iterator<Item = &'a Durations>) -> Percentiles {

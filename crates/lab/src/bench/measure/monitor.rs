@@ -152,9 +152,10 @@ async fn sample(load: &Load, cluster: Option<&Cluster>, previous: Sample) -> Sam
         saved: counters.saved.load(Relaxed),
         read: counters.read.load(Relaxed),
         failed: counters.failed.load(Relaxed),
-        lab: Usage::of(std::process::id()).unwrap_or_default(),
-        machine_cpu_seconds: machine_cpu_seconds().unwrap_or(0.0),
-        load_average: load_average().unwrap_or(0.0),
+        // Reading takes a file descriptor. If there is none, a total must not fall back to zero.
+        lab: Usage::of(std::process::id()).unwrap_or(previous.lab),
+        machine_cpu_seconds: machine_cpu_seconds().unwrap_or(previous.machine_cpu_seconds),
+        load_average: load_average().unwrap_or(previous.load_average),
         ..previous
     };
     if let Some(cluster) = cluster {

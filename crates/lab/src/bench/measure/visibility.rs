@@ -24,11 +24,12 @@ const CURRENT_WITHIN: Micros = SECOND;
 #[derive(Clone, Copy, Debug)]
 pub struct SavedWrite {
     pub dot: Dot,
+    /// The replica in whose log it is saved, or else the one that answered.
     pub replica: usize,
-    /// When its latency starts to count.
+    /// When its latency starts to count, however often it was sent.
     pub start: Micros,
     pub answered: Micros,
-    /// Whether its replica was healthy until it answered.
+    /// Whether each replica that it was sent to was healthy until that answered.
     pub healthy: bool,
 }
 

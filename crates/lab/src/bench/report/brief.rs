@@ -20,7 +20,12 @@ impl Report {
              unknown={unknown} failed_reads={failed_reads} wrong={} lost={} usd_per_million={} \
              usd_per_day={} takeovers={} cores_replicas={:.1} cores_compactors={:.1} \
              cores_store={:.1} cores_lab={:.1} cores_machine={:.1}",
-            if self.passed { "passed" } else { "FAILED" },
+            match (self.passed, self.is_a_result) {
+                (true, true) => "passed",
+                (false, true) => "FAILED",
+                (true, false) => "NOT_A_RESULT load_was_the_limit",
+                (false, false) => "FAILED NOT_A_RESULT load_was_the_limit",
+            },
             saved.join("/"),
             self.warm_read_ms.p99,
             self.cold_read_ms.p99,
@@ -37,6 +42,7 @@ impl Report {
             cores.lab,
             cores.machine,
         );
+        let _ = write!(line, " resends={} protocol={}", self.resends, self.load.protocol);
         if let Some(it) = &used.store_requests_per_s {
             let (put, get, list, delete) = (it.put, it.get, it.list, it.delete);
             let _ = write!(

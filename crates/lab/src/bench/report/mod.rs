@@ -5,6 +5,7 @@
 
 mod brief;
 mod faults;
+mod load;
 mod page;
 mod resources;
 mod summary;
@@ -19,6 +20,7 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 
 use self::faults::FaultReport;
+use self::load::LoadReport;
 use self::resources::Resources;
 use self::timeline::Second;
 use self::visible::Visible;
@@ -36,25 +38,27 @@ use super::workload::Kind;
 use super::{Options, Startup};
 use crate::cluster::Region;
 
-/// The load has fallen behind if it started one request in a hundred later than this.
-const TOLERATED_LAG_MS: f64 = 10.0;
-
 #[derive(Debug, Serialize)]
 pub struct Report {
     pub passed: bool,
+    /// False if the load was the limit. The times and rates then do not describe Tidemark.
+    is_a_result: bool,
     /// Why the run failed, apart from wrong answers and lost writes.
     failures: Vec<String>,
     setup: Setup,
     /// Only answers that came within the measured time count.
     writes_per_s: f64,
     reads_per_s: f64,
-    /// The share of the requests to healthy replicas that succeeded, however late.
+    /// The share of the requests to healthy replicas that succeeded when first sent.
     writes_served: Option<f64>,
     reads_served: Option<f64>,
     #[serde(flatten)]
     failed: Failures,
     failed_on_healthy_replicas: Failures,
     errors: BTreeMap<String, u64>,
+    /// How often a write was sent again after a failure, and how many writes were given up.
+    resends: u64,
+    unsaved_writes: u64,
     answers_checked: u64,
     wrong_answers: u64,
     lost_writes: u64,
@@ -109,18 +113,6 @@ struct Checking {
     digests_compared: usize,
 }
 
-/// How the load itself fared. Its delays are part of every latency, never taken out.
-#[derive(Debug, Serialize)]
-struct LoadReport {
-    fell_behind: bool,
-    lag_ms: Percentiles,
-    waited_for_a_connection: u64,
-    threads: usize,
-    sessions: u64,
-    failovers: u64,
-    probes_per_s: f64,
-}
-
 impl Report {
     pub(super) fn new(
         options: &Options,
@@ -146,8 +138,10 @@ impl Report {
         let writes_per_s = run.tally.writes.per_second(&run.measured);
         let fault_report = |injected| FaultReport::new(&run, &visibility, &spreads, injected);
         let measures = [Measure::Visible, Measure::Saved, Measure::WarmRead, Measure::ColdRead];
+        let load = LoadReport::new(&run, &spreads.iter().map(|it| it.everywhere).collect());
         Report {
             passed: failures.is_empty() && verdict.wrong.count == 0 && verdict.lost_writes == 0,
+            is_a_result: !load.was_the_limit,
             failures,
             writes_per_s: rounded(writes_per_s),
             reads_per_s: rounded(run.tally.reads.per_second(&run.measured)),
@@ -156,6 +150,8 @@ impl Report {
             failed: run.tally.failures,
             failed_on_healthy_replicas: run.tally.failures_on_healthy,
             errors: run.tally.errors.clone(),
+            resends: run.tally.resends,
+            unsaved_writes: run.tally.unsaved_writes,
             answers_checked: verdict.answers_checked,
             wrong_answers: verdict.wrong.count,
             lost_writes: verdict.lost_writes,
@@ -183,7 +179,7 @@ impl Report {
             worst_10s: measures.map(|it| (it, latencies.worst_window(it, &run.measured))).into(),
             replica_ready_ms: ready_by_region(&startup, &run),
             resources: Resources::new(&run.samples, &run.measured, writes_per_s),
-            load: LoadReport::new(&run),
+            load,
             faults: run.faults.iter().map(fault_report).collect(),
             timeline: timeline::seconds_of(&run),
             setup: Setup {
@@ -211,21 +207,6 @@ impl Report {
         };
         write(json, serde_json::to_string_pretty(self)? + "\n")?;
         write(&json.with_extension("html"), page::render(self))
-    }
-}
-
-impl LoadReport {
-    fn new(run: &Run) -> LoadReport {
-        let lag_ms = run.tally.latencies.lag.percentiles();
-        LoadReport {
-            fell_behind: lag_ms.p99 > TOLERATED_LAG_MS || run.tally.held_back > lag_ms.count / 100,
-            lag_ms,
-            waited_for_a_connection: run.tally.held_back,
-            threads: run.load.threads,
-            sessions: run.tally.sessions,
-            failovers: run.tally.failovers,
-            probes_per_s: rounded(run.observations.probes as f64 / seconds(run.end).max(1e-3)),
-        }
     }
 }
 

@@ -35,13 +35,16 @@ impl Report {
         )?;
         writeln!(
             out,
-            "failed   {} refused, {} unknown, {} reads (on healthy replicas {}, {}, {})",
+            "failed   {} refused, {} unknown, {} reads (on healthy replicas {}, {}, {}); {} resends, \
+             {} writes given up",
             failed.refused,
             failed.unknown,
             failed.failed_reads,
             healthy.refused,
             healthy.unknown,
-            healthy.failed_reads
+            healthy.failed_reads,
+            self.resends,
+            self.unsaved_writes
         )?;
         if healthy.total() == 0 {
             return Ok(());
@@ -187,11 +190,14 @@ impl Report {
     fn verdict(&self, out: &mut Formatter<'_>) -> fmt::Result {
         writeln!(
             out,
-            "load     {}: {} sessions, lag p99 {:.1} ms, {} waits for a connection",
-            if self.load.fell_behind { "FELL BEHIND" } else { "kept up" },
+            "load     {}: {}, {} sessions, lag p99 {:.1} ms, {} waits for a connection; adds at \
+             most {:.0} ms to the p99",
+            if self.is_a_result { "kept up" } else { "WAS THE LIMIT, SO THIS IS NOT A RESULT" },
+            self.load.protocol,
             self.load.sessions,
             self.load.lag_ms.p99,
-            self.load.waited_for_a_connection
+            self.load.waited_for_a_connection,
+            self.load.added_to_p99_at_most_ms
         )?;
         write!(
             out,

@@ -1,9 +1,6 @@
 //! Just enough HTTP/1.1 for the load, over one thread's pool of keep-alive connections.
-//!
-//! A general client neither keeps to a budget of file descriptors nor says for sure whether a failed
-//! request was ever sent, which is the difference between a refused write and an unknown one.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
@@ -17,28 +14,12 @@ use tokio::net::TcpStream;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep_until, timeout};
 
-/// A replica gives up after five seconds. A client waits a little longer, to hear it say so.
-const PATIENCE: Duration = Duration::from_secs(7);
+use super::{Message, PATIENCE, Response, Silence, connect};
+
 const SPARE_AFTER: Duration = Duration::from_secs(1);
 const READ_SIZE: usize = 1024;
 
-/// An answer with any status.
-#[derive(Debug)]
-pub struct Response {
-    pub status: u16,
-    /// Whether the replica had to ask the bucket for rows.
-    pub cold: bool,
-    pub body: Vec<u8>,
-}
-
-/// Why there is no answer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Silence {
-    NotSent,
-    Unanswered,
-}
-
-struct Connection {
+pub struct Connection {
     stream: TcpStream,
     last_used: Instant,
     _slot: OwnedSemaphorePermit,
@@ -80,8 +61,6 @@ pub struct Pool {
     lanes: Vec<Lane>,
     slots: Arc<Semaphore>,
     waiting: Headcount,
-    /// How many requests have had to wait, because every connection was in use.
-    pub waits: Cell<u64>,
 }
 
 impl Pool {
@@ -97,34 +76,34 @@ impl Pool {
             lanes: addresses.map(lane).collect(),
             slots: Semaphore::new(budget).into(),
             waiting: Headcount::default(),
-            waits: Cell::new(0),
         }
     }
 
-    /// Sends a request once, if there is a connection for it by `send_by`. It is never retried.
-    ///
-    /// The wait for the answer has a limit of its own. With one deadline for both, a long queue
-    /// would give each free connection to a request that is about to expire, and none would succeed.
+    /// Sends a request on a connection that was taken for this replica.
     pub async fn exchange(
         &self,
         replica: usize,
-        request: &[u8],
-        send_by: Instant,
+        mut connection: Connection,
+        request: &Message,
     ) -> Result<Response, Silence> {
-        let lane = &self.lanes[replica];
-        let mut connection = self.take(lane, send_by).await.map_err(|_| Silence::NotSent)?;
         let exchange = async {
-            connection.stream.write_all(request).await?;
+            connection.stream.write_all(&encode(request)).await?;
             read_response(&mut connection.stream).await
         };
-        let Ok(Ok(response)) = timeout(PATIENCE, exchange).await else {
-            return Err(Silence::Unanswered);
-        };
-        self.put_back(lane, connection);
+        let answer = timeout(PATIENCE, exchange).await.map_err(|_| Silence::TimedOut)?;
+        let response = answer.map_err(|_| Silence::Broken)?;
+        self.put_back(&self.lanes[replica], connection);
         Ok(response)
     }
 
-    async fn take(&self, lane: &Lane, send_by: Instant) -> io::Result<Connection> {
+    /// A connection, if one is free by `send_by`. Sets `has_waited` if all were in use.
+    pub async fn take(
+        &self,
+        replica: usize,
+        send_by: Instant,
+        has_waited: &mut bool,
+    ) -> Result<Connection, Silence> {
+        let lane = &self.lanes[replica];
         let mut places = None;
         loop {
             let take_idle = || lane.idle.borrow_mut().pop_back();
@@ -133,19 +112,18 @@ impl Pool {
             }
             let is_first_try = places.is_none();
             if is_first_try && self.slots.available_permits() == 0 && !self.close_one_idle(lane) {
-                self.waits.set(self.waits.get() + 1);
+                *has_waited = true;
             }
             places.get_or_insert_with(|| (self.waiting.join(), lane.waiting.join()));
             let slot = tokio::select! {
                 biased;
-                slot = self.slots.clone().acquire_owned() => slot.map_err(io::Error::other)?,
+                slot = self.slots.clone().acquire_owned() => slot.expect("it is never closed"),
                 () = lane.returned.notified() => continue,
-                () = sleep_until(send_by) => return Err(ErrorKind::TimedOut.into()),
+                () = sleep_until(send_by) => return Err(Silence::NoConnection),
             };
             drop(places);
             let _counted = lane.open.join();
-            let stream = timeout(PATIENCE, TcpStream::connect(lane.address)).await??;
-            stream.set_nodelay(true)?;
+            let stream = connect(lane.address).await?;
             return Ok(Connection { stream, last_used: Instant::now(), _slot: slot, _counted });
         }
     }
@@ -171,6 +149,22 @@ impl Pool {
             |it: &mut Connection| needy.open.len() == 0 || now - it.last_used > SPARE_AFTER;
         self.lanes.iter().any(|lane| lane.idle.borrow_mut().pop_front_if(is_spare).is_some())
     }
+}
+
+fn encode(request: &Message) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(256 + request.body.as_ref().map_or(0, |body| body.len()));
+    let mut push = |parts: &[&[u8]]| parts.iter().for_each(|part| bytes.extend_from_slice(part));
+    let method: &[u8] = if request.body.is_some() { b"POST " } else { b"GET " };
+    push(&[method, &request.target, b" HTTP/1.1\r\nhost: 127.0.0.1\r\n"]);
+    request.headers().for_each(|(name, value)| push(&[name.as_bytes(), b": ", value, b"\r\n"]));
+    match &request.body {
+        Some(body) => {
+            push(&[b"content-type: application/json\r\ncontent-length: "]);
+            push(&[itoa::Buffer::new().format(body.len()).as_bytes(), b"\r\n\r\n", body]);
+        }
+        None => push(&[b"\r\n"]),
+    }
+    bytes
 }
 
 async fn read_response(stream: &mut TcpStream) -> io::Result<Response> {
@@ -238,12 +232,12 @@ mod tests {
         }
     }
 
-    /// Answers each request of one byte after a millisecond.
+    /// Answers each request after a millisecond.
     async fn slow_server() -> SocketAddr {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         let serve = async |mut stream: TcpStream| {
-            while stream.read_u8().await.is_ok() {
+            while stream.read(&mut [0; 256]).await.is_ok_and(|length| length > 0) {
                 tokio::time::sleep(Duration::from_millis(1)).await;
                 stream.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\n\r\n").await.unwrap();
             }
@@ -261,8 +255,12 @@ mod tests {
         let servers = [slow_server().await, slow_server().await, slow_server().await];
         let pool = Pool::new(servers.into_iter(), 2);
         let send_by = Instant::now() + Duration::from_secs(60);
-        let exchanges = (0..90).map(|index| pool.exchange(index % 3, b"?", send_by));
-        assert!(futures::future::join_all(exchanges).await.iter().all(Result::is_ok));
-        assert!(pool.waits.get() > 0);
+        let exchange = async |index: usize| {
+            let mut has_waited = false;
+            let connection = pool.take(index % 3, send_by, &mut has_waited).await.unwrap();
+            pool.exchange(index % 3, connection, &Message::default()).await.unwrap();
+            has_waited
+        };
+        assert!(futures::future::join_all((0..90).map(exchange)).await.contains(&true));
     }
 }
