@@ -124,6 +124,57 @@ fn a_failure_on_a_healthy_replica_fails_the_run_unless_it_is_allowed() {
 }
 
 #[test]
+fn a_write_is_sent_again_until_it_is_saved_and_counts_once() {
+    let dir = tempfile::tempdir().unwrap();
+    let ops = json!([{"op": "incr", "table": "t", "key": "k", "field": "n", "by": 1}]);
+    let write =
+        |step: u64| json!({"at_ms": 20 * step, "session": step, "replica": 0, "write": ops});
+    let mut trace: Vec<Value> = (0..150).map(write).collect();
+    // Some writes are in flight when it is killed, and the rest find nobody there.
+    trace.insert(
+        100,
+        json!({"at_ms": 2000, "fault": "kill", "target": "replica:0", "for_ms": 2000}),
+    );
+    let lines: String = trace.iter().map(|line| format!("{line}\n")).collect();
+    fs::write(dir.path().join("rows.jsonl"), "").unwrap();
+    fs::write(dir.path().join("trace.jsonl"), lines).unwrap();
+
+    for (flag, protocol) in [("", "HTTP/2"), ("--http1", "HTTP/1.1")] {
+        let report = bench(dir.path(), &format!("--trace . --replicas 3 {flag}"), true);
+        assert_eq!(report["load"]["protocol"], protocol);
+        assert!(number(&report, "resends") > 0.0);
+        assert_eq!(number(&report, "unsaved_writes"), 0.0);
+        assert_eq!(number(&report, "visible_ms_from_any_replica/count"), 150.0);
+    }
+}
+
+#[test]
+fn a_run_whose_load_has_too_few_connections_is_not_a_result() {
+    let dir = tempfile::tempdir().unwrap();
+    let write = |session: u64| {
+        let ops = json!([{"op": "incr", "table": "t", "key": "k", "field": "n", "by": 1}]);
+        format!("{}\n", json!({"at_ms": 0, "session": session, "replica": 2, "write": ops}))
+    };
+    fs::write(dir.path().join("rows.jsonl"), "").unwrap();
+    fs::write(dir.path().join("trace.jsonl"), (0..600).map(write).collect::<String>()).unwrap();
+    let run = |flag: &str| {
+        let script = format!(r#"ulimit -n 600; exec "$0" bench --trace . --allow-failures {flag}"#);
+        let mut shell = Command::new("sh");
+        shell.current_dir(&dir).args(["-c", &script, env!("CARGO_BIN_EXE_tidemark-lab")]);
+        let output = String::from_utf8(shell.output().unwrap().stdout).unwrap();
+        let report = fs::read(dir.path().join("bench.json")).unwrap();
+        (serde_json::from_slice::<Value>(&report).unwrap(), output)
+    };
+
+    let (report, output) = run("--http1");
+    assert_eq!(report["is_a_result"], false);
+    assert!(output.contains("NOT A RESULT"), "{output}");
+    assert!(output.lines().last().unwrap().contains("NOT_A_RESULT"), "{output}");
+    assert!(number(&report, "cores/lab") >= 0.0 && number(&report, "cores/machine") >= 0.0);
+    assert_eq!(number(&run("").0, "load/waited_for_a_connection"), 0.0);
+}
+
+#[test]
 fn an_idle_fleet_is_priced_and_its_extra_requests_are_timed_and_watched() {
     let dir = tempfile::tempdir().unwrap();
     let flags = "--rows 1000 --rate 0 --warm-up 1s --seconds 2 --latency cloud --hold hot --watch 2 \

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use tidemark_client::{Client, Code, Error, Pull, WriteError, WriteOptions};
+use tidemark_client::{Client, Code, Error, Options, Pull, WriteError, WriteOptions};
 use tidemark_lab::cluster::{Cluster, Port};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -69,7 +69,7 @@ async fn a_saved_write_whose_answer_is_lost_is_sent_again_and_counts_once() -> R
     for (index, instead) in ["", bad_gateway, cut_short].into_iter().enumerate() {
         let row = shipment(&format!("S{index}"));
         let proxy = lose_one_answer(&cluster, instead).await?;
-        let mut db = Client::new([proxy, cluster.url(SECOND)])?;
+        let mut db = Client::with_options([proxy, cluster.url(SECOND)], http1(Options::default()))?;
 
         db.write([row.incr("scans", 1)]).await?;
         assert_eq!(scans(&mut db, &row).await?, 1);
@@ -80,7 +80,8 @@ async fn a_saved_write_whose_answer_is_lost_is_sent_again_and_counts_once() -> R
 #[tokio::test]
 async fn an_unknown_write_carries_the_key_with_which_to_send_it_again() -> Result<()> {
     let cluster = start(2).await?;
-    let mut alone = Client::with_options([lose_one_answer(&cluster, "").await?], impatient())?;
+    let mut alone =
+        Client::with_options([lose_one_answer(&cluster, "").await?], http1(impatient()))?;
     let (mut db, row) = (Client::new([cluster.url(SECOND)])?, shipment("S1"));
     let outcome = alone.write([row.incr("scans", 1)]).await;
     let Err(WriteError::Unknown { key, .. }) = outcome else { panic!("{outcome:?}") };
@@ -141,8 +142,8 @@ async fn a_frozen_replica_costs_no_write_and_no_read() -> Result<()> {
 #[tokio::test]
 async fn a_token_that_a_ready_replica_never_reaches_moves_no_other_session() -> Result<()> {
     let cluster = start(1).await?;
-    let (db, row) =
-        (Client::new([behind_every_session().await?, cluster.url(FIRST)])?, shipment("S1"));
+    let urls = [behind_every_session().await?, cluster.url(FIRST)];
+    let (db, row) = (Client::with_options(urls, http1(Options::default()))?, shipment("S1"));
     let token = {
         let mut writer = client(&cluster)?;
         writer.write([row.incr("scans", 1)]).await?;
@@ -201,6 +202,11 @@ async fn count(mut db: Client, index: usize) -> Result<()> {
     assert!(saved.iter().all(|field| counters.contains_key(field)), "{saved:?} in {counters:?}");
     assert!(counters.values().all(|&count| count == 1), "{counters:?}");
     Ok(())
+}
+
+/// For the two servers below, which speak only HTTP/1.1.
+fn http1(options: Options) -> Options {
+    Options { http1: true, ..options }
 }
 
 /// A proxy that passes one request to the first replica, waits for its answer, says `instead`, and

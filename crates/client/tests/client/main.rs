@@ -4,6 +4,7 @@
 //! when testing this crate alone.
 
 mod calls;
+mod connections;
 mod failover;
 mod large_rows;
 mod security;

@@ -7,6 +7,7 @@ mod clock;
 mod dev;
 mod folder;
 mod hostile;
+mod http2;
 mod input;
 mod keyed;
 mod large_rows;

@@ -1,0 +1,215 @@
+//! HTTP/2: many requests on one connection, none of which may harm another.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use h2::client::{Builder, ResponseFuture, SendRequest};
+use h2::{Reason, SendStream};
+use http::Request;
+use http::request::Builder as Head;
+use serde_json::json;
+use tidemark_lab::cluster::{Cluster, Node};
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+
+use crate::client::{Answer, Client};
+use crate::{FIRST, PATIENCE, SECOND, eventually, set, start};
+
+/// One connection, by prior knowledge.
+struct Connection(SendRequest<Bytes>);
+
+/// A request in flight. Dropping it resets its stream.
+struct Pending(ResponseFuture, SendStream<Bytes>);
+
+impl Connection {
+    /// Each of its streams takes `window` bytes before the client has to read.
+    async fn open(cluster: &Cluster, node: Node, window: u32) -> Self {
+        let socket = TcpStream::connect(cluster.address(node)).await.unwrap();
+        let mut builder = Builder::new();
+        builder.initial_window_size(window).initial_connection_window_size(1 << 30);
+        let (sender, driver) = builder.handshake(socket).await.unwrap();
+        tokio::spawn(driver);
+        Self(sender)
+    }
+
+    fn send(&self, head: Head, body: Option<String>) -> Pending {
+        let sent = self.0.clone().send_request(head.body(()).unwrap(), body.is_none());
+        let (response, mut stream) = sent.unwrap();
+        body.into_iter().for_each(|body| stream.send_data(body.into(), true).unwrap());
+        Pending(response, stream)
+    }
+
+    fn get(&self, target: &str) -> Pending {
+        self.send(Request::get(format!("http://test{target}")), None)
+    }
+
+    fn write(&self, key: &str) -> Pending {
+        self.send(write_head(), write_body(key))
+    }
+}
+
+fn write_head() -> Head {
+    Request::post("http://test/v1/write?timeout_ms=60000")
+}
+
+fn write_body(key: &str) -> Option<String> {
+    Some(json!({"ops": [set(key, 1)]}).to_string())
+}
+
+impl Pending {
+    async fn answer(self) -> Answer {
+        let (head, mut stream) = timeout(PATIENCE, self.0).await.unwrap().unwrap().into_parts();
+        let mut body = Vec::new();
+        while let Some(chunk) = stream.data().await.transpose().unwrap() {
+            stream.flow_control().release_capacity(chunk.len()).unwrap();
+            body.extend(chunk);
+        }
+        let headers = head.headers.iter();
+        let headers = headers.map(|(name, it)| (name.to_string(), it.to_str().unwrap().into()));
+        let body = String::from_utf8(body).unwrap();
+        Answer { status: head.status.as_u16(), headers: headers.collect(), body }
+    }
+}
+
+const WINDOW: u32 = 64 << 10;
+/// Lets the client's connection write what it has been given.
+const FLUSH: Duration = Duration::from_millis(100);
+
+#[tokio::test]
+async fn one_connection_carries_waiting_writes_a_watch_and_failures() {
+    let (cluster, client) = start(1, &["--push-gap", "1s"]).await;
+    let connection = Connection::open(&cluster, FIRST, WINDOW).await;
+    let mut watch = connection.get("/v1/tables/t/watch").0.await.unwrap().into_body();
+    let writes: Vec<_> = (0..100).map(|index| connection.write(&format!("S{index}"))).collect();
+
+    connection.send(write_head(), Some("{".into())).answer().await.refused(400, "invalid");
+    let too_large = connection.send(write_head(), Some(" ".repeat(5 << 20)));
+    too_large.answer().await.refused(413, "too_large");
+    connection.get("/nowhere").answer().await.problem(404, "not_found");
+    let head = connection.send(Request::head("http://test/healthz"), None).answer().await;
+    assert_eq!((head.status, &*head.headers["content-length"], &*head.body), (200, "3", ""));
+    let mut slow = connection.0.clone();
+    let post = Request::post("http://test/v1/write?timeout_ms=300").body(()).unwrap();
+    let (response, body) = slow.send_request(post, false).unwrap();
+    Pending(response, body).answer().await.refused(504, "timeout");
+
+    join_all(writes.into_iter().map(Pending::answer)).await.iter().for_each(|it| drop(it.ok()));
+    assert_eq!(client.keys().await.len(), 100);
+    let mut events = String::new();
+    while !events.contains("event: change") {
+        events += str::from_utf8(&watch.data().await.unwrap().unwrap()).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn writes_cancelled_during_a_freeze_are_never_stamped_and_the_connection_lives() {
+    let (cluster, client) = start(1, &[]).await;
+    let connection = Connection::open(&cluster, FIRST, WINDOW).await;
+    connection.get("/v1/status").answer().await.ok();
+    let closed = Connection::open(&cluster, FIRST, WINDOW).await;
+
+    // When the replica wakes, each reset is in its socket, far behind the write that it cancels.
+    cluster.pause(FIRST).unwrap();
+    sleep(FLUSH).await;
+    let mut cancelled: Vec<_> = (0..300).map(|_| connection.write("cancelled")).collect();
+    let abandoned = closed.write("abandoned");
+    sleep(FLUSH).await;
+    cancelled.iter_mut().for_each(|write| write.1.send_reset(Reason::CANCEL));
+    drop((abandoned, closed));
+    sleep(FLUSH).await;
+    cluster.resume(FIRST).unwrap();
+
+    let saved = async || connection.write("waited").answer().await.status == 200;
+    eventually("a write is saved", saved).await;
+    assert_eq!(client.keys().await, ["waited"]);
+    // Otherwise the writes never got as far as the check, and this has tested nothing.
+    assert!(client.metric("tidemark_abandoned_writes_total").await > Some(0.0));
+}
+
+#[tokio::test]
+async fn a_write_that_is_cancelled_while_it_waits_for_its_session_is_never_stamped() {
+    let (cluster, first) = start(2, &[]).await;
+    let (second, connection) =
+        (Client::of(&cluster, SECOND), Connection::open(&cluster, SECOND, WINDOW).await);
+    let in_flight = async || second.metric("tidemark_http_requests_in_flight").await;
+    cluster.cut(SECOND).await.unwrap();
+    let saved = first.write(&[set("first", 1)]).await.ok();
+    let head = || write_head().header("tidemark-session", saved["session"].as_str().unwrap());
+
+    let cancelled = connection.send(head(), write_body("cancelled"));
+    sleep(FLUSH).await;
+    drop(cancelled);
+    eventually("it is dropped", async || in_flight().await == Some(0.0)).await;
+    cluster.heal(SECOND).await.unwrap();
+
+    let saved = async || connection.send(head(), write_body("waited")).answer().await.status == 200;
+    eventually("a write is saved", saved).await;
+    assert_eq!(second.keys().await, ["first", "waited"]);
+}
+
+#[tokio::test]
+async fn the_authority_is_checked_as_the_host_is() {
+    let (cluster, _) = start(1, &[]).await;
+    let connection = Connection::open(&cluster, FIRST, WINDOW).await;
+    let status = async |authority: &str, name: &str, value: &str| {
+        let head = Request::get(format!("http://{authority}/v1/status")).header(name, value);
+        connection.send(head, None).answer().await.status
+    };
+    assert_eq!(status("localhost:7400", "origin", "http://localhost:7400").await, 200);
+    assert_eq!(status("localhost:7400", "origin", "http://evil.test").await, 403);
+    assert_eq!(status("evil.test:7400", "accept", "*/*").await, 403);
+    assert_eq!(status("evil.test:7400", "host", "localhost:7400").await, 403);
+}
+
+#[tokio::test]
+async fn a_client_without_a_token_can_hold_only_a_few_answers() {
+    let tokens = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&tokens, "read eyes").unwrap();
+    let (cluster, _) = start(1, &["--token-file", tokens.path().to_str().unwrap()]).await;
+    // It takes no byte of any answer.
+    let stranger = Connection::open(&cluster, FIRST, 0).await;
+    let answers = join_all((0..100).map(|_| stranger.get("/metrics").0)).await;
+    let is_refused = |error: &h2::Error| error.reason() == Some(Reason::REFUSED_STREAM);
+    assert!(answers.iter().filter(|it| it.as_ref().is_err_and(is_refused)).count() > 90);
+
+    // A token counts for its own request alone.
+    let client = Connection::open(&cluster, FIRST, WINDOW).await;
+    let head = Request::get("http://test/v1/status").header("authorization", "Bearer eyes");
+    client.send(head, None).answer().await.ok();
+    client.get("/v1/status").answer().await.problem(401, "unauthenticated");
+}
+
+#[tokio::test]
+async fn an_answer_that_is_not_read_loses_its_memory_and_only_its_stream() {
+    let (cluster, client) = start(1, &["--max-bytes", "1MiB"]).await;
+    client.write(&[set("large", "v".repeat(60_000))]).await.ok();
+    let connection = Connection::open(&cluster, FIRST, WINDOW).await;
+    let names = json!({"rows": vec![json!({"table": "t", "key": "large"}); 500]});
+    let read = || {
+        let head = Request::post("http://test/v1/read?timeout_ms=60000");
+        connection.send(head, Some(names.to_string()))
+    };
+    assert_eq!(read().answer().await.ok_keys().len(), 500);
+
+    let _unread = read().0.await.unwrap();
+    let large_read = async || connection.get("/v1/tables/t/rows/large").answer().await.status;
+    eventually("the budget is spent", async || large_read().await == 429).await;
+    connection.write("small").answer().await.ok();
+    eventually("the budget is back", async || large_read().await == 200).await;
+}
+
+#[tokio::test]
+async fn writes_in_hand_are_saved_and_answered_before_a_shutdown() {
+    let (cluster, _) = start(2, &["--push-gap", "2s"]).await;
+    let connection = Connection::open(&cluster, FIRST, WINDOW).await;
+    connection.write("first").answer().await.ok();
+    let writes = [connection.write("in hand"), connection.write("in hand too")];
+    sleep(FLUSH).await;
+    connection.get("/v1/tables/t/rows/first").answer().await.ok();
+
+    let (status, answers) =
+        tokio::join!(cluster.terminate(FIRST), join_all(writes.map(Pending::answer)));
+    assert!(status.unwrap().success() && answers.iter().all(|answer| answer.status == 200));
+    assert_eq!(Client::of(&cluster, SECOND).keys().await, ["first", "in hand", "in hand too"]);
+}
