@@ -38,8 +38,10 @@ struct Candidate {
 struct Copies {
     /// They all have one key, which was made for the replica of the first.
     candidates: Vec<Candidate>,
-    /// Whether a copy has gone to an unhealthy replica, which may be why later ones are slow.
+    /// Whether a copy has gone to an unhealthy replica. The write is then timed with those.
     met_a_fault: bool,
+    /// Whether such a copy is a candidate. Later copies may then have to wait for that replica.
+    has_faulty_candidate: bool,
 }
 
 impl Client {
@@ -77,10 +79,9 @@ impl Client {
             let problem = problem_of(&result);
             let is_refused = problem.outcome == "refused";
             copies.candidates.extend((!is_refused).then_some(candidate));
-            // A copy waits for its key's home. If that is at fault, this replica is not.
-            let has_faulty_home = copies.met_a_fault && !is_refused && copies.candidates.len() > 1;
             copies.met_a_fault |= !call.healthy;
-            call.healthy &= !has_faulty_home;
+            copies.has_faulty_candidate |= !call.healthy && !is_refused;
+            call.healthy &= is_refused || !copies.has_faulty_candidate;
             self.keys.borrow_mut()[replica].learn(problem.home, problem.shows_unfit_replica());
             let (refused, unknown) = (is_refused.into(), (!is_refused).into());
             // How soon a failure comes is timed without the copies before it.
