@@ -66,6 +66,44 @@ cores, nearly half of it in `sendto`. Six threads still ran up to 1.8 s late at 
 57, since each needed about all of the share that it got. There is now a thread for each 8,000
 requests a second. The lateness is reported, and is part of every latency.
 
+## The load was the limit
+
+With 300 replicas, 20,000 descriptors gave the load about 60 connections to each. That is enough for the
+peak, but `cold-start` and `cpu` measured the load's queue: requests were never sent, or came late enough to
+spare an overloaded replica. The load now speaks [HTTP/2](http-server.md#http2), through `h2` with no client
+library on top. Each thread has one connection to a replica, and opens another for each 1,024 requests in
+flight. HTTP/1.1 remains, for comparisons with older builds.
+
+**Judging the load.** The old rule, a lag above 10 ms at the p99, only printed a remark, and it knew nothing
+of what was being measured. The new one asks how much the load can have added to the visible p99. If all but
+a share *s* of the requests were delayed by at most *d*, the true p99 is at least the measured quantile
+0.99 − *s*, less *d*. The best such bound is taken for late starts, for waits for a connection and for the
+lateness of the probes, and the three are added. Above a tenth of the p99 the run is not a result.
+
+| 24 replicas on a shared machine | Lag p99 | Visible p99 | Added at most | A result? |
+|---|---|---|---|---|
+| HTTP/2, load average 43 | 2.3 | 557 | 16 | Yes |
+| HTTP/2, load average 53 | 130 | 721 | 196 | No |
+| HTTP/1.1, load average 46 | 328 | 1,044 | 402 | No |
+
+The exit status does not depend on it, since the tests of the benchmark must pass on a busy machine.
+
+`cores.lab` and `cores.machine` were negative when the last sample had no descriptor with which to read
+`/proc`, and took zero for a running total. It now keeps the total from before. The load also sets aside
+three descriptors for each node instead of two, since the harness has two HTTP clients.
+
+**Sending again.** Writes are keyed, and sent again as the libraries do it. There are two differences, so
+that trouble is measured and not avoided. Every write starts at its own replica, even if that has just
+failed. And each copy has the replica's full five seconds. The journal has one entry for all copies of a
+write, so a counter that counts one twice is wrong. If copies went to several replicas and the write was saved
+in a tide, the checker does not know whose copy it was, and allows for any of them.
+
+Every failure of a copy on a healthy replica fails the run, with one exception: an unknown outcome of a later
+copy, when an earlier one may be stored at an unhealthy replica. That copy waits for the other replica.
+
+In a run of 12 replicas with two frozen, one killed, one wiped, one cut off and the gatherer killed, there were
+3,573 resends. Every write was saved, and none of 131,988 answers was wrong.
+
 ## Preloading
 
 A row is a function of the seed and its index, so the checker computes any row again and nothing is

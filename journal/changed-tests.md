@@ -256,3 +256,11 @@ The rules are in [the journal of keyed writes](keyed-writes.md#who-has-seen-a-pr
 | Unit tests of `MajorityClock` and `StampClock` | Removed with their rules. | `store/date.rs` has new ones, and there are eight new stories about clocks. |
 | Recipes `trust_wall_clock` and `clock_goes_back` | Ported. The first is now tried on `clocks` storms, with nine new ones. | The code has changed. |
 | Format fixtures | The header has no `clock_is_ahead`. | The field is gone. |
+
+## HTTP/2 and keyed load
+
+| Test | Change | Reason |
+|---|---|---|
+| The Rust client's lost answer, unknown write, and token that is never reached | They set `Options::http1`. | Their hand-written servers speak HTTP/1.1, and the client's default is now HTTP/2. |
+| The benchmark's tests | Their flags are the same, but their writes now have keys, are sent again, and go over HTTP/2. | Those are the new defaults. |
+| The load's `many_requests_share_few_connections` | It sends whole requests instead of single bytes. | The pool now encodes them. |

@@ -81,6 +81,56 @@ But a batch may name one row a thousand times, so a request of 30 KB for a row o
 That still left cold batches, concurrent scans and watches unbounded. Answers now have
 [a budget of their own](answer-memory.md), which is reserved before they are built.
 
+## HTTP/2
+
+A write in Sydney holds an HTTP/1.1 connection for a third of a second, and
+[the benchmark ran out of them](benchmark.md#the-load-was-the-limit). So the same port now serves HTTP/2.
+Every connection starts in `hyper`'s HTTP/1.1, which reports the preface of HTTP/2 as an error of its own
+and gives back what it has read. HTTP/1.1 therefore makes no further system call, with or without TLS.
+
+**A cancelled write.** `hyper`'s HTTP/2 server was passed over after reading it. It polls a handler before
+it looks for a reset, and gives the handler no way to ask. And as with a FIN, the reset may still be in the
+socket. So the server uses `h2` directly, with one task for a connection and all its requests. Just before
+a write is stamped, it has `h2` decode every byte that the kernel holds, and then asks for that stream's
+reset. The test sends 300 writes to a frozen replica and then cancels them. Without this check, cancelled
+writes were saved. The price is one `ioctl` for a write, and that a connection uses one thread at a time.
+
+**Many cancellations.** By default `h2` closes a connection on which 20 requests were cancelled before the
+server took them, as happens in every freeze. The limit is now 65,536. One connection sent 20,000 reads,
+each with its reset, and then had a write saved.
+
+**Memory.** `h2` decodes all that it can read before it hands over a request, and one byte can stand for a
+whole header. It is now allowed one read at a time, and the next only when all requests have been taken.
+A connection has 8 streams of its own, and takes further ones from a budget, once it has shown a token.
+Three connections without a token sent requests of 1,000 compressed headers each, and read nothing. The
+replica's peak resident memory went from 35 to 38 MiB.
+
+A client can also stall one answer by withholding its window, which the socket does not show. Each stream
+has the same two limits as a blocked socket, and only that stream is reset.
+
+Two things differ from HTTP/1.1. `h2` itself answers headers beyond the announced limit, with a bare 431.
+And answers have no `Date`.
+
+**The Rust client** shares one connection to each replica. A connection can die without anybody being told,
+and every later call would then wait on it. So a call that gets no answer makes the client open new
+connections for later calls, while those in flight keep the old one. Pings were not used: with a timeout as
+short as the client's, a pause of two seconds would end every call in flight. Watches and probes of
+readiness stay on HTTP/1.1.
+
+### What HTTP/2 costs
+
+Pairs of runs at the same time, one with each protocol, at 100 keyed writes and 200 reads a second for each
+of 24 replicas. The build had no link-time optimisation, and the load average was 43 to 53.
+
+| Cores | HTTP/1.1 | HTTP/2 |
+|---|---|---|
+| A replica | 0.086, 0.092, 0.081 | 0.094, 0.103, 0.088 |
+| The benchmark | 0.46, 0.52, 0.42 | 0.55, 0.62, 0.50 |
+
+That is 9 to 12% more for a replica, and a fifth more for the load. Both protocols make at most one read and
+one write for a small request, at each end. The profile is flat: the largest part of `h2` in a replica is
+the decoding of headers, with 1.9%.
+
 ## The ports of `tidemark dev`
 
 It first found free ports by binding port 0 and letting go. Within a dozen starts on a busy machine,
