@@ -38,7 +38,7 @@ const CONNECTION_WINDOW: u32 = 4 << 20;
 
 /// What the requests of one connection share. The lock is never contended.
 struct Session<'a, S, T> {
-    protocol: Mutex<h2::server::Connection<Intake<'a, S>, Bytes>>,
+    protocol: Mutex<h2::server::Connection<S, Bytes>>,
     reading: &'a Mutex<Reading>,
     connection: &'a Connection,
     site: &'a T,
@@ -52,6 +52,7 @@ pub async fn serve<S: AsyncRead + AsyncWrite + Unpin + Send>(
     site: &impl Site,
 ) -> Result<(), h2::Error> {
     let reading = &Mutex::new(Reading::Allowed);
+    let (incoming, outgoing) = tokio::io::split(stream);
     let handshake = Builder::new()
         .max_concurrent_streams(MAX_STREAMS)
         .max_pending_accept_reset_streams(MAX_CANCELLED_STREAMS)
@@ -59,7 +60,7 @@ pub async fn serve<S: AsyncRead + AsyncWrite + Unpin + Send>(
         .max_send_buffer_size(BUFFER)
         .initial_window_size(STREAM_WINDOW)
         .initial_connection_window_size(CONNECTION_WINDOW)
-        .handshake(Intake::new(stream, unread, reading));
+        .handshake(tokio::io::join(Intake::new(incoming, unread, reading), outgoing));
     let protocol = Mutex::new(handshake.await?);
     Session { protocol, reading, connection, site }.run().await
 }

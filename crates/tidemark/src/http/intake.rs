@@ -3,13 +3,13 @@
 //! Left to itself, `h2` decodes all that a client sends before it hands over the first request.
 //! Compressed headers can take a hundred times their size, so that would bound nothing.
 
-use std::io::{self, IoSlice};
+use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, ReadBuf};
 
 /// Whether `h2` may read, and what it found when it last tried.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,35 +64,5 @@ impl<S: AsyncRead + Unpin> AsyncRead for Intake<'_, S> {
         let read = Pin::new(&mut self.stream).poll_read(context, buffer);
         *reading = if read.is_ready() { Reading::Paused } else { Reading::Exhausted };
         read
-    }
-}
-
-impl<S: AsyncWrite + Unpin> AsyncWrite for Intake<'_, S> {
-    fn poll_write(
-        self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
-    }
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        slices: &[IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        self.stream.is_write_vectored()
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(context)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(context)
     }
 }
