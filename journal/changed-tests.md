@@ -264,3 +264,4 @@ The rules are in [the journal of keyed writes](keyed-writes.md#who-has-seen-a-pr
 | The Rust client's lost answer, unknown write, and token that is never reached | They set `Options::http1`. | Their hand-written servers speak HTTP/1.1, and the client's default is now HTTP/2. |
 | The benchmark's tests | Their flags are the same, but their writes now have keys, are sent again, and go over HTTP/2. | Those are the new defaults. |
 | The load's `many_requests_share_few_connections` | It sends whole requests instead of single bytes. | The pool now encodes them. |
+| A write whose client has hung up | The API tests' connection calls `shutdown` when it is dropped. The assertions and timing are the same. | It saved an abandoned write in 3 of 72 runs beside other tests, and in 1 of 78 with the program of `942d316`, but in none of 48 alone. The likely cause is that a process which another test is starting has copies of all sockets until its `exec`, so closing one sends no FIN yet. That was inferred and not observed. With `shutdown`, none of 73 runs beside other tests failed. |

@@ -92,6 +92,13 @@ impl Client {
 /// A connection that a test drives step by step.
 pub struct Connection(BufReader<TcpStream>);
 
+/// Closing alone sends no FIN while a process that another test is starting has a copy of the socket.
+impl Drop for Connection {
+    fn drop(&mut self) {
+        let _ = rustix::net::shutdown(self.0.get_ref(), rustix::net::Shutdown::Write);
+    }
+}
+
 impl Connection {
     pub async fn send(&mut self, bytes: impl AsRef<[u8]>) {
         self.0.write_all(bytes.as_ref()).await.unwrap();
