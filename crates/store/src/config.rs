@@ -58,6 +58,9 @@ pub enum Latency {
     /// S3 as published: a round trip of 2, 76 or 200 ms, a random service time, handshakes, slow
     /// start and rare errors
     Cloud,
+    /// As cloud, but a write takes effect only at the end of its service time, and the window of an
+    /// idle connection shrinks
+    Harsh,
     /// No delay
     None,
 }
@@ -67,11 +70,16 @@ impl Latency {
     pub const fn round_trip(self, region: Region) -> Duration {
         match (self, region) {
             (Self::Standard | Self::Tail, _) => region.round_trip(),
-            (Self::Cloud, Region::UsEast) => Duration::from_millis(2),
-            (Self::Cloud, Region::London) => Duration::from_millis(76),
-            (Self::Cloud, Region::Sydney) => Duration::from_millis(200),
+            (Self::Cloud | Self::Harsh, Region::UsEast) => Duration::from_millis(2),
+            (Self::Cloud | Self::Harsh, Region::London) => Duration::from_millis(76),
+            (Self::Cloud | Self::Harsh, Region::Sydney) => Duration::from_millis(200),
             (Self::None, _) => Duration::ZERO,
         }
+    }
+
+    /// Whether connections have a handshake, slow start and a limited life.
+    pub(crate) const fn models_connections(self) -> bool {
+        matches!(self, Self::Cloud | Self::Harsh)
     }
 }
 
@@ -81,6 +89,7 @@ impl fmt::Display for Latency {
             Self::Standard => "standard",
             Self::Tail => "tail",
             Self::Cloud => "cloud",
+            Self::Harsh => "harsh",
             Self::None => "none",
         })
     }

@@ -16,11 +16,11 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::time::Instant;
 
+use crate::control;
 use crate::crowd::{Crowd, Member};
 use crate::disk::Disk;
 use crate::network::Network;
 use crate::network::link::Link;
-use crate::{Latency, control};
 
 /// Deals connections out to `runtimes` in turn, for ever.
 pub async fn accept(
@@ -80,7 +80,7 @@ async fn converse(
     let should_close = async {
         tokio::select! {
             () = member.dismissed() => {}
-            () = link.timed_out(), if network.latency == Latency::Cloud => {}
+            () = link.timed_out(), if network.latency.models_connections() => {}
         }
     };
     let ending = tokio::select! {

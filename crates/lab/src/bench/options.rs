@@ -79,7 +79,7 @@ pub struct ClusterOptions {
     #[arg(long, default_value_t = 2)]
     pub compactors: usize,
     /// Passed to the store.
-    #[arg(long, default_value = "standard", value_parser = ["standard", "tail", "cloud", "none"])]
+    #[arg(long, default_value = "standard", value_parser = ["standard", "tail", "cloud", "harsh", "none"])]
     pub latency: String,
     /// Passed to the store.
     #[arg(long, value_name = "WRITES,READS")]

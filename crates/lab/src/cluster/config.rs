@@ -118,7 +118,7 @@ pub struct ClusterConfig {
     pub replicas: usize,
     /// How many compactors there are.
     pub compactors: usize,
-    /// The local store's latency: `standard`, `tail`, `cloud` or `none`.
+    /// The local store's latency: `standard`, `tail`, `cloud`, `harsh` or `none`.
     pub latency: String,
     /// The local store's limit on writes and reads a second, such as `3500,5500`.
     pub partition: Option<String>,

@@ -39,6 +39,11 @@ impl ServiceTime {
         Self { standard_normal, effect_share: random.random() }
     }
 
+    /// The same time, for a request that takes effect only when it is over.
+    pub fn with_effect_at_end(self) -> Self {
+        Self { effect_share: 1.0, ..self }
+    }
+
     pub fn total(self, work: Work) -> Duration {
         let (median_ms, sigma) = match work {
             Work::Write(bytes) => (60.0 + 20.0 * bytes as f64 / MIB, 0.29),

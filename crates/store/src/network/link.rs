@@ -16,6 +16,8 @@ const INITIAL_WINDOW: u64 = 10 * 1_448;
 const BYTES_PER_SECOND: f64 = 80e6;
 const MAX_REQUESTS: u64 = 100;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+/// Linux's retransmission timeout is at least this much longer than the round trip.
+const MIN_RTO_MARGIN: Duration = Duration::from_millis(200);
 
 /// A long body is released in chunks of at most this size, so that it arrives steadily.
 const MAX_CHUNK: u64 = 1 << 20;
@@ -30,6 +32,8 @@ struct State {
     requests: u64,
     /// `None` while a request is being served.
     idle_since: Option<Instant>,
+    /// When the last byte of the previous answer was sent.
+    last_sent: Instant,
     up: Window,
     down: Window,
 }
@@ -37,7 +41,13 @@ struct State {
 impl Link {
     pub fn open() -> Self {
         let (opened, window) = (Instant::now(), Window(INITIAL_WINDOW));
-        let state = State { requests: 0, idle_since: Some(opened), up: window, down: window };
+        let state = State {
+            requests: 0,
+            idle_since: Some(opened),
+            last_sent: opened,
+            up: window,
+            down: window,
+        };
         Self { opened, state: Mutex::new(state) }
     }
 
@@ -51,7 +61,8 @@ impl Link {
 
     /// Notes when the last byte of the answer is sent.
     pub fn end_request(&self, at: Instant) {
-        self.state.lock().idle_since = Some(at);
+        let mut state = self.state.lock();
+        (state.idle_since, state.last_sent) = (Some(at), at);
     }
 
     /// Whether the connection closes after the current request.
@@ -79,6 +90,15 @@ impl Link {
     /// Sends a request's body.
     pub fn upload(&self, bytes: u64, round_trip: Duration) -> Transfer {
         self.state.lock().up.send(bytes, round_trip)
+    }
+
+    /// Halves the store's window for each retransmission timeout before `answer_at` in which it
+    /// sent nothing, as Linux does by default (RFC 2861).
+    pub fn shrink_idle_window(&self, answer_at: Instant, round_trip: Duration) {
+        let mut state = self.state.lock();
+        let silence = answer_at.saturating_duration_since(state.last_sent);
+        let halvings = silence.div_duration_f64(round_trip + MIN_RTO_MARGIN) as u32;
+        state.down.0 = state.down.0.unbounded_shr(halvings).max(INITIAL_WINDOW);
     }
 
     /// Sends an answer's body.
@@ -176,6 +196,18 @@ mod tests {
         let downloads = [(); 3].map(|()| extra_round_trips(link.download(150_000, FAR)));
         assert_eq!(downloads, [3, 1, 0]);
         assert_eq!(extra_round_trips(link.upload(150_000, FAR)), 3);
+    }
+
+    #[test]
+    fn an_idle_window_halves_for_each_round_trip_and_200_ms() {
+        // The first download leaves a window of 231,680 bytes.
+        for (silence_ms, expected) in [(399, 0), (400, 1), (1_200, 2), (1_600, 3), (60_000, 3)] {
+            let (link, sent) = (Link::open(), Instant::now());
+            link.download(15 * INITIAL_WINDOW, FAR);
+            link.end_request(sent);
+            link.shrink_idle_window(sent + Duration::from_millis(silence_ms), FAR);
+            assert_eq!(extra_round_trips(link.download(200_000, FAR)), expected, "{silence_ms}");
+        }
     }
 
     #[test]

@@ -2,8 +2,8 @@
 //!
 //! A request arrives whole, travels for half its region's round trip, takes effect, and travels
 //! back. On the way it is counted ([`stats`]), and may meet the [`faults`] set for its client or a
-//! [`throttle`]. The [`tail`] profile adds rare delays and errors. The [`cloud`] profile adds a
-//! service time, and the costs of the connection ([`link`]).
+//! [`throttle`]. The [`tail`] profile adds rare delays and errors. The [`cloud`] and `harsh` profiles
+//! add a service time, and the costs of the connection ([`link`]).
 //!
 //! As on a real network, a write that has been sent cannot be called back. It takes effect even
 //! if its client hangs up or dies while it is travelling.
@@ -87,8 +87,8 @@ impl Network {
         if link.begin_request() {
             client.count_connection();
         }
-        let is_cloud = self.latency == Latency::Cloud;
-        let wire = client.region.filter(|_| is_cloud).map(|it| self.latency.round_trip(it));
+        let region = client.region.filter(|_| self.latency.models_connections());
+        let wire = region.map(|it| self.latency.round_trip(it));
 
         let cut = self.faults.cut(&client, verb.access());
         if cut == Some(Cut::Reset) {
@@ -114,7 +114,12 @@ impl Network {
             get.count_outcome(response.status());
         }
         let response = match (answer, wire) {
-            (Ok(response), Some(round_trip)) => send_back(response, due, link, round_trip).await,
+            (Ok(response), Some(round_trip)) => {
+                if self.latency == Latency::Harsh {
+                    link.shrink_idle_window(due, round_trip);
+                }
+                send_back(response, due, link, round_trip).await
+            }
             (answer, _) => {
                 pause_until(due).await;
                 link.end_request(due);
@@ -145,11 +150,14 @@ impl Network {
                 plan.mishap =
                     tail::draw_unavailable().then_some(Mishap::Unavailable).or(plan.mishap);
             }
-            Latency::Cloud => {
+            Latency::Cloud | Latency::Harsh => {
                 let (random, bytes) = (&mut rand::rng(), body.len() as u64);
                 plan.arrival += link.upload(bytes, round_trip).duration();
-                plan.service =
-                    Some((ServiceTime::draw(random), self.expected_work(verb, head, bytes)));
+                let mut time = ServiceTime::draw(random);
+                if latency == Latency::Harsh && verb == Verb::Put {
+                    time = time.with_effect_at_end();
+                }
+                plan.service = Some((time, self.expected_work(verb, head, bytes)));
                 plan.mishap = cloud::draw_error(random).or(plan.mishap);
             }
         }

@@ -39,6 +39,19 @@ async fn a_new_connection_pays_a_handshake_and_slow_start_in_each_direction() {
 }
 
 #[tokio::test]
+async fn a_harsh_store_starts_slowly_again_after_a_silence() {
+    let store = TestStore::start(Latency::Harsh);
+    // These bytes need four round trips from the first window.
+    store.client("observer").put(&"key".into(), vec![7; 150_000].into()).await.unwrap();
+    let get = || timed(store.request("sydney.replica", Method::GET, "bkt/key"));
+    get().await;
+    get().await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    let (_, time) = get().await;
+    assert!(time >= 4 * SYDNEY, "{time:?}");
+}
+
+#[tokio::test]
 async fn the_service_time_depends_on_the_kind_of_request() {
     let store = TestStore::start(Latency::Cloud);
     store.client("observer").put(&"key".into(), "bytes".into()).await.unwrap();
