@@ -110,7 +110,7 @@ it was, so a last tide that is cut down to the size of a seal still waits for `r
   memory for tides is less than what arrives during a fetch would do so. A fetch now pins the tides that
   arrive after it began. They can exceed the budget, by what arrives during the longest fetch in flight.
 
-Storms after these changes found four more faults:
+Storms after these changes found five more faults:
 
 - A process that was paused in the middle of a check took a tide that was lost with its copy for a
   rollback, although the next slot had been filled since. It now looks at that slot again.
@@ -119,6 +119,8 @@ Storms after these changes found four more faults:
 - A standby had followed a seal into a term without tides, and was paused during a rollback. It then took
   over from that term, beside the true chain. The listing used to show it the other chain. It now reads
   that seal again before it takes over.
+- `repair` watches for 6 s whether tides are still being written beyond a lost one. If a snapshot passed
+  the lost tide in that time, it still reported itself blocked. It now reports the tide as healed.
 - The simulator listed keys in the order of `Key`'s variants, so the search for passed seals met a tide's
   copy first and stopped. That order now agrees with the names of those copies.
 

@@ -45,7 +45,11 @@ impl Round<'_> {
         }
         let leftovers = self.list_later_tides().await?;
         tokio::time::sleep(ACTIVITY_TIMEOUT).await;
-        if self.list_later_tides().await? != leftovers {
+        let has_changed = self.list_later_tides().await? != leftovers;
+        if bucket.manifest().await?.value.header.tide > walk.head.tide {
+            return Ok((Remedy::Healed, true));
+        }
+        if has_changed {
             let why = "a process is still writing tides beyond it. If a compactor is among them, \
                        its next snapshot ends the damage; otherwise stop every process first";
             return Ok((Remedy::Blocked(why), false));

@@ -191,6 +191,22 @@ async fn tides_are_not_given_up_while_a_gatherer_adds_to_them() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_snapshot_that_passes_lost_tides_during_a_repair_leaves_nothing_open() {
+    let mut stage = Stage::in_use().await;
+    let lost = [stage.tide().await, stage.tide().await];
+    stage.tide().await;
+    stage.lose(&lost).await;
+    let bucket = stage.bucket.clone();
+    let compactor = async {
+        sleep(Duration::from_secs(1)).await;
+        stage.compact().await;
+    };
+    let (findings, ()) = tokio::join!(repair(&bucket, true, Arc::new(())), compactor);
+    let findings = findings.unwrap();
+    assert!(findings.len() == 1 && findings[0].remedy == Remedy::Healed, "{findings:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_segment_from_another_chain_cannot_bring_a_deleted_row_back() {
     let mut stage = Stage::in_use().await;
     let (common, mut other) = (stage.header.tide, stage.clone());
