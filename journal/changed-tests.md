@@ -229,6 +229,7 @@ Those marked * follow a limit that was written into the documents after a test h
 | Oracle: which seals of the tides may be lost | Any that leads to a tide, unless its own copy was lost. Before, the next tide's copy had to be there. | The evidence is now the seal's copy. A seal whose copy was never stored may be drawn, and must be overcome. |
 | `a_late_tide_in_the_slot_of_a_lost_seal_is_not_continued` | A follower must halt, where `examine_free_slot` had to fail. The seal has a copy. | The check has moved to a task of the follower. |
 | Storms | One more fault of the bucket, and an outage of LIST and DELETE during convergence. | New. Every seed draws another storm than before. |
+| `a_bad_tide_is_never_skipped` | Each kind of damage has a cluster of its own. Every check is the same. | The tide is now put back during the first round, and the compactor folds it. Nobody read it in the second round, so there was no alarm. |
 | Recipe `ignore_copies` | Replaced by `ignore_later_tides`. | Its line is gone. |
 
 ## Seeing a proposal only through its tide

@@ -32,17 +32,19 @@ async fn a_bad_snapshot_file_is_never_answered_from() -> Result<()> {
 
 #[tokio::test]
 async fn a_bad_tide_is_never_skipped() -> Result<()> {
-    play("bad-tide", 3, async |trial| {
-        kill_compactors(trial).await?;
-        trial.preload(500).await?;
-        trial.converge().await?;
-        let tide = largest(trial.bucket.list("tides/").await?)?;
-        for damage in Damage::BOTH {
-            newcomers_meet(trial, damage, vec![tide.clone()]).await?;
-        }
-        all_is_well_again(trial).await
-    })
-    .await
+    // A cluster for each damage: once the tide is put back, a snapshot makes it unnecessary.
+    for damage in Damage::BOTH {
+        play("bad-tide", 3, async |trial| {
+            kill_compactors(trial).await?;
+            trial.preload(500).await?;
+            trial.converge().await?;
+            let tide = largest(trial.bucket.list("tides/").await?)?;
+            newcomers_meet(trial, damage, vec![tide]).await?;
+            all_is_well_again(trial).await
+        })
+        .await?;
+    }
+    Ok(())
 }
 
 #[tokio::test]
