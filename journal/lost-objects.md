@@ -110,7 +110,7 @@ it was, so a last tide that is cut down to the size of a seal still waits for `r
   memory for tides is less than what arrives during a fetch would do so. A fetch now pins the tides that
   arrive after it began. They can exceed the budget, by what arrives during the longest fetch in flight.
 
-Storms after these changes found five more faults:
+Storms after these changes found six more faults:
 
 - A process that was paused in the middle of a check took a tide that was lost with its copy for a
   rollback, although the next slot had been filled since. It now looks at that slot again.
@@ -121,6 +121,9 @@ Storms after these changes found five more faults:
   that seal again before it takes over.
 - `repair` watches for 6 s whether tides are still being written beyond a lost one. If a snapshot passed
   the lost tide in that time, it still reported itself blocked. It now reports the tide as healed.
+- After a rollback under live processes, a replica trusted its local copy because the copy's last tides had
+  landed late, and took over from there. It now also asks for the first tide of each term, and for tides at
+  doubling distances back to the snapshot. That is a sample: a gap shorter than the late tides can escape it.
 - The simulator listed keys in the order of `Key`'s variants, so the search for passed seals met a tide's
   copy first and stopped. That order now agrees with the names of those copies.
 

@@ -224,7 +224,14 @@ async fn is_in_history(bucket: &Bucket, header: &Header, manifest: &Manifest) ->
     }
     // Tides are stored several at a time, so a backup can have this one and lack an earlier one.
     let first = (header.acknowledged.max(manifest.header.tide) + 1).min(header.tide);
-    let heads = (first..=header.tide).map(|tide| bucket.head(Key::Tide(header.term, tide)));
+    // Tides that were stored after a rollback have a gap before them, so earlier ones are sampled.
+    let powers_of_two = (0..u64::BITS).filter_map(|power| first.checked_sub(1 << power));
+    let term_starts = header.lineage.iter().map(|end| end.tide + 1);
+    let earlier = powers_of_two.chain(term_starts).filter(|&tide| tide > manifest.header.tide);
+    let slots = earlier.chain(first..=header.tide);
+    let heads: Vec<_> = slots
+        .filter_map(|tide| Some(bucket.head(Key::Tide(header.term_of(tide)?, tide))))
+        .collect();
     header.descends_from(manifest.header.id())
         && try_join_all(heads)
             .await
@@ -251,6 +258,20 @@ mod tests {
     use tidemark_bucket::Env;
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_copy_is_not_in_the_history_because_its_last_tides_landed_after_a_rollback() {
+        let bucket = Bucket::new(Arc::new(InMemory::new()), Env::system(0));
+        tidemark_bucket::init(&bucket, Default::default()).await.unwrap();
+        let manifest = bucket.manifest().await.unwrap().value;
+        let header = Header { tide: 60, acknowledged: 59, ..Header::clone(&manifest.header) };
+        for (tides, is_complete) in [(2..=20, false), (55..=60, false), (21..=54, true)] {
+            for tide in tides {
+                bucket.put(Key::Tide(header.term, tide), vec![0; 100].into()).await.unwrap();
+            }
+            assert_eq!(is_in_history(&bucket, &header, &manifest).await, is_complete);
+        }
+    }
 
     #[tokio::test]
     async fn a_copy_is_not_in_the_history_of_a_backup_that_lacks_a_tide_before_its_last() {
