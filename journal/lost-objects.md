@@ -110,7 +110,7 @@ it was, so a last tide that is cut down to the size of a seal still waits for `r
   memory for tides is less than what arrives during a fetch would do so. A fetch now pins the tides that
   arrive after it began. They can exceed the budget, by what arrives during the longest fetch in flight.
 
-Storms after these changes found six more faults:
+Storms after these changes found seven more faults:
 
 - A process that was paused in the middle of a check took a tide that was lost with its copy for a
   rollback, although the next slot had been filled since. It now looks at that slot again.
@@ -124,6 +124,9 @@ Storms after these changes found six more faults:
 - After a rollback under live processes, a replica trusted its local copy because the copy's last tides had
   landed late, and took over from there. It now also asks for the first tide of each term, and for tides at
   doubling distances back to the snapshot. That is a sample: a gap shorter than the late tides can escape it.
+- A dead gatherer had left two slots with only their copies, and between them a tide without one. The
+  probes stopped at that gap, so a replica in Sydney needed two rounds and took over too late. All copies
+  that can have been in flight are now probed together.
 - The simulator listed keys in the order of `Key`'s variants, so the search for passed seals met a tide's
   copy first and stopped. That order now agrees with the names of those copies.
 

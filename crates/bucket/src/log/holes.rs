@@ -110,7 +110,9 @@ impl Examination<'_> {
             return Ok(FreeSlot::End);
         }
         let key_of = |tide| Key::TideCopy(tide, slot.term);
-        let mut copies = LaterObjects::probe(bucket, key_of, slot.tide, vec![1]).await?;
+        // Any of them may be missing, and a standby that found them one by one would be late.
+        let in_flight = (1..=MAX_IN_FLIGHT).collect();
+        let mut copies = LaterObjects::probe(bucket, key_of, slot.tide, in_flight).await?;
         if copies.show_stored().await? {
             return restore_slot(bucket, slot, true).await;
         }
@@ -164,6 +166,24 @@ mod tests {
 
     use super::*;
     use crate::Env;
+
+    #[tokio::test]
+    async fn every_unconfirmed_copy_is_found_at_once_although_one_between_them_is_missing() {
+        let bucket = &Bucket::new(Arc::new(InMemory::new()), Env::system(0));
+        crate::init(bucket, Default::default()).await.unwrap();
+        let first = bucket.manifest().await.unwrap().value.header.clone();
+        let copied = [2, 4].map(|tide| TideId { tide, ..first.id() });
+        for TideId { term, tide } in copied {
+            let header = Header { tide, ..Header::clone(&first) };
+            let bytes = Tide::encode(&header, crate::format::Pulse::default(), [].into_iter());
+            bucket.put(Key::TideCopy(tide, term), bytes).await.unwrap();
+        }
+        let found = examine_free_slot(bucket, &first, first.term).await;
+        assert!(
+            matches!(&found, Ok(FreeSlot::Unconfirmed(tides)) if *tides == copied),
+            "{found:?}"
+        );
+    }
 
     #[tokio::test]
     async fn a_lost_last_tide_means_another_history_only_while_the_next_slot_is_still_free() {
