@@ -38,13 +38,14 @@ pub enum InitError {
 
 /// Proves that the store honours conditional writes, then creates an empty database.
 pub async fn init(bucket: &Bucket, settings: Settings) -> Result<(), InitError> {
-    // In this order, a database that another `init` creates meanwhile does not seem damaged.
-    let with_copies = bucket.databases_with_manifest_copy().await?;
-    if bucket.get(Key::Manifest).await?.is_some() {
+    let has_manifest = async || bucket.get(Key::Manifest).await.map(|bytes| bytes.is_some());
+    if has_manifest().await? {
         return Err(InitError::Exists);
     }
-    if !with_copies.is_empty() {
-        return Err(InitError::LostManifest);
+    if !bucket.databases_with_manifest_copy().await?.is_empty() {
+        // Another `init` may have created the database since the first look.
+        let is_new = has_manifest().await?;
+        return Err(if is_new { InitError::Exists } else { InitError::LostManifest });
     }
     let keys: Vec<_> = (0..=RACES).map(|_| Key::Scratch(bucket.env().random())).collect();
     let proof = prove(bucket, &keys).await;

@@ -33,6 +33,9 @@ pub(crate) struct Lag {
     pub by: Duration,
 }
 
+/// Picks out some requests.
+type RequestFilter = fn(&Request) -> bool;
+
 /// A node's line to the bucket.
 pub(crate) struct Line {
     region: Region,
@@ -41,7 +44,7 @@ pub(crate) struct Line {
     pub cut: Mutex<Option<Cut>>,
     pub lag: Mutex<Option<Lag>>,
     /// The requests that vanish on their way.
-    pub loses: Mutex<Option<fn(&Request) -> bool>>,
+    pub loses: Mutex<Option<RequestFilter>>,
     tripwire: Mutex<Option<Tripwire>>,
 }
 
