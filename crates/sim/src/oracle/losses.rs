@@ -37,8 +37,8 @@ pub(super) struct Losses {
     pub missing: BTreeSet<Key>,
     /// Every lost slot of a log, and when it was filled again.
     holes: BTreeMap<Position, Option<Instant>>,
-    /// Who has found a lost slot free while a later segment showed that it had been filled.
-    evident_to: BTreeSet<(Position, String)>,
+    /// Who has found which slot free, and whether a later segment attested it at the last such time.
+    found_free: BTreeMap<(Position, String), bool>,
     /// Whether the manifest has ever been lost.
     pub manifest_was_lost: bool,
     /// The slots that `repair` has said it gave up.
@@ -80,10 +80,9 @@ impl Oracle {
 
     /// Takes in that `reader` was told that there is no object at `key`.
     pub fn found_free(&mut self, key: Key, reader: &Process) {
-        if let Key::Segment(at) = key
-            && self.logs.get(&at.log).is_some_and(|log| log.acknowledged >= at.seq)
-        {
-            self.losses.evident_to.insert((at, reader.name.to_string()));
+        if let Key::Segment(at) = key {
+            let is_attested = self.logs.get(&at.log).is_some_and(|log| log.acknowledged >= at.seq);
+            self.losses.found_free.insert((at, reader.name.to_string()), is_attested);
         }
     }
 
@@ -240,7 +239,9 @@ impl Oracle {
         let log = self.logs.entry(at.log).or_default();
         let (seq, by_seal) = (at.seq, bytes.len() as u64 == Seal::SIZE);
         if by_seal && seq < log.next_slot() && !vector.includes(at) {
-            let was_attested = self.losses.evident_to.contains(&(at, sender.name.to_string()));
+            // A sealer that has never looked at the slot is judged by what the bucket shows now.
+            let at_last_look = self.losses.found_free.get(&(at, sender.name.to_string()));
+            let was_attested = at_last_look.copied().unwrap_or(log.acknowledged >= seq);
             log.replaced = Some(Replaced { seq, by_seal, was_attested, ended_log: false });
         } else if !by_seal && log.sealed && seq == log.next_slot() {
             let ended_log = vector.is_retired(at.log);

@@ -21,6 +21,8 @@ const YEAR_MS: i64 = 365 * 86_400_000;
 const ERRORS_MS: [i64; 6] = [4_000, 55_000, 600_000, YEAR_MS, 10 * YEAR_MS, 100 * YEAR_MS];
 /// Writes that are this far apart must resolve in order.
 const GAP: Duration = Duration::from_millis(1_500);
+/// A timestamp that is up to this far ahead is waited for before the order is checked.
+const MAX_AWAITED_LEAD: Duration = Duration::from_secs(60);
 
 /// Whose clocks go wrong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,7 +58,10 @@ pub(super) async fn story(world: &World) -> Result<(), Broken> {
     super::heal(world);
     drop(clients);
     world.converge().await?;
-    if wrong != Wrong::Both || !has_timestamp_ahead(world).await? {
+    let lead = if wrong == Wrong::Both { timestamp_lead(world).await? } else { Duration::ZERO };
+    if lead <= MAX_AWAITED_LEAD {
+        // The database's clock may run 1% slow.
+        sleep(lead + lead / 50).await;
         for (index, later) in world.replicas.iter().enumerate() {
             let earlier = &world.replicas[(index + 1) % world.replicas.len()];
             later_write_wins(world, earlier, later).await?;
@@ -65,15 +70,16 @@ pub(super) async fn story(world: &World) -> Result<(), Broken> {
     world.sweep().await
 }
 
-/// Whether a timestamp is ahead of the database's clock and of the true time. If the store has
-/// confirmed a wrong clock's timestamp, later ones are only just above it, and so in no order.
-async fn has_timestamp_ahead(world: &World) -> Result<bool, Broken> {
+/// How far a timestamp is ahead of the database's clock and of the true time. If the store has
+/// confirmed a wrong clock's timestamp, later ones are only just above it, and so in no order until
+/// that time has come.
+async fn timestamp_lead(world: &World) -> Result<Duration, Broken> {
     // A replica also stamps above its own writes that were never stored.
     world.flows_within(super::FLOWS_IN).await?;
     let tide = world.newest_tide();
     let lead_ms = tide.highest.saturating_sub(tide.clock_ms.max(world.true_time_ms()));
     tracing::info!("the highest timestamp is {lead_ms} ms ahead");
-    Ok(lead_ms > 0)
+    Ok(Duration::from_millis(lead_ms))
 }
 
 /// Makes clocks jump until it is dropped. Machines often jump together, as with one NTP server.

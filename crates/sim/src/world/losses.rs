@@ -51,7 +51,11 @@ impl World {
         let Ok(problems) = self.verify().await else { return Ok(false) };
         // A damaged answer, or an earlier loss, can hide the objects that come after it.
         let is_blocked = problems.iter().any(|it| matches!(it.key, Key::Manifest | Key::Tide(..)));
-        for key in self.proven_losses().into_iter().filter(|key| evident.contains(key)) {
+        // The evidence of a segment may be its log's seal, which can be deleted while `verify` runs.
+        let still_proven = self.proven_losses();
+        let keeps_evidence = |key| !matches!(key, Key::Segment(_)) || still_proven.contains(&key);
+        let is_owed = |key: &Key| evident.contains(key) && keeps_evidence(*key);
+        for key in self.needed_losses().into_iter().filter(is_owed) {
             let named = problems.iter().any(|problem| problem.key == key);
             let excused = is_blocked && self.stage.network.weather.lock().garbled > 0.0;
             ensure!(named || excused, Loss, "verify does not name {key}, but finds {problems:?}");
