@@ -266,3 +266,58 @@ The rules are in [the journal of keyed writes](keyed-writes.md#who-has-seen-a-pr
 | The benchmark's tests | Their flags are the same, but their writes now have keys, are sent again, and go over HTTP/2. | Those are the new defaults. |
 | The load's `many_requests_share_few_connections` | It sends whole requests instead of single bytes. | The pool now encodes them. |
 | A write whose client has hung up | The API tests' connection calls `shutdown` when it is dropped. The assertions and timing are the same. | It saved an abandoned write in 3 of 72 runs beside other tests, and in 1 of 78 with the program of `942d316`, but in none of 48 alone. The likely cause is that a process which another test is starting has copies of all sockets until its `exec`, so closing one sends no FIN yet. That was inferred and not observed. With `shutdown`, none of 73 runs beside other tests failed. |
+
+## A second reading of the changes since `942d316`
+
+A reader who wrote none of them compared every test, oracle, checker and recipe of `942d316` with its
+successor at `f62e712`, mostly by reading. The planted bugs were not run. This covers these sections
+above: repair, export and `_expires`; the probe schedule; silent sockets; LIST; proposals; the clock; HTTP/2.
+
+### Relaxed further than needed, and tightened
+
+| Check | Was the old one wrong? | What was tightened |
+|---|---|---|
+| Oracle: a log that is sealed at a hole | Yes. Any request may land late, and a sealer cannot act on what is stored after its last look. | A sealer that never looked at the slot was excused too. It is again judged by what the bucket shows when its seal lands. |
+| Oracle: what `verify` must name | Yes, for a segment whose only evidence is a seal that its owner deletes. | The evidence had to be there after `verify` for every kind of object. A lost tide was thus excused whenever the newest tide's copy was on its way. That now applies to segments only. |
+| `clocks` storms: the final order, after seed 901999 | Yes. It looked for a timestamp that is ahead before each replica had shown its own. The cases of `942d316` are never left out. | A lead of 1 ms was enough to leave the check out. A lead of up to 60 s is now waited for, and the order is then checked. |
+
+With these, each run once on `0afad4f`: `clocks` 0..1200 and `keyed-mixed` 0..600 pass. Of `loss` 0..2000,
+seed 1542 fails, and does so without them too. A lost segment's only evidence is the next segment, and both of
+`verify`'s reads of that are garbled. `verify` calls that one corrupt, and does not name the lost one. The
+check was left as it is.
+
+### Limits that the changes accept
+
+- **A delayed seal.** If a seal lands late in a slot whose segment was lost before any gatherer had read it, the
+  log ends there, although later segments show the hole. Nobody looks for them after reading a seal. The oracle
+  still demands an alarm from a live owner. The page on lost objects said less, and now says this.
+- **The order of registers after the store and a machine were both ahead.** One timestamp from that time is
+  enough, even that of a refused write, and even if the database's clock has not jumped. The promises now mention it.
+- **`a_late_tide_in_the_slot_of_a_lost_seal_is_not_continued` is weaker.** It showed that nobody takes over after
+  the false tide. It now shows that a follower halts within a second, if LIST works. A takeover no longer waits
+  for that check, because it may need only GET and PUT. The page on lost objects lists the fork as a limit.
+
+### Sound
+
+| Test | Verdict |
+|---|---|
+| Oracle: which seals of the tides may be lost | Stricter. More seals are lost, and `verify` must name them. |
+| Schedule: a probe that was held up | The limit is that of `d10981a`, 4 ms, and the schedule is told less. |
+| Schedule: an uneven log | It dates from `87b8aae`. Its limit, path and seed are those from before `3da52c5`. |
+| Audit: silent sockets | It dates from `6868889`, whose case is one of the eight now tried. The check of eviction follows the API's page exactly. The second of protection is now promised only without tokens, where a unit test covers it. |
+| The repair tests, and the story | The behaviour was changed on purpose. They demand more rows than before, and the retiring of a log and its true end are still tested. |
+| `export --skip-corrupt`; `_expires`; `any_deadline` | Changed on purpose. The draws are the same, and only deadlines before 2001 move. |
+| The keyed oracle; the laws; the torture's checker | Stricter. The second check of `if_exists` went with the rule that a later write sees a proposal, and a failed `if_exists` is now checked as well. |
+| Oracle: a row that must be gone | Right. It differs only while the database's clock is ahead, when the row must stay. |
+| `a_bad_tide_is_never_skipped` | Both kinds of damage meet the same checks, and recovery is now checked after each. |
+| The gatherer's memory; `slots.rs`; the store's lock; fixtures; the recipes | Ported, or replaced with their rules. |
+| A write whose client has hung up, with `shutdown` | The assertions are the same, and the promise is about a hang-up that reaches the server. The cause of the failures is still only inferred. |
+| The Rust client's three tests with `Options::http1` | As strict for HTTP/1.1. They do not try the default, HTTP/2. |
+
+### Changes that were not listed
+
+| Test | Change | Verdict |
+|---|---|---|
+| The two unit tests of `grace.rs`; recipe `waits_never_grow` | Removed or rewritten with their rule. | Sound. Five stories in `takeovers.rs` and four recipes replace them. |
+| The index of a set's adds | Log 0 is no longer drawn. | Sound. It is the gatherer's, and the proposed adds use it. |
+| The benchmark's checker | A write whose copies went to several replicas may be from any. | Needed for resends. Other writes are judged as before. |
