@@ -29,8 +29,9 @@ a random name. Three designs were considered, and only the last was built.
   a join has waited. At most 16 replicas are admitted in each round, so a large fleet starts slowly
   during an outage.
 
-The timeout of a listing used to double, so that a slow one would finish in the end. With the
-mailboxes it can stay at one second.
+At first a listing was given up after one second, so one that took 1.2 s counted as an outage. On real
+processes, 60 replicas then needed 12.8 s to start, against 4.7 s before there were mailboxes. A slow
+listing is now kept while the mailboxes are read, and its result is used when it comes.
 
 ## In the simulator
 

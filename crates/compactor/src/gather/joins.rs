@@ -2,7 +2,7 @@
 //!
 //! A replica stores its join under a random name, which the gatherer finds by listing. A replica
 //! that has waited also writes that name into one of a few mailboxes, whose keys are known. The
-//! gatherer reads those whenever a listing fails.
+//! gatherer reads those whenever a listing fails or is slow.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 const LIST_EVERY: Duration = Duration::from_millis(300);
-/// A listing or a deletion is given up after this long. Neither is hedged, and joins wait meanwhile.
+/// A round waits this long for a listing or a deletion. Neither is hedged, and joins wait meanwhile.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 const MOST_LISTED: usize = 2000;
 
@@ -38,14 +38,21 @@ pub(super) fn watch_joins(
     let (sender, receiver) = watch::channel(none);
     let bucket = bucket.clone();
     let task = bucket.env().clone().spawn(async move {
+        let list = || Box::pin(bucket.list(Folder::Joins, MOST_LISTED));
+        let mut slow_listing = None;
         loop {
-            let listing = timeout(REQUEST_TIMEOUT, bucket.list(Folder::Joins, MOST_LISTED)).await;
-            let (found, known) = match listing {
-                Ok(Ok(listed)) => {
-                    (listed.iter().map(|it| it.key).collect(), sender.borrow().waiting.clone())
+            // A mailbox or a slow listing may name a join that has been deleted, so each is read again.
+            let (mut listing, known) = match slow_listing.take() {
+                Some(listing) => (listing, BTreeMap::new()),
+                None => (list(), sender.borrow().waiting.clone()),
+            };
+            let (found, known) = match timeout(REQUEST_TIMEOUT, &mut listing).await {
+                Ok(Ok(listed)) => (listed.iter().map(|it| it.key).collect(), known),
+                answer => {
+                    // The next round waits for it again, since there may be more joins than mailboxes.
+                    slow_listing = answer.is_err().then_some(listing);
+                    (find_without_listing(&bucket, term).await, BTreeMap::new())
                 }
-                // A mailbox may name a join that has been deleted, so each is read again.
-                _ => (find_without_listing(&bucket, term).await, BTreeMap::new()),
             };
             sender.send_replace(read(&bucket, term, &found, &known).await);
             // Left in the bucket, a dead replica's join would be admitted again after each retirement.

@@ -1,10 +1,13 @@
 //! One kind of request fails or is slow. The main path needs only GET and PUT.
 
 use tidemark_bucket::Key;
-use tidemark_sim::{Broken, Failure, Node, Plan, RequestKind, Workload, World};
+use tidemark_replica::Hold;
+use tidemark_sim::{
+    Broken, Failure, Node, Plan, Region, ReplicaPlan, RequestKind, Workload, World,
+};
 use tokio::time::sleep;
 
-use crate::{all_ready, brisk, expect, gatherer, regions, secs, set, tell};
+use crate::{all_ready, brisk, expect, gatherer, millis, regions, secs, set, tell};
 
 /// Tells `story` while LIST and DELETE fail, in each of the ways that they can.
 fn without_list_and_delete(plan: Plan, story: impl AsyncFn(&World) -> Result<(), Broken> + Sync) {
@@ -58,6 +61,18 @@ fn a_whole_fleet_restarts_without_list_and_delete() {
         world.flows_within(secs(2)).await?;
         let are_retired = || old_logs.iter().all(|&log| world.newest_tide().vector.is_retired(log));
         expect(world, secs(10), "the old logs are retired", are_retired).await
+    });
+}
+
+#[test]
+fn a_slow_listing_admits_more_replicas_than_there_are_mailboxes() {
+    let replicas = vec![ReplicaPlan::roomy(Region::UsEast, Hold::Hot); 100];
+    tell(Plan { replicas, ..brisk() }, async |world| {
+        all_ready(world).await?;
+        world.fail_requests(RequestKind::List, Failure::Delay(millis(1200)));
+        world.replicas.iter().for_each(Node::restart);
+        sleep(secs(1)).await;
+        all_ready(world).await
     });
 }
 
