@@ -50,7 +50,9 @@ after it, so neither a late PUT nor the sweeper causes a false alarm.
 **A tide's copy is not proof.** It shows what the gatherer tried to store. If a seal won the slot and
 the seal is what was lost, putting the copy back would fork the history. So the copy is used only if
 something shows that the slot held a tide: a later `acknowledged`, a segment that had applied it, a
-later lineage, or damaged bytes that are too many for a seal.
+later lineage, or damaged bytes that are too many for a seal. The last is the weakest evidence, and a
+seal's copy overrules it: a seal that was overwritten by a block of zeros was once replaced by the tide
+that it had kept out.
 
 **A lost segment** could retire its log. That would lose every later write of
 the log, all of them reported as saved. An empty segment in its place loses only what the bucket lost.

@@ -17,9 +17,6 @@ const FLIPS_FORGIVEN: u32 = 2;
 
 /// The successor, if the slot at which the tides end held a seal and that can be told.
 pub(super) fn successor(history: &History, damaged: &[u8]) -> Option<Nonce> {
-    if damaged.len() as u64 > Seal::SIZE {
-        return None;
-    }
     let copied = history.copied_successor().filter(|term| !history.walk.terms.contains(term));
     copied.or_else(|| from_bytes(history.walk.end(), damaged)).or_else(|| from_terms(history))
 }

@@ -26,8 +26,9 @@ impl Round<'_> {
         }
         // A copy shows only what the gatherer tried to store. A seal may have won the slot.
         let slot = TideId { term: walk.term(), tide: walk.head.tide + 1 };
+        let is_large = damaged.is_some_and(|bytes| bytes.len() as u64 > Seal::SIZE);
         let held_tide = self.history.last_stored_tide() >= slot.tide
-            || damaged.is_some_and(|bytes| bytes.len() as u64 > Seal::SIZE);
+            || (is_large && self.history.copied_successor().is_none());
         if held_tide && read_tide_copy(bucket, slot).await?.is_some() {
             let is_restored =
                 self.act && !matches!(restore_slot(bucket, slot, true).await?, FreeSlot::Lost);

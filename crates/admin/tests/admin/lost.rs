@@ -330,3 +330,15 @@ async fn a_lost_manifest_is_put_back_beside_what_an_earlier_database_left() {
     assert!(matches!(stage.repaired().await[..], [Remedy::RestoreManifest { .. }]));
     assert!(stage.export().await.unwrap() == stage.expected());
 }
+
+#[tokio::test]
+async fn a_seal_that_has_grown_is_told_from_a_tide_by_its_copy() {
+    let mut stage = Stage::in_use().await;
+    let slot @ Key::Tide(term, tide) = stage.take_over().await else { unreachable!() };
+    let original = stage.bytes(slot).await;
+    stage.bucket.put(Key::SealCopy(tide, term), original.clone()).await.unwrap();
+    stage.tide().await;
+    stage.bucket.put(slot, vec![0; 4096].into()).await.unwrap();
+    assert_eq!(stage.repaired().await, [Remedy::Reseal]);
+    assert_eq!(stage.bytes(slot).await, original);
+}

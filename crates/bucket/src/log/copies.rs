@@ -64,7 +64,8 @@ pub async fn store_from_copies(bucket: &Bucket, tides: &[TideId]) -> Result<Vec<
 /// Puts a copy into `slot`, which is known to have been filled, if it is missing or damaged now.
 ///
 /// A tide's copy is used only if the caller has evidence that the slot `held_tide`, or if the
-/// damaged object is larger than a seal. The result is [`FreeSlot::Lost`] if no copy can be used.
+/// damaged object is larger than a seal and no seal's copy says otherwise. The result is
+/// [`FreeSlot::Lost`] if no copy can be used.
 pub async fn restore_slot(bucket: &Bucket, slot: TideId, held_tide: bool) -> Result<FreeSlot> {
     let key = slot.key();
     let old = bucket.get_versioned(key).await?;
@@ -72,10 +73,12 @@ pub async fn restore_slot(bucket: &Bucket, slot: TideId, held_tide: bool) -> Res
         None | Some(Err(Error::Corrupt { .. })) => {}
         Some(intact) => return intact.map(|_| FreeSlot::Filled),
     }
-    let copy = if held_tide || old.as_ref().is_some_and(|old| old.value.len() as u64 > Seal::SIZE) {
-        read_tide_copy(bucket, slot).await?.map(|(_, bytes)| bytes)
-    } else {
-        read_seal_copy(bucket, slot).await?.map(|(_, bytes)| bytes)
+    let is_large = old.as_ref().is_some_and(|old| old.value.len() as u64 > Seal::SIZE);
+    let seal_copy = if held_tide { None } else { read_seal_copy(bucket, slot).await? };
+    let copy = match seal_copy {
+        Some((_, bytes)) => Some(bytes),
+        None if held_tide || is_large => read_tide_copy(bucket, slot).await?.map(|it| it.1),
+        None => None,
     };
     // This is read last, because the slot and its copy may have been swept.
     let manifest = bucket.manifest().await?.value;

@@ -106,6 +106,8 @@ pub enum Damage {
     FlippedBit,
     /// The end is lost.
     Truncation,
+    /// A block of zeros takes its place, which may be larger.
+    ZeroedBlock,
 }
 
 impl Damage {
@@ -121,6 +123,7 @@ impl Damage {
         match self {
             Self::FlippedBit => damaged[at] ^= 1 << dice.below(8),
             Self::Truncation => damaged.truncate(at),
+            Self::ZeroedBlock => damaged = vec![0; 4096],
         }
         *bytes = damaged.into();
     }

@@ -201,6 +201,28 @@ fn a_truncated_tide_and_a_damaged_seal_of_dead_gatherers_are_replaced_by_their_c
 }
 
 #[test]
+fn a_seal_that_has_grown_is_not_replaced_by_the_tide_that_it_kept_out() {
+    tell(rare_snapshots(), async |world| {
+        applied_tide(world).await?;
+        let old_gatherer = gatherer(world);
+        old_gatherer.freeze();
+        world.flows_within(secs(4)).await?;
+        old_gatherer.thaw();
+        sleep(secs(1)).await;
+        world.nodes().for_each(Node::kill);
+        let last = *world.newest_tide().lineage.last().unwrap();
+        assert!(world.objects().contains(&Key::TideCopy(last.tide + 1, last.term)));
+        let seal = Key::Tide(last.term, last.tide + 1);
+        world.damage(seal, Damage::ZeroedBlock);
+
+        world.nodes().for_each(Node::start);
+        world.converge().await?;
+        assert!(world.is_seal(seal));
+        world.is_sound().await
+    });
+}
+
+#[test]
 fn the_seal_before_a_term_without_tides_is_put_back() {
     tell(rare_snapshots(), async |world| {
         all_ready(world).await?;
