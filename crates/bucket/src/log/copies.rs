@@ -10,22 +10,23 @@ use super::{FreeSlot, fill};
 use crate::format::{Entry, Header, Seal, Slot, Tide, TideId};
 use crate::{Bucket, Error, Key, Result};
 
-/// A copy that fails its checksum is read until the same bytes come twice, at most this often.
+/// An object that fails its checksum is read until the same bytes come twice, at most this often.
 const MAX_READS: usize = 4;
 
 /// The header and bytes of the copy of the tide `id`, if there is an intact one.
 pub async fn read_tide_copy(bucket: &Bucket, id: TideId) -> Result<Option<(Header, Bytes)>> {
     let decode = |bytes| Ok(Header::clone(&Tide::decode(id.key(), bytes)?.header));
-    read_copy(bucket, Key::TideCopy(id.tide, id.term), decode).await
+    read_intact(bucket, Key::TideCopy(id.tide, id.term), decode).await
 }
 
 /// The seal that won `slot`, and its bytes, if there is an intact copy of one.
 pub(super) async fn read_seal_copy(bucket: &Bucket, slot: TideId) -> Result<Option<(Seal, Bytes)>> {
     let decode = |bytes: Bytes| Seal::decode(slot.key(), &bytes);
-    read_copy(bucket, Key::SealCopy(slot.tide, slot.term), decode).await
+    read_intact(bucket, Key::SealCopy(slot.tide, slot.term), decode).await
 }
 
-async fn read_copy<T>(
+/// The decoded object at `key` and its bytes, unless it is missing or is damaged in the bucket.
+pub(super) async fn read_intact<T>(
     bucket: &Bucket,
     key: Key,
     decode: impl Fn(Bytes) -> Result<T>,
@@ -35,7 +36,7 @@ async fn read_copy<T>(
         let Some(bytes) = bucket.get(key).await? else { return Ok(None) };
         match decode(bytes.clone()) {
             Ok(decoded) => return Ok(Some((decoded, bytes))),
-            // Without the copy the slot may be sealed, so damage on the way must not hide it.
+            // Without this object a slot may be sealed, so damage on the way must not hide it.
             Err(Error::Corrupt { .. }) if damaged.as_ref() == Some(&bytes) => return Ok(None),
             Err(Error::Corrupt { .. }) => damaged = Some(bytes),
             Err(error) => return Err(error),

@@ -5,10 +5,11 @@
 //!
 //! Later objects are looked for by their keys, so that the search works while LIST does not.
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 
-use super::read_slot;
-use crate::format::{Seal, Segment, Slot, Tide, TideId};
+use super::copies::read_intact;
+use crate::format::{Seal, Segment, Slot, Tide};
 use crate::{Bucket, Error, Key, Result};
 
 /// No log has more PUTs in flight, so an entry this many slots later knows about the first.
@@ -85,42 +86,60 @@ impl<'a, K: Fn(u64) -> Key> LaterObjects<'a, K> {
         for (slot, size) in self.found().into_iter().rev() {
             // The newest intact entry knows all that the earlier ones did.
             if witnesses.is_empty() || size <= Seal::SIZE {
-                match read_witness(self.bucket, (self.key_of)(slot), slot, size).await {
-                    Err(Error::Gone(_) | Error::Corrupt { .. }) => {}
-                    witness => witnesses.push(witness?),
-                }
+                witnesses.extend(read_witness(self.bucket, (self.key_of)(slot), slot, size).await?);
             }
         }
         Ok(last_stored(witnesses.into_iter().rev()) >= self.slot)
     }
 }
 
-/// Reads the object of `size` bytes at `key`, which is `slot` or its copy.
-async fn read_witness(bucket: &Bucket, key: Key, slot: u64, size: u64) -> Result<Witness> {
-    let id = match key {
-        Key::Tide(term, tide) | Key::TideCopy(tide, term) => TideId { term, tide },
-        _ => {
-            return Ok(match read_slot::<Segment>(bucket, key).await?.ok_or(Error::Gone(key))? {
-                Slot::Filled(segment) => Witness::Acknowledged(segment.acknowledged),
-                Slot::Sealed(_) => Witness::Seal(slot),
-            });
+/// Reads the object of `size` bytes at `key`, which is `slot` or its copy, if that is intact.
+async fn read_witness(bucket: &Bucket, key: Key, slot: u64, size: u64) -> Result<Option<Witness>> {
+    let tide_key = match key {
+        Key::Tide(term, tide) | Key::TideCopy(tide, term) => Some(Key::Tide(term, tide)),
+        _ => None,
+    };
+    let decode = |bytes: Bytes| match tide_key {
+        _ if bytes.len() as u64 <= Seal::SIZE => {
+            Seal::decode(key, &bytes).map(|_| Witness::Seal(slot))
         }
+        Some(key) => Ok(Witness::Acknowledged(Tide::decode_header(key, &bytes)?.0.acknowledged)),
+        None => Slot::<Segment>::decode(key, bytes).map(|segment| match segment {
+            Slot::Filled(segment) => Witness::Acknowledged(segment.acknowledged),
+            Slot::Sealed(_) => Witness::Seal(slot),
+        }),
     };
     // Every reader asks for this while no tide comes, so the rows of a large tide are not fetched.
-    let read = || async {
-        let start = bucket.get_range(key, 0..size.min(HEADER_READ_SIZE)).await?;
-        if size <= Seal::SIZE {
-            return Seal::decode(key, &start).map(|_| Witness::Seal(slot));
+    if tide_key.is_some() && size > HEADER_READ_SIZE {
+        match bucket.get_range(key, 0..HEADER_READ_SIZE).await.and_then(decode) {
+            Err(Error::Gone(_) | Error::Corrupt { .. }) => {}
+            witness => return witness.map(Some),
         }
-        Ok(Witness::Acknowledged(Tide::decode_header(id.key(), &start)?.0.acknowledged))
-    };
-    crate::error::twice_if_corrupt(read).await
+    }
+    Ok(read_intact(bucket, key, decode).await?.map(|(witness, _)| witness))
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use object_store::memory::InMemory;
+
     use super::Witness::*;
     use super::*;
+    use crate::format::{Header, Pulse};
+    use crate::{Env, Nonce};
+
+    #[tokio::test]
+    async fn a_damaged_answer_to_a_probe_does_not_hide_a_witness() {
+        let bucket = Bucket::new(Arc::new(InMemory::new()), Env::system(0));
+        crate::init(&bucket, Default::default()).await.unwrap();
+        let header = Header { tide: 3, acknowledged: 2, ..Header::first(Nonce(1)) };
+        let key = header.id().key();
+        bucket.put(key, Tide::encode(&header, Pulse::default(), [].into_iter())).await.unwrap();
+        let wrong_size = 5;
+        assert_eq!(read_witness(&bucket, key, 3, wrong_size).await.unwrap(), Some(Acknowledged(2)));
+    }
 
     #[test]
     fn a_seal_vouches_for_every_slot_before_it_and_hides_all_behind_it() {
