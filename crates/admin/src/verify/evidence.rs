@@ -6,7 +6,7 @@
 //! - for a tide, a segment whose replica had applied it, or a later term that has it in its lineage;
 //! - for a seal of the tide log, its copy, or any object of a later term.
 
-use tidemark_bucket::format::Header;
+use tidemark_bucket::format::{Header, TideId};
 use tidemark_bucket::log::{Witness, last_stored};
 use tidemark_bucket::{Key, Nonce};
 use tidemark_crdt::{LogId, Position, Seq, TideNo};
@@ -97,6 +97,24 @@ impl History {
     pub fn old_seals(&self) -> impl Iterator<Item = (Key, Nonce)> {
         let header = &self.walk.manifest.header;
         let successors = header.lineage.iter().skip(1).map(|end| end.term).chain([header.term]);
-        header.lineage.iter().map(|end| Key::Tide(end.term, end.tide + 1)).zip(successors)
+        header.lineage.iter().zip(successors).flat_map(|(&end, successor)| {
+            let seals = self.seals_between(end, successor);
+            seals.into_iter().map(move |key| (key, successor))
+        })
+    }
+
+    /// The seal after the tide `end`, and those of the terms without tides that came between it and
+    /// `successor`. A lineage does not name such terms, so only the seal before each one does.
+    fn seals_between(&self, end: TideId, successor: Nonce) -> Vec<Key> {
+        let slot = |term| Key::Tide(term, end.tide + 1);
+        let (mut seals, mut term) = (vec![slot(end.term)], end.term);
+        while let Some(&Content::Seal { successor: next }) = self.tides.get(&slot(term))
+            && next != successor
+            && !seals.contains(&slot(next))
+        {
+            term = next;
+            seals.push(slot(term));
+        }
+        seals
     }
 }

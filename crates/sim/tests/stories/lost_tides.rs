@@ -263,3 +263,33 @@ fn a_replica_that_gives_up_its_local_copy_puts_back_a_lost_tide_that_all_have_pa
         world.converge().await
     });
 }
+
+#[test]
+fn verify_names_the_lost_seal_of_an_old_term_without_tides() {
+    tell(brisk(), async |world| {
+        all_ready(world).await?;
+        let (first, old_term) = (gatherer(world), world.newest_tide().term);
+        let second = world.compactors.iter().find(|it| it.name() != first.name()).unwrap();
+        first.kill();
+        second
+            .freeze_at(false, |it| matches!(it, Request::Put { key: Key::SealCopy(..), .. }))
+            .await;
+        let has_gatherer = || world.newest_tide().term != old_term;
+        expect(world, secs(10), "a replica gathers", has_gatherer).await?;
+        let slot = world.newest_tide().lineage.last().unwrap().tide + 1;
+        first.start();
+        let is_covered = || world.manifest().header.tide > slot;
+        expect(world, secs(30), "the snapshot passes the seals", is_covered).await?;
+        let fences_second = |&key: &Key| {
+            matches!(key, Key::Tide(term, tide) if term != old_term && tide == slot)
+                && world.is_seal(key)
+        };
+        let seal = world.objects().into_iter().find(fences_second).unwrap();
+        world.lose(seal);
+
+        assert!(world.verify().await.unwrap().iter().any(|problem| problem.key == seal));
+        world.repair().await.unwrap();
+        assert!(world.is_seal(seal));
+        world.settle().await
+    });
+}
