@@ -100,12 +100,13 @@ impl Oracle {
     }
 
     /// Whether the seal at `position` may stay for ever. It may not if the log's owner has lived
-    /// to delete it, unless it has, and this is a late copy.
+    /// to delete it, unless this is a late copy of one that the owner deleted, or found lost.
     pub fn may_leave_seal(&self, position: Position) -> bool {
         let Some(log) = self.logs.get(&position.log) else { return false };
         let is_owed = position.seq == log.next_slot()
             && log.has_live_owner()
-            && !self.swept.contains(&Key::Segment(position));
+            && !self.swept.contains(&Key::Segment(position))
+            && !self.losses.hidden_from_owner.contains(&position);
         self.newest_tide().vector.is_retired(position.log) && !is_owed
     }
 

@@ -39,6 +39,8 @@ pub(super) struct Losses {
     holes: BTreeMap<Position, Option<Instant>>,
     /// Who has found which slot free, and whether a later segment attested it at the last such time.
     found_free: BTreeMap<(Position, String), bool>,
+    /// The slots that were lost at a time when their owner listed its log.
+    pub hidden_from_owner: BTreeSet<Position>,
     /// Whether the manifest has ever been lost.
     pub manifest_was_lost: bool,
     /// The slots that `repair` has said it gave up.
@@ -83,6 +85,19 @@ impl Oracle {
         if let Key::Segment(at) = key {
             let is_attested = self.logs.get(&at.log).is_some_and(|log| log.acknowledged >= at.seq);
             self.losses.found_free.insert((at, reader.name.to_string()), is_attested);
+        }
+    }
+
+    /// Takes in that `reader` has listed the objects whose names start with `prefix`.
+    pub fn listed(&mut self, prefix: &str, reader: &Process) {
+        for &key in &self.losses.missing {
+            if let Key::Segment(at) = key
+                && key.to_string().starts_with(prefix)
+                && let Some(owner) = self.logs.get(&at.log).and_then(|log| log.owner.as_ref())
+                && owner.number == reader.number
+            {
+                self.losses.hidden_from_owner.insert(at);
+            }
         }
     }
 

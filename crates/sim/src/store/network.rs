@@ -130,6 +130,9 @@ impl Network {
             (Request::Get { key, .. }, Response::Missing) => {
                 self.referee.oracle().found_free(*key, sender);
             }
+            (Request::List(prefix), Response::Listed(_)) => {
+                self.referee.oracle().listed(prefix, sender);
+            }
             (Request::Delete(keys), _) => keys.iter().for_each(|&key| self.on_deleted(key)),
             _ => {}
         }

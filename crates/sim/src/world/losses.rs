@@ -40,6 +40,10 @@ impl World {
     /// Those of them that the bucket shows to have been stored.
     fn proven_losses(&self) -> Vec<Key> {
         let (mut losses, objects) = (self.needed_losses(), self.stage.network.objects.lock());
+        // Without the manifest, nothing says which other objects are needed.
+        if losses.contains(&Key::Manifest) {
+            losses = vec![Key::Manifest];
+        }
         losses.retain(|&key| self.stage.referee.oracle().is_proven(key, &objects));
         losses
     }
@@ -68,6 +72,12 @@ impl World {
     /// themselves: puts objects back, and runs `repair`. All faults must have ended.
     pub async fn recover_from_losses(&self) -> Result<(), Broken> {
         ensure!(self.verify_names_losses().await?, Loss, "verify fails on a healthy store");
+        if let losses @ [_, _, ..] = &self.needed_losses()[..]
+            && losses.contains(&Key::Manifest)
+        {
+            self.stage.network.put_back(Key::Manifest);
+            ensure!(self.verify_names_losses().await?, Loss, "verify fails on a healthy store");
+        }
         self.put_back_what_repair_cannot_rebuild().await;
         let needs_repair = |&key: &Key| match key {
             Key::Segment(at) => !self.newest_tide().vector.includes(at),
