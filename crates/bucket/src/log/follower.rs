@@ -10,10 +10,10 @@ use tidemark_crdt::TideNo;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use super::fences::check_not_fenced;
+use super::fences::{check_not_fenced, check_seal_stands};
 use super::holes::{check_same_chain, examine_damaged_slot};
 use super::{Found, FreeSlot, Log, Tail, examine_free_slot, read_slot};
-use crate::format::{Header, Manifest, Pulse, Tide, TideId};
+use crate::format::{Header, Manifest, Pulse, Seal, Tide, TideId};
 use crate::{Bucket, Error, Key, Nonce, Result, RunningClock, Task};
 
 /// The limit on the tides fetched at once, each over a connection of its own, lies in this range.
@@ -220,7 +220,7 @@ impl Follower {
                 let unvouched_for = self.vouched_at.map_or(Duration::MAX, |at| asked - at);
                 if unvouched_for > SUSPECT_AFTER {
                     let Progress { header, term, .. } = self.progress.borrow().clone();
-                    self.start_fence_check(header.clone());
+                    self.start_fence_check();
                     self.start_check(explain_free(self.bucket.clone(), header, term, asked));
                 }
                 if self.lost == Some(self.next_slot()) {
@@ -270,10 +270,15 @@ impl Follower {
         }
     }
 
-    fn start_fence_check(&mut self, last: Arc<Header>) {
+    fn start_fence_check(&mut self) {
         self.fence_check.take_if(|(began, _)| began.elapsed() > FENCE_CHECK_INTERVAL);
         let bucket = self.bucket.clone();
+        let Progress { header: last, term, sealed_term, .. } = self.progress.borrow().clone();
         let check = async move {
+            if let Some(sealed) = sealed_term {
+                let slot = TideId { term: sealed, tide: last.tide + 1 };
+                check_seal_stands(&bucket, slot, Seal { successor: term }).await.ok();
+            }
             check_not_fenced(&bucket, &last).await.unwrap_or_else(|it| bucket.halt_if_fatal(&it));
         };
         self.fence_check.get_or_insert_with(|| (Instant::now(), self.bucket.env().spawn(check)));

@@ -68,7 +68,7 @@ pub(super) async fn examine_damaged_slot(bucket: &Bucket, slot: TideId) -> Resul
     restore_slot(bucket, slot, held_tide).await
 }
 
-async fn later_slots(
+pub(super) async fn later_slots(
     bucket: &Bucket,
     slot: TideId,
 ) -> Result<LaterObjects<'_, impl Fn(u64) -> Key>> {

@@ -22,6 +22,7 @@ mod evidence;
 mod fences;
 mod follower;
 mod holes;
+mod rollback;
 mod schedule;
 mod tail;
 
@@ -35,6 +36,7 @@ pub use self::evidence::{Witness, last_stored};
 pub use self::fences::check_seal_stands;
 pub use self::follower::{CatchUp, Follower, Progress, Step};
 pub use self::holes::{FreeSlot, examine_free_slot, is_lost_segment};
+pub use self::rollback::check_reachable;
 pub use self::tail::{Found, Log, Tail, read_slot};
 use crate::format::Seal;
 use crate::{Bucket, Key};

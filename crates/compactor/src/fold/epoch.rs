@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures::future::OptionFuture;
 use tidemark_bucket::format::{Manifest, Retention};
+use tidemark_bucket::log::check_reachable;
 use tidemark_bucket::{Error, Result, Task, Versioned};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -177,9 +178,12 @@ impl<'a> Epoch<'a> {
     }
 
     /// Keeps at it until `new` is known to have been published, or a rival's manifest is found.
+    /// Halts the process instead if the bucket has been rolled back to before the tides in `new`.
     async fn swap(&self, new: Manifest) -> Option<Versioned<Arc<Manifest>>> {
         let bucket = &self.process.bucket;
         loop {
+            let reachable = check_reachable(bucket, &self.published.value.header, &new.header);
+            reachable.await.inspect_err(|error| bucket.halt_if_fatal(error)).ok()?;
             if let Ok(Some(swapped)) = bucket.swap_manifest(&self.published, new.clone()).await {
                 return Some(swapped);
             }

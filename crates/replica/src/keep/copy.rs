@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use tidemark_bucket::format::{File, Header, Manifest, Seal};
+use tidemark_bucket::log::check_reachable;
 use tidemark_bucket::table::Source;
 use tidemark_bucket::{Bucket, Error, Folder, Key, Result};
 use tidemark_compactor::tree::Tree;
@@ -236,6 +237,8 @@ async fn is_in_history(bucket: &Bucket, header: &Header, manifest: &Manifest) ->
         && try_join_all(heads)
             .await
             .is_ok_and(|sizes| sizes.iter().all(|&size| size > Some(Seal::SIZE)))
+        // A gatherer that outlived the rollback may have stored those tides since.
+        && check_reachable(bucket, &manifest.header, header).await.is_ok()
 }
 
 /// The bytes of `file`, unless other background fetches keep it waiting for too long.

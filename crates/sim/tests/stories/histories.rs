@@ -1,11 +1,12 @@
 //! The bucket is restored from a backup, or emptied and initialised again.
 
 use tidemark_bucket::Key;
+use tidemark_bucket::format::Settings;
 use tidemark_replica::{Error, Pull};
-use tidemark_sim::{Broken, Cut, Node, Promise, Request, Workload, World};
+use tidemark_sim::{Broken, Cut, Node, Plan, Promise, Request, Workload, World};
 use tokio::time::sleep;
 
-use crate::{all_ready, brisk, key, millis, regions, secs, set, shows, tell};
+use crate::{all_ready, brisk, gatherer, key, millis, regions, secs, set, shows, tell};
 
 async fn outdated_processes_stop(world: &World) -> Result<(), Broken> {
     world.within(secs(10), Promise::History, || world.outdated_have_stopped()).await
@@ -58,6 +59,61 @@ fn processes_that_run_while_the_bucket_is_rolled_back_stop() {
         world.restore(&backup).await;
         drop(clients);
         world.settle().await
+    });
+}
+
+#[test]
+fn a_snapshot_of_tides_that_were_rolled_back_does_not_replace_the_new_history() {
+    let settings = Settings { snapshot_every: secs(20), ..brisk().settings };
+    tell(Plan { compactors: 1, settings, ..brisk() }, async |world| {
+        let ([us_east, london, _], compactor) = (regions(world), &world.compactors[0]);
+        all_ready(world).await?;
+        sleep(secs(2)).await;
+        let backup = world.back_up();
+        world.client().write(us_east, set("undone", "booked")).await.unwrap();
+        // It has folded tides that the backup lacks, and the manifest is still that of the backup.
+        compactor.freeze_at(true, |it| matches!(it, Request::Put { key: Key::File(_), .. })).await;
+        world.replicas.iter().for_each(Node::kill);
+        sleep(secs(1)).await;
+        world.restore_carelessly(&backup);
+
+        world.replicas.iter().for_each(Node::start);
+        all_ready(world).await?;
+        world.client().write(us_east, set("after", "booked")).await.unwrap();
+        compactor.thaw();
+        outdated_processes_stop(world).await?;
+        sleep(secs(15)).await;
+        assert!(shows(world, london, "after").await && !shows(world, london, "undone").await);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_replica_that_waits_behind_a_seal_which_was_rolled_back_stops() {
+    let settings = Settings { snapshot_every: secs(120), ..brisk().settings };
+    tell(Plan { settings, ..brisk() }, async |world| {
+        let [us_east, london, sydney] = regions(world);
+        all_ready(world).await?;
+        let first = gatherer(world);
+        let second = world.compactors.iter().find(|it| it.name() != first.name()).unwrap();
+        [first, us_east, sydney].into_iter().for_each(Node::kill);
+        sleep(millis(200)).await;
+        let backup = world.back_up();
+        let copies_seal = |it: &Request| matches!(it, Request::Put { key: Key::SealCopy(..), .. });
+        second.freeze_at(false, copies_seal).await;
+        sleep(secs(1)).await;
+        // It has followed the seal. The first tides after that are undone, and later ones are not.
+        london.freeze();
+        second.thaw();
+        sleep(secs(1)).await;
+        world.restore_carelessly(&backup);
+        sleep(secs(3)).await;
+        second.kill();
+
+        us_east.start();
+        sleep(secs(8)).await;
+        london.thaw();
+        outdated_processes_stop(world).await
     });
 }
 
