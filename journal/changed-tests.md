@@ -321,3 +321,10 @@ check was left as it is.
 | The two unit tests of `grace.rs`; recipe `waits_never_grow` | Removed or rewritten with their rule. | Sound. Five stories in `takeovers.rs` and four recipes replace them. |
 | The index of a set's adds | Log 0 is no longer drawn. | Sound. It is the gatherer's, and the proposed adds use it. |
 | The benchmark's checker | A write whose copies went to several replicas may be from any. | Needed for resends. Other writes are judged as before. |
+
+## Lost seals and a lost manifest
+
+| Test | Change | Reason |
+|---|---|---|
+| Oracle: a log's seal that may stay | Also one that is stored again after it was lost, if its owner listed the log while it was lost. | The owner found nothing to delete. A late copy after the owner's delete was already allowed. `loss` 10002058 and 10006833. |
+| Oracle: what `verify` must name | While the manifest is lost, only that. If more is lost too, the manifest is then put back, and `verify` must name the rest. | Without a manifest, `verify` cannot know what is needed. A segment that was lost behind a free slot became needed only after the storm had drawn the next loss. `loss` 10015199. |

@@ -130,6 +130,45 @@ Storms after these changes found seven more faults:
 - The simulator listed keys in the order of `Key`'s variants, so the search for passed seals met a tide's
   copy first and stopped. That order now agrees with the names of those copies.
 
+## Which chain wins after a rollback
+
+Of 147,000 storms, 13 failed after a rollback under live processes. In 12 of them a row was missing that a
+process of the new history had saved, and `verify` found nothing. The first guess was the loss of the
+listing at a takeover, but the version with that listing failed in the same way in 1 of 6,000 `restore` storms.
+
+If no manifest was published between the backup and the rollback, an old compactor's swap still succeeds.
+It published tides that only its memory held. New processes had meanwhile sealed the backup's last slot and
+saved writes after it. They stopped, and the sweeper deleted their segments, because the old chain had retired
+or covered logs with the same numbers. The options, worked through on paper:
+
+- *Look for the other chain's seal before publishing.* In two of the storms, that seal came about 0.3 s
+  before the manifest, so its copy would have come too late.
+- *Publish only if every tide is in the bucket.* A snapshot could then no longer pass a tide that was lost
+  with its copy, which is the one cure that needs no operator.
+- *Ask for every tide with HEAD.* That is a request for each tide, for a rare fault.
+- **Publish unless a new reader would come to the end of the log, or to another chain** (`rollback.rs`). A gap
+  that later slots show to be a loss may be passed, since nobody seals it. One listing of the copies shows which
+  slots need a look. The check is left out after 1 s, so an outage of LIST does not stop the snapshots.
+
+A replica asks the same before it trusts its disk: one had resumed in the old chain, which an old gatherer
+was still extending. What remains is a compactor that is paused between the check and its PUT for the whole of
+the rollback. No check can close that gap, because the manifest that it swaps has not changed.
+
+In the thirteenth storm, a replica had followed a seal that the rollback undid, and waited for ever at a
+lost tide behind it. Only a standby read that seal again, just before a takeover. Now every waiting reader does.
+
+## Other causes found by those storms
+
+- `loss` 10001426. A probe's answer was damaged on its way, and gave a wrong size. The later tide was read with
+  that size, seemed damaged, and so was no evidence: the lost tide's slot was sealed. A witness is now read as a
+  copy is, whole, until it is intact or the same bytes come twice. Only the header of a large tide is tried first.
+- `verify` knew old seals only from the lineage, which leaves out terms without tides. It now follows the seals.
+- `loss` 10002058, 10006833 and 10015199 were mistakes of the oracle; see `changed-tests.md`.
+- `loss` 10007004 is not changed. The merges were still making progress, at a file of 200 bytes each second, when
+  the time for tidying ran out. That time depends on the number of files, which is counted before the first
+  compactor starts and folds the backlog.
+
 ## What it costs
 
+A snapshot with new tides costs one LIST and its round trip.
 A takeover has one more round trip and one more PUT. Session tokens are 11 characters longer.
