@@ -156,6 +156,7 @@ the rollback. No check can close that gap, because the manifest that it swaps ha
 
 In the thirteenth storm, a replica had followed a seal that the rollback undid, and waited for ever at a
 lost tide behind it. Only a standby read that seal again, just before a takeover. Now every waiting reader does.
+At first that stopped a healthy replica (`restore` 12006316), so a seal that the snapshot covers is not judged.
 
 ## Other causes found by those storms
 

@@ -56,6 +56,8 @@ pub async fn check_seal_stands(bucket: &Bucket, slot: TideId, seal: Seal) -> Res
         Ok(Some(Slot::Sealed(held))) if held == seal => Ok(()),
         // Its copy puts that right.
         Ok(None) | Err(Error::Corrupt { .. }) => Ok(()),
+        // A seal in a slot that the snapshot covers may be false, and a late delete can remove it.
+        Ok(Some(_)) if bucket.manifest().await?.value.header.tide >= slot.tide => Ok(()),
         Ok(Some(_)) => {
             let error = Error::Diverged(format!("the seal in {key} has been replaced"));
             bucket.halt_if_fatal(&error);
@@ -98,6 +100,10 @@ mod tests {
             bucket.put(slot.key(), bytes).await.unwrap();
             check_seal_stands(&bucket, slot, read).await.unwrap();
         }
+        let covered = TideId { tide: 1, ..slot };
+        bucket.put(covered.key(), other.encode(covered.key())).await.unwrap();
+        check_seal_stands(&bucket, covered, read).await.unwrap();
+
         bucket.put(slot.key(), other.encode(slot.key())).await.unwrap();
         assert!(check_seal_stands(&bucket, slot, read).await.is_err());
         assert!(bucket.check_not_halted().is_err());
