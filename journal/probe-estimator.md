@@ -72,6 +72,22 @@ tidemark-lab bench --replicas 12 --latency cloud --rows 20000 --rate 600 --reads
 | Before | 465, 475, 469, 481 | 582, 590, 586, 594 | 454, 450, 450, 452 |
 | After | 467, 467, 475, 463 | 582, 586, 590, 573 | 455, 453, 451, 452 |
 
+## One entry for each round trip
+
+In 147,000 storms, 70 failed because the fleet had not recovered 10 s after the last fault. In most of
+their traces one replica, usually a far one, was reading a backlog of tides one at a time.
+
+A reader that catches up asks for up to 96 slots at once, and those past the end of the log miss. If it was
+then frozen or cut off, each of those slots kept its miss. With no estimate, any miss of the first slot
+meant that the log had stopped, which narrows the window to one. So each of those slots took a round
+trip of its own: up to half a minute from Sydney. The wider window for replays had made this four times
+as long.
+
+The window's growth already ignored a miss that is older than the last hit. The test for a stopped log now
+uses the same definition. With only this change, 5 of the 70 seeds still failed. Some of the others
+passed only because their schedules had shifted: see [takeover](takeover.md) and
+[the outage of LIST](outage-of-list.md) for their causes.
+
 ## Sending twice
 
 A write is visible when the last of 100 replicas in Sydney has its tide, and tides are read in order. If

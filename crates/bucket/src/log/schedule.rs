@@ -187,11 +187,16 @@ impl Schedule {
         Some(if self.is_steady() { due } else { due.min(latest) })
     }
 
-    /// Whether `head` is more than a gap overdue. Without an estimate, any miss since the previous
-    /// entry was found shows that.
+    /// Whether the slot was still free when the last entry delivered was found. An older miss was
+    /// only a look ahead, and the log may have grown by any number of entries since.
+    fn is_awaited(&self, probes: &SlotProbes) -> bool {
+        probes.last_miss >= Some(self.last_found)
+    }
+
+    /// Whether `head` is more than a gap overdue.
     fn has_stopped(&self) -> bool {
-        let overdue = self.due(self.head).map_or(self.last_found, |due| due + self.gap());
-        let head = self.slots.get(&self.head);
+        let overdue = self.due(self.head).map_or(Ms::NEG_INFINITY, |due| due + self.gap());
+        let head = self.slots.get(&self.head).filter(|head| self.is_awaited(head));
         head.is_some_and(|head| !head.is_fetched && head.last_miss >= Some(overdue))
     }
 
@@ -290,8 +295,7 @@ impl Schedule {
     pub fn advance(&mut self, pulse: Pulse) -> Ms {
         let probes = self.slots.remove(&self.head).unwrap_or_default();
         let found = probes.first_hit.expect("only a slot that was fetched is handed over");
-        // A miss from before the previous entry was found does not show that the reader has kept up.
-        let was_awaited = probes.last_miss.is_some_and(|missed| missed >= self.last_found);
+        let was_awaited = self.is_awaited(&probes);
         (self.head, self.pulse, self.last_found) = (self.head + 1, Some(pulse), found);
 
         let sent = pulse.at_ms as Ms;

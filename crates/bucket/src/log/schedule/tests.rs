@@ -251,3 +251,23 @@ fn a_probe_that_was_held_up_on_its_way_does_not_make_the_reader_early() {
         assert!(next >= Some(due + GAP as Ms - 4.0), "{due} {next:?}");
     }
 }
+
+#[test]
+fn old_misses_far_ahead_do_not_make_a_reader_fetch_one_entry_at_a_time() {
+    let mut schedule = Schedule { window: 32, ..Schedule::new(0, 32) };
+    let round = |schedule: &mut Schedule, now: Ms, is_present: bool| {
+        let mut probes = Vec::new();
+        schedule.poll(now, |probe| probes.push(probe));
+        probes.iter().for_each(|&probe| schedule.answered(probe, now, is_present));
+    };
+    // The reader looks a whole window ahead, and is then cut off while the log grows.
+    round(&mut schedule, 0.0, false);
+    for now in [5_000.0, 5_300.0, 5_600.0] {
+        round(&mut schedule, now, true);
+        while schedule.slots.get(&schedule.head).is_some_and(|head| head.is_fetched) {
+            let at_ms = schedule.head() * GAP;
+            schedule.advance(Pulse { at_ms, gap_ms: GAP as u16, steady: true, ..Pulse::default() });
+        }
+    }
+    assert!(schedule.head() >= 32, "{}", schedule.head());
+}
