@@ -23,11 +23,15 @@ a random name. Three designs were considered, and only the last was built.
 - *Number the joins*, with create-if-absent on the next free number. That needs no listing at all. But
   each round of PUTs has one winner for each number, so hundreds of replicas that start together would
   need hundreds of round trips, or a second mechanism for gaps. That would slow the common case.
-- **Mailboxes.** From its second request on, a replica also writes its join's name into one of 16 known
+- **Mailboxes.** With each request, a replica also writes its join's name into one of 16 known
   keys, chosen at random. The gatherer reads them when a listing has failed or taken a second. A name that is
-  overwritten is sent again 2 s later. A healthy fleet never reads a mailbox, and writes one only when
-  a join has waited. At most 16 replicas are admitted in each round, so a large fleet starts slowly
+  overwritten is sent again 2 s later. A healthy fleet never reads a mailbox.
+  At most 16 replicas are admitted in each round, so a large fleet starts slowly
   during an outage.
+
+Originally the mailbox was written only from the second request on, to save one PUT for each join. That
+took 2 s of the 10 s for recovery. It also made the mailbox wait until the replica had caught up: in storm
+`keyed` 10000775 it was written 5 s after the join. The exception is gone.
 
 At first a listing was given up after one second, so one that took 1.2 s counted as an outage. On real
 processes, 60 replicas then needed 12.8 s to start, against 4.7 s before there were mailboxes. A slow

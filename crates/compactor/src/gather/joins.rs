@@ -1,8 +1,8 @@
 //! Noticing replicas that want a log.
 //!
-//! A replica stores its join under a random name, which the gatherer finds by listing. A replica
-//! that has waited also writes that name into one of a few mailboxes, whose keys are known. The
-//! gatherer reads those whenever a listing fails or is slow.
+//! A replica stores its join under a random name, which the gatherer finds by listing. It also
+//! writes that name into one of a few mailboxes, whose keys are known. The gatherer reads those
+//! whenever a listing fails or is slow.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -58,15 +58,14 @@ async fn join(shared: &Shared) -> Option<(LogId, Nonce)> {
     let config = &shared.config;
     let join = Join::new(&config.name, &config.region);
     let ask = async {
-        let mut mailbox = None;
         loop {
             let request = join.encode(nonce, shared.bucket.env().wall_clock_ms());
             let asked = shared.bucket.put(Key::Join(nonce), request).await.is_ok();
-            // After the first request, the reason may be that the gatherer cannot list the joins.
-            if let Some(mailbox) = mailbox.filter(|_| asked) {
+            // The gatherer may be unable to list the joins.
+            if asked {
+                let mailbox = Key::Mailbox(shared.bucket.env().random() % Key::MAILBOXES);
                 shared.bucket.put(mailbox, nonce.to_string().into()).await.ok();
             }
-            mailbox = Some(Key::Mailbox(shared.bucket.env().random() % Key::MAILBOXES));
             sleep(if asked { REPEAT_JOIN_EVERY } else { REPEAT_JOIN_EVERY / 10 }).await;
             // While behind, we cannot tell whether we have been admitted already.
             shared.wait(|state| state.health.age().filter(|&age| age <= CAUGHT_UP)).await;
