@@ -91,3 +91,13 @@ has the switch (`TIDEMARK_TRY=read-after-seal`). Times are in ms.
 The second row's machine was slower (its median was 504 ms against 455), so the gain is somewhat less
 than it looks. The worst write is usually one whose session had just moved to another replica, and which
 waited there for the takeover before it could be stamped.
+
+## Waiting for a replica that has stepped down
+
+A handover before the backlog is gathered counts as a false takeover, so that the replicas give a slow
+compactor more time. But the count doubled the compactor's own timeout too. After a storm it asked a
+replica to stop, and then waited 8 s for that replica's next tide (`clocks` 10005130 and 10010438, `keyed`
+10016788). If a replica took over again meanwhile, the count rose again (`clocks` 10009085).
+
+A longer timeout protects a live gatherer, and a compactor has no reason to protect one that it is asking to
+stop. It now uses the plain timeout for a replica's term. Its own term is protected as before.

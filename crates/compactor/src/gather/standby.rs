@@ -100,14 +100,18 @@ impl Standby {
             {
                 return (at, first);
             }
-            let replica_gathers =
-                at.header.gatherer.role == Role::Replica && at.term == at.header.term;
-            if role == Role::Compactor && replica_gathers && Instant::now() >= next_request {
+            if self.wants_handover(&at) && Instant::now() >= next_request {
                 next_request = Instant::now() + ASK_FOR_HANDOVER_EVERY;
                 // A busy log is hard to seal from outside, so its owner is asked to stop.
                 self.bucket.put(Key::Handover(at.term), "step down".into()).await.ok();
             }
         }
+    }
+
+    /// Whether this process is a compactor, and the current term is a replica's.
+    fn wants_handover(&self, at: &Progress) -> bool {
+        let replica_gathers = at.header.gatherer.role == Role::Replica && at.term == at.header.term;
+        self.config.gatherer.role == Role::Compactor && replica_gathers
     }
 
     fn preparation_time(&self) -> Duration {
@@ -122,6 +126,8 @@ impl Standby {
         let never_gathered = at.header.tide == 1 && at.term == at.header.term;
         let gap =
             if at.pulse.steady { at.pulse.gap_ms.into() } else { SHORTEST_GAP.as_millis() as u64 };
+        // Longer timeouts protect a live gatherer, but this one is being asked to stop.
+        let doublings = if self.wants_handover(at) { 0 } else { doublings };
         let timeout = (COMPACTOR_PATIENCE + 2 * Duration::from_millis(gap)) * (1 << doublings);
         let compactor = timeout + if at.pulse.steady { Duration::ZERO } else { HEARTBEAT };
         match self.config.gatherer.role {

@@ -9,7 +9,7 @@ use tidemark_sim::{
     Broken, CpuCost, Level, Node, Plan, Region, ReplicaPlan, Request, Workload, World, large_write,
     simulate,
 };
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{all_ready, check_each, expect, gatherer, key, millis, secs};
 
@@ -124,5 +124,29 @@ fn false_takeovers_do_not_delay_a_takeover_once_the_backlog_is_gathered() {
             victim.thaw();
         }
         Ok(())
+    });
+}
+
+/// No drain can finish, so every handover counts as a false takeover.
+#[test]
+fn false_takeovers_do_not_delay_a_compactor_after_a_replica_has_stepped_down() {
+    let reads_segment = |it: &Request| matches!(it, Request::Get { key: Key::Segment(_), .. });
+    tell_large(2, async |world| {
+        let compactor = &world.compactors[0];
+        for _ in 0..4 {
+            world.compactors.iter().for_each(Node::kill);
+            world.nodes().for_each(|node| node.lose_requests(reads_segment));
+            let has_replica = || gatherer(world).replica_status().is_some();
+            expect(world, secs(15), "a replica gathers", has_replica).await?;
+            compactor.start();
+            let started = Instant::now();
+            while gatherer(world).name() != compactor.name() {
+                assert!(started.elapsed() < secs(60), "the replica does not hand over");
+                let last = world.newest_tide().tide;
+                expect(world, secs(3), "the tides go on", || world.newest_tide().tide > last)
+                    .await?;
+            }
+        }
+        world.settle().await
     });
 }
