@@ -96,7 +96,7 @@ async fn a_tide_whose_header_survives_is_rebuilt_byte_for_byte() {
     let mut stage = Stage::in_use().await;
     let tide = two_busy_tides(&mut stage).await;
     let original = stage.bytes(tide).await;
-    assert!(Tide::decode(tide, original.clone()).unwrap().wait_of(2).is_some());
+    assert_eq!(Tide::decode(tide, original.clone()).unwrap().timing.awaited_homes, [2]);
     stage.truncate(tide, original.len() - 9).await;
     assert_eq!(mend(&stage, tide).await.remedy, Remedy::Rebuild);
     assert_eq!(stage.bytes(tide).await, original);

@@ -128,8 +128,7 @@ impl Stage {
             self.rows.entry(key.clone()).or_default().join(row, 0);
         }
         let key = Key::Tide(self.header.term, self.header.tide);
-        let wait_of = |log: LogId| Some(Duration::from_millis(7 * u64::from(log)));
-        let timing = Timing::new(Pulse::default(), &self.header, wait_of);
+        let timing = Timing { awaited_homes: vec![2], ..Pulse::default().into() };
         let bytes = Tide::encode(&self.header, timing, rows.into_iter());
         self.bucket.put(key, bytes).await.unwrap();
         self.waiting.clear();

@@ -1,7 +1,6 @@
 //! Tides: a header in an envelope, and then a table of rows.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_crdt::{Dot, LogId, Row, RowKey};
@@ -11,8 +10,6 @@ use super::{Entry, Features, Header, Pulse};
 use crate::table::{Resident, Table, TableMeta, TableOptions, TableWriter};
 use crate::{Error, Key, Result};
 
-/// The tag of the extension that holds [`Timing::waits`].
-const WAITS: u16 = 1;
 /// The tag of the extension that holds [`Timing::awaited_homes`].
 const AWAITED_HOMES: u16 = 2;
 /// The tag of the extension that holds [`Timing::dropped`].
@@ -37,8 +34,6 @@ pub struct Tide {
 pub struct Timing {
     /// When it was sent.
     pub pulse: Pulse,
-    /// For each live log in order, the milliseconds of [`Tide::wait_of`] plus one, or else 0.
-    waits: Vec<u8>,
     /// These logs should raise their floors at once, because resent writes are waiting for that.
     pub awaited_homes: Vec<LogId>,
     /// The proposals that this tide has dropped, and those that the tide before it has if that is of
@@ -47,18 +42,9 @@ pub struct Timing {
 }
 
 impl Timing {
-    /// For the tide with `header`. See [`Tide::wait_of`].
-    pub fn new(pulse: Pulse, header: &Header, wait_of: impl Fn(LogId) -> Option<Duration>) -> Self {
-        let byte = |wait: Duration| u8::try_from(wait.as_millis() + 1).ok();
-        let logs = header.vector.logs.keys();
-        let waits = logs.map(|&log| wait_of(log).and_then(byte).unwrap_or(0)).collect();
-        Self { waits, ..pulse.into() }
-    }
-
-    fn decode(key: Key, pulse: Pulse, mut extensions: Extensions) -> Result<Self> {
+    fn decode(key: Key, pulse: Pulse, extensions: Extensions) -> Result<Self> {
         Ok(Self {
             pulse,
-            waits: extensions.remove(&WAITS).unwrap_or_default(),
             awaited_homes: frame::get_extension(key, &extensions, AWAITED_HOMES)?,
             dropped: frame::get_extension(key, &extensions, DROPPED)?,
         })
@@ -67,7 +53,7 @@ impl Timing {
 
 impl From<Pulse> for Timing {
     fn from(pulse: Pulse) -> Self {
-        Self { pulse, waits: Vec::new(), awaited_homes: Vec::new(), dropped: Vec::new() }
+        Self { pulse, awaited_homes: Vec::new(), dropped: Vec::new() }
     }
 }
 
@@ -78,7 +64,7 @@ impl Tide {
         timing: impl Into<Timing>,
         rows: impl Iterator<Item = (&'a RowKey, Row)>,
     ) -> Bytes {
-        let Timing { pulse, waits, awaited_homes, dropped } = timing.into();
+        let Timing { pulse, awaited_homes, dropped } = timing.into();
         let key = Key::Tide(header.term, header.tide);
         let mut writer = TableWriter::new(key, TableOptions::TIDE);
         rows.for_each(|(key, row)| writer.push(key.as_bytes(), &row));
@@ -87,7 +73,7 @@ impl Tide {
         let has_receipts = meta.as_ref().is_some_and(|meta| RowKey::is_receipt(&meta.last));
         let required = if has_receipts { Features::KEYED_WRITES } else { Features::NONE };
         let front: Front<_> = (header, pulse, meta.map(|meta| (meta, frame::checksum(&body, 0))));
-        let mut extensions = Extensions::from([(WAITS, waits)]);
+        let mut extensions = Extensions::new();
         frame::put_extension(&mut extensions, AWAITED_HOMES, &awaited_homes);
         frame::put_extension(&mut extensions, DROPPED, &dropped);
         let envelope = frame::pack(key, Kind::Tide, required, &front, &extensions);
@@ -105,14 +91,6 @@ impl Tide {
     pub fn decode_meta(key: Key, bytes: &[u8]) -> Result<Option<TableMeta>> {
         let (.., table) = frame::unpack::<Front<Header>>(key, Kind::Tide, bytes)?.value;
         Ok(table.map(|(meta, _)| meta))
-    }
-
-    /// How long the last segment of `log` lay with the gatherer before this tide's beat. It is told
-    /// only of a segment that is new in this tide, from a steady log.
-    pub fn wait_of(&self, log: LogId) -> Option<Duration> {
-        let mut waits = self.header.vector.logs.keys().zip(&self.timing.waits);
-        let (_, byte) = waits.find(|&(&other, _)| other == log)?;
-        Some(Duration::from_millis(byte.checked_sub(1)?.into()))
     }
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_bucket::Key;
-use tidemark_bucket::format::{Entry, Features, Header, Manifest, Segment, Tide, Timing};
+use tidemark_bucket::format::{Entry, Features, Header, Manifest, Pulse, Segment, Tide, Timing};
 use tidemark_crdt::{
     Admission, Decision, Dot, ElementRange, KeyWindow, Position, Receipt, Write, WriteKey, gather,
 };
@@ -49,7 +49,7 @@ fn a_segment_keeps_its_receipts_proposals_and_awaited_homes() {
 #[test]
 fn a_tide_keeps_its_receipts_and_says_what_it_dropped() {
     let (header, write) = (header(), keyed_write("1800000000.a@2", false));
-    let mut timing = Timing::new(Default::default(), &header, |_| None);
+    let mut timing = Timing::from(Pulse::default());
     (timing.awaited_homes, timing.dropped) = (vec![5], vec![Dot { position: POSITION, index: 1 }]);
     let fresh = Tide::encode(&header, timing.clone(), gather(header.tide, [(2, &write)]));
     for bytes in fixture("v2-keyed-tide", fresh) {

@@ -11,11 +11,9 @@ mod keyed;
 mod objects;
 mod samples;
 
-use std::time::Duration;
-
 use proptest::prelude::*;
 use proptest::sample::Index;
-use tidemark_bucket::format::{Entry, Header, Manifest, Segment, Tide, Timing};
+use tidemark_bucket::format::{Entry, Manifest, Segment};
 use tidemark_bucket::{Error, FileName, Key, Nonce};
 use tidemark_crdt::{Change, Op, Position, RowKey, Write};
 
@@ -36,22 +34,6 @@ fn every_fixture_still_means_what_it_did() {
         let meant = objects::read_with(&samples[0], key, fresh).unwrap();
         assert_eq!(read(key, stored).unwrap(), meant, "{path}");
     }
-}
-
-#[test]
-fn a_tide_tells_each_log_how_long_it_waited_and_an_older_tide_tells_nothing() {
-    let (key, stored) = (Key::parse(objects::TIDE.0).unwrap(), objects::TIDE.1);
-    let older = Tide::decode(key, stored.into()).unwrap();
-    assert_eq!(older.wait_of(2), None);
-
-    let mut header = Header::clone(&older.header);
-    header.vector.logs.extend([(3, 1), (4, 1), (5, 1)]);
-    let waits = [None, None, Some(0), None, Some(254), Some(255), None];
-    let wait_of = |log: u32| waits[log as usize].map(Duration::from_millis);
-    let timing = Timing::new(older.timing.pulse, &header, wait_of);
-    let tide = Tide::decode(key, Tide::encode(&header, timing, [].into_iter())).unwrap();
-    let told: Vec<_> = (0..7).map(|log| tide.wait_of(log).map(|wait| wait.as_millis())).collect();
-    assert_eq!(told, [None, None, Some(0), None, Some(254), None, None]);
 }
 
 #[test]

@@ -104,8 +104,6 @@ struct Collected {
 #[derive(Default)]
 struct Haul {
     writes: Vec<(Dot, Arc<Write>)>,
-    /// When the last segment of each steady log came.
-    arrivals: BTreeMap<LogId, Instant>,
     any_log_ended: bool,
     /// The bytes of the operations.
     size: usize,
@@ -303,10 +301,6 @@ impl<'a> Reign<'a> {
                         0 => self.pressed.remove(&log),
                         _ => self.pressed.insert(log, arrived),
                     };
-                    match segment.pulse.steady {
-                        true => haul.arrivals.insert(log, arrived),
-                        false => haul.arrivals.remove(&log),
-                    };
                     let dots = (0..).map(|index| Dot { position, index });
                     haul.writes.extend(dots.zip(segment.writes));
                 }
@@ -327,14 +321,14 @@ impl<'a> Reign<'a> {
         haul
     }
 
-    fn cut(&mut self, beat: Instant, Haul { mut writes, arrivals, size, .. }: Haul) {
+    fn cut(&mut self, beat: Instant, Haul { mut writes, size, .. }: Haul) {
         let (bucket, env) = (self.process.bucket.clone(), self.process.bucket.env());
         let (wall_clock_ms, store_ms) = (env.wall_clock_ms(), *bucket.store_time_ms().start());
         let warns = self.last_large.is_some_and(|at| at.elapsed() < LARGE_TIDE_WARNING_TIMEOUT);
         let header = Arc::new(self.ledger.cut(wall_clock_ms, store_ms, warns));
         self.readers.last_cut.send_replace(header.clone());
         let pulse = self.rhythm.pulse(beat, !writes.is_empty());
-        let mut timing = Timing::new(pulse, &header, |log| Some(beat - *arrivals.get(&log)?));
+        let mut timing = Timing::from(pulse);
         timing.dropped = self.proposals.decide(&mut writes, header.tidemark);
         timing.awaited_homes = self.ledger.homes.take_announcements();
         metrics::counter!("tidemark_tides_total").increment(1);

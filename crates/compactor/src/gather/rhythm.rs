@@ -10,8 +10,8 @@ use super::pressure::{Pressure, Shortage};
 
 /// With nothing to gather, an empty tide this often shows that the gatherer is alive.
 pub(super) const HEARTBEAT: Duration = Duration::from_secs(1);
-pub(super) const SHORTEST_GAP: Duration = Duration::from_millis(70);
-const LONGEST_GAP: Duration = Duration::from_millis(150);
+pub(super) const SHORTEST_GAP: Duration = Duration::from_millis(50);
+const LONGEST_GAP: Duration = Duration::from_millis(100);
 /// Tides keep coming at every beat for this long after the last write.
 const LINGER: Duration = Duration::from_secs(2);
 
@@ -31,9 +31,9 @@ const SETTLES_IN: Duration = Duration::from_millis(500);
 /// Beyond this, waiting for every tide costs readers more than missing the slow ones.
 const MAX_SPREAD: Duration = Duration::from_millis(120);
 
-/// Every replica fetches every tide, so a larger fleet gets fewer: about 3,500 GETs a second in all.
+/// Every replica fetches every tide, so a larger fleet gets fewer: about 7,000 GETs a second in all.
 fn gap_for(live_logs: usize) -> Duration {
-    Duration::from_millis(10 * live_logs.div_ceil(35) as u64).clamp(SHORTEST_GAP, LONGEST_GAP)
+    Duration::from_millis(10 * live_logs.div_ceil(70) as u64).clamp(SHORTEST_GAP, LONGEST_GAP)
 }
 
 /// Tides go out only on a regular beat, so that readers can time their probes.

@@ -19,7 +19,6 @@ use tidemark_crdt::{
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use super::cadence::Echo;
 use super::overlay::{Overlay, OwnOp};
 use crate::health::CAUGHT_UP;
 
@@ -91,7 +90,6 @@ pub(crate) struct OwnLog {
     overlay: Overlay,
     uncovered_memory: usize,
     covered_memory: usize,
-    echo: Option<Echo>,
     /// The tide gap while the gatherer has stretched it, and otherwise zero.
     pub(super) min_push_gap: Duration,
 }
@@ -113,7 +111,6 @@ impl OwnLog {
             overlay: Overlay::default(),
             uncovered_memory: 0,
             covered_memory: 0,
-            echo: None,
             min_push_gap: Duration::ZERO,
         }
     }
@@ -272,14 +269,6 @@ impl OwnLog {
         let tide_gap = Duration::from_millis(tide.timing.pulse.gap_ms.into());
         self.min_push_gap = if tide.timing.pulse.pressure > 0 { tide_gap } else { Duration::ZERO };
         self.is_awaited |= tide.timing.awaited_homes.contains(&self.id);
-        if let Some(waited) = tide.wait_of(self.id) {
-            self.echo = Some(Echo { seq: self.covered, waited, tide_gap });
-        }
-    }
-
-    /// What the tides have last said of how its segments are timed, if that is news.
-    pub(super) fn take_echo(&mut self) -> Option<Echo> {
-        self.echo.take()
     }
 
     /// Notes which segments are in the tide with `header`, or before it.

@@ -161,9 +161,6 @@ impl<'a> Pusher<'a> {
             return None;
         }
         self.floor = applied.tide;
-        if let Some(echo) = own.take_echo() {
-            self.cadence.hear(echo);
-        }
         let bucket = &self.shared.bucket;
         let conditions = Conditions {
             is_far: bucket.is_far(),
@@ -174,7 +171,7 @@ impl<'a> Pusher<'a> {
         let pulse = if own.has_full_segment() {
             self.cadence.push_in_burst(now)
         } else {
-            self.cadence.push(own.next_position().seq, now, own.has_unsent(), conditions)
+            self.cadence.push(now, own.has_unsent(), conditions)
         };
         Some(own.cut(&applied, pulse, self.shared.bucket.env().wall_clock_ms()))
     }
