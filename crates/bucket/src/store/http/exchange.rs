@@ -173,11 +173,6 @@ impl Exchange {
 
     fn body_ended(&mut self, time: Duration) {
         let Lease { pool, class, usage, .. } = &mut self.lease;
-        // Only tides are sure to be read as soon as they arrive, and to be small enough that the
-        // time is spent on round trips.
-        if self.received > usage.window && *class == Class::Tide {
-            pool.state.lock().store.timed_slow_start(time);
-        }
         if self.received > usage.window && time >= MIN_WINDOW_WAIT && !self.is_warm_up {
             pool.counters(*class).window_waits.increment(1);
         }

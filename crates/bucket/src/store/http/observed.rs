@@ -30,7 +30,6 @@ pub struct Observed {
     /// Moving averages.
     latency: Duration,
     refused_share: f64,
-    window_wait: Duration,
     /// The ticks since a request was sent, if nothing at all has been answered since.
     unanswered_ticks: Option<u32>,
 }
@@ -44,7 +43,6 @@ impl Observed {
             min_latency: None,
             latency: Duration::ZERO,
             refused_share: 0.0,
-            window_wait: Duration::ZERO,
             unanswered_ticks: None,
         }
     }
@@ -68,7 +66,7 @@ impl Observed {
 
     /// Whether a small congestion window delays answers enough to pay for warm-up requests.
     pub fn window_matters(&self) -> bool {
-        self.window_wait >= MIN_WINDOW_WAIT
+        self.round_trip() >= MIN_WINDOW_WAIT
     }
 
     /// Returns whether the store has become silent with this tick.
@@ -104,11 +102,6 @@ impl Observed {
             // A sample is limited, so that a few very late answers do not decide the average.
             self.latency = (self.latency * 15 + latency.min(3 * self.slow_latency())) / 16;
         }
-    }
-
-    /// A body that was larger than its connection's window took `time` after its headers.
-    pub fn timed_slow_start(&mut self, time: Duration) {
-        self.window_wait = (self.window_wait * 3 + time) / 4;
     }
 
     pub fn store_closed_idle_connection(&mut self, idle_time: Duration) {

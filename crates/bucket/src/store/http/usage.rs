@@ -12,6 +12,12 @@ pub const INITIAL_WINDOW: u64 = 10 * 1_448;
 /// warming it up take about ten round trips, and a connection serves at most one request in each.
 const REPLACE_BEFORE_LIMIT: u32 = 15;
 
+/// Linux halves a connection's window for each round trip plus this long in which it sends nothing.
+/// Whether a store does so cannot be known in advance, so it is assumed.
+const WINDOW_TIMEOUT_MARGIN: Duration = Duration::from_millis(200);
+/// An answer is expected within this time more than the least round trip.
+const SERVICE_TIME: Duration = Duration::from_millis(50);
+
 /// Shares of the store's idle timeout, after which an idle connection is...
 /// ...given the next request, if the pool wants to keep it.
 const REFRESH_AFTER: f64 = 0.4;
@@ -43,6 +49,13 @@ impl Usage {
             bytes -= in_round_trip;
             self.window = self.window.max(2 * in_round_trip);
         }
+    }
+
+    /// What is left of the window when the answer to a request that is sent `now` begins.
+    pub fn window_after_silence(&self, store: &Observed, now: Instant) -> u64 {
+        let silence = self.idle_time(now) + store.round_trip() + SERVICE_TIME;
+        let halvings = silence.div_duration_f64(store.round_trip() + WINDOW_TIMEOUT_MARGIN);
+        self.window.unbounded_shr(halvings as u32).max(INITIAL_WINDOW)
     }
 
     /// Whether the handshake is over. A transparent proxy accepts a connection at once and only then

@@ -50,7 +50,7 @@ impl WarmUp {
 
     /// A request for a tide was answered. If it returned the tide, `size` is its length.
     pub fn answered(&mut self, request: &HttpRequest, size: Option<u64>, now: Instant) {
-        self.budget.earn(EARNED_PER_REQUEST);
+        self.budget.earn(if super::group::trying("rich") { 0.08 } else { EARNED_PER_REQUEST });
         let Some(size) = size else { return };
         let estimate = self.tide_size;
         // The step up is limited, so that one huge tide does not make every connection look narrow.
@@ -87,11 +87,11 @@ mod tests {
 
     use super::*;
 
-    fn after_tides(size: u64, slow_start: Duration, now: Instant) -> (WarmUp, Observed) {
+    fn after_tides(size: u64, round_trip: Duration, now: Instant) -> (WarmUp, Observed) {
         let (mut warm_up, mut store) = (WarmUp::new(), Observed::new());
         for _ in 0..20 {
             warm_up.answered(&HttpRequest::new(HttpRequestBody::empty()), Some(size), now);
-            store.timed_slow_start(slow_start);
+            store.timed_read(round_trip, true);
         }
         (warm_up, store)
     }

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use super::budget::ConnectionBudget;
 use super::class::Class;
 use super::observed::Observed;
-use super::usage::Usage;
+use super::usage::{INITIAL_WINDOW, Usage};
 
 /// The share of the distance to a tick's peak by which the estimate of demand rises, or falls.
 const DEMAND_RISE: f64 = 1.0 / 4.0;
@@ -95,8 +95,16 @@ impl<C, W> Group<C, W> {
     }
 
     /// The connections to keep open.
-    fn target(&self) -> usize {
-        self.demand.map_or(0, |demand| (demand * HEADROOM).round() as usize + self.class.spares())
+    fn target(&self, store: &Observed) -> usize {
+        let floor = if trying("floor") {
+            store.round_trip().as_millis() as usize
+                / if self.class == Class::Tide { 16 } else { 33 }
+        } else {
+            0
+        };
+        self.demand.map_or(0, |demand| {
+            floor.max((demand * HEADROOM).round() as usize + self.class.spares())
+        })
     }
 
     /// An idle connection that serves a new request without delay.
@@ -105,7 +113,7 @@ impl<C, W> Group<C, W> {
             return None;
         }
         let (index, is_warm) = self.choose(need, store, now)?;
-        is_warm.then(|| self.remove(index, true, true, store))
+        is_warm.then(|| self.remove(index, true, true, store, now))
     }
 
     /// Queues a request. It waits until `deadline` for a warm connection, rather than take a cold one.
@@ -128,15 +136,19 @@ impl<C, W> Group<C, W> {
         if !is_warm && warm_one_is_due {
             return None;
         }
-        Some((self.waiters.pop_front()?.reply, self.remove(index, is_warm, true, store)))
+        Some((self.waiters.pop_front()?.reply, self.remove(index, is_warm, true, store, now)))
     }
 
     /// The best idle connection, and whether it is warm enough that waiting for another is no use.
     ///
     /// The most recently used is preferred. So connections reach the limit on requests one after
-    /// another, and those that are not needed expire.
+    /// another, and those that are not needed expire. But tides take turns on the connections that
+    /// are wide enough, since a window stays wide only while it is used.
     fn choose(&mut self, need: Need, store: &Observed, now: Instant) -> Option<(usize, bool)> {
-        let suits = |usage: &Usage| usage.window >= need.window && usage.is_established(store, now);
+        let class = self.class;
+        let window = |usage: &Usage| window_of(class, usage, store, now);
+        let suits =
+            |usage: &Usage| window(usage) >= need.window && usage.is_established(store, now);
         let usages = || self.idle.iter().map(|(_, usage)| usage);
         if self.to_refresh > 0
             && let Some(index) =
@@ -145,11 +157,16 @@ impl<C, W> Group<C, W> {
             self.to_refresh -= 1;
             return Some((index, true));
         }
-        if let Some(index) = usages().rposition(suits) {
+        let in_turn = || {
+            let lasting = usages().position(|usage| suits(usage) && usage.has_requests_left(store));
+            lasting.or_else(|| usages().position(suits))
+        };
+        let takes_turns = need.wait_for_window && need.window > INITIAL_WINDOW && !trying("mru");
+        if let Some(index) = if takes_turns { in_turn() } else { usages().rposition(suits) } {
             return Some((index, true));
         }
         let (index, best) = usages().enumerate().max_by_key(|(_, usage)| {
-            (usage.is_established(store, now), usage.window, Reverse(usage.dialed))
+            (usage.is_established(store, now), window(usage), usage.window, Reverse(usage.dialed))
         })?;
         Some((index, best.is_established(store, now) && !need.wait_for_window))
     }
@@ -160,8 +177,10 @@ impl<C, W> Group<C, W> {
         is_warm: bool,
         is_demand: bool,
         store: &Observed,
+        now: Instant,
     ) -> Taken<C> {
-        let (connection, usage) = self.idle.remove(index).expect("the index was just found");
+        let (connection, mut usage) = self.idle.remove(index).expect("the index was just found");
+        usage.window = window_of(self.class, &usage, store, now);
         let ticket = Ticket { is_warm, is_lasting: usage.has_requests_left(store), is_demand };
         self.busy_warm += usize::from(ticket.is_warm);
         self.busy_lasting += usize::from(ticket.is_lasting);
@@ -179,14 +198,25 @@ impl<C, W> Group<C, W> {
     ) -> Option<Taken<C>> {
         let usages = self.idle.iter().map(|(_, usage)| usage).enumerate();
         let lasting = usages.filter(|(_, usage)| !usage.needs_replacement(store, now));
-        let wide = lasting.clone().filter(|(_, usage)| usage.window >= window).count();
+        let is_wide = |usage: &Usage| usage.window_after_silence(store, now) >= window;
+        let wide = lasting.clone().filter(|(_, usage)| is_wide(usage)).count();
+        let less = if trying("spare0") {
+            4
+        } else if trying("spare4") {
+            0
+        } else {
+            2
+        };
         // Requests must still find a connection meanwhile.
-        if wide + self.busy_lasting >= self.target() || self.idle.len() <= 2 {
+        if wide + self.busy_lasting + less >= self.target(store)
+            || self.idle.len() <= 2
+            || trying("nowarm")
+        {
             return None;
         }
-        let narrow = lasting.filter(|(_, usage)| usage.window < window);
-        let (index, _) = narrow.max_by_key(|(_, usage)| usage.window)?;
-        Some(self.remove(index, false, false, store))
+        let narrow = lasting.filter(|(_, usage)| !is_wide(usage));
+        let (index, _) = narrow.max_by_key(|(_, usage)| usage.window_after_silence(store, now))?;
+        Some(self.remove(index, false, false, store, now))
     }
 
     /// Ends a use of a connection. The connection is given back if it can be used again.
@@ -245,11 +275,22 @@ impl<C, W> Group<C, W> {
         let usages = self.idle.iter().map(|(_, usage)| usage);
         let lasting = usages.filter(|usage| !usage.needs_replacement(store, now));
         let recent = lasting.clone().filter(|usage| !usage.needs_refresh(store, now));
-        let wanted_idle = self.target().saturating_sub(self.busy_lasting + self.dialing);
+        let wanted_idle = self.target(store).saturating_sub(self.busy_lasting + self.dialing);
         self.to_refresh = wanted_idle.saturating_sub(recent.count());
         let missing = wanted_idle.saturating_sub(lasting.count());
         // One connection at a time is enough to find out when the store accepts them again.
         let limit = if store.last_dial_failed { usize::from(self.dialing == 0) } else { missing };
         self.start_dials(missing.min(limit), store)
     }
+}
+
+/// The window to count on for a request that is sent `now`.
+fn window_of(class: Class, usage: &Usage, store: &Observed, now: Instant) -> u64 {
+    if class == Class::Tide { usage.window_after_silence(store, now) } else { usage.window }
+}
+
+pub fn trying(word: &str) -> bool {
+    static WORDS: std::sync::LazyLock<String> =
+        std::sync::LazyLock::new(|| std::env::var("TIDEMARK_TRY").unwrap_or_default());
+    WORDS.split(',').any(|it| it == word)
 }
