@@ -45,6 +45,14 @@ impl Class {
         }
     }
 
+    /// The requests a second that should need no new connection, even straight after a silence.
+    pub fn ready_rate(self) -> f64 {
+        match self {
+            Self::Tide => 60.0,
+            Self::Segment | Self::Other => 30.0,
+        }
+    }
+
     /// The connections to keep beyond those that are usually busy, for hedges and small bursts.
     pub fn spares(self) -> usize {
         match self {

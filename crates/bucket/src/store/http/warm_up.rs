@@ -11,8 +11,9 @@ use tokio::time::Instant;
 use super::budget::TokenBucket;
 use super::observed::Observed;
 
-/// Each request for a tide earns this share of a warm-up. A connection needs two for 100 requests.
-const EARNED_PER_REQUEST: f64 = 0.03;
+/// Each request for a tide earns this share of a warm-up. A connection needs two or three
+/// for 100 requests, and more if it loses its window.
+const EARNED_PER_REQUEST: f64 = 0.08;
 const MAX_SAVED: f64 = 32.0;
 /// The request to repeat is the one with the largest answer in about this time.
 const REPLACE_AFTER: Duration = Duration::from_secs(2);
@@ -50,7 +51,7 @@ impl WarmUp {
 
     /// A request for a tide was answered. If it returned the tide, `size` is its length.
     pub fn answered(&mut self, request: &HttpRequest, size: Option<u64>, now: Instant) {
-        self.budget.earn(if super::group::trying("rich") { 0.08 } else { EARNED_PER_REQUEST });
+        self.budget.earn(EARNED_PER_REQUEST);
         let Some(size) = size else { return };
         let estimate = self.tide_size;
         // The step up is limited, so that one huge tide does not make every connection look narrow.
@@ -117,6 +118,6 @@ mod tests {
             warm_up.answered(&HttpRequest::new(HttpRequestBody::empty()), None, now);
             warm_up.take_request().is_some()
         });
-        assert!((300..=332).contains(&sent.count()));
+        assert!((800..=832).contains(&sent.count()));
     }
 }

@@ -94,17 +94,16 @@ impl<C, W> Group<C, W> {
         self.demand.get_or_insert(0.0);
     }
 
-    /// The connections to keep open.
+    /// The connections that the class's usual peak of requests needs.
+    fn usually_busy(&self) -> usize {
+        (self.demand.unwrap_or(0.0) * HEADROOM).round() as usize
+    }
+
+    /// The connections to keep open. A quiet process keeps enough for the load to return at once.
     fn target(&self, store: &Observed) -> usize {
-        let floor = if trying("floor") {
-            store.round_trip().as_millis() as usize
-                / if self.class == Class::Tide { 16 } else { 33 }
-        } else {
-            0
-        };
-        self.demand.map_or(0, |demand| {
-            floor.max((demand * HEADROOM).round() as usize + self.class.spares())
-        })
+        let for_ready_rate = self.class.ready_rate() * store.round_trip().as_secs_f64();
+        let target = (self.usually_busy() + self.class.spares()).max(for_ready_rate as usize);
+        if self.demand.is_some() { target } else { 0 }
     }
 
     /// An idle connection that serves a new request without delay.
@@ -161,7 +160,7 @@ impl<C, W> Group<C, W> {
             let lasting = usages().position(|usage| suits(usage) && usage.has_requests_left(store));
             lasting.or_else(|| usages().position(suits))
         };
-        let takes_turns = need.wait_for_window && need.window > INITIAL_WINDOW && !trying("mru");
+        let takes_turns = need.wait_for_window && need.window > INITIAL_WINDOW;
         if let Some(index) = if takes_turns { in_turn() } else { usages().rposition(suits) } {
             return Some((index, true));
         }
@@ -200,18 +199,8 @@ impl<C, W> Group<C, W> {
         let lasting = usages.filter(|(_, usage)| !usage.needs_replacement(store, now));
         let is_wide = |usage: &Usage| usage.window_after_silence(store, now) >= window;
         let wide = lasting.clone().filter(|(_, usage)| is_wide(usage)).count();
-        let less = if trying("spare0") {
-            4
-        } else if trying("spare4") {
-            0
-        } else {
-            2
-        };
-        // Requests must still find a connection meanwhile.
-        if wide + self.busy_lasting + less >= self.target(store)
-            || self.idle.len() <= 2
-            || trying("nowarm")
-        {
+        // Spares would lose their windows again, and requests must find a connection meanwhile.
+        if wide + self.busy_lasting >= self.usually_busy() || self.idle.len() <= 2 {
             return None;
         }
         let narrow = lasting.filter(|(_, usage)| !is_wide(usage));
@@ -287,10 +276,4 @@ impl<C, W> Group<C, W> {
 /// The window to count on for a request that is sent `now`.
 fn window_of(class: Class, usage: &Usage, store: &Observed, now: Instant) -> u64 {
     if class == Class::Tide { usage.window_after_silence(store, now) } else { usage.window }
-}
-
-pub fn trying(word: &str) -> bool {
-    static WORDS: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("TIDEMARK_TRY").unwrap_or_default());
-    WORDS.split(',').any(|it| it == word)
 }

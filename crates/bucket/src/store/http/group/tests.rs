@@ -87,8 +87,9 @@ fn a_burst_leaves_only_the_spares_behind_and_they_stay_ready() {
     model.delayed = 0;
     for silence in 60..100 {
         model.run(silence, 0);
-        assert!(model.group.idle.len() <= 3 * Class::Tide.spares());
-        model.run(1, 2);
+        // The rate for which a quiet class stays ready needs 15 connections at this distance.
+        assert!(model.group.idle.len() <= 3 * 15);
+        model.run(1, 12);
     }
     assert_eq!(model.delayed, 0);
 }
@@ -134,6 +135,51 @@ fn a_large_answer_gets_the_widest_connection() {
     let mut model = Model::new(100);
     model.run(4, 0);
     model.group.idle[1].1.received(60_000);
+    model.group.idle[1].1.idle_since = model.now;
     let need = Need { window: 1 << 20, wait_for_window: false };
     assert_eq!(model.group.take(need, &model.store, model.now).unwrap().usage.window, 57_920);
+}
+
+/// Sends a tide of 60,000 bytes every 25 ms for 5 s, over 14 connections that begin wide. Every
+/// fortieth is slow. Returns how many found no wide connection.
+fn tides_without_a_window(model: &mut Model) -> usize {
+    const STEP: Duration = Duration::from_millis(25);
+    let need = Need { window: 75_000, wait_for_window: true };
+    let (mut busy, mut narrow) = (Vec::<(Instant, Taken<()>)>::new(), 0);
+    for _ in 0..14 {
+        let usage = Usage { requests: 1, window: 120_000, ..Usage::new(model.now, model.now) };
+        model.group.idle.push_back(((), usage));
+    }
+    for number in 0..200 {
+        for (_, Taken { usage, ticket, .. }) in busy.extract_if(.., |(end, _)| *end <= model.now) {
+            model.group.release(ticket, Some(((), Usage { idle_since: model.now, ..usage })));
+        }
+        // After a slow answer, the next tide is asked for twice.
+        for _ in 0..if number % 40 == 39 { 2 } else { 1 } {
+            match model.group.take(need, &model.store, model.now) {
+                Some(taken) => busy.push((model.now + TICK, taken)),
+                None => narrow += usize::from(number >= 40),
+            }
+        }
+        model.now += STEP;
+    }
+    narrow
+}
+
+#[test]
+fn tides_keep_spare_connections_wide_by_taking_turns() {
+    let mut model = Model::new(1000);
+    model.now += Duration::from_secs(1);
+    assert_eq!(tides_without_a_window(&mut model), 0);
+}
+
+#[test]
+fn a_window_is_not_counted_on_after_a_silence() {
+    let mut model = Model::new(100);
+    model.run(4, 0);
+    let usage = Usage { requests: 1, window: 120_000, ..Usage::new(model.now, model.now) };
+    model.group.idle.push_back(((), usage));
+    let need = Need { window: 75_000, wait_for_window: true };
+    assert!(model.group.choose(need, &model.store, model.now).unwrap().1);
+    assert!(!model.group.choose(need, &model.store, model.now + TICK).unwrap().1);
 }
