@@ -328,3 +328,13 @@ check was left as it is.
 |---|---|---|
 | Oracle: a log's seal that may stay | Also one that is stored again after it was lost, if its owner listed the log while it was lost. | The owner found nothing to delete. A late copy after the owner's delete was already allowed. `loss` 10002058 and 10006833. |
 | Oracle: what `verify` must name | While the manifest is lost, only that. If more is lost too, the manifest is then put back, and `verify` must name the rest. | Without a manifest, `verify` cannot know what is needed. A segment that was lost behind a free slot became needed only after the storm had drawn the next loss. `loss` 10015199. |
+
+## Short tide gaps, and windows that shrink
+
+| Test | Change | Reason |
+|---|---|---|
+| Four tests of pushing in step, and one of the waits in a tide | Deleted. One new test covers the beat. | The rule has gone. |
+| A tide that is rebuilt byte for byte | Has an awaited home, where it had waits. | It needs some extension to rebuild. |
+| Pool: a burst leaves only the spares behind | Still allows three times the connections that a quiet class keeps, which are now 15 and were 4. Demands that 12 requests find a connection, where it demanded 2. | A quiet process now stays ready for the load. |
+| Pool: warm-ups are a small share | 8%, where it was 3%. | The budget was raised. |
+| Pool: spare connections are warmed up | The server delays the whole answer, and not only its body. | The pool now goes by the round trip. |

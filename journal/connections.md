@@ -81,6 +81,52 @@ These were rejected by reasoning, and not built.
   delays the first request, and so does a transparent proxy. The new connection would always win against
   a freed one, and be 400 ms slower.
 
+## Windows that shrink
+
+Linux halves the congestion window of a connection for each retransmission timeout in which it sends
+nothing. `--latency harsh` does so too. The pool used the most recent connection first, so its spares were
+idle, and narrow again whenever they were needed. It also believed that they were still wide. Visible p99
+was about 1,000 ms.
+
+Three things have changed:
+
+- **The estimate of a window decays** by Linux's rule, on every store. Finding out whether a store shrinks
+  windows would be one more adaptive rule, and assuming it costs only a few warm-ups. The rule that measured
+  whether slow start matters has gone as well: it matters if the round trip is 20 ms or more.
+- **Tides take turns** on the connections that are wide enough, the one that has been idle longest first.
+  A window survives about 150 ms of idleness at any distance, so real requests keep a few spares wide.
+  We had rejected round robin, because all connections would reach the store's limit together. A connection
+  near its limit is now used only when no other will do, so its replacement takes over as soon as it is wide.
+- **Warm-ups aim at one spare**, and may be 8% of the requests for tides, where they were 3%.
+
+Commit `5fc0730` has a switch for each. These are single runs with 30 replicas on 8-core virtual machines,
+some of them nearly full. Tides were 50 ms apart and about 55 KB, except in the first row.
+
+| | Budget | Spares to keep wide | Visible p99 on `harsh`, ms |
+|---|---|---|---|
+| Before, with tides of 100 KB | 3% | 4 | 995, 1,004, 1,036 |
+| No warm-ups | | | 1,229 |
+| The most recent first | 3% | 2 | 967 |
+| Taking turns | 3% | 4, 2, 2, 0 | 942, 967, 963, 770 |
+| **Taking turns** | 8% | 4, 2, 0 | 672, 705, 709 |
+
+Our guess had been that taking turns would be enough. But the budget decided: spares that could not be kept
+wide used it up, and the replacements then got none. Taking turns shows in the counts. With tides of half that
+size and a budget of 8%, one replica in Sydney had these in 22 s:
+
+| | Spares to keep wide | Tides that waited for a connection | Warm-ups | Visible p99 |
+|---|---|---|---|---|
+| The most recent first | 2 | 124 | 75 | 639 |
+| Taking turns | 2 | 2 | 60 | 635 |
+| Taking turns | 0 | 3 | 16 | 643 |
+
+So the warm-ups stay. Small requests would also stop the development store from shrinking a window, but Linux
+shrinks one that is not filled as well, so that would help only in the benchmark.
+
+A quiet process now also keeps enough connections open for the load to return: 60 requests a second for
+tides, and 30 for each other class. An unused connection costs nothing. With the full load from the first
+second, on three machines, visible p99 on `cloud` went from 1,008, 840 and 934 ms to 795, 856 and 803.
+
 ## Credentials
 
 `max_retries: 0` does apply to the refresh of credentials, but retries would not have been the cure.
@@ -91,9 +137,7 @@ and the old token is used for up to 220 s. The replica saved 10 of 10, with 2 ca
 
 ## Not known, or not good
 
-- Nothing here has met a real cloud. In particular Linux shrinks the window of a connection that has been
-  idle for a few hundred milliseconds (`tcp_slow_start_after_idle`). If S3 does so, a warmed-up spare is
-  narrow again when it is needed. The development store does not model that.
+- Nothing here has met a real cloud.
 - The upload window is not tracked. A gatherer that is far from the store pays for slow start on its PUTs.
 - The pool does not shed load. In one run of the step to 4,000 GETs a second, the machine was so busy
   that the process fell behind. It had a p99 of 5 s, and 1% failed. The standard client failed 94%.

@@ -1,5 +1,7 @@
 # Pushing in step with the tides
 
+[Shorter tide gaps](short-gaps.md) have replaced this design.
+
 ## The problem
 
 Timestamps at each stage of a write's path, on a machine with room to spare, showed almost nothing

@@ -17,9 +17,10 @@ at once, and began each term with one again.
 ## The decision
 
 A follower that has not been up to date for 2.5 s keeps its window from one term to the next. It may also
-widen it to 96 tides, as far as 2 MiB allow at the size of the last one. The congestion window already grew
+widen it to 96 tides, as far as 512 KiB allow at the size of the last one. The congestion window already grew
 by half in each round trip, so a replica that is only a little behind does not reach that width. Nothing
-changes for a follower that is up to date, or for tides above 85 KB.
+changes for a follower that is up to date, or for tides above 21 KB. (The limit was 2 MiB at first. With smaller
+tides, a replica that starts at the peak would then have opened more than 50 connections.)
 
 With this change switched on at the moment of the restart, so that the schedule before it stays the same,
 both seeds pass at `a3e83f6`. Sydney has its log after 8.2 s in 3565 and after 5.1 s in 4767. The stories

@@ -23,7 +23,7 @@ const WINDOW_LIMITS: RangeInclusive<u64> = 24..=96;
 const WINDOW_MS: u64 = 1000;
 /// A follower that is behind may also fill its window up to this many bytes. While no compactor is
 /// alive, there may be thousands of small tides to read.
-const REPLAY_WINDOW_BYTES: u64 = 2 << 20;
+const REPLAY_WINDOW_BYTES: u64 = 512 << 10;
 /// After this long without a tide, a 404 is checked against the manifest.
 const SUSPECT_AFTER: Duration = Duration::from_millis(1300);
 /// After this long, an unchecked 404 no longer counts as a sign of being up to date.

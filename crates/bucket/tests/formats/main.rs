@@ -13,7 +13,7 @@ mod samples;
 
 use proptest::prelude::*;
 use proptest::sample::Index;
-use tidemark_bucket::format::{Entry, Manifest, Segment};
+use tidemark_bucket::format::{Header, Manifest, Segment};
 use tidemark_bucket::{Error, FileName, Key, Nonce};
 use tidemark_crdt::{Change, Op, Position, RowKey, Write};
 

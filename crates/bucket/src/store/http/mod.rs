@@ -4,6 +4,7 @@
 //! and several more for a large answer while TCP's congestion window grows. S3 closes each one after
 //! 100 requests or 20 s of silence, so new ones are needed all the time. A write is visible only when
 //! the last replica has it, so an ordinary pool would delay nearly every write.
+//! A window may also shrink again while its connection is idle.
 //!
 //! - `class` sorts requests into classes, each with its own connections.
 //! - `group` decides which connection a request gets, and when to open, warm up or close one.

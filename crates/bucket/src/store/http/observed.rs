@@ -17,7 +17,8 @@ const THROTTLED_SHARE: f64 = 0.05;
 /// The store is silent after this many ticks without an answer. Ticks are counted, and not time, so
 /// that a pause of this process does not look like silence.
 const SILENT_TICKS: u32 = 6;
-/// A body that takes this long after its headers has waited for the congestion window.
+/// A body that takes this long after its headers has waited for the congestion window. With a shorter
+/// round trip, such waits do not matter.
 pub const MIN_WINDOW_WAIT: Duration = Duration::from_millis(20);
 
 pub struct Observed {

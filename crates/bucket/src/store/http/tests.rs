@@ -79,11 +79,11 @@ impl Server {
                 _ => ("200 OK", number.to_string()),
             };
             let head = format!("HTTP/1.1 {status}\r\ncontent-length: {}\r\n\r\n", body.len());
-            stream.write_all(head.as_bytes()).await.ok()?;
             if path == TIDE {
-                // As in slow start.
+                // As from a distant store.
                 sleep(Duration::from_millis(100)).await;
             }
+            stream.write_all(head.as_bytes()).await.ok()?;
             stream.write_all(body.as_bytes()).await.ok()?;
         }
     }

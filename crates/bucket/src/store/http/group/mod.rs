@@ -199,8 +199,8 @@ impl<C, W> Group<C, W> {
         let lasting = usages.filter(|(_, usage)| !usage.needs_replacement(store, now));
         let is_wide = |usage: &Usage| usage.window_after_silence(store, now) >= window;
         let wide = lasting.clone().filter(|(_, usage)| is_wide(usage)).count();
-        // Spares would lose their windows again, and requests must find a connection meanwhile.
-        if wide + self.busy_lasting >= self.usually_busy() || self.idle.len() <= 2 {
+        // More than one spare would lose its window again. Requests need connections meanwhile.
+        if wide + self.busy_lasting > self.usually_busy() || self.idle.len() <= 2 {
             return None;
         }
         let narrow = lasting.filter(|(_, usage)| !is_wide(usage));

@@ -140,37 +140,26 @@ fn a_large_answer_gets_the_widest_connection() {
     assert_eq!(model.group.take(need, &model.store, model.now).unwrap().usage.window, 57_920);
 }
 
-/// Sends a tide of 60,000 bytes every 25 ms for 5 s, over 14 connections that begin wide. Every
-/// fortieth is slow. Returns how many found no wide connection.
-fn tides_without_a_window(model: &mut Model) -> usize {
-    const STEP: Duration = Duration::from_millis(25);
-    let need = Need { window: 75_000, wait_for_window: true };
-    let (mut busy, mut narrow) = (Vec::<(Instant, Taken<()>)>::new(), 0);
-    for _ in 0..14 {
-        let usage = Usage { requests: 1, window: 120_000, ..Usage::new(model.now, model.now) };
-        model.group.idle.push_back(((), usage));
-    }
-    for number in 0..200 {
-        for (_, Taken { usage, ticket, .. }) in busy.extract_if(.., |(end, _)| *end <= model.now) {
-            model.group.release(ticket, Some(((), Usage { idle_since: model.now, ..usage })));
-        }
-        // After a slow answer, the next tide is asked for twice.
-        for _ in 0..if number % 40 == 39 { 2 } else { 1 } {
-            match model.group.take(need, &model.store, model.now) {
-                Some(taken) => busy.push((model.now + TICK, taken)),
-                None => narrow += usize::from(number >= 40),
-            }
-        }
-        model.now += STEP;
-    }
-    narrow
-}
-
 #[test]
 fn tides_keep_spare_connections_wide_by_taking_turns() {
     let mut model = Model::new(1000);
-    model.now += Duration::from_secs(1);
-    assert_eq!(tides_without_a_window(&mut model), 0);
+    let need = Need { window: 75_000, wait_for_window: true };
+    let mut busy = Vec::<(Instant, Taken<()>)>::new();
+    // Ten of the 14 connections are busy, except when a tide is asked for twice, once a second.
+    for number in 0..400 {
+        if number < 14 {
+            let usage = Usage { requests: 1, window: 120_000, ..Usage::new(model.now, model.now) };
+            model.group.idle.push_back(((), usage));
+        }
+        for (_, Taken { usage, ticket, .. }) in busy.extract_if(.., |(end, _)| *end <= model.now) {
+            model.group.release(ticket, Some(((), Usage { idle_since: model.now, ..usage })));
+        }
+        for _ in 0..if number % 40 == 39 { 2 } else { 1 } {
+            let taken = model.group.take(need, &model.store, model.now);
+            busy.push((model.now + TICK, taken.expect("a wide connection is idle")));
+        }
+        model.now += TICK / 10;
+    }
 }
 
 #[test]
