@@ -35,8 +35,8 @@ use crate::{Config, Hold, Replica, SHUTDOWN_PATIENCE};
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How soon it tries again if it cannot start.
 const RESTART_INTERVAL: Duration = Duration::from_secs(2);
-/// A file that still has due rows after a visit waits until the clock has gone on by this much.
-const RETRY_AFTER_MS: u64 = 2000;
+/// A file that still has due rows after a visit waits this long for the next.
+const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Deletes due rows while its compactor is the active one. Dropping it stops it as a crash would.
 pub struct Reaper {
@@ -115,8 +115,17 @@ async fn supervise(
     }
 }
 
+/// When a file needs its next visit.
+#[derive(Clone, Copy)]
+struct Visit {
+    /// No row that is left in the file has an earlier deadline.
+    deadline_ms: u64,
+    /// By this process's timer, since the time by which rows are due can be wrong and fall again.
+    not_before: Instant,
+}
+
 async fn reap_for_ever(shared: &Arc<Shared>) {
-    let (mut clock, mut next_visits) = (SettledClock::default(), BTreeMap::<Key, u64>::new());
+    let (mut clock, mut next_visits) = (SettledClock::default(), BTreeMap::<Key, Visit>::new());
     let mut pass = BTreeSet::new();
     while let Err(error) =
         shared.require(Features::KEYED_WRITES, Instant::now() + Duration::from_secs(10)).await
@@ -130,16 +139,19 @@ async fn reap_for_ever(shared: &Arc<Shared>) {
             (clock.update(&state.header, store_ms), state.layers.snapshot().clone())
         };
         // A file never changes, so a visit tells when the next is needed.
+        let now = Instant::now();
         let visit_of = |table: &Table| {
-            (table.key, *next_visits.get(&table.key).unwrap_or(&table.meta.earliest_deadline_ms))
+            let first = Visit { deadline_ms: table.meta.earliest_deadline_ms, not_before: now };
+            (table.key, *next_visits.get(&table.key).unwrap_or(&first))
         };
         next_visits = snapshot.files().map(|file| visit_of(file.table())).collect();
         if pass.is_empty() {
-            let visits = next_visits.iter().map(|(&key, &visit_ms)| (visit_ms, key));
-            pass.extend(visits.filter(|&(visit_ms, _)| Some(visit_ms) <= due_by_ms));
+            let is_due = |it: &Visit| Some(it.deadline_ms) <= due_by_ms && it.not_before <= now;
+            let due = next_visits.iter().filter(|(_, visit)| is_due(visit));
+            pass.extend(due.map(|(&key, visit)| (visit.deadline_ms, key)));
         }
         // The longest overdue is first. If a file has been merged away, the next pass has its rows.
-        let Some(((_, key), due_by_ms)) = pass.pop_first().zip(due_by_ms) else {
+        let Some(((deadline_ms, key), due_by_ms)) = pass.pop_first().zip(due_by_ms) else {
             sleep(POLL_INTERVAL).await;
             continue;
         };
@@ -149,7 +161,10 @@ async fn reap_for_ever(shared: &Arc<Shared>) {
             shared.upkeep_wanted.notify_one();
             due_by_ms
         });
-        let next_visit = if left_ms > due_by_ms { left_ms } else { due_by_ms + RETRY_AFTER_MS };
+        let next_visit = match left_ms > due_by_ms {
+            true => Visit { deadline_ms: left_ms, not_before: now },
+            false => Visit { deadline_ms, not_before: Instant::now() + RETRY_INTERVAL },
+        };
         next_visits.insert(key, next_visit);
     }
 }

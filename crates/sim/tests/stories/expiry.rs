@@ -3,7 +3,7 @@
 use tidemark_bucket::{Key, Task};
 use tidemark_crdt::{Change, DEADLINE_FIELD, Json, Op};
 use tidemark_replica::Pull;
-use tidemark_sim::{Client, Node, Plan, Request, World};
+use tidemark_sim::{Client, Damage, Node, Plan, Request, World};
 use tokio::time::sleep;
 
 use crate::{TEN_YEARS_MS, all_ready, key, regions, secs, set, shows, tell};
@@ -183,6 +183,27 @@ fn rows_expire_on_time_again_once_the_store_that_carried_the_clock_ahead_is_corr
         assert!(shows(world, london, "S1").await);
         sleep(secs(60)).await;
         assert!(!shows(world, london, "S1").await && shows(world, london, "S2").await);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_file_that_could_not_be_read_while_the_clock_was_ahead_is_visited_again() {
+    tell(expiring(), async |world| {
+        all_ready(world).await?;
+        let [us_east, london, _] = regions(world);
+        world.client().write(us_east, expires_in(world, "S1", 150)).await.unwrap();
+        sleep(secs(60)).await;
+        world.manifest().files().for_each(|file| world.damage(file.key(), Damage::ZeroedBlock));
+        london.skew_clock(TEN_YEARS_MS);
+        world.skew_store_clock(TEN_YEARS_MS);
+        sleep(secs(60)).await;
+        world.skew_store_clock(0);
+        sleep(secs(5)).await;
+        world.restore_damaged_objects();
+        assert!(shows(world, us_east, "S1").await);
+        sleep(secs(90)).await;
+        assert!(!shows(world, us_east, "S1").await);
         Ok(())
     });
 }
