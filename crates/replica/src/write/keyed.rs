@@ -240,9 +240,11 @@ impl KeyedCopy<'_> {
         if self.is_expired(header) {
             return Err(Error::KeyExpired);
         }
-        // This only bounds how long receipts are kept, so a wall clock may help: after a long outage
-        // the last tide's clock is behind.
-        let now_ms = header.clock_ms.max(self.shared.bucket.env().wall_clock_ms());
+        // This bounds how long receipts are kept. After a long outage the last tide's clock can be
+        // behind, but it will step to a time that both the store and this machine have reached.
+        let bucket = &self.shared.bucket;
+        let witnessed_ms = bucket.env().wall_clock_ms().min(*bucket.store_time_ms().start());
+        let now_ms = header.clock_ms.max(witnessed_ms);
         let ahead = Duration::from_millis((self.key.born() * 1000).saturating_sub(now_ms));
         if ahead > self.shared.settings.keys.remember {
             let why = "the time in this idempotency key is in the future; check the client's clock";

@@ -6,7 +6,7 @@ use tidemark_replica::{Error, Pull};
 use tidemark_sim::{KeyedWrite, Node, Plan, Request, World};
 use tokio::time::{Instant, sleep};
 
-use crate::{all_ready, brisk, gatherer, key, millis, regions, secs, tell};
+use crate::{TEN_YEARS_MS, all_ready, brisk, gatherer, key, millis, regions, secs, tell};
 
 fn incr(by: i64) -> Vec<Op> {
     vec![Op { row: key("S1"), change: Change::Incr { field: "scans".into(), by } }]
@@ -148,4 +148,27 @@ fn a_replica_that_shuts_down_knows_that_its_copy_was_not_the_first() {
         assert_ne!(near.replayed, far.replayed);
         Ok(())
     });
+}
+
+#[test]
+fn one_clock_that_is_ahead_lets_in_no_key_whose_receipt_would_never_expire() {
+    for (machine_ms, store_ms) in [(TEN_YEARS_MS, 0), (0, TEN_YEARS_MS)] {
+        tell(Plan::default(), async |world| {
+            let [_, london, _] = regions(world);
+            london.skew_clock(machine_ms);
+            world.skew_store_clock(store_ms);
+            all_ready(world).await?;
+            let next_year = world.new_key(-TEN_YEARS_MS / 10_000, None);
+            let write = world.keyed_write(&world.client(), next_year, incr(1), false);
+            let answer = world.client().send(london, &write).await.result;
+            assert!(
+                matches!(&answer, Err(it) if matches!(it.error, Error::Invalid(_))),
+                "{answer:?}"
+            );
+
+            resend(world, london, &write_with_home(world, None)).await;
+            assert_eq!(scans(world, london).await, 500);
+            Ok(())
+        });
+    }
 }
