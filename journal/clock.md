@@ -157,5 +157,12 @@ Seed 901999 failed the first version of these storms, with both sides ahead. A r
 write ten years ahead, which was then refused. No tide showed that timestamp, but the replica's next
 write went above it. That is the limit above, so the storm now has every replica write before it
 looks for such a timestamp. It also checks the order after the clock itself has jumped.
+Since then a replica's hybrid clock starts afresh with each log. A stamped write is refused only when its
+log ends, and all that was stored reaches the next log through the tides, so nothing else is forgotten.
+
+Two more rules had trusted one witness. A key's time was compared with the replica's wall clock, so a
+machine that was ahead let in keys whose receipts never expired. It is now compared with the time to which
+the tides' clock could step. And the reaper planned a retry by the due time, which can be years ahead and
+fall again. It now uses its own timer.
 
 Each of the ten recipes in `planted/clocks.bugs` is caught: nine by storms, and `note_tide_clock` by a story.

@@ -7,12 +7,15 @@
 
 use tidemark_bucket::RunningClock;
 use tidemark_bucket::format::Header;
-use tidemark_crdt::{HybridClock, Timestamp};
+use tidemark_crdt::{HybridClock, LogId, Timestamp};
 
 /// How far a wall clock may be ahead of the store's.
 const MAX_SKEW_MS: u64 = 1000;
 
 pub(crate) struct StampClock {
+    /// The log that `hybrid` has stamped for. A write has seen only tides and its own log, so a new
+    /// log starts afresh. That forgets the timestamps of writes that were refused.
+    log: Option<LogId>,
     hybrid: HybridClock,
     /// The last tide's clock, which has run on since that tide was applied.
     database: RunningClock,
@@ -20,7 +23,8 @@ pub(crate) struct StampClock {
 
 impl StampClock {
     pub fn new(header: &Header) -> Self {
-        Self { hybrid: HybridClock::default(), database: RunningClock::new(header.clock_ms) }
+        let database = RunningClock::new(header.clock_ms);
+        Self { log: None, hybrid: HybridClock::default(), database }
     }
 
     /// Takes in a tide. The estimate may fall, so that replicas which saw different tides before
@@ -34,8 +38,17 @@ impl StampClock {
         self.database.now_ms()
     }
 
-    /// The timestamp of a write that has seen `header`, while the store shows at most `store_ms`.
-    pub fn stamp(&mut self, wall_clock_ms: u64, store_ms: u64, header: &Header) -> Timestamp {
+    /// The timestamp of a write to `log` that has seen `header`. The store shows at most `store_ms`.
+    pub fn stamp(
+        &mut self,
+        log: LogId,
+        wall_clock_ms: u64,
+        store_ms: u64,
+        header: &Header,
+    ) -> Timestamp {
+        if self.log.replace(log) != Some(log) {
+            self.hybrid = HybridClock::default();
+        }
         let is_ahead = wall_clock_ms.saturating_sub(store_ms) > MAX_SKEW_MS;
         let trusted_ms = if is_ahead { 0 } else { wall_clock_ms };
         self.hybrid.stamp(trusted_ms.max(self.database_ms()), header.tide, header.highest)

@@ -196,7 +196,7 @@ impl Shared {
             self.push_wanted.notify_one();
         }
         let store_ms = *self.bucket.store_time_ms().end();
-        let timestamp = clock.stamp(self.bucket.env().wall_clock_ms(), store_ms, header);
+        let timestamp = clock.stamp(own.id(), self.bucket.env().wall_clock_ms(), store_ms, header);
         Ok(own.append(ops, admission, header, timestamp))
     }
 

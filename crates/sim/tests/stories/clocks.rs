@@ -5,7 +5,7 @@ use tidemark_replica::Pull;
 use tidemark_sim::{Broken, Node, Plan, Request, World};
 use tokio::time::{Instant, sleep};
 
-use crate::{TEN_YEARS_MS, all_ready, gatherer, key, millis, regions, secs, set, tell};
+use crate::{TEN_YEARS_MS, all_ready, expect, gatherer, key, millis, regions, secs, set, tell};
 
 /// Sydney writes just after US-East has, and so before it can have seen that write.
 async fn later_write_wins(world: &World) -> Result<(), Broken> {
@@ -195,5 +195,30 @@ fn a_store_whose_clock_is_years_ahead_changes_nothing() {
         all_ready(world).await?;
         later_write_wins(world).await?;
         world.settle().await
+    });
+}
+
+#[test]
+fn the_timestamp_of_a_write_that_was_never_stored_is_forgotten_with_its_log() {
+    tell(Plan::default(), async |world| {
+        let [_, london, _] = regions(world);
+        all_ready(world).await?;
+        let log = london.home().unwrap();
+        london.lose_requests(|it| matches!(it, Request::Put { .. }));
+        london.skew_clock(TEN_YEARS_MS);
+        world.skew_store_clock(TEN_YEARS_MS);
+        sleep(millis(1_500)).await;
+        world.client().write(london, set("refused", "booked")).await.unwrap_err();
+        london.skew_clock(0);
+        world.skew_store_clock(0);
+        world.seal(log);
+        london.reconnect();
+        let has_new_log = || london.is_ready() && london.home().is_some_and(|it| it != log);
+        expect(world, secs(30), "London has a new log", has_new_log).await?;
+
+        world.client().write(london, set("other", "booked")).await.unwrap();
+        sleep(secs(2)).await;
+        assert!(world.newest_tide().highest < world.true_time_ms() + 1_000);
+        later_write_wins(world).await
     });
 }
