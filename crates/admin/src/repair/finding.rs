@@ -35,6 +35,8 @@ pub enum Remedy {
         owner: Join,
         /// Their slots.
         slots: RangeInclusive<Seq>,
+        /// Whether only its size suggests that the corrupt object was a segment, and not a seal.
+        may_have_been_seal: bool,
     },
     /// Rewrite segments of a lost history as if they had seen only the tides that still exist.
     Restamp {
@@ -120,6 +122,10 @@ impl Finding {
     }
 }
 
+const MAY_HAVE_BEEN_SEAL: &str = "only its size suggests that this was a segment. If it was the \
+                                  seal that ended the log, any later writes of the log were \
+                                  refused, and will now appear.";
+
 const MOVE: &str = "save all that is left with `tidemark export --skip-corrupt`, and import that \
                     into a new database";
 
@@ -131,14 +137,20 @@ impl fmt::Display for Finding {
             Remedy::Retire(lost) => {
                 write!(f, "{lost}{action}retire log {} after slot {}.", lost.log, lost.first - 1)
             }
-            Remedy::Skip { log, owner, slots } => write!(
-                f,
-                "  Lost: the unknown writes in {} of log {log}, from {} in {}.\n\
-                 {action}put empty segments there, so that the later writes are gathered.",
-                Slots(slots),
-                owner.name,
-                owner.region
-            ),
+            Remedy::Skip { log, owner: Join { name, region, .. }, slots, may_have_been_seal } => {
+                let slots = Slots(slots);
+                writeln!(
+                    f,
+                    "  Lost: the unknown writes in {slots} of log {log}, from {name} in {region}."
+                )?;
+                if *may_have_been_seal {
+                    writeln!(f, "  Risk: {MAY_HAVE_BEEN_SEAL}")?;
+                }
+                write!(
+                    f,
+                    "{action}put empty segments there, so that the later writes are gathered."
+                )
+            }
             Remedy::Restamp { log, slots, writes, tide } => write!(
                 f,
                 "  Lost: the order between the {writes} writes in {} of log {log} and the writes of \

@@ -1,8 +1,9 @@
 //! Choosing a remedy for a segment that stops its log.
 //!
 //! A missing or corrupt segment becomes an empty one, so that the saved writes after it are gathered.
-//! If the corrupt object may have been a seal, the log ends there instead: the writes behind a seal
-//! were refused, and must never appear.
+//! The writes behind a seal were refused, and must never appear. So if no later segment attests a
+//! corrupt object, and it is no larger than a seal, the log ends there instead. A larger one is taken
+//! for a segment, and the plan says that this is a guess.
 //!
 //! A segment from a lost history says that its writes have seen tides whose numbers now mean other
 //! tides. Left so, such a write could bring back a row that was deleted in one of those. Its `seen`
@@ -40,11 +41,12 @@ impl Round<'_> {
         let run = (slot.seq..).take_while(|&seq| alike.contains(&key(seq)));
         let run: Vec<_> = run.map(|seq| Position { log, seq }).collect();
 
+        let is_attested = slot.seq <= self.history.last_stored_segment(log, slot.seq - 1);
         let outcome = match (damage, self.last_common_tide(log)) {
             // A longer gap is left by an old copy of the bucket, which was put back to undo writes.
-            (Damage::Missing, _) if alike.len() < MAX_MISSING => self.skip(&run).await?,
-            (Damage::Corrupt(_), _) if self.held_segment(slot).await? => {
-                return self.skip(&[slot]).await;
+            (Damage::Missing, _) if alike.len() < MAX_MISSING => self.skip(&run, false).await?,
+            (Damage::Corrupt(_), _) if is_attested || self.is_larger_than_seal(slot).await? => {
+                return self.skip(&[slot], !is_attested).await;
             }
             (Damage::Foreign, Some(common)) => self.restamp(&run, common).await?,
             _ => {
@@ -60,18 +62,20 @@ impl Round<'_> {
         Ok(outcome)
     }
 
-    /// Whether the corrupt object in `slot` is known to have been a segment, and not a seal.
-    async fn held_segment(&self, slot: Position) -> Result<bool> {
-        Ok(slot.seq <= self.history.last_stored_segment(slot.log, slot.seq - 1)
-            || self.bucket.head(Key::Segment(slot)).await? > Some(Seal::SIZE))
+    async fn is_larger_than_seal(&self, slot: Position) -> Result<bool> {
+        Ok(self.bucket.head(Key::Segment(slot)).await? > Some(Seal::SIZE))
     }
 
     /// Puts empty segments in the missing or corrupt `slots`, unless their owner writes them again.
-    async fn skip(&self, slots: &[Position]) -> Result<Outcome> {
+    async fn skip(&self, slots: &[Position], may_have_been_seal: bool) -> Result<Outcome> {
         let (bucket, head, first) = (self.bucket, &self.history.walk.head, slots[0]);
         let (owner, last) = (&head.owners[&first.log], slots[slots.len() - 1]);
-        let remedy =
-            Remedy::Skip { log: first.log, owner: owner.join.clone(), slots: first.seq..=last.seq };
+        let remedy = Remedy::Skip {
+            log: first.log,
+            owner: owner.join.clone(),
+            slots: first.seq..=last.seq,
+            may_have_been_seal,
+        };
         if !self.act {
             return Ok((remedy, false));
         }

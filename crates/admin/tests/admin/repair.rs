@@ -47,6 +47,21 @@ async fn a_log_is_retired_at_what_may_have_been_a_seal_and_its_frozen_owner_can_
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_plan_warns_if_only_its_size_tells_a_corrupt_segment_from_a_seal() {
+    for is_attested in [true, false] {
+        let mut stage = Stage::in_use().await;
+        let bad = stage.push(2, vec![incr("unknown", 1)]).await;
+        stage.pipelined = !is_attested;
+        stage.push(2, vec![incr("later", 1)]).await;
+        stage.flip(bad, |size| size / 2).await;
+
+        let done = mend(&stage, bad).await;
+        assert!(matches!(done.remedy, Remedy::Skip { .. }), "{done}");
+        assert_eq!(done.to_string().contains("were refused"), !is_attested, "{done}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_segment_that_is_mended_meanwhile_does_not_hide_a_later_bad_one() {
     let mut stage = Stage::in_use().await;
     let mended = stage.push(2, vec![incr("kept", 1)]).await;
