@@ -3,6 +3,8 @@
 //! Many JSON libraries order an object's members differently on each run, and libraries differ in which
 //! characters they escape. Neither changes this hash. Numbers are compared as text, as they are stored.
 
+use std::collections::BTreeMap;
+
 use tidemark_crdt::{Batch, Change, Json};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -21,8 +23,14 @@ pub(super) fn request_hash(batch: &Batch, if_exists: bool) -> u64 {
 
 /// An array or an object whose end has not been reached, with the hash of its contents so far.
 enum Open {
-    Array { hash: u64 },
-    Object { sum: u64, name: Option<u64> },
+    Array {
+        hash: u64,
+    },
+    /// One hash for each name. If a name repeats, the order of its values matters.
+    Object {
+        members: BTreeMap<u64, u64>,
+        name: Option<u64>,
+    },
 }
 
 /// Takes one pass and no recursion, since a value may be nested 32,768 deep.
@@ -39,21 +47,24 @@ fn value_hash(value: &Json) -> u64 {
                 continue;
             }
             "{" => {
-                open.push(Open::Object { sum: 0, name: None });
+                open.push(Open::Object { members: BTreeMap::new(), name: None });
                 continue;
             }
             "]" | "}" => match open.pop().expect("a `Json` is well formed") {
                 Open::Array { hash } => combine(b'['.into(), hash),
-                Open::Object { sum, .. } => combine(b'{'.into(), sum),
+                Open::Object { members, .. } => members.into_values().fold(b'{'.into(), combine),
             },
             scalar => scalar_hash(scalar),
         };
         match open.last_mut() {
             None => return finished,
             Some(Open::Array { hash }) => *hash = combine(*hash, finished),
-            Some(Open::Object { sum, name }) => match name.take() {
+            Some(Open::Object { members, name }) => match name.take() {
                 None => *name = Some(finished),
-                Some(name) => *sum = sum.wrapping_add(combine(name, finished)),
+                Some(name) => {
+                    let hash = members.entry(name).or_insert(name);
+                    *hash = combine(*hash, finished);
+                }
             },
         }
     }
@@ -105,7 +116,7 @@ mod tests {
     fn different_values_have_different_hashes() {
         let values = r#"1 "1" null "" [] {} [[]] [{}] [1,2] [2,1] [[1],2] [1,[2]] [12] ["a",1]
             {"a":1} {"a":1,"b":2} {"a":2,"b":1} {"a":"b"} {"b":"a"} {"a":{"b":1}} {"b":{"a":1}}
-            "\ud800" "\ud801" "\n" "\\n""#;
+            {"a":1,"a":2} {"a":2,"a":1} "\ud800" "\ud801" "\n" "\\n""#;
         let hashes: BTreeSet<_> = values.split_whitespace().map(hash).collect();
         assert_eq!(hashes.len(), values.split_whitespace().count());
     }
