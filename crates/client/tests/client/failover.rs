@@ -1,12 +1,12 @@
-//! Failing over, and sending writes again.
+//! Failing over.
 
 use std::time::Duration;
 
 use anyhow::Result;
-use tidemark_client::{Client, Code, Error, Options, Pull, WriteError, WriteOptions};
-use tidemark_lab::cluster::{Cluster, Port};
+use tidemark_client::{Client, Error, Options, Pull, WriteError};
+use tidemark_lab::cluster::Port;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::time::sleep;
 
 use crate::{FIRST, SECOND, THIRD, client, impatient, scans, shipment, start};
@@ -62,46 +62,6 @@ async fn a_refused_write_goes_elsewhere_or_waits() -> Result<()> {
 }
 
 #[tokio::test]
-async fn a_saved_write_whose_answer_is_lost_is_sent_again_and_counts_once() -> Result<()> {
-    let cluster = start(2).await?;
-    let bad_gateway = "HTTP/1.1 502 Bad Gateway\r\ncontent-length: 0\r\n\r\n";
-    let cut_short = "HTTP/1.1 200 OK\r\ncontent-length: 90\r\n\r\n{\"saved\":";
-    for (index, instead) in ["", bad_gateway, cut_short].into_iter().enumerate() {
-        let row = shipment(&format!("S{index}"));
-        let proxy = lose_one_answer(&cluster, instead).await?;
-        let mut db = Client::with_options([proxy, cluster.url(SECOND)], http1(Options::default()))?;
-
-        db.write([row.incr("scans", 1)]).await?;
-        assert_eq!(scans(&mut db, &row).await?, 1);
-    }
-    Ok(())
-}
-
-#[tokio::test]
-async fn an_unknown_write_carries_the_key_with_which_to_send_it_again() -> Result<()> {
-    let cluster = start(2).await?;
-    let mut alone =
-        Client::with_options([lose_one_answer(&cluster, "").await?], http1(impatient()))?;
-    let (mut db, row) = (Client::new([cluster.url(SECOND)])?, shipment("S1"));
-    let outcome = alone.write([row.incr("scans", 1)]).await;
-    let Err(WriteError::Unknown { key, .. }) = outcome else { panic!("{outcome:?}") };
-
-    let options = WriteOptions { key: Some(key), ..WriteOptions::default() };
-    // The proxy has gone, so this copy is never sent. That says nothing of the first.
-    let resent = alone.write_with([row.incr("scans", 1)], options.clone()).await;
-    assert!(matches!(resent, Err(WriteError::Unknown { .. })), "{resent:?}");
-    for token in ["malformed".into(), "x".repeat(1 << 20)] {
-        let resent = db.resume(token).write_with([row.incr("scans", 1)], options.clone()).await;
-        assert!(matches!(resent, Err(WriteError::Unknown { cause, .. }) if !cause.is_transient()));
-    }
-    db.write_with([row.incr("scans", 1)], options.clone()).await?;
-    let other = db.write_with([row.incr("scans", 100)], options).await;
-    assert!(matches!(other, Err(WriteError::Refused(why)) if why.code() == Some(Code::KeyReused)));
-    assert_eq!(scans(&mut db, &row).await?, 1);
-    Ok(())
-}
-
-#[tokio::test]
 async fn a_reader_leaves_a_stale_replica_and_returns_when_that_is_ready() -> Result<()> {
     let cluster = start(2).await?;
     let (mut db, row) = (client(&cluster)?, shipment("S1"));
@@ -143,7 +103,10 @@ async fn a_frozen_replica_costs_no_write_and_no_read() -> Result<()> {
 async fn a_token_that_a_ready_replica_never_reaches_moves_no_other_session() -> Result<()> {
     let cluster = start(1).await?;
     let urls = [behind_every_session().await?, cluster.url(FIRST)];
-    let (db, row) = (Client::with_options(urls, http1(Options::default()))?, shipment("S1"));
+    let (db, row) = (
+        Client::with_options(urls, Options { http1: true, ..Options::default() })?,
+        shipment("S1"),
+    );
     let token = {
         let mut writer = client(&cluster)?;
         writer.write([row.incr("scans", 1)]).await?;
@@ -204,29 +167,7 @@ async fn count(mut db: Client, index: usize) -> Result<()> {
     Ok(())
 }
 
-/// For the two servers below, which speak only HTTP/1.1.
-fn http1(options: Options) -> Options {
-    Options { http1: true, ..options }
-}
-
-/// A proxy that passes one request to the first replica, waits for its answer, says `instead`, and
-/// hangs up.
-async fn lose_one_answer(cluster: &Cluster, instead: &'static str) -> Result<String> {
-    let listener = TcpListener::bind("127.0.0.1:0").await?;
-    let (url, replica) = (format!("http://{}", listener.local_addr()?), cluster.address(FIRST));
-    tokio::spawn(async move {
-        let mut client = listener.accept().await?.0;
-        let (mut answer, mut request) = TcpStream::connect(replica).await?.into_split();
-        tokio::select! {
-            _ = tokio::io::copy(&mut client, &mut request) => {}
-            _ = answer.read_u8() => {}
-        }
-        client.write_all(instead.as_bytes()).await
-    });
-    Ok(url)
-}
-
-/// A server that is ready, and answers a request with a session token as if that were forged.
+/// An HTTP/1.1 server that is ready, and answers a request with a session token as if that were forged.
 async fn behind_every_session() -> Result<String> {
     let listener = TcpListener::bind("127.0.0.1:0").await?;
     let url = format!("http://{}", listener.local_addr()?);

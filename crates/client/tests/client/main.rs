@@ -7,6 +7,7 @@ mod calls;
 mod connections;
 mod failover;
 mod large_rows;
+mod lost_answers;
 mod security;
 mod watch;
 
