@@ -23,8 +23,9 @@ Both guessed at what a standby needs to know: whether the gatherer is alive. Now
   A standby reads the object while it prepares, which adds no round trip. The object holds the age of the
   silence, or else a replica that first looks after 3 s would wait a second time for a dead gatherer.
 - **A count of false takeovers.** A stalled CPU gives no sign of life. So a gatherer that finds itself
-  replaced adds one to a count, and each doubles the timeouts. Every term begins with a drain, and the count
-  is stored under the last drain. So it ends when the whole backlog is gathered, and small segments do not end it.
+  replaced adds one to a count, and each doubles the timeouts. Every term begins with a drain, and its
+  header says when that has reached the end or the damage of every log. The count is stored under that tide. So it
+  ends when the whole backlog is gathered, and small segments do not end it.
 
 Both objects lie in `copies/`, which the sweeper lists and every gatherer may write already. A folder of
 their own would have cost another LIST for each snapshot. The header keeps one bit, which tells readers to
@@ -46,9 +47,19 @@ Other options:
 - *Let a term move no log until it has read the first pending segment of each.* Every takeover would wait
   for the slowest of 300 GETs.
 
+The count was first stored under the last complete drain. But a log that waits for `repair` stops every
+drain, and a handover with a backlog counted too. After six restarts of the only compactor, the fleet stalled
+for 18 s. Now damage ends a log's backlog, and a gatherer's own timeouts return to normal at the same moment.
+A handover no longer counts, since it shows no slow work. If the compactor is then too slow, it is replaced,
+and that counts. So every doubling follows a silence of a living gatherer that outlasted the wait before it.
+
+Storing the length of that silence in place of a count was rejected. A gatherer that was frozen for a minute
+would store a minute, where it now doubles the wait once. One that is cut short does not know how long its
+work would have taken.
+
 What remains: a gatherer that dies after false takeovers, and before the backlog is gathered, is replaced
-later by the doubled wait. A log that waits for `repair` stops every drain, so the count does not end until
-then. A store that limits writes to one object, as Google's does, may refuse signs of life, which leaves only
+later by the doubled wait. That is about twice the longest silence of a living gatherer, and more if several
+were replaced before the first of them had counted. A store that limits writes to one object, as Google's does, may refuse signs of life, which leaves only
 the count. That has not been tried.
 
 ## A replica that starts while the tides stall
@@ -94,7 +105,7 @@ waited there for the takeover before it could be stamped.
 
 ## Waiting for a replica that has stepped down
 
-A handover before the backlog is gathered counts as a false takeover, so that the replicas give a slow
+A handover before the backlog is gathered once counted as a false takeover, so that the replicas gave a slow
 compactor more time. But the count doubled the compactor's own timeout too. After a storm it asked a
 replica to stop, and then waited 8 s for that replica's next tide (`clocks` 10005130 and 10010438, `keyed`
 10016788). If a replica took over again meanwhile, the count rose again (`clocks` 10009085).

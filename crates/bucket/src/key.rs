@@ -70,7 +70,7 @@ pub enum Key {
     /// Overwritten by a gatherer while it uploads this tide. It holds the milliseconds since the
     /// previous tide was stored, and lies among the copies, which the sweeper lists anyway.
     SignOfLife(TideNo, Nonce),
-    /// How many living gatherers were replaced while the tides had this `drained`. It lies among
+    /// How many living gatherers were replaced while the tides had this `caught_up`. It lies among
     /// the copies too.
     FalseTakeovers(TideNo),
     /// A snapshot file.
@@ -101,7 +101,7 @@ impl Key {
                 ["seal", tide, term] => Self::SealCopy(tide.parse().ok()?, Nonce::parse(term)?),
                 ["manifest", generation] => Self::ManifestCopy(generation.parse().ok()?),
                 ["alive", tide, term] => Self::SignOfLife(tide.parse().ok()?, Nonce::parse(term)?),
-                ["false", "takeovers", drained] => Self::FalseTakeovers(drained.parse().ok()?),
+                ["false", "takeovers", caught_up] => Self::FalseTakeovers(caught_up.parse().ok()?),
                 _ => return None,
             },
             ["snapshots", _, epoch, id] => {
@@ -156,7 +156,7 @@ impl fmt::Display for Key {
             Self::SealCopy(tide, term) => write!(f, "copies/seal-{tide:012}-{term}"),
             Self::ManifestCopy(generation) => write!(f, "copies/manifest-{generation:012}"),
             Self::SignOfLife(tide, term) => write!(f, "copies/alive-{tide:012}-{term}"),
-            Self::FalseTakeovers(drained) => write!(f, "copies/false-takeovers-{drained:012}"),
+            Self::FalseTakeovers(caught_up) => write!(f, "copies/false-takeovers-{caught_up:012}"),
             Self::File(FileName { epoch, id }) => {
                 write!(f, "snapshots/{:02x}/{epoch}/{id}", id.0 >> 56)
             }

@@ -58,6 +58,8 @@ pub struct Header {
     pub drain_asked: TideNo,
     /// Every write that was saved before this tide was cut is included by now.
     pub drained: TideNo,
+    /// The newest tide with which a new gatherer had read every log to its end, or to its damage.
+    pub caught_up: TideNo,
 }
 
 /// The replica that owns a live log.
@@ -117,6 +119,7 @@ impl Header {
             highest: 0,
             drain_asked: 0,
             drained: 0,
+            caught_up: 0,
         }
     }
 

@@ -76,6 +76,7 @@ fn header(tide: u64) -> Header {
         highest: 1_800_000_000_099,
         drain_asked: 33,
         drained: 31,
+        caught_up: 29,
     }
 }
 

@@ -27,6 +27,9 @@ pub(super) struct Ledger {
     admitted: BTreeSet<Nonce>,
     retired: BTreeMap<Nonce, Duration>,
     drain: Option<Drain>,
+    /// The logs that this term has yet to read to their end or to their damage, until a tide says
+    /// that there are none.
+    backlog: Option<BTreeSet<LogId>>,
     clock: RunningClock,
     /// The highest wall clock that was reported since the last tide.
     reported_ms: u64,
@@ -59,6 +62,7 @@ impl Ledger {
             admitted: last.owners.values().map(|owner| owner.nonce).collect(),
             retired: BTreeMap::new(),
             drain: None,
+            backlog: Some(last.owners.keys().copied().collect()),
             homes: AwaitedHomes::default(),
             clock,
             reported_ms: 0,
@@ -146,6 +150,14 @@ impl Ledger {
         if let Some(drain) = self.drain.as_mut().filter(|drain| drain.after <= after) {
             drain.unread.remove(&log);
         }
+        self.end_backlog(log);
+    }
+
+    /// Notes that this term has included all of `log` that can be read.
+    pub fn end_backlog(&mut self, log: LogId) {
+        if let Some(backlog) = &mut self.backlog {
+            backlog.remove(&log);
+        }
     }
 
     /// Whether a strong read or a resent write is waiting for the next tide.
@@ -166,6 +178,9 @@ impl Ledger {
         self.next.next_may_be_large = next_may_be_large;
         if let Some(drain) = self.drain.take_if(|drain| drain.unread.is_empty()) {
             self.next.drained = drain.after;
+        }
+        if self.backlog.take_if(|backlog| backlog.is_empty()).is_some() {
+            self.next.caught_up = self.next.tide;
         }
         let floors = self.next.owners.values().map(|owner| owner.floor);
         self.next.tidemark = floors.min().unwrap_or(self.next.tide);

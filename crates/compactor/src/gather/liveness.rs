@@ -8,8 +8,9 @@
 //!   as long as the bytes can need, so that one whose uploads never finish is replaced too.
 //! - A gatherer that finds itself replaced counts a *false takeover*. Each doubles the timeouts, as
 //!   in Chandra and Toueg's eventually perfect failure detector. That covers a link or a CPU that is
-//!   too slow for the sign of life. The count is kept under the last drain, and every term begins
-//!   with a drain. So the count ends once a term has gathered the whole backlog, and no sooner.
+//!   too slow for the sign of life. So a wait grows only after a living gatherer has outlasted the
+//!   shorter one. The count is kept under the header's `caught_up`, so it ends once a term has read
+//!   every log to its end or to its damage, and no sooner.
 
 use std::time::Duration;
 
@@ -48,9 +49,9 @@ pub(super) async fn give_signs_of_life(
     }
 }
 
-/// Records that a gatherer was replaced although it was alive. `drained` is from its last stored tide.
-pub(super) async fn count_false_takeover(bucket: Bucket, drained: TideNo) -> Result<()> {
-    let key = Key::FalseTakeovers(drained);
+/// Records that a gatherer was replaced although it was alive. `caught_up` is from its last tide.
+pub(super) async fn count_false_takeover(bucket: Bucket, caught_up: TideNo) -> Result<()> {
+    let key = Key::FalseTakeovers(caught_up);
     let count = read(&bucket, key).await?.unwrap_or(0);
     bucket.put(key, Signal(count.saturating_add(1)).encode(key)).await
 }
@@ -83,8 +84,10 @@ impl<'a> Detector<'a> {
         timeout: &'a (dyn Fn(u32) -> Duration + Sync),
         poll_interval: Duration,
     ) -> Self {
-        let keys =
-            [Key::SignOfLife(at.header.tide + 1, at.term), Key::FalseTakeovers(at.header.drained)];
+        let keys = [
+            Key::SignOfLife(at.header.tide + 1, at.term),
+            Key::FalseTakeovers(at.header.caught_up),
+        ];
         let alive_at = silent_since;
         Self { bucket, keys, timeout, poll_interval, alive_at, last_sign: None, doublings: 0 }
     }

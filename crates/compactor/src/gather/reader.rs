@@ -34,6 +34,8 @@ pub(super) enum Report {
     Segment(Segment, Instant),
     /// All that the log held when this tide was cut has been reported.
     ReadToEnd(TideNo),
+    /// The next segment is lost or unusable, so the log cannot be read to its end.
+    Damaged,
     Sealed,
 }
 
@@ -157,6 +159,7 @@ impl ReaderTask {
             };
             match found {
                 Found::Entry(segment, _) if self.last_cut.borrow().rules_out(segment.applied) => {
+                    reports.send((Report::Damaged, None)).await.ok()?;
                     self.reject_last_segment().await?;
                     draining_since = draining_since.map(|_| self.tail.hurry());
                 }
@@ -169,9 +172,9 @@ impl ReaderTask {
                 Found::Seal(_) => return reports.send((Report::Sealed, None)).await.ok(),
                 Found::Nothing(asked) => {
                     let head = self.tail.head();
-                    if hole != Some(head)
-                        && draining_since.take_if(|since| asked >= *since).is_some()
-                    {
+                    if hole == Some(head) {
+                        reports.send((Report::Damaged, None)).await.ok()?;
+                    } else if draining_since.take_if(|since| asked >= *since).is_some() {
                         reports.send((Report::ReadToEnd(drain_after), None)).await.ok()?;
                     }
                     if orders.borrow().seal && Instant::now() >= next_seal {
@@ -181,7 +184,7 @@ impl ReaderTask {
                         next_seal = Instant::now() + pause;
                     }
                 }
-                Found::Corrupt(_) => {}
+                Found::Corrupt(_) => reports.send((Report::Damaged, None)).await.ok()?,
             }
         }
     }

@@ -72,6 +72,7 @@ pub(super) struct Reign<'a> {
     /// The last tide that is known to be stored.
     acknowledged: Arc<Header>,
     signs_of_life: Option<Task<()>>,
+    /// How often false takeovers have doubled the timeouts, until this term has caught up.
     doublings: u32,
     /// The PUTs of the tides' second copies. Nothing waits for them.
     copying: VecDeque<Task<()>>,
@@ -81,7 +82,7 @@ pub(super) struct Reign<'a> {
 /// Why a term has ended.
 pub(super) struct Ending {
     pub why: &'static str,
-    /// If the gatherer should have been given more time, the `drained` of its last stored tide.
+    /// If the gatherer was replaced although it was alive, the `caught_up` of its last stored tide.
     pub cut_short_at: Option<TideNo>,
 }
 
@@ -169,16 +170,15 @@ impl<'a> Reign<'a> {
         let (at, joins) = (self.process.progress.borrow(), self.joins.borrow());
         let last_read = self.process.bucket.last_read();
         let last_read = last_read.map_or(self.running_since, |at| at.max(self.running_since));
-        let has_backlog = self.acknowledged.drained < self.first_tide;
         let may_hand_over =
-            !has_backlog || self.began.elapsed() > HANDOVER_TIMEOUT * (1 << self.doublings);
+            self.has_caught_up() || self.began.elapsed() > HANDOVER_TIMEOUT * (1 << self.doublings);
         if at.header.tide >= self.first_tide && at.term != self.term {
             Some(self.ending("another gatherer has taken over", true))
         } else if joins.handover
             && self.process.config.gatherer.role == Role::Replica
             && may_hand_over
         {
-            Some(self.ending("a compactor asked for the job", has_backlog))
+            Some(self.ending("a compactor asked for the job", false))
         } else if last_read.elapsed() > BLIND_FOR {
             Some(self.ending("the bucket cannot be read", false))
         } else {
@@ -186,8 +186,12 @@ impl<'a> Reign<'a> {
         }
     }
 
+    fn has_caught_up(&self) -> bool {
+        self.acknowledged.caught_up >= self.first_tide
+    }
+
     fn ending(&self, why: &'static str, is_cut_short: bool) -> Ending {
-        Ending { why, cut_short_at: is_cut_short.then_some(self.acknowledged.drained) }
+        Ending { why, cut_short_at: is_cut_short.then_some(self.acknowledged.caught_up) }
     }
 
     fn on_stored(&mut self, StoredTide { beat, stored_at, header, .. }: StoredTide) {
@@ -197,6 +201,9 @@ impl<'a> Reign<'a> {
         self.last_stored = Instant::now();
         self.sizes_in_flight.pop_front();
         (self.acknowledged, self.signs_of_life) = (header, None);
+        if self.has_caught_up() {
+            self.doublings = 0;
+        }
         self.start_signs_of_life();
     }
 
@@ -305,6 +312,7 @@ impl<'a> Reign<'a> {
                     haul.writes.extend(dots.zip(segment.writes));
                 }
                 Report::ReadToEnd(after) => self.ledger.read_to_end(log, after),
+                Report::Damaged => self.ledger.end_backlog(log),
                 Report::Sealed => {
                     tracing::info!(log, "retiring a log");
                     self.ledger.retire(log);

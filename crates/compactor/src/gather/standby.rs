@@ -73,8 +73,8 @@ impl Standby {
             let ending = Reign::new(&self, term, takeover).run().await;
             self.set_active(false);
             tracing::info!(%term, why = ending.why, "no longer gathering");
-            if let Some(drained) = ending.cut_short_at {
-                let count = count_false_takeover(self.bucket.clone(), drained);
+            if let Some(caught_up) = ending.cut_short_at {
+                let count = count_false_takeover(self.bucket.clone(), caught_up);
                 _counting = Some(self.bucket.env().spawn(count));
             }
         }

@@ -56,7 +56,7 @@ impl<'a> Judge<'a> {
             Key::ManifestCopy(copied) if copied >= *generation => Verdict::Needed,
             Key::TideCopy(..) | Key::SealCopy(..) | Key::ManifestCopy(_) => Verdict::Garbage,
             Key::SignOfLife(tide, _) if tide > header.tide => Verdict::Needed,
-            Key::FalseTakeovers(drained) if drained >= header.drained => Verdict::Needed,
+            Key::FalseTakeovers(caught_up) if caught_up >= header.caught_up => Verdict::Needed,
             Key::SignOfLife(..) | Key::FalseTakeovers(_) => Verdict::Garbage,
             // A later epoch's file may be about to be published, for all that we know.
             Key::File(name) if name.epoch > *epoch || self.files.contains(&name) => Verdict::Needed,
@@ -95,7 +95,7 @@ mod tests {
         manifest.runs[0].files.push(File { name: name(4, NAMED), meta: TableMeta::default() });
         manifest.header = Arc::new(Header {
             tide: 100,
-            drained: 80,
+            caught_up: 80,
             vector: VersionVector { next_log: 3, logs: [(2, 10)].into() },
             owners: [(2, Owner { floor: 90, nonce: Nonce(22), join: Join::default() })].into(),
             ..Header::first(Nonce(0))
@@ -130,7 +130,7 @@ mod tests {
     #[test]
     fn a_signal_goes_once_no_standby_will_read_it() {
         let sign = |tide| verdict(Key::SignOfLife(tide, Nonce(9)), DATA);
-        let count = |drained| verdict(Key::FalseTakeovers(drained), DATA);
+        let count = |caught_up| verdict(Key::FalseTakeovers(caught_up), DATA);
         assert_eq!([sign(100), count(79)], [Garbage; 2]);
         assert_eq!([sign(101), count(80)], [Needed; 2]);
     }

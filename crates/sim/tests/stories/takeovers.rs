@@ -6,12 +6,12 @@ use futures::future::join_all;
 use tidemark_bucket::Key;
 use tidemark_replica::Hold;
 use tidemark_sim::{
-    Broken, CpuCost, Level, Node, Plan, Region, ReplicaPlan, Request, Workload, World, large_write,
-    simulate,
+    Broken, CpuCost, Damage, Level, Node, Plan, Region, ReplicaPlan, Request, Workload, World,
+    large_write, simulate,
 };
 use tokio::time::{Instant, sleep};
 
-use crate::{all_ready, check_each, expect, gatherer, key, millis, secs};
+use crate::{all_ready, check_each, expect, gatherer, key, millis, regions, secs, set, tell};
 
 /// Tells `story` of a cluster with room for large writes, once all its `replicas` are ready.
 fn tell_large(replicas: usize, story: impl AsyncFn(&World) -> Result<(), Broken> + Sync) {
@@ -127,7 +127,7 @@ fn false_takeovers_do_not_delay_a_takeover_once_the_backlog_is_gathered() {
     });
 }
 
-/// No drain can finish, so every handover counts as a false takeover.
+/// No log can be read, so every handover leaves a backlog.
 #[test]
 fn false_takeovers_do_not_delay_a_compactor_after_a_replica_has_stepped_down() {
     let reads_segment = |it: &Request| matches!(it, Request::Get { key: Key::Segment(_), .. });
@@ -149,4 +149,31 @@ fn false_takeovers_do_not_delay_a_compactor_after_a_replica_has_stepped_down() {
         }
         world.settle().await
     });
+}
+
+#[test]
+fn a_log_that_waits_for_repair_does_not_make_takeovers_slower() {
+    for compactors in [1, 2] {
+        tell(Plan { compactors, ..Plan::default() }, async |world| {
+            let [us_east, london, _] = regions(world);
+            all_ready(world).await?;
+            world.compactors.iter().for_each(Node::freeze);
+            let saved = world.client().write(us_east, set("damaged", "booked")).await.unwrap();
+            world.damage(Key::Segment(saved.position), Damage::FlippedBit);
+            us_east.kill();
+            world.compactors.iter().for_each(Node::thaw);
+            // Each round is a false takeover, and with one compactor also a handover.
+            for _ in 0..7 {
+                sleep(secs(12)).await;
+                let (victim, terms) = (gatherer(world), world.tally().terms);
+                assert!(world.compactors.iter().any(|node| node.name() == victim.name()));
+                victim.freeze();
+                expect(world, secs(6), "the term is sealed", || world.tally().terms > terms)
+                    .await?;
+                victim.thaw();
+            }
+            world.client().write(london, set("sound", "booked")).await.unwrap();
+            Ok(())
+        });
+    }
 }
