@@ -40,6 +40,10 @@ turn, and a replica took over again. Now a compactor whose wait was extended sea
 handover as a false takeover was not enough: nobody gathered during the doubled waits, and one seed took
 over 120 s. So a replica finishes its backlog first, within a limit in case it is too weak ever to do so.
 
+A standby that had seen a sign of life stopped reading it one estimated round trip before its deadline, in
+order to prepare. In one run that was 350 ms before its seal, and it missed three signs of a living gatherer.
+It now goes on reading while it prepares.
+
 Other options:
 
 - *Double after every short term, or after every term without a drain.* A few crashes in a row would then

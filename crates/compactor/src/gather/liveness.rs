@@ -117,6 +117,15 @@ impl<'a> Detector<'a> {
         }
     }
 
+    /// Goes on reading the signals, and returns if they move the deadline.
+    pub async fn wait_for_later_deadline(&mut self) {
+        let deadline = self.deadline();
+        while self.deadline() <= deadline {
+            sleep(self.poll_interval).await;
+            self.poll().await;
+        }
+    }
+
     async fn poll(&mut self) {
         let [sign, count] = self.keys.map(|key| read(self.bucket, key));
         let (sign, count) = futures::join!(sign, count);

@@ -166,15 +166,21 @@ impl Standby {
             Ok((prepared, ())) => prepared,
             Err(()) if detector.deadline() <= usual => return None,
             // The readers have been dropped, so that they leave the link free for the coming tide.
-            Err(()) => {
+            Err(()) => loop {
                 tokio::select! {
                     biased;
                     () = self.wait_to_pass(&silent) => return None,
                     _ = detector.watch(None) => {}
                 }
                 // Reading a backlog now could keep this process busy past its turn.
-                self.prepare(silent.clone(), detector.deadline(), false).await?
-            }
+                tokio::select! {
+                    biased;
+                    prepared = self.prepare(silent.clone(), detector.deadline(), false) => {
+                        break prepared?;
+                    }
+                    () = detector.wait_for_later_deadline() => {}
+                }
+            },
         };
         Some(Takeover { after, readers, doublings: detector.doublings() })
     }
