@@ -26,6 +26,7 @@
 
 mod call;
 mod config;
+mod context;
 mod disk;
 mod error;
 mod expiry;

@@ -4,7 +4,6 @@
 //! hundreds of millions, whose block will not be wanted again, so a block is cached only the second
 //! time that it is asked for.
 
-use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::ops::Range;
@@ -22,6 +21,7 @@ use super::disk_cache::DiskCache;
 use super::limiter::FetchLimiter;
 use crate::Config;
 use crate::config::Budget;
+use crate::context::ReadContext;
 use crate::load::CpuLoad;
 
 /// How many blocks are remembered as having been asked for once.
@@ -46,19 +46,6 @@ struct MemoryCache {
     size: usize,
     budget: usize,
     asked_once: Vec<u64>,
-}
-
-tokio::task_local! {
-    static FETCHED: Cell<bool>;
-}
-
-/// Runs `read`, and also says whether it had to ask the bucket.
-pub(crate) async fn noting_fetches<T>(read: impl Future<Output = T>) -> (T, bool) {
-    FETCHED.scope(Cell::new(false), async { (read.await, FETCHED.with(Cell::get)) }).await
-}
-
-pub(super) fn note_fetch() {
-    FETCHED.try_with(|fetched| fetched.set(true)).ok();
 }
 
 impl Caches {
@@ -137,7 +124,7 @@ impl Caches {
                 Error::Gone(table.key)
             });
         }
-        note_fetch();
+        ReadContext::note_fetch();
         self.limiter.run(range.end - range.start, table.fetch(&self.bucket, range, decode)).await
     }
 }

@@ -16,7 +16,8 @@ use tidemark_bucket::{Error, Result};
 use tidemark_crdt::{ElementRange, Row, RowKey};
 use tokio::sync::OnceCell;
 
-use super::caches::{Caches, note_fetch};
+use super::caches::Caches;
+use crate::context::ReadContext;
 use crate::memory::charge_or_stop;
 
 /// A read of more blocks than this is sweeping through, and would only flush the caches.
@@ -221,7 +222,7 @@ impl Handle {
             })
         };
         if Arc::strong_count(&cell) > 1 {
-            note_fetch();
+            ReadContext::note_fetch();
         }
         let block = cell.get_or_try_init(fetch).await.cloned();
         self.held.lock().fetching.remove(&number);

@@ -28,9 +28,9 @@ use tidemark_crdt::{ElementRange, Row, RowKey, Span, TideNo};
 use tokio::time::Instant;
 
 pub(crate) use self::barrens::Barrens;
-pub(crate) use self::caches::{Caches, noting_fetches};
+pub(crate) use self::caches::Caches;
 pub(crate) use self::handle::{Handle, Parts};
-pub(crate) use self::limiter::{FetchLimiter, with_admission};
+pub(crate) use self::limiter::FetchLimiter;
 pub(crate) use self::row_cache::{CachedRow, RowCache};
 pub(crate) use self::snapshot::{Snapshot, View};
 

@@ -5,16 +5,14 @@
 //! because reads would then wait for each other. It is dropped, and starts again once it has a
 //! reservation twice as large.
 
-use std::cell::RefCell;
-use std::future::{pending, poll_fn};
-use std::pin::pin;
+use std::future::pending;
 use std::sync::Arc;
-use std::task::Poll;
 
 use tokio::time::Instant;
 
 use super::{AnswerBudget, Priority, Reservation};
 use crate::Error;
+use crate::context::ReadContext;
 
 /// Tokio gives a task 128 units for each turn, so a turn handles about 8 MiB of rows.
 const BYTES_PER_COOP_UNIT: usize = 64 << 10;
@@ -31,7 +29,8 @@ pub(crate) struct Demand {
     pub priority: Priority,
 }
 
-struct Meter {
+/// The memory that one read has reserved and charged.
+pub(crate) struct Meter {
     demand: Demand,
     reservation: Reservation,
     /// The bytes that `reservation` covers.
@@ -40,15 +39,21 @@ struct Meter {
     stopped: bool,
 }
 
-tokio::task_local! {
-    static METER: RefCell<Meter>;
+/// What a read has returned.
+pub(crate) struct Finished<T> {
+    pub value: T,
+    /// Covers what it charged.
+    pub memory: Reservation,
+    /// Whether it had to wait for the bucket.
+    pub has_fetched: bool,
 }
 
 /// Counts `bytes` against the read that this task is running, if it is running one. After false,
 /// the read should allocate nothing more: whatever it returns is discarded.
 #[must_use]
 pub(crate) fn charge(bytes: usize) -> bool {
-    METER.try_with(|meter| meter.borrow_mut().charge(bytes)).unwrap_or(true)
+    ReadContext::with(|context| context.meter.as_mut().is_none_or(|meter| meter.charge(bytes)))
+        .unwrap_or(true)
 }
 
 /// As [`charge`], but it never returns if there is no room. The read is then dropped.
@@ -68,6 +73,11 @@ pub(crate) async fn cooperate(bytes: usize) {
 }
 
 impl Meter {
+    /// Whether a charge has found no room.
+    pub fn is_stopped(&self) -> bool {
+        self.stopped
+    }
+
     fn charge(&mut self, bytes: usize) -> bool {
         self.charged += bytes;
         let needed = self.demand.buffers + self.charged;
@@ -80,36 +90,33 @@ impl Meter {
 }
 
 impl AnswerBudget {
-    /// Runs `read` within the budget. Returns its result, and a reservation of what it charged.
+    /// Runs `read` in a [`ReadContext`]. With a `demand`, it runs within the budget.
     pub(crate) async fn run<T, F: Future<Output = Result<T, Error>>>(
         self: &Arc<Self>,
-        demand: Demand,
+        demand: Option<Demand>,
         deadline: Instant,
         read: impl Fn() -> F,
-    ) -> Result<(T, Reservation), Error> {
-        let mut reserved = demand.buffers + demand.expected;
+    ) -> Result<Finished<T>, Error> {
+        let mut reserved = demand.map_or(0, |demand| demand.buffers + demand.expected);
+        let mut has_fetched = false;
         loop {
-            let reservation = self.reserve(reserved, demand.priority, deadline).await?;
-            let meter = Meter { demand, reservation, reserved, charged: 0, stopped: false };
-            let mut read = pin!(read());
-            let until_stopped = poll_fn(|context| {
-                let result = read.as_mut().poll(context);
-                if METER.with(|meter| meter.borrow().stopped) {
-                    return Poll::Ready(None);
+            let mut meter = None;
+            if let Some(demand) = demand {
+                let reservation = self.reserve(reserved, demand.priority, deadline).await?;
+                meter = Some(Meter { demand, reservation, reserved, charged: 0, stopped: false });
+            }
+            let (result, context) = ReadContext::new(meter).run(read()).await;
+            has_fetched |= context.has_fetched;
+            let mut memory = self.empty(Priority::Request);
+            if let Some(Meter { demand, reservation, charged, .. }) = context.meter {
+                if charged > demand.max {
+                    return Err(Error::TooLarge);
                 }
-                result.map(Some)
-            });
-            let mut metered = pin!(METER.scope(RefCell::new(meter), until_stopped));
-            let result = metered.as_mut().await;
-            let Meter { mut reservation, charged, .. } =
-                metered.take_value().expect("the meter is taken once").into_inner();
-            match result {
-                Some(result) => {
-                    let _always_shrinks = reservation.resize(charged);
-                    return Ok((result?, reservation));
-                }
-                None if charged > demand.max => return Err(Error::TooLarge),
-                None => reserved = demand.buffers + 2 * charged,
+                (memory, reserved) = (reservation, demand.buffers + 2 * charged);
+                let _shrinks_unless_stopped = result.is_some() && memory.resize(charged);
+            }
+            if let Some(result) = result {
+                return Ok(Finished { value: result?, memory, has_fetched });
             }
         }
     }
@@ -118,6 +125,8 @@ impl AnswerBudget {
 #[cfg(test)]
 mod tests {
     use std::cell::Cell;
+    use std::future::poll_fn;
+    use std::pin::pin;
     use std::time::Duration;
 
     use futures::future::join_all;
@@ -151,7 +160,7 @@ mod tests {
             }
             Ok(())
         };
-        budget.run(DEMAND, Instant::now() + Duration::from_secs(5), grow).await.map(drop)
+        budget.run(Some(DEMAND), Instant::now() + Duration::from_secs(5), grow).await.map(drop)
     }
 
     #[tokio::test(start_paused = true)]

@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
 
-pub(crate) use self::meter::{Demand, charge, charge_or_stop, cooperate};
+pub(crate) use self::meter::{Demand, Meter, charge, charge_or_stop, cooperate};
 use crate::Error;
 
 /// Reservations of up to this many bytes are not counted.

@@ -34,8 +34,9 @@ use self::large::LargeRows;
 pub use self::large::RowPage;
 pub use self::scan::{Page, Scan};
 pub(crate) use self::walk::wade_for_ever;
+use crate::context::ReadContext;
 use crate::health::RECENT;
-use crate::layers::{View, noting_fetches, with_admission};
+use crate::layers::View;
 use crate::memory::{Demand, Priority, charge, cooperate};
 use crate::state::{Shared, State};
 use crate::{Answer, Call, Error, Replica};
@@ -179,16 +180,10 @@ impl Shared {
         let mut cold = false;
         loop {
             cold |= self.freshen(call, deadline).await?;
-            let (result, fetched) = noting_fetches(async {
-                match demand {
-                    Some(demand) => self.answers.run(demand, deadline, &attempt).await,
-                    None => Ok((Box::pin(attempt()).await?, self.answers.empty(Priority::Request))),
-                }
-            })
-            .await;
-            cold |= fetched;
-            if let (Some(answer), memory) = result? {
-                return Ok(Answer { cold, memory, ..answer });
+            let read = self.answers.run(demand, deadline, &attempt).await?;
+            cold |= read.has_fetched;
+            if let Some(answer) = read.value {
+                return Ok(Answer { cold, memory: read.memory, ..answer });
             }
         }
     }
@@ -215,10 +210,12 @@ impl Shared {
         let hopeless = !view.snapshot.on_disk && self.is_cut_off(&mut self.lock());
         let limit =
             if hopeless { deadline.min(Instant::now() + PATIENCE_WHEN_CUT_OFF) } else { deadline };
-        let error = match timeout_at(limit, with_admission(read)).await {
-            Ok((Ok(value), _)) => return Ok(Some(value)),
-            Ok((Err(_), true)) => return Err(Error::Overloaded),
-            Ok((Err(error), false)) => error,
+        let result = timeout_at(limit, read).await;
+        let was_refused = ReadContext::end_try();
+        let error = match result {
+            Ok(Ok(value)) => return Ok(Some(value)),
+            Ok(Err(_)) if was_refused => return Err(Error::Overloaded),
+            Ok(Err(error)) => error,
             Err(_) if !view.snapshot.on_disk && self.is_cut_off(&mut self.lock()) => {
                 return Err(Error::Unavailable("the bucket cannot be reached".into()));
             }

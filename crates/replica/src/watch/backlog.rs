@@ -179,10 +179,8 @@ async fn prefetch(shared: Arc<Shared>, keys: Vec<RowKey>) {
     loop {
         let deadline = Instant::now() + STALL_TIMEOUT / 2;
         let load = || async { Ok(shared.with_rows(&keys, deadline, |_, _| ()).await) };
-        if !matches!(
-            shared.answers.run(demand, deadline, load).await,
-            Ok((Err(Error::Overloaded), _))
-        ) {
+        let loaded = shared.answers.run(Some(demand), deadline, load).await;
+        if !loaded.is_ok_and(|loaded| loaded.value == Err(Error::Overloaded)) {
             return;
         }
         sleep(RETRY_INTERVAL).await;

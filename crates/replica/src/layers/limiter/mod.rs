@@ -16,11 +16,12 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use tidemark_bucket::{Bucket, Error, Result};
-use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep};
 
 use self::concurrency::ConcurrencyLimit;
 use self::rate::{RateLimit, Throttling};
+use crate::context::ReadContext;
 use crate::load::{CpuLoad, Work};
 
 /// The most fetches in flight, and so about the most connections.
@@ -42,17 +43,6 @@ pub(crate) struct FetchLimiter {
     background_pacing: tokio::sync::Mutex<()>,
 }
 
-tokio::task_local! {
-    /// Whether the read that this task is running was admitted, once that is decided.
-    static ADMITTED: Arc<OnceCell<bool>>;
-}
-
-/// Runs `read`, whose fetches are all admitted or all refused. Also says whether they were refused.
-pub(crate) async fn with_admission<T>(read: impl Future<Output = T>) -> (T, bool) {
-    let admitted = Arc::new(OnceCell::new());
-    (ADMITTED.scope(admitted.clone(), read).await, admitted.get() == Some(&false))
-}
-
 impl FetchLimiter {
     pub fn new(bucket: Bucket, cpu: Arc<CpuLoad>) -> Self {
         Self {
@@ -71,16 +61,14 @@ impl FetchLimiter {
         self.current_rate().rate()
     }
 
-    /// Runs `fetch`, which gets `bytes`, within the limits. Only inside [`with_admission`] can it
-    /// be refused.
+    /// Runs `fetch`, which gets `bytes`, within the limits. Only a read can be refused: see
+    /// [`ReadContext`].
     pub(super) async fn run<T>(
         &self,
         bytes: u64,
         fetch: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        if let Ok(admitted) = ADMITTED.try_with(Arc::clone)
-            && !*admitted.get_or_init(|| self.admit_read()).await
-        {
+        if !ReadContext::is_admitted(|| self.admit_read()).await {
             return Err(Error::Unreachable("the replica is limiting its cold reads".into()));
         }
         self.current_rate().count_fetch();
