@@ -67,6 +67,8 @@ pub struct Plan {
     pub push_gap: Option<Duration>,
     /// The time between tides, if not the default.
     pub tide_gap: Option<Duration>,
+    /// Each replica's memory for answers in progress, in bytes.
+    pub answer_memory: u64,
     /// The size of files, and the eagerness to merge them.
     pub effort: Effort,
     /// How long the store takes over a request.
@@ -88,6 +90,7 @@ impl Default for Plan {
             compactors: 2,
             push_gap: None,
             tide_gap: None,
+            answer_memory: 1 << 20,
             effort: Effort { file_size: 400, ..Effort::COMPACTOR },
             latency: Latency::Standard,
             keyed_writes: 0.0,
@@ -124,9 +127,7 @@ impl Plan {
                     ..Policy::DEFAULT
                 },
             },
-            latency: Latency::Standard,
-            keyed_writes: 0.0,
-            expire: false,
+            ..Self::default()
         }
     }
 }

@@ -46,9 +46,11 @@ impl Replica {
             keys.from = keys.from.max([after.as_bytes(), &[0]].concat());
         }
         let readahead = Readahead { first: 2 + scan.limit / ROWS_PER_BLOCK, most: 64, depth: 2 };
+        // `limit` says little about what a scan will find. Each scan reserves enough for one block
+        // of rows, and is charged for more as it meets them.
         let demand = Some(Demand {
-            buffers: readahead.first * READAHEAD_MEMORY,
-            expected: scan.limit * TYPICAL_ROW_MEMORY,
+            buffers: readahead.first.min(3) * READAHEAD_MEMORY,
+            expected: scan.limit.min(ROWS_PER_BLOCK) * TYPICAL_ROW_MEMORY,
             max: usize::MAX,
             priority: Priority::Request,
         });

@@ -70,7 +70,7 @@ impl Machine {
         };
         let (region, push_gap) = (format!("{region:?}"), cluster.push_gap);
         let config = tidemark_replica::Config {
-            answer_memory: 1 << 20,
+            answer_memory: cluster.answer_memory,
             max_row_size: tidemark_crdt::limits::ROW,
             name,
             region,

@@ -4,7 +4,7 @@ use futures::future::join_all;
 use tidemark_bucket::format::Settings;
 use tidemark_compactor::tree::{Effort, Policy};
 use tidemark_crdt::{Change, Op};
-use tidemark_replica::{Error, Hold, Pull};
+use tidemark_replica::{Error, Hold, Pull, Scan};
 use tidemark_sim::{Broken, Partition, Plan, Region, ReplicaPlan, World, large_write};
 use tokio::time::{Instant, sleep};
 
@@ -65,15 +65,7 @@ fn cold_reads_leave_room_for_tides_when_the_store_throttles() {
     const READS_A_SECOND: u64 = 600;
     // No block fits in the caches.
     tell(hot_replicas(20_000), async |world| {
-        all_ready(world).await?;
-        // These take a hundred blocks. They are sent together, to be in the same fold.
-        let fill = async |first| {
-            let row = |row| set(&format!("row{row:03}"), &"x".repeat(16_000));
-            let rows = (first..first + 20).flat_map(row).collect();
-            world.client().write(&world.replicas[0], rows).await.unwrap();
-        };
-        join_all((0..200).step_by(20).map(fill)).await;
-        folded(world).await?;
+        hundred_blocks(world).await?;
         world.throttle(Partition { writes: 1000, reads: 250 });
 
         let read = async |number: u64| {
@@ -166,5 +158,55 @@ fn a_busy_row_can_be_read_although_the_tides_of_one_fetch_exceed_the_memory() {
             }
         };
         tokio::select! { biased; () = read => Ok(()), never = write => never }
+    });
+}
+
+/// Saves 200 rows that take a hundred blocks, and waits until they are folded.
+async fn hundred_blocks(world: &World) -> Result<(), Broken> {
+    all_ready(world).await?;
+    // They are sent together, to be in the same fold.
+    let fill = async |first| {
+        let row = |row| set(&format!("row{row:03}"), &"x".repeat(16_000));
+        let rows = (first..first + 20).flat_map(row).collect();
+        world.client().write(&world.replicas[0], rows).await.unwrap();
+    };
+    join_all((0..200).step_by(20).map(fill)).await;
+    folded(world).await
+}
+
+#[test]
+fn a_write_with_if_exists_is_not_refused_with_the_cold_reads() {
+    tell(hot_replicas(20_000), async |world| {
+        hundred_blocks(world).await?;
+        world.throttle(Partition { writes: 1000, reads: 250 });
+        let replica = &world.replicas[0];
+        let read = async |number: u64| {
+            sleep(millis(2 * number)).await;
+            let row = key(&format!("row{:03}-{number}", number * 37 % 199));
+            world.client().read(replica, vec![row], Pull::None).await.err()
+        };
+        let update = async |number: u64| {
+            sleep(secs(3) + millis(100 * number)).await;
+            let ops = set(&format!("row{:03}", 5 * number), "sailing");
+            world.client().update(replica, ops).await.unwrap();
+        };
+        let (reads, _) = tokio::join!(join_all((0..3000).map(read)), join_all((0..30).map(update)));
+        assert!(reads.contains(&Some(Error::Overloaded)));
+        Ok(())
+    });
+}
+
+#[test]
+fn far_scans_that_find_little_do_not_wait_for_memory() {
+    tell(Plan { answer_memory: 64 << 20, ..hot_replicas(20_000) }, async |world| {
+        hundred_blocks(world).await?;
+        let scan = async |number: u64| {
+            sleep(millis(10 * number)).await;
+            let prefix = key(&format!("row{:03}", number * 37 % 199));
+            let scan = Scan { prefix, after: None, limit: 1000 };
+            world.client().scan(&world.replicas[2], scan, Pull::None).await.unwrap();
+        };
+        join_all((0..500).map(scan)).await;
+        Ok(())
     });
 }
