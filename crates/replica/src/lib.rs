@@ -18,7 +18,7 @@
 //! - `keep` moves on to newer snapshots, and maintains the copy on disk of `--hold all`.
 //! - `disk` keeps the files of `layers` and `keep` within `--disk`.
 //! - `watch` turns tides into a stream of changed rows.
-//! - `load` keeps pulling and pushing going, and refuses requests, when the CPU is short.
+//! - `load` orders the requests that wait for the CPU, and refuses some when too many do.
 //! - `expiry` is a replica that a compactor runs, to delete the rows that are due.
 //! - `memory` bounds what reads and watches hold while they are answered.
 //!
@@ -149,7 +149,7 @@ impl Replica {
             _others: [
                 env.spawn(pull::pull_for_ever(shared.clone(), follower)),
                 env.spawn(keeper.run()),
-                env.spawn(shared.cpu.clone().probe_for_ever()),
+                env.spawn(load::run_rounds(shared.clone())),
                 env.spawn(read::wade_for_ever(shared.clone())),
                 env.spawn(health::tick_for_ever(shared.clone())),
             ],

@@ -29,7 +29,7 @@ pub(crate) struct Shared {
     pub database: Nonce,
     pub settings: Settings,
     pub caches: Arc<Caches>,
-    pub cpu: Arc<CpuLoad>,
+    pub cpu: CpuLoad,
     pub answers: Arc<AnswerBudget>,
     state: Mutex<State>,
     changed: Notify,
@@ -72,8 +72,7 @@ impl Shared {
         is_reaper: bool,
     ) -> Self {
         let budget = Budget::of(config.memory);
-        let cpu = CpuLoad::new();
-        let caches = Arc::new(Caches::new(bucket.clone(), disk, &config, budget, cpu.clone()));
+        let caches = Arc::new(Caches::new(bucket.clone(), disk, &config, budget));
         Self {
             answers: AnswerBudget::new(config.answer_memory),
             bucket: bucket.clone(),
@@ -98,7 +97,7 @@ impl Shared {
                 closing: false,
             }),
             caches,
-            cpu,
+            cpu: CpuLoad::new(),
             changed: Notify::new(),
             push_wanted: Notify::new(),
             upkeep_wanted: Notify::new(),

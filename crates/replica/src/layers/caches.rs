@@ -22,7 +22,6 @@ use super::limiter::FetchLimiter;
 use crate::Config;
 use crate::config::Budget;
 use crate::context::ReadContext;
-use crate::load::CpuLoad;
 
 /// How many blocks are remembered as having been asked for once.
 const ASKED_ONCE: usize = 8192;
@@ -49,16 +48,10 @@ struct MemoryCache {
 }
 
 impl Caches {
-    pub fn new(
-        bucket: Bucket,
-        disk: Bucket,
-        config: &Config,
-        budget: Budget,
-        cpu: Arc<CpuLoad>,
-    ) -> Self {
+    pub fn new(bucket: Bucket, disk: Bucket, config: &Config, budget: Budget) -> Self {
         let (blocks, asked_once) = (LinkedHashMap::new(), vec![0; ASKED_ONCE]);
         Self {
-            limiter: FetchLimiter::new(bucket.clone(), cpu),
+            limiter: FetchLimiter::new(bucket.clone()),
             bucket,
             disk_cache: DiskCache::new(disk.clone(), config),
             disk,

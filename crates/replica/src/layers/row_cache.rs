@@ -55,6 +55,11 @@ impl RowCache {
         *self = Self::new(self.budget);
     }
 
+    /// Whether the row is cached. This does not count as a use of it.
+    pub fn contains(&self, key: &RowKey) -> bool {
+        self.rows.contains_key(key.as_bytes())
+    }
+
     pub fn get(&mut self, key: &RowKey) -> Option<Arc<Row>> {
         let entry = self.rows.to_back(key)?;
         if entry.waiting.is_empty() {

@@ -27,6 +27,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use self::backlog::{Backlog, TidesLost};
 pub use self::event::{Bookmark, Event};
 use crate::health::CAUGHT_UP;
+use crate::load::Background;
 use crate::memory::Priority;
 use crate::read::{Found, TYPICAL_ROW_MEMORY, batch_demand, row_memory};
 use crate::state::State;
@@ -207,6 +208,7 @@ impl Watch {
     }
 
     async fn list(&mut self) {
+        self.replica.shared.cpu.background_turn(Background::Watch).await;
         let max_keys = self.rows_per_read();
         self.backlog.list_own(max_keys.min(MAX_TOLD_EARLY.saturating_sub(self.told_early.len())));
         match timeout(STALL_TIMEOUT, self.backlog.list_tides(max_keys)).await {
@@ -227,8 +229,7 @@ impl Watch {
 
     /// Reads and tells the next rows of the first batch.
     async fn read(&mut self) {
-        // A tide wakes every watch at once, and the rows are usually cached, so none would wait.
-        tokio::task::yield_now().await;
+        self.replica.shared.cpu.background_turn(Background::Watch).await;
         let max_rows = self.rows_per_read();
         let Some(batch) = self.backlog.front() else { return };
         let keys = &batch.keys[..max_rows.min(batch.keys.len())];

@@ -11,7 +11,7 @@ use serde::de::value::MapAccessDeserializer;
 use serde::de::{DeserializeOwned, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use tidemark_crdt::WriteKey;
-use tidemark_replica::Call;
+use tidemark_replica::{Call, Replica, Work};
 use tokio::time::Instant;
 
 use super::params::Params;
@@ -41,13 +41,24 @@ impl<'a> Input<'a> {
     }
 
     /// The terms of a call to the replica, with the time that is left of the request's.
-    pub fn call(&self, params: &Params) -> Result<Call, Problem> {
+    fn call(&self, params: &Params) -> Result<Call, Problem> {
         let advice = "`Tidemark-Session` must be the `session` of an earlier answer, unchanged";
         Ok(Call {
             session: self.header(SESSION, advice)?,
             timeout: params.timeout.saturating_sub(self.arrived.elapsed()),
             pull: params.pull,
         })
+    }
+
+    /// Waits until the replica has the CPU for `work`. Returns the terms of the call from then on.
+    pub async fn admit(
+        &self,
+        replica: &Replica,
+        work: Work,
+        params: &Params<'_>,
+    ) -> Result<Call, Problem> {
+        replica.admit(work, self.arrived + params.timeout).await?;
+        self.call(params)
     }
 
     /// The write's idempotency key, if it has one.

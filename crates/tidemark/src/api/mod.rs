@@ -29,11 +29,11 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use http::header::{ALLOW, CONNECTION};
-use http::{HeaderValue, Version};
+use http::{HeaderMap, HeaderValue, Version};
 use parking_lot::Mutex;
 use tidemark_compactor::Compactor;
 use tidemark_origin::OriginPolicy;
-use tidemark_replica::{Error, Reaper, Replica, Work};
+use tidemark_replica::{Error, Reaper, Replica};
 use tokio::time::Instant;
 
 use self::input::Input;
@@ -130,30 +130,31 @@ impl Api {
     }
 
     async fn handle(&self, route: Route<'_>, input: Input<'_>) -> Result<Response, Problem> {
-        let headers = &input.head.headers;
-        // Other sites may link to the console and to the other pages, which change nothing.
-        let allowed = match route.role {
-            Some(_) => self.origins.check(headers),
-            None => self.origins.check_host(headers),
-        };
-        allowed.map_err(|refusal| Problem::new(Code::Forbidden, refusal.to_string()))?;
-        if let (Some(tokens), Some(role)) = (&self.tokens, route.role) {
-            tokens.check(headers, role)?;
+        let access = self.check_access(route, &input.head.headers);
+        if access.is_err() || route.role.is_none() {
+            self.admit_anonymous().await;
         }
+        access?;
         route.check_method(&input.head.method)?;
         // A server that is overloaded must still be able to say that it is alive, and how busy.
         let _place = if route.role.is_some() { Some(self.admit(input.peer)?) } else { None };
         self.dispatch(route, input).await
     }
 
+    fn check_access(&self, route: Route<'_>, headers: &HeaderMap) -> Result<(), Problem> {
+        // Other sites may link to the console and to the other pages, which change nothing.
+        let allowed = match route.role {
+            Some(_) => self.origins.check(headers),
+            None => self.origins.check_host(headers),
+        };
+        allowed.map_err(|refusal| Problem::new(Code::Forbidden, refusal.to_string()))?;
+        self.tokens
+            .as_ref()
+            .zip(route.role)
+            .map_or(Ok(()), |(tokens, role)| tokens.check(headers, role))
+    }
+
     async fn dispatch(&self, route: Route<'_>, mut input: Input<'_>) -> Result<Response, Problem> {
-        // A request with a body is admitted once that is read, since a refusal would otherwise cost
-        // the connection. A scan that the caches can answer still costs far more than a row.
-        match route.endpoint {
-            Endpoint::Get | Endpoint::Fields => self.replica()?.admit(Work::Read).await?,
-            Endpoint::Scan | Endpoint::Digest => self.replica()?.admit(Work::ColdRead).await?,
-            _ => {}
-        }
         match route.endpoint {
             Endpoint::Write => write::write(self.replica()?, &mut input).await,
             Endpoint::Get => read::get(self.replica()?, route, &input).await,
@@ -217,6 +218,12 @@ impl Site for Api {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         response
+    }
+
+    async fn admit_anonymous(&self) {
+        if let Some(Node::Replica(replica)) = self.node.get() {
+            replica.admit_anonymous().await;
+        }
     }
 
     fn is_short_of_memory(&self) -> bool {

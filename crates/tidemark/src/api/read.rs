@@ -101,7 +101,9 @@ pub async fn get(
     input: &Input<'_>,
 ) -> Result<Response, Problem> {
     let params = input.params()?;
-    let answer = replica.read(&[route.row()?], &input.call(&params)?).await?;
+    let keys = [route.row()?];
+    let call = input.admit(replica, replica.work_to_read(&keys), &params).await?;
+    let answer = replica.read(&keys, &call).await?;
     reply(replica, answer, params.vector, |rows, facts| json(&RowAnswer { row: &rows[0], facts }))
         .await
 }
@@ -154,7 +156,8 @@ pub async fn fields(
     let after = params.after.as_deref().map(str::parse::<ElementKey>).transpose();
     let after = after.map_err(|why| Problem::invalid(format!("`after`: {why}")))?;
     let (key, limit) = (route.row_with_key(&params.key)?, params.limit(limits::ELEMENTS)?);
-    let answer = replica.read_page(&key, after.as_ref(), limit, &input.call(&params)?).await?;
+    let call = input.admit(replica, Work::ColdRead, &params).await?;
+    let answer = replica.read_page(&key, after.as_ref(), limit, &call).await?;
     reply(replica, answer, params.vector, |page, facts| {
         let next = page.next.as_ref().map(ElementKey::to_string);
         json(&FieldsAnswer { row: &page.row, next, facts })
@@ -201,8 +204,9 @@ struct RowsAnswer<'a> {
 pub async fn read(replica: &Replica, input: &mut Input<'_>) -> Result<Response, Problem> {
     let params = input.params()?;
     let (request, _bytes) = input.json::<ReadRequest>(LONGEST_READ, &params).await?;
-    replica.admit(Work::Read).await?;
-    let answer = replica.read(&keys(request)?, &input.call(&params)?).await?;
+    let keys = keys(request)?;
+    let call = input.admit(replica, replica.work_to_read(&keys), &params).await?;
+    let answer = replica.read(&keys, &call).await?;
     reply(replica, answer, params.vector, |rows, facts| json(&RowsAnswer { rows, facts })).await
 }
 
@@ -259,7 +263,8 @@ pub async fn scan(
         after: params.after.as_deref().map(|key| route.prefix(key)).transpose()?,
         limit: params.limit(limits::ROWS)?,
     };
-    let answer = replica.scan(&scan, &input.call(&params)?).await?;
+    let call = input.admit(replica, Work::ColdRead, &params).await?;
+    let answer = replica.scan(&scan, &call).await?;
     reply(replica, answer, params.vector, |page, facts| {
         json(&PageAnswer { rows: &page.rows, too_large: &page.too_large, next: &page.next, facts })
     })
@@ -290,7 +295,8 @@ struct DigestAnswer<'a> {
 )]
 pub async fn digest(replica: &Replica, input: &Input<'_>) -> Result<Response, Problem> {
     let params = input.params()?;
-    let answer = replica.digest(&input.call(&params)?).await?;
+    let call = input.admit(replica, Work::ColdRead, &params).await?;
+    let answer = replica.digest(&call).await?;
     reply(replica, answer, params.vector, |all, facts| {
         json(&DigestAnswer { digest: &all.digest, rows: all.rows, facts })
     })

@@ -11,7 +11,7 @@ use http::header::CACHE_CONTROL;
 use http::{HeaderName, HeaderValue};
 use serde::Serialize;
 use tidemark_crdt::RowValue;
-use tidemark_replica::{Event, Replica, Reservation, Watch};
+use tidemark_replica::{Event, Replica, Reservation, Watch, Work};
 use utoipa::ToSchema;
 
 use super::input::Input;
@@ -74,7 +74,8 @@ pub async fn watch(
     let params = input.params()?;
     let advice = "`Last-Event-ID` must be the `id` of an earlier event, unchanged";
     let resume = input.header(LAST_EVENT_ID, advice)?;
-    let watch = replica.watch(route.prefix(&params.prefix)?, resume, &input.call(&params)?).await?;
+    let call = input.admit(replica, Work::ColdRead, &params).await?;
+    let watch = replica.watch(route.prefix(&params.prefix)?, resume, &call).await?;
 
     let mut response = respond("text/event-stream", events(replica.clone(), watch, params.vector));
     let headers = response.headers_mut();

@@ -60,9 +60,9 @@ struct WriteAnswer {
 pub async fn write(replica: &Replica, input: &mut Input<'_>) -> Result<Response, Problem> {
     let params = input.params()?;
     let (request, _bytes) = input.json::<WriteRequest>(limits::WRITE, &params).await?;
-    replica.admit(Work::Write).await?;
+    let call = input.admit(replica, Work::Write, &params).await?;
     let batch = batch(request.ops)?;
-    let (call, key) = (input.call(&params)?, input.write_key()?);
+    let key = input.write_key()?;
 
     let (if_exists, hung_up) = (request.if_exists, || input.peer.has_hung_up());
     let (result, keyed) = match &key {

@@ -34,9 +34,14 @@ pub(super) struct Connection {
 }
 
 impl Connection {
+    /// Whether a request on it has passed the check of its token.
+    pub fn is_confirmed(&self) -> bool {
+        self.slot.is_confirmed()
+    }
+
     /// Room for one more stream. A client without a valid token gets none.
     pub fn extra_stream(&self) -> Option<Share> {
-        self.slot.is_confirmed().then(|| self.streams.take(1))?
+        self.is_confirmed().then(|| self.streams.take(1))?
     }
 }
 

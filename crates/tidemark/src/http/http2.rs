@@ -5,10 +5,10 @@
 
 use std::future::poll_fn;
 use std::pin::pin;
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Poll, Waker, ready};
 
 use bytes::Bytes;
-use futures::stream::FuturesUnordered;
+use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use h2::server::{Builder, SendResponse};
 use h2::{Reason, RecvStream, SendStream};
@@ -30,6 +30,9 @@ use super::{Body, Budget, Request, RequestBody, Share, Site, guarded};
 const MAX_STREAMS: u32 = 2048;
 /// Every connection may have this many. Further ones need a valid token, and a share of a budget.
 const OWN_STREAMS: usize = 8;
+/// Reads from the socket that are enough for a first request. Until a valid token has come, each
+/// further read waits for a turn, since frames cost CPU even if they never make a request.
+const FREE_READS: u8 = 8;
 /// Requests that were cancelled before the server saw them, as all are that time out in a freeze.
 const MAX_CANCELLED_STREAMS: usize = 65_536;
 /// Bodies are read as they arrive, so these windows only keep a distant client from waiting.
@@ -69,6 +72,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Site> Session<'_, S, T> {
     async fn run(&self) -> Result<(), h2::Error> {
         let (own_streams, mut requests) = (Budget::new(OWN_STREAMS), FuturesUnordered::new());
         let (mut idle, mut is_leaving) = (pin!(sleep(IDLE_PATIENCE)), false);
+        let turns = stream::repeat(()).then(|()| self.site.admit_anonymous());
+        let mut anonymous_reads = pin!(stream::iter(0..FREE_READS).map(drop).chain(turns));
         poll_fn(|context| {
             loop {
                 while let Poll::Ready(Some(_)) = requests.poll_next_unpin(context) {
@@ -91,11 +96,16 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Site> Session<'_, S, T> {
                         }
                     }
                     Poll::Ready(None) => return Poll::Ready(Ok(())),
-                    Poll::Pending if self.reading.lock().resume() => {}
+                    Poll::Pending if *self.reading.lock() == Reading::Paused => {
+                        if !self.connection.is_confirmed() {
+                            ready!(anonymous_reads.poll_next_unpin(context));
+                        }
+                        self.reading.lock().resume();
+                    }
                     Poll::Pending => return Poll::Pending,
                 }
                 // One busy connection must not keep the thread from the replica's other tasks.
-                std::task::ready!(coop::poll_proceed(context)).made_progress();
+                ready!(coop::poll_proceed(context)).made_progress();
             }
         })
         .await

@@ -46,6 +46,9 @@ pub trait Site: Send + Sync + 'static {
     /// An answer with `Connection: close` ends the connection, in either protocol.
     fn answer(&self, request: Request, peer: &Peer<'_>) -> impl Future<Output = Response> + Send;
 
+    /// Waits until the server may do a little work for a client that has shown no valid token.
+    fn admit_anonymous(&self) -> impl Future<Output = ()> + Send;
+
     /// Whether requests are failing for lack of memory. Clients that are slow to read their answers
     /// are then disconnected sooner.
     fn is_short_of_memory(&self) -> bool;

@@ -19,7 +19,7 @@ const GAUGES: &[(&str, &str)] = &[
     ("tidemark_lag_tides", "How far the tidemark is behind the last tide."),
     ("live_logs", "Replicas whose logs have not been retired."),
     ("cached_rows", "Rows in the replica's memory."),
-    ("scheduling_delay_seconds", "How long a request waits for the CPU before it begins."),
+    ("scheduling_delay_seconds", "How long the oldest request has been waiting for its turn."),
     ("cpu_pressure", "Whether the replica is short of CPU, and asks the fleet to slow down."),
     (
         "fetch_rate_limit",

@@ -12,6 +12,7 @@ mod input;
 mod keyed;
 mod large_rows;
 mod lifecycle;
+mod load;
 mod memory;
 mod rows;
 mod security;

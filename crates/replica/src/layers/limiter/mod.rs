@@ -11,7 +11,6 @@ mod rate;
 #[cfg(test)]
 mod tests;
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -22,7 +21,6 @@ use tokio::time::{Instant, sleep};
 use self::concurrency::ConcurrencyLimit;
 use self::rate::{RateLimit, Throttling};
 use crate::context::ReadContext;
-use crate::load::{CpuLoad, Work};
 
 /// The most fetches in flight, and so about the most connections.
 const MAX_FETCHES: usize = 1536;
@@ -34,7 +32,6 @@ const BACKGROUND_SHARE: f64 = 0.5;
 
 pub(crate) struct FetchLimiter {
     bucket: Bucket,
-    cpu: Arc<CpuLoad>,
     concurrency: ConcurrencyLimit,
     rate: Mutex<RateLimit>,
     waiting_read: Semaphore,
@@ -44,10 +41,9 @@ pub(crate) struct FetchLimiter {
 }
 
 impl FetchLimiter {
-    pub fn new(bucket: Bucket, cpu: Arc<CpuLoad>) -> Self {
+    pub fn new(bucket: Bucket) -> Self {
         Self {
             bucket,
-            cpu,
             concurrency: ConcurrencyLimit::new(MAX_FETCHES),
             rate: Mutex::new(RateLimit::new(Instant::now())),
             waiting_read: Semaphore::new(1),
@@ -92,9 +88,6 @@ impl FetchLimiter {
     /// One read at a time may wait for the rate to allow it, so a client that sends its reads one
     /// after another is only slowed down. All others are refused at once.
     async fn admit_read(&self) -> bool {
-        if !self.cpu.admits(Work::ColdRead) {
-            return false;
-        }
         let wait = || self.current_rate().wait_for_read();
         if self.rate_limit().is_none() {
             return true;
