@@ -14,7 +14,7 @@ const REQUESTS_PER_ROUND: usize = 16;
 /// for a queue that has lasted.
 const MAX_ROUND: Duration = Duration::from_millis(100);
 /// At this delay the replica asks the fleet for longer gaps, which saves CPU and refuses nothing.
-const PRESSURE_DELAY: Duration = Duration::from_millis(120);
+const PRESSURE_DELAY: Duration = Duration::from_millis(250);
 /// It goes on asking for this long, so that one of its segments carries the report.
 const PRESSURE_LIFETIME: Duration = Duration::from_secs(1);
 /// At this delay new requests are refused.
