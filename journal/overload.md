@@ -51,10 +51,10 @@ The benchmark runs the replicas at a lower priority than the store, the compacto
 (`--replica-niceness`). Those stand for other machines. When the store's thread waits behind 300
 replicas, a tide lands late, and every replica in Sydney misses it and loses 300 ms.
 
-## Shedding load when the CPU is short
+## Shedding load by scheduling delay (replaced)
 
 Version one shed nothing on purpose. With 60% of the CPU that it wanted, visible times went to seconds
-and requests timed out. `replica/src/load.rs` now goes by *scheduling delay*, which rises whether the
+and requests timed out. Version two went by *scheduling delay*, which rises whether the
 cause is a replica's own requests or its neighbours. CPU use would not do: a starved process uses little.
 
 1. **Requests take turns**, 16 at a time, and wait outside the runtime's queue. Pulling and pushing then
@@ -83,3 +83,81 @@ misses the target of 2 s. Reacting sooner would risk refusals in the burst of a 
 present values a cold start of 30 replicas on a full machine refused nothing, with a visible p99 of 963 ms.
 
 After relief the refusals stop within two probes. The gaps take about 5 s to shrink again.
+
+## Shedding load by the time in the replica's own queues
+
+Scheduling delay rises whoever causes it, and that was the defect. The rule above refused requests at the
+ordinary peak, in a replica that was stalled but idle, and for the work of watches and of clients without
+a token. In none of those cases could a refusal relieve anything.
+
+The missing signal was whether the replica has a lasting queue of its *own* requests, which is what CoDel
+asks. `replica/src/load/` now has one measurement: how long the oldest request has waited for its turn.
+
+- Requests begin 16 in a round, in strict order: writes, cached reads, all other reads. Pulling and pushing
+  need no turn. They still share the thread, for the reason given above.
+- A round counts as 100 ms at most, so one stall cannot look like a queue that has lasted.
+- At 250 ms the replica reports a shortage. At 500 ms it refuses new requests of that kind and lower kinds.
+- Watches and clients without a token get one turn in each round, and their wait is not measured. So
+  does each further read from an HTTP/2 socket that has shown no token, since a flood of PING frames
+  makes no request.
+
+Gone are the probe, the count of late probes with its two thresholds, the wait before refusals and the
+exception to it, the three ranges with their shares, the share of writes that was always taken, and the
+second and third check of a request that had already been let in. Whether a read is cold is now decided
+before it begins, by a look in the row cache.
+
+**Refusing on arrival only.** CoDel drops at the head of the queue, but such a 429 has taken as long as
+the queue. The price is that a request which was let in can wait much longer than 500 ms, up to its own
+timeout. A shorter bound while refusals go on would cure that. It is one more state, and timeouts were
+seen with the bound of 500 ms only at 23% of the CPU, so it was not added.
+
+### What was measured
+
+Single runs on 8-core virtual machines, with 4 million rows. For 20 s the replicas share fewer cores.
+"Share" is those cores over what the replicas used before. Times are p99 in ms.
+
+| Replicas, protocol | Share | Round, report, refusal | Visible | Writes served | Reads served | A 429 | Timeouts |
+|---|---|---|---|---|---|---|---|
+| 60, HTTP/2 | 51% | the old rule, for 30 s | 1,532 | 99.98% | 99.5% | 606 | 0 |
+| | 51% | 16, 250, 1,000 | 1,368 | all | all | | 0 |
+| | 50% | 4, 120, 1,000 | 1,286 | all | all | | 0 |
+| | 23% | 16, 120, 500 | 3,817 | 98.3% | 67% | 395 | 1,785 |
+| 45, HTTP/2 | 32% | 8, 120, 500 | 1,794 | all | 99.9% | 248 | 0 |
+| 60, HTTP/1.1 | 52% | the old rule, for 30 s | 7,963 | 92.5% | 88% | 2,507 | 0 |
+| | 53% | 16, 250, 1,000 | 2,900 | all | 97% | 766 | 161 |
+| | 49% | 16, 120, 500 | 1,974 | 99.9% | 98% | 827 | 0 |
+| | 55% | 4, 120, 500 | 3,178 | 98.7% | 95% | 795 | 0 |
+| | 50% | 8, 120, 1,000 | 3,473 | 99.9% | 94% | 946 | 149 |
+| 48, HTTP/2 | 58% | 16, 120, 500 | 922 | all | all | | 0 |
+| | 60% | **16, 250, 500** | 1,417 | all | 99.99% | 141 | 0 |
+| 48, HTTP/1.1 | 55% | 16, 120, 500 | 1,098 | all | 99.99% | 150 | 0 |
+| | 58% | **16, 250, 500** | 1,114 | all | 99.85% | 352 | 0 |
+
+Smaller rounds were meant to favour pulling. They did not help with HTTP/1.1, where rounds of 4 refused more writes. A 429 is
+decided as soon as the request is read, so its time is the wait until the process runs and reads it.
+
+For a healthy system, 70 replicas started cold on `cloud`, with the machine about 80% busy. All were stopped
+together for 300 ms every 10 s, which is 3% of the time.
+
+| | Refused, HTTP/2 | Refused, HTTP/1.1 | Gaps | Cores a replica |
+|---|---|---|---|---|
+| The old rule | 0 | 751 | as usual | 0.063, 0.065 |
+| Report at 120 ms | 0 | 0 | with HTTP/1.1, stretched for 5 s after two stalls of four | 0.060, 0.060 |
+| **Report at 250 ms** | 0 | 0 | as usual | 0.060, 0.060 |
+
+So 120 ms is better under a real shortage, and 250 ms was chosen because it does not act on a stall.
+
+**What it does not cover.** Accepting a connection, a TLS handshake and the first reads of a connection
+come before any token is known, and take no turn. `/healthz` shares its queue with all other requests
+without a token, so a flood of those delays it.
+
+## Small scans, and one context for a read
+
+A scan reserved memory by its `limit`: 4 MiB for 1,000 rows, held through a round trip. An idle replica in
+Sydney therefore refused a quarter of 60 scans a second that found ten rows each. A scan now reserves for
+100 rows at most, and is charged for more as it meets them, as every read is. All 600 such scans were then served,
+with a median of 0.30 s. When memory is short, a large scan may have to begin again with a larger reservation.
+
+Three task-local values followed each read, and the one for admission was set so deep that writes got it
+too. So a write with `if_exists`, or a key whose receipt was not cached, was refused as a cold read. There is
+now one `ReadContext`, which only reads have.
