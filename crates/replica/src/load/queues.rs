@@ -18,7 +18,7 @@ const PRESSURE_DELAY: Duration = Duration::from_millis(250);
 /// It goes on asking for this long, so that one of its segments carries the report.
 const PRESSURE_LIFETIME: Duration = Duration::from_secs(1);
 /// At this delay new requests are refused.
-const MAX_DELAY: Duration = Duration::from_millis(500);
+const MAX_DELAY: Duration = Duration::from_millis(750);
 
 /// What a request that has just arrived must do.
 pub(super) enum Entry {
