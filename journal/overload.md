@@ -96,7 +96,7 @@ asks. `replica/src/load/` now has one measurement: how long the oldest request h
 - Requests begin 16 in a round, in strict order: writes, cached reads, all other reads. Pulling and pushing
   need no turn. They still share the thread, for the reason given above.
 - A round counts as 100 ms at most, so one stall cannot look like a queue that has lasted.
-- At 250 ms the replica reports a shortage. At 500 ms it refuses new requests of that kind and lower kinds.
+- At 250 ms the replica reports a shortage. At 750 ms it refuses new requests of that kind and lower kinds.
 - Watches and clients without a token get one turn in each round, and their wait is not measured. So
   does each further read from an HTTP/2 socket that has shown no token, since a flood of PING frames
   makes no request.
@@ -107,9 +107,9 @@ second and third check of a request that had already been let in. Whether a read
 before it begins, by a look in the row cache.
 
 **Refusing on arrival only.** CoDel drops at the head of the queue, but such a 429 has taken as long as
-the queue. The price is that a request which was let in can wait much longer than 500 ms, up to its own
-timeout. A shorter bound while refusals go on would cure that. It is one more state, and timeouts were
-seen with the bound of 500 ms only at 23% of the CPU, so it was not added.
+the queue. The price is that a request which was let in can wait much longer than 750 ms, up to its own
+timeout. A shorter bound while refusals go on would cure that. It is one more state, and at
+55 to 60% of the CPU no request timed out, so it was not added.
 
 ### What was measured
 
@@ -129,9 +129,22 @@ Single runs on 8-core virtual machines, with 4 million rows. For 20 s the replic
 | | 55% | 4, 120, 500 | 3,178 | 98.7% | 95% | 795 | 0 |
 | | 50% | 8, 120, 1,000 | 3,473 | 99.9% | 94% | 946 | 149 |
 | 48, HTTP/2 | 58% | 16, 120, 500 | 922 | all | all | | 0 |
-| | 60% | **16, 250, 500** | 1,417 | all | 99.99% | 141 | 0 |
+| | 60% | 16, 250, 500 | 1,417 | all | 99.99% | 141 | 0 |
+| | 58% | the old rule, for 30 s | 1,270 | all | 99.99% | 126 | 0 |
+| | 56% | **16, 250, 750**, for 30 s | 1,458 | all | all | | 0 |
+| 44, HTTP/2, tides every 50 ms | 61% | **16, 250, 750**, for 30 s | 1,122 | all | all | | 0 |
 | 48, HTTP/1.1 | 55% | 16, 120, 500 | 1,098 | all | 99.99% | 150 | 0 |
-| | 58% | **16, 250, 500** | 1,114 | all | 99.85% | 352 | 0 |
+| | 58% | 16, 250, 500 | 1,114 | all | 99.85% | 352 | 0 |
+| | 60% | the old rule, for 30 s | 1,442 | 99.8% | 98.9% | 1,212 | 0 |
+| | 55% | **16, 250, 750**, for 30 s | 2,146 | all | 97.9% | 528 | 0 |
+
+The bound is 750 ms because 500 failed a unit test: a replica at a tenth of its capacity, stalled for 5 s,
+refused new requests while it worked off its backlog.
+
+**HTTP/1.1 still collapses under a deep shortage.** With 44 replicas on one core (43%), the visible p99 was
+23 s, 83% of the writes were served, and 22,000 requests timed out. The load ran out of connections too, so the
+run is not a result. The likely cause is that each waiting request makes its client open another connection,
+which takes no turn. That was not profiled, and the old rule was not run at this share.
 
 Smaller rounds were meant to favour pulling. They did not help with HTTP/1.1, where rounds of 4 refused more writes. A 429 is
 decided as soon as the request is read, so its time is the wait until the process runs and reads it.
@@ -142,8 +155,9 @@ together for 300 ms every 10 s, which is 3% of the time.
 | | Refused, HTTP/2 | Refused, HTTP/1.1 | Gaps | Cores a replica |
 |---|---|---|---|---|
 | The old rule | 0 | 751 | as usual | 0.063, 0.065 |
-| Report at 120 ms | 0 | 0 | with HTTP/1.1, stretched for 5 s after two stalls of four | 0.060, 0.060 |
-| **Report at 250 ms** | 0 | 0 | as usual | 0.060, 0.060 |
+| Report at 120 ms, refusal at 500 | 0 | 0 | with HTTP/1.1, stretched for 5 s after two stalls of four | 0.060, 0.060 |
+| Report at 250 ms, refusal at 500 | 0 | 0 | as usual | 0.060, 0.060 |
+| **Report at 250 ms, refusal at 750** | 0 | 0 | as usual | 0.064, 0.061 |
 
 So 120 ms is better under a real shortage, and 250 ms was chosen because it does not act on a stall.
 
