@@ -12,7 +12,7 @@ use tidemark_bucket::format::File;
 use tidemark_bucket::table::{
     Block, Delta, Filter, Index, KeyHash, Resident, Source, StoredPart, Table, Value,
 };
-use tidemark_bucket::{Error, Result};
+use tidemark_bucket::{Error, Key, Result};
 use tidemark_crdt::{ElementRange, Row, RowKey};
 use tokio::sync::OnceCell;
 
@@ -45,9 +45,30 @@ pub(crate) struct Handle {
 struct Held {
     resident: Option<Arc<Resident>>,
     index: Option<Arc<Index>>,
-    filter: Option<Filter>,
+    filter: Option<Arc<Filter>>,
     /// The blocks that lookups are fetching, by number.
     fetching: BTreeMap<usize, Weak<OnceCell<Arc<Block>>>>,
+}
+
+/// A table's filter, which can be asked without locking its [`Handle`].
+///
+/// A cold read asks the filters of hundreds of tides, and few of them are in the processor's cache.
+/// With no lock or reference count in that loop, the processor waits for many of them at once.
+#[derive(Clone)]
+pub(super) struct SharedFilter {
+    object: Key,
+    filter: Option<Arc<Filter>>,
+}
+
+impl SharedFilter {
+    /// False only if the table does not have `key`.
+    pub fn may_contain(&self, key: &RowKey, hash: KeyHash) -> bool {
+        passes(self.filter.as_deref(), self.object, key, hash)
+    }
+}
+
+fn passes(filter: Option<&Filter>, object: Key, key: &RowKey, hash: KeyHash) -> bool {
+    filter.is_none_or(|filter| filter.may_contain(hash)) || !Filter::covers(object, key.as_bytes())
 }
 
 impl Handle {
@@ -57,7 +78,7 @@ impl Handle {
 
     pub fn of_tide(rows: Arc<Resident>, caches: &Arc<Caches>) -> Arc<Self> {
         let (index, filter) = (Some(rows.resident_index().clone()), rows.filter().unwrap_or(None));
-        let table = rows.table().clone();
+        let (table, filter) = (rows.table().clone(), filter.map(Arc::new));
         Self::new(
             table,
             false,
@@ -123,7 +144,7 @@ impl Handle {
         let (index, filter) = self.caches.fetch(&self.table, self.on_disk, range, decode).await?;
         let mut held = self.held.lock();
         held.index = Some(index.clone());
-        held.filter = filter.or(held.filter.take());
+        held.filter = filter.map(Arc::new).or(held.filter.take());
         Ok(index)
     }
 
@@ -132,15 +153,21 @@ impl Handle {
         let (range, decode) =
             (self.table.filter_range(), |bytes: Bytes| self.table.decode_filter(&bytes));
         let filter = self.caches.fetch(&self.table, self.on_disk, range, decode).await?;
-        self.held.lock().filter = Some(filter);
+        self.held.lock().filter = Some(Arc::new(filter));
         Ok(())
     }
 
     /// False only if the table does not have `key`.
     pub fn may_contain(&self, key: &RowKey, hash: KeyHash) -> bool {
-        (self.held.lock().filter.as_ref().is_none_or(|filter| filter.may_contain(hash))
-            || !Filter::covers(self.table.key, key.as_bytes()))
+        passes(self.held.lock().filter.as_deref(), self.table.key, key, hash)
             && self.table.meta.spans(key.as_bytes())
+    }
+
+    /// Its filter, if the whole object is in memory. Otherwise one that passes every key.
+    pub(super) fn resident_filter(&self) -> SharedFilter {
+        let held = self.held.lock();
+        let filter = held.filter.clone().filter(|_| held.resident.is_some());
+        SharedFilter { object: self.table.key, filter }
     }
 
     /// What the table has for `key` within `range`, if the whole object is in memory.

@@ -29,9 +29,11 @@ use tokio::time::Instant;
 
 pub(crate) use self::barrens::Barrens;
 pub(crate) use self::caches::Caches;
+use self::handle::SharedFilter;
 pub(crate) use self::handle::{Handle, Parts};
 pub(crate) use self::limiter::FetchLimiter;
 pub(crate) use self::row_cache::{CachedRow, RowCache};
+use self::snapshot::LinkedTide;
 pub(crate) use self::snapshot::{Snapshot, View};
 
 /// Tides that the snapshot covers stay this long, within this share of the memory for tides. They
@@ -45,7 +47,22 @@ struct HeldTide {
     /// The tides between this one and `number` have no rows.
     empty_after: TideNo,
     handle: Arc<Handle>,
+    filter: SharedFilter,
     arrived: Instant,
+}
+
+impl HeldTide {
+    fn new(number: TideNo, empty_after: TideNo, handle: Arc<Handle>) -> Self {
+        let filter = handle.resident_filter();
+        Self { number, empty_after, handle, filter, arrived: Instant::now() }
+    }
+
+    /// Lets go of the object and of the filter, which the handle may then drop. Returns the memory.
+    fn release(&mut self) -> usize {
+        let size = self.handle.release();
+        self.filter = self.handle.resident_filter();
+        size
+    }
 }
 
 pub(crate) struct Layers {
@@ -92,7 +109,7 @@ impl Layers {
         if let Some(handle) = rows {
             self.memory += handle.resident_size();
             let empty_after = std::mem::replace(&mut self.empty.after, number);
-            self.tides.push_back(HeldTide { number, empty_after, handle, arrived: Instant::now() });
+            self.tides.push_back(HeldTide::new(number, empty_after, handle));
         }
         self.memory
     }
@@ -101,8 +118,7 @@ impl Layers {
     pub fn extend_back(&mut self, after: TideNo, tides: Vec<(TideNo, Arc<Handle>)>) {
         for (number, handle) in tides.into_iter().rev() {
             *self.oldest_empty_after() = number;
-            let tide = HeldTide { number, empty_after: after, handle, arrived: Instant::now() };
-            self.tides.push_front(tide);
+            self.tides.push_front(HeldTide::new(number, after, handle));
             self.released += 1;
         }
         *self.oldest_empty_after() = after;
@@ -120,8 +136,8 @@ impl Layers {
         let fits = (self.known_after..=newest).contains(&snapshot.tide);
         if fits {
             snapshot.link_tides(|span| {
-                let tides = self.tides_after(span.after)?.take_while(|(it, _)| *it <= span.upto);
-                Some(tides.map(|(_, tide)| Arc::downgrade(tide)).collect())
+                let tides = self.held_after(span.after)?.take_while(|it| it.number <= span.upto);
+                Some(tides.map(|it| LinkedTide::new(&it.handle, it.filter.clone())).collect())
             });
             self.snapshot = snapshot;
         }
@@ -161,7 +177,7 @@ impl Layers {
             self.released = self.released.saturating_sub(1);
         }
         while self.memory > budget && self.tides[self.released].number <= pinned_after {
-            self.memory -= self.tides[self.released].handle.release();
+            self.memory -= self.tides[self.released].release();
             self.released += 1;
         }
     }
@@ -171,9 +187,12 @@ impl Layers {
         &self,
         after: TideNo,
     ) -> Option<impl Iterator<Item = (TideNo, &Arc<Handle>)>> {
+        Some(self.held_after(after)?.map(|tide| (tide.number, &tide.handle)))
+    }
+
+    fn held_after(&self, after: TideNo) -> Option<impl Iterator<Item = &HeldTide>> {
         let first = self.tides.partition_point(|tide| tide.number <= after);
-        let tides = self.tides.range(first..).map(|tide| (tide.number, &tide.handle));
-        (after >= self.known_after).then_some(tides)
+        (after >= self.known_after).then(|| self.tides.range(first..))
     }
 
     /// Every tide after `after`, in the form that a fold takes, if they are all known.
@@ -199,12 +218,19 @@ impl Layers {
 
     /// The layers as they are now, to read at leisure.
     pub fn view(&self) -> View {
-        let tides =
-            self.tides_after(self.snapshot.tide).expect("the snapshot ends among the tides");
-        View {
-            snapshot: self.snapshot.clone(),
-            tides: tides.map(|(_, tide)| tide.clone()).collect(),
-        }
+        self.view_with(|_| true)
+    }
+
+    /// A view in which only `keys` may be read. It leaves out tides that have none of them.
+    pub fn view_of<'a>(&self, keys: impl IntoIterator<Item = &'a RowKey>) -> View {
+        let keys: Vec<_> = keys.into_iter().map(|it| (it, KeyHash::of(it.as_bytes()))).collect();
+        self.view_with(|tide| keys.iter().any(|&(key, hash)| tide.filter.may_contain(key, hash)))
+    }
+
+    fn view_with(&self, is_needed: impl FnMut(&&HeldTide) -> bool) -> View {
+        let tides = self.held_after(self.snapshot.tide).expect("the snapshot ends among the tides");
+        let tides = tides.filter(is_needed).map(|tide| tide.handle.clone()).collect();
+        View { snapshot: self.snapshot.clone(), tides }
     }
 
     /// False only if no tide after `from` has the row `key`.

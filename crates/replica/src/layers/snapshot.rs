@@ -5,7 +5,6 @@
 //! While they are in memory, a lookup that passes the run's filter goes to them instead.
 
 use std::borrow::Cow;
-use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock, Weak};
@@ -16,7 +15,7 @@ use tidemark_bucket::format::{Manifest, Run};
 use tidemark_bucket::table::{Joined, KeyHash, Layer, Source};
 use tidemark_crdt::{Row, RowKey, Span, TideNo};
 
-use super::{Caches, Handle};
+use super::{Caches, Handle, SharedFilter};
 use crate::memory::cooperate;
 
 /// A row is read from a run's tides if at most this many may have it. Each costs the decompression
@@ -38,8 +37,20 @@ struct OpenRun {
     /// Its sources are the same handles as `files`.
     layer: Layer,
     /// The tides with rows that were folded into it, if the replica had them all when it began to
-    /// use the snapshot. They are not kept alive from here.
-    tides: OnceLock<Vec<Weak<Handle>>>,
+    /// use the snapshot.
+    tides: OnceLock<Vec<LinkedTide>>,
+}
+
+/// One of a run's tides. Only its filter is kept alive from here, until the next snapshot.
+pub(super) struct LinkedTide {
+    handle: Weak<Handle>,
+    filter: SharedFilter,
+}
+
+impl LinkedTide {
+    pub fn new(handle: &Arc<Handle>, filter: SharedFilter) -> Self {
+        Self { handle: Arc::downgrade(handle), filter }
+    }
 }
 
 /// A key, and its place in the list of keys that are being read.
@@ -85,7 +96,7 @@ impl Snapshot {
 
     /// Lets reads use tides in place of the runs that were made of them. `tides_in` gives the tides
     /// with rows in a span, if it knows them all.
-    pub(super) fn link_tides(&self, tides_in: impl Fn(Span) -> Option<Vec<Weak<Handle>>>) {
+    pub(super) fn link_tides(&self, tides_in: impl Fn(Span) -> Option<Vec<LinkedTide>>) {
         for run in self.replaceable_runs() {
             if let Some(tides) = tides_in(run.span) {
                 run.tides.set(tides).ok();
@@ -107,9 +118,7 @@ impl Snapshot {
 impl OpenRun {
     /// Adds the lookups that find what the run has for `keys`, oldest table first.
     fn plan<'a>(&'a self, keys: &[&'a RowKey], hashes: &[KeyHash], out: &mut Vec<Lookup<'a>>) {
-        let (mut by_file, mut by_tide) =
-            (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
-        let tides = LazyCell::new(|| self.resident_tides());
+        let (mut by_file, mut by_tide) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
         for (at, key) in keys.iter().copied().enumerate() {
             let file = self.files.partition_point(|it| *it.table().meta.last < *key.as_bytes());
             let may_contain = |table: &Arc<Handle>| table.may_contain(key, hashes[at]);
@@ -118,29 +127,33 @@ impl OpenRun {
             {
                 continue;
             }
-            let candidates = tides.as_ref().map(|tides| {
-                let all = (0..tides.len()).filter(|&tide| may_contain(&tides[tide]));
-                all.take(MAX_TIDES_PER_LOOKUP + 1).collect::<Vec<_>>()
-            });
-            match candidates.filter(|it| it.len() <= MAX_TIDES_PER_LOOKUP) {
-                Some(it) => {
-                    it.iter().for_each(|&it| by_tide.entry(it).or_default().push((at, key)))
-                }
-                None => by_file.entry(file).or_default().push((at, key)),
+            let Some(tides) = self.tides_with(key, hashes[at]) else {
+                by_file.entry(file).or_default().push((at, key));
+                continue;
+            };
+            for (place, tide) in tides {
+                by_tide.entry(place).or_insert((tide, Vec::new())).1.push((at, key));
             }
         }
         for (file, wanted) in by_file {
             out.push((self.files[file].clone(), self.layer.sources[file..].into(), wanted));
         }
-        for (tide, wanted) in by_tide {
-            out.extend(tides.as_ref().map(|tides| tide_lookup(&tides[tide], wanted)));
-        }
+        out.extend(by_tide.into_values().map(|(tide, wanted)| tide_lookup(&tide, wanted)));
     }
 
-    /// The run's tides, if all are still in memory.
-    fn resident_tides(&self) -> Option<Vec<Arc<Handle>>> {
-        let resident = |tide: &Weak<Handle>| tide.upgrade().filter(|it| it.resident_size() > 0);
-        self.tides.get()?.iter().map(resident).collect()
+    /// The run's tides that may have `key`, with their places, if they are few and all in memory.
+    fn tides_with(&self, key: &RowKey, hash: KeyHash) -> Option<Vec<(usize, Arc<Handle>)>> {
+        let (tides, mut found) = (self.tides.get()?.iter().enumerate(), Vec::new());
+        for (place, tide) in tides.filter(|(_, tide)| tide.filter.may_contain(key, hash)) {
+            let tide = tide.handle.upgrade().filter(|it| it.resident_size() > 0)?;
+            if tide.may_contain(key, hash) {
+                found.push((place, tide));
+            }
+            if found.len() > MAX_TIDES_PER_LOOKUP {
+                return None;
+            }
+        }
+        Some(found)
     }
 }
 

@@ -99,7 +99,8 @@ impl Shared {
                     return Ok(finish(&mut state, rows.into_iter().flatten().collect()));
                 }
                 _pin = state.layers.pin_new_tides();
-                (state.layers.view(), state.header.tide)
+                let missing = keys.iter().zip(&rows).filter(|(_, row)| row.is_none());
+                (state.layers.view_of(missing.map(|(key, _)| key)), state.header.tide)
             };
             // Boxed, so that the warm path does not carry the cold path's state around.
             Box::pin(self.read_view(&view, deadline, self.fetch(&view, tide, keys, &mut rows)))
