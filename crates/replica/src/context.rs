@@ -7,7 +7,7 @@
 
 use std::cell::RefCell;
 use std::future::poll_fn;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::Poll;
 
@@ -35,8 +35,7 @@ impl ReadContext {
     }
 
     /// Runs `read` in this context. There is no result if the meter has stopped the read.
-    pub async fn run<T>(self, read: impl Future<Output = T>) -> (Option<T>, Self) {
-        let mut read = pin!(read);
+    pub async fn run<T>(self, mut read: Pin<&mut impl Future<Output = T>>) -> (Option<T>, Self) {
         let until_stopped = poll_fn(|context| {
             let result = read.as_mut().poll(context);
             if CONTEXT.with(|it| it.borrow().meter.as_ref().is_some_and(Meter::is_stopped)) {

@@ -139,13 +139,13 @@ impl Sender {
             return attempt().await;
         }
         if size > MAX_HEDGED_SIZE {
-            return self.retry(class, || self.upload(size, attempt())).await;
+            return self.retry(class, || self.upload(size, Box::pin(attempt()))).await;
         }
         let began = Instant::now();
         let timed = || async {
             let sent = Instant::now();
             self.count_requests(class, 1);
-            let answer = self.upload(size, attempt()).await?;
+            let answer = self.upload(size, pin!(attempt())).await?;
             self.monitor().answered(class, began, sent);
             Ok(answer)
         };
@@ -223,7 +223,13 @@ impl Sender {
     }
 
     /// Gives `request`, which carries `size` bytes, its time. That time grows on a slow link.
-    async fn upload<T>(&self, size: usize, request: impl Future<Output = Result<T>>) -> Result<T> {
+    ///
+    /// It takes a pointer, since each function that is passed a future keeps room for a copy.
+    async fn upload<T>(
+        &self,
+        size: usize,
+        request: impl Future<Output = Result<T>> + Unpin,
+    ) -> Result<T> {
         let doublings = self.timeout_doublings.load(Ordering::Relaxed);
         let (began, allowed) = (Instant::now(), size << doublings);
         let result = self.with_timeout(allowed, request).await;

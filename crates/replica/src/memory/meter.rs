@@ -6,6 +6,7 @@
 //! reservation twice as large.
 
 use std::future::pending;
+use std::pin::pin;
 use std::sync::Arc;
 
 use tokio::time::Instant;
@@ -105,7 +106,7 @@ impl AnswerBudget {
                 let reservation = self.reserve(reserved, demand.priority, deadline).await?;
                 meter = Some(Meter { demand, reservation, reserved, charged: 0, stopped: false });
             }
-            let (result, context) = ReadContext::new(meter).run(read()).await;
+            let (result, context) = ReadContext::new(meter).run(pin!(read())).await;
             has_fetched |= context.has_fetched;
             let mut memory = self.empty(Priority::Request);
             if let Some(Meter { demand, reservation, charged, .. }) = context.meter {
@@ -126,7 +127,6 @@ impl AnswerBudget {
 mod tests {
     use std::cell::Cell;
     use std::future::poll_fn;
-    use std::pin::pin;
     use std::time::Duration;
 
     use futures::future::join_all;
