@@ -1,10 +1,10 @@
 //! What every call takes, and what every read returns.
 
-use std::collections::BTreeMap;
+use std::iter::once;
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use tidemark_bucket::format::Header;
 use tidemark_crdt::{GATHERER_LOG, LogId, Position, Seq, TideNo, VersionVector};
 use tokio::time::Instant;
@@ -92,31 +92,68 @@ impl Version {
 
     /// The version vector. It lists log 0, where proposals are saved, at the number of the tide.
     pub fn vector(&self) -> VersionVector {
-        let mut vector = self.header.vector.clone();
-        vector.logs.insert(GATHERER_LOG, self.header.tide);
-        vector.logs.extend(self.plus.map(|plus| (plus.log, plus.seq)));
-        vector
+        VersionVector { next_log: self.header.vector.next_log, logs: self.logs().collect() }
     }
 
     /// `{"tide":1234,"next_log":9,"logs":{"0":1234,"3":88,"7":42}}`
-    pub fn full(&self) -> impl Serialize + use<> {
+    pub fn full(&self) -> impl Serialize {
         #[derive(Serialize)]
-        struct Full {
+        struct Full<L> {
             tide: TideNo,
             next_log: LogId,
-            logs: BTreeMap<LogId, Seq>,
+            logs: L,
         }
-        let VersionVector { next_log, logs } = self.vector();
-        Full { tide: self.tide(), next_log, logs }
+        let logs = AsMap(self.logs());
+        Full { tide: self.tide(), next_log: self.header.vector.next_log, logs }
     }
 
     /// `{"tide":1234,"plus":{"7":42}}`
-    pub fn short(&self) -> impl Serialize + use<> {
+    pub fn short(&self) -> impl Serialize {
         #[derive(Serialize)]
-        struct Short {
+        struct Short<L> {
             tide: TideNo,
-            plus: BTreeMap<LogId, Seq>,
+            plus: L,
         }
-        Short { tide: self.tide(), plus: self.plus.iter().map(|at| (at.log, at.seq)).collect() }
+        Short { tide: self.tide(), plus: AsMap(self.plus.iter().map(|at| (at.log, at.seq))) }
+    }
+
+    /// The entries of the vector, in order.
+    fn logs(&self) -> impl Iterator<Item = (LogId, Seq)> + Clone {
+        let plus = self.plus.map(|at| (at.log, at.seq));
+        let own = plus.map_or(GATHERER_LOG, |(log, _)| log);
+        let listed = self.header.vector.logs.iter().map(|(&log, &seq)| (log, seq));
+        let before = listed.clone().take_while(move |&(log, _)| log < own);
+        let after = listed.skip_while(move |&(log, _)| log <= own);
+        once((GATHERER_LOG, self.tide())).chain(before).chain(plus).chain(after)
+    }
+}
+
+/// Serialises pairs as a map, without building one for each answer.
+struct AsMap<I>(I);
+
+impl<I: Iterator<Item = (LogId, Seq)> + Clone> Serialize for AsMap<I> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_map(self.0.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_bucket::Nonce;
+
+    use super::*;
+
+    #[test]
+    fn a_version_lists_each_log_once_and_in_order() {
+        let mut header = Header::first(Nonce(1));
+        header.tide = 50;
+        header.vector = VersionVector { next_log: 9, logs: [(2, 20), (5, 7), (8, 1)].into() };
+        let header = Arc::new(header);
+        let logs = |plus| Vec::from_iter(Version { header: header.clone(), plus }.logs());
+        let own = |log| Some(Position { log, seq: 99 });
+        assert_eq!(logs(None), [(0, 50), (2, 20), (5, 7), (8, 1)]);
+        assert_eq!(logs(own(2)), [(0, 50), (2, 99), (5, 7), (8, 1)]);
+        assert_eq!(logs(own(8)), [(0, 50), (2, 20), (5, 7), (8, 99)]);
+        assert_eq!(logs(own(9)), [(0, 50), (2, 20), (5, 7), (8, 1), (9, 99)]);
     }
 }
