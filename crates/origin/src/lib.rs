@@ -15,7 +15,9 @@ use std::net::{IpAddr, SocketAddr};
 
 use http::header::{HOST, ORIGIN};
 use http::uri::Authority;
-use http::{HeaderMap, HeaderValue};
+use http::{HeaderMap, HeaderName, HeaderValue};
+
+const SEC_FETCH_SITE: HeaderName = HeaderName::from_static("sec-fetch-site");
 
 /// Why a request is refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -70,7 +72,7 @@ impl OriginPolicy {
 
 /// `Sec-Fetch-Site` comes first, since it is also right behind a proxy that rewrites `Host`.
 fn is_same_origin(headers: &HeaderMap) -> bool {
-    if let Some(site) = headers.get("sec-fetch-site") {
+    if let Some(site) = headers.get(SEC_FETCH_SITE) {
         // `none` is a URL that the user typed.
         return site == "same-origin" || site == "none";
     }
@@ -82,6 +84,10 @@ fn is_same_origin(headers: &HeaderMap) -> bool {
 
 /// Whether no DNS server can have led a browser to send `host` to this `port`.
 fn is_local(host: &HeaderValue, port: u16) -> bool {
+    // The usual case needs no allocation.
+    if host.to_str().is_ok_and(|host| host.parse::<SocketAddr>().is_ok()) {
+        return true;
+    }
     let Ok(authority) = Authority::try_from(host.as_bytes()) else { return false };
     let name = authority.host().to_ascii_lowercase();
     let name = name.strip_suffix('.').unwrap_or(&name);
@@ -100,7 +106,7 @@ mod tests {
 
     fn check(listen: &str, headers: &[(&'static str, &str)]) -> Result<(), Refusal> {
         let header = |&(name, value): &(&'static str, &str)| {
-            (http::HeaderName::from_static(name), value.parse().unwrap())
+            (HeaderName::from_static(name), value.parse().unwrap())
         };
         OriginPolicy::listening_on(listen.parse().unwrap())
             .check(&headers.iter().map(header).collect())

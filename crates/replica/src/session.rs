@@ -12,6 +12,10 @@ use tidemark_crdt::Position;
 
 use crate::Error;
 
+/// Room for the longest token, before and after Base64.
+const MAX_BYTES: usize = 48;
+const MAX_TEXT: usize = MAX_BYTES / 3 * 4;
+
 /// All that a client has written or been shown, in a few dozen characters.
 ///
 /// One position is enough. A replica answers only once it has all that the old token names, and
@@ -27,12 +31,14 @@ pub struct Session {
 
 impl fmt::Display for Session {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut bytes = [0; 48];
+        let mut bytes = [0; MAX_BYTES];
         let fields = (self.database, self.tide, self.plus);
         let length = postcard::to_slice(&fields, &mut bytes).map_err(|_| fmt::Error)?.len();
         let checksum = crc32fast::hash(&bytes[..length]);
         bytes[length..][..4].copy_from_slice(&checksum.to_le_bytes());
-        f.write_str(&URL_SAFE_NO_PAD.encode(&bytes[..length + 4]))
+        let mut text = [0; MAX_TEXT];
+        let length = URL_SAFE_NO_PAD.encode_slice(&bytes[..length + 4], &mut text);
+        f.write_str(str::from_utf8(&text[..length.map_err(|_| fmt::Error)?]).expect("it is ASCII"))
     }
 }
 
@@ -41,8 +47,9 @@ impl FromStr for Session {
 
     fn from_str(text: &str) -> Result<Self, Error> {
         let decode = || {
-            let bytes = URL_SAFE_NO_PAD.decode(text).ok()?;
-            let (fields, checksum) = bytes.split_last_chunk()?;
+            let mut bytes = [0; MAX_BYTES];
+            let length = URL_SAFE_NO_PAD.decode_slice(text, &mut bytes).ok()?;
+            let (fields, checksum) = bytes[..length].split_last_chunk()?;
             let (database, tide, plus) = postcard::from_bytes(fields).ok()?;
             let intact = crc32fast::hash(fields) == u32::from_le_bytes(*checksum);
             intact.then_some(Self { database, tide, plus })

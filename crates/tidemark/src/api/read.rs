@@ -69,7 +69,9 @@ fn encode_reply<T>(
     if !answer.memory.resize(response.body().whole_length()) {
         return Err(Error::Overloaded.into());
     }
-    response.body_mut().hold(answer.memory);
+    if answer.memory.size() > 0 {
+        response.body_mut().hold(answer.memory);
+    }
     let cache = if answer.cold { "miss" } else { "hit" };
     response.headers_mut().insert(CACHE, HeaderValue::from_static(cache));
     Ok(response)
