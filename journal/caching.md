@@ -43,7 +43,7 @@ and filters cannot help: the rows really are there. More than half of the cold r
 working set, and each of those is written about every 15 s.
 
 An upper run is the join of some tides, and the replica downloaded those when they were new. So a
-lookup that passes a run's filter now goes to that run's tides, if they are all in memory.
+lookup that passes a run's filter now goes to that run's tides, if those that may have the row are in memory.
 
 - **The run's filter is asked first.** Simply staying on an older snapshot would make every cold read ask
   up to 700 filters of tides, and decompress three blocks for their false positives.

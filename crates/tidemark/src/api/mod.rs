@@ -155,6 +155,7 @@ impl Api {
     }
 
     async fn dispatch(&self, route: Route<'_>, mut input: Input<'_>) -> Result<Response, Problem> {
+        // A request's future is copied several times, so the calls with much state are boxed.
         match route.endpoint {
             Endpoint::Write => write::write(self.replica()?, &mut input).await,
             Endpoint::Get => read::get(self.replica()?, route, &input).await,
