@@ -7,7 +7,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 import pytest
 from cluster import Cluster
 
-from tidemark import AsyncClient, Change, Client, ReadFailed, Reset, RowId, Watch
+from tidemark import AsyncClient, Change, Client, KeyChange, ReadFailed, Reset, RowId, Watch
 
 
 def book(db: Client, *keys: str) -> None:
@@ -120,3 +120,14 @@ def test_a_cancelled_wait_loses_no_event(cluster: Cluster) -> None:
             assert isinstance(await anext(watch), Change)
 
     asyncio.run(main(cluster.start(1)))
+
+
+def test_a_watch_without_rows_names_the_rows_that_change(
+    cluster: Cluster, connect: type[Client]
+) -> None:
+    db = connect(cluster.start(1))
+    with db.watch("shipments", "S", rows=False) as watch:
+        book(db, "S1")
+        change = next(watch)
+        assert isinstance(change, KeyChange)
+        assert change.key == "S1"

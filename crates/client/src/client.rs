@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::fleet::{Attempt, Fleet, Pace, check_token};
+use crate::watch::Content;
 use crate::{Answer, Digest, Error, Fields, Options, Page, Row, RowId, Version, Watch};
 
 const DIGEST: &str = "/v1/digest";
@@ -157,7 +158,7 @@ impl Client {
 
     /// Changes to the rows whose keys start with `prefix`, from the moment this returns.
     pub async fn watch(&self, table: &str, prefix: &str) -> Result<Watch, Error> {
-        Watch::open(self.fleet.clone(), self.session.clone(), table, prefix, None).await
+        Watch::open(self, table, prefix, Content::Rows, None).await
     }
 
     /// As [`Self::watch`], going on from an earlier watch's [`Watch::bookmark`].
@@ -167,8 +168,18 @@ impl Client {
         prefix: &str,
         bookmark: &str,
     ) -> Result<Watch, Error> {
-        let bookmark = Some(bookmark.into());
-        Watch::open(self.fleet.clone(), self.session.clone(), table, prefix, bookmark).await
+        Watch::open(self, table, prefix, Content::Rows, Some(bookmark)).await
+    }
+
+    /// As [`Self::watch`], but each change is an [`Event::Key`](crate::Event::Key), for which the
+    /// replica reads no row. It goes on from `bookmark`, if there is one.
+    pub async fn watch_keys(
+        &self,
+        table: &str,
+        prefix: &str,
+        bookmark: Option<&str>,
+    ) -> Result<Watch, Error> {
+        Watch::open(self, table, prefix, Content::Keys, bookmark).await
     }
 
     /// Makes a read, whose answer has a `T`'s fields beside those that every read has.

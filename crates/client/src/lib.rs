@@ -44,5 +44,5 @@ pub use self::client::{Client, Pull, Scan};
 pub use self::error::{Code, Error, WriteError};
 pub use self::op::{Op, RowId};
 pub use self::options::Options;
-pub use self::watch::{Change, Event, TooLarge, Watch};
+pub use self::watch::{Change, Event, KeyChange, TooLarge, Watch};
 pub use self::write::WriteOptions;

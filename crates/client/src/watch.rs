@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use crate::client::table_path;
 use crate::events::{Decoder, Message};
 use crate::fleet::{Attempt, Fleet, Pace, check_token};
-use crate::{Error, Row, Version};
+use crate::{Client, Error, Row, Version};
 
 /// A replica says something every five seconds. One that has missed two turns is frozen or gone.
 const SILENCE: Duration = Duration::from_secs(12);
@@ -28,6 +28,8 @@ pub enum Event {
     /// A row of more than 64 MiB was written to. Read it with
     /// [`Client::fields`](crate::Client::fields).
     TooLarge(TooLarge),
+    /// A row was written to. [`Client::watch_keys`] tells this in place of the two above.
+    Key(KeyChange),
     /// Changes were missed. Read the rows again with [`Pull::Strong`](crate::Pull::Strong); the
     /// watch goes on from here.
     Reset,
@@ -43,6 +45,17 @@ pub struct Change {
     /// What it is now, or `None` if it is gone.
     pub row: Option<Row>,
     /// The version at which it is that.
+    pub version: Version,
+}
+
+/// Names a row that has changed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeyChange {
+    /// Its table.
+    pub table: String,
+    /// Its key.
+    pub key: String,
+    /// A version that includes the change.
     pub version: Version,
 }
 
@@ -71,6 +84,13 @@ pub struct Watch {
     next_connect: Instant,
 }
 
+/// What the events of a watch carry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Content {
+    Rows,
+    Keys,
+}
+
 /// What is watched, and where.
 #[derive(Debug)]
 struct Subject {
@@ -78,6 +98,7 @@ struct Subject {
     session: Option<String>,
     path: String,
     prefix: String,
+    content: Content,
 }
 
 #[derive(Debug)]
@@ -91,18 +112,19 @@ struct Connection {
 
 impl Watch {
     pub(crate) async fn open(
-        fleet: Arc<Fleet>,
-        session: Option<String>,
+        client: &Client,
         table: &str,
         prefix: &str,
-        bookmark: Option<String>,
+        content: Content,
+        bookmark: Option<&str>,
     ) -> Result<Self, Error> {
+        let (fleet, session) = (client.fleet.clone(), client.session.clone());
         let path = table_path(table, "watch")?;
-        check_token(session.as_deref()).and(check_token(bookmark.as_deref()))?;
+        check_token(session.as_deref()).and(check_token(bookmark))?;
         let mut watch = Self {
             next_replica: fleet.current(),
-            subject: Arc::new(Subject { fleet, session, path, prefix: prefix.into() }),
-            bookmark,
+            subject: Arc::new(Subject { fleet, session, path, prefix: prefix.into(), content }),
+            bookmark: bookmark.map(Into::into),
             connection: None,
             connecting: JoinSet::new(),
             next_connect: Instant::now(),
@@ -143,6 +165,9 @@ impl Watch {
         self.bookmark = message.id.or(self.bookmark.take());
         match message.event.as_str() {
             // A change that cannot be read is a change missed.
+            "change" if self.subject.content == Content::Keys => {
+                Some(serde_json::from_str(&message.data).map_or(Event::Reset, Event::Key))
+            }
             "change" => {
                 Some(serde_json::from_str(&message.data).map_or(Event::Reset, Event::Change))
             }
@@ -185,6 +210,9 @@ impl Subject {
         let attempt = |attempt| {
             let request = Attempt::stream(attempt, &self.path, self.session.as_deref());
             let mut request = request.query(&[("prefix", &self.prefix)]);
+            if self.content == Content::Keys {
+                request = request.query(&[("rows", "false")]);
+            }
             if let Some(bookmark) = bookmark {
                 request = request.header("Last-Event-ID", bookmark);
             }

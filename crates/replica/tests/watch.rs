@@ -175,3 +175,23 @@ async fn watches_that_are_not_read_hold_little_memory() {
     drop(streams);
     assert_eq!(pair.far.answer_budget().used(), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_of_keys_needs_no_read_and_no_memory_for_rows() {
+    let pair = Pair::start(Config { answer_memory: 256 << 10, ..Config::default() }).await;
+    pair.set([0], 10, 65_000).await;
+    sleep(Duration::from_secs(5)).await;
+    let prefix = RowKey::prefix("t", "").unwrap();
+    let scan = Scan { prefix: prefix.clone(), after: None, limit: 1 };
+    let _uses_the_budget = pair.far.scan(&scan, &Call::default()).await.unwrap();
+
+    let mut stream = pair.far.watch_keys(prefix, None, &Call::default()).await.unwrap();
+    pair.set(0..200, 1, 1).await;
+    let mut keys = BTreeSet::new();
+    while keys.len() < 200 {
+        match timeout(MINUTE, stream.next()).await.unwrap().unwrap() {
+            Event::Key { key, .. } => assert!(keys.insert(key)),
+            other => assert!(matches!(other, Event::Progress { .. }), "{other:?}"),
+        }
+    }
+}

@@ -122,10 +122,13 @@ class AsyncClient:
 
     @asynccontextmanager
     async def watch(
-        self, table: str, prefix: str = "", *, bookmark: str | None = None
+        self, table: str, prefix: str = "", *, bookmark: str | None = None, rows: bool = True
     ) -> AsyncIterator["AsyncWatch"]:
-        """Changes to the rows that start with `prefix`, from entering the block or a bookmark."""
-        follower = Follower(self._fleet, self._session, table, prefix, bookmark)
+        """Changes to the rows that start with `prefix`, from entering the block or a bookmark.
+
+        With `rows=False`, each change is a `KeyChange`, for which the replica reads no row.
+        """
+        follower = Follower(self._fleet, self._session, table, prefix, bookmark, rows)
         watch = AsyncWatch(self._http, follower)
         await watch._connect()
         try:

@@ -15,6 +15,7 @@ from ._model import (
     Change,
     Digest,
     Fields,
+    KeyChange,
     Op,
     Page,
     Pull,
@@ -124,11 +125,11 @@ def status() -> Call[dict[str, Any]]:
     return Call("/v1/status", lambda response: (response.json(), None))
 
 
-def watch(table: str, prefix: str, bookmark: str | None) -> Call[httpx.Response]:
+def watch(table: str, prefix: str, bookmark: str | None, rows: bool) -> Call[httpx.Response]:
     return Call(
         _table_path(table, "watch"),
         lambda response: (response, None),
-        {"prefix": prefix},
+        {"prefix": prefix} if rows else {"prefix": prefix, "rows": "false"},
         {"Accept": EVENT_STREAM} | ({} if bookmark is None else {"Last-Event-ID": bookmark}),
         is_stream=True,
     )
@@ -138,6 +139,12 @@ def change(data: bytes) -> Change:
     """Reads the data of a `change` event."""
     body = _json.decode(data)
     return Change(body["table"], body["key"], _row_or_none(body["row"]), _version(body["version"]))
+
+
+def key_change(data: bytes) -> KeyChange:
+    """Reads the data of a `change` event that was asked for with `rows=false`."""
+    body = _json.decode(data)
+    return KeyChange(body["table"], body["key"], _version(body["version"]))
 
 
 def too_large(data: bytes) -> TooLarge:

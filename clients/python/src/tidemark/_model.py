@@ -147,6 +147,15 @@ class Change:
 
 
 @dataclass(frozen=True, slots=True)
+class KeyChange:
+    """Names a row that has changed. A watch with `rows=False` gives this in place of `Change`."""
+
+    table: str
+    key: str
+    version: Version
+
+
+@dataclass(frozen=True, slots=True)
 class Reset:
     """Changes were missed. Read the rows again with `pull="strong"`; the watch goes on."""
 
@@ -160,4 +169,4 @@ class TooLarge:
     version: Version
 
 
-Event: TypeAlias = Change | TooLarge | Reset
+Event: TypeAlias = Change | KeyChange | TooLarge | Reset

@@ -148,10 +148,14 @@ class Client:
 
     @contextmanager
     def watch(
-        self, table: str, prefix: str = "", *, bookmark: str | None = None
+        self, table: str, prefix: str = "", *, bookmark: str | None = None, rows: bool = True
     ) -> Iterator["Watch"]:
-        """Changes to the rows that start with `prefix`, from entering the block or a bookmark."""
-        watch = Watch(self._http, Follower(self._fleet, self._session, table, prefix, bookmark))
+        """Changes to the rows that start with `prefix`, from entering the block or a bookmark.
+
+        With `rows=False`, each change is a `KeyChange`, for which the replica reads no row.
+        """
+        follower = Follower(self._fleet, self._session, table, prefix, bookmark, rows)
+        watch = Watch(self._http, follower)
         try:
             while not watch._follower.has_started():
                 watch._receive()

@@ -18,13 +18,20 @@ DECODERS: dict[bytes, Callable[[bytes], Event]] = {
     b"change": _calls.change,
     b"too_large": _calls.too_large,
 }
+KEY_DECODERS: dict[bytes, Callable[[bytes], Event]] = {b"change": _calls.key_change}
 
 
 class Follower:
     """Turns bytes into events, and knows where to resume."""
 
     def __init__(
-        self, fleet: Fleet, session: Session, table: str, prefix: str, bookmark: str | None
+        self,
+        fleet: Fleet,
+        session: Session,
+        table: str,
+        prefix: str,
+        bookmark: str | None,
+        rows: bool = True,
     ) -> None:
         if bookmark is not None:
             check_token("bookmark", bookmark)
@@ -33,6 +40,7 @@ class Follower:
         self._session = Session(session.token)
         self._table = table
         self._prefix = prefix
+        self._rows = rows
         self._start_by = time.monotonic() + fleet.retry_for
         self._stream: httpx.Response | None = None
         self._connected_at = 0.0
@@ -50,7 +58,7 @@ class Follower:
             # Only this watch moves. It may have ended because it was read too slowly.
             first = self._fleet.index_of(self._stream) + 1
             yield max(0.0, self._connected_at + RECONNECT_GAP - time.monotonic())
-        call = _calls.watch(self._table, self._prefix, self.bookmark)
+        call = _calls.watch(self._table, self._prefix, self.bookmark, self._rows)
         self._partial_line, self._lines, self._fields = bytearray(), deque(), {}
         self._stream = yield from self._fleet.plan(call, self._session, first)
         self._connected_at = time.monotonic()
@@ -88,7 +96,8 @@ class Follower:
     def _end_message(self) -> Event | None:
         fields, self._fields = self._fields, {}
         event: Event | None = None
-        if decode := DECODERS.get(fields.get(b"event", b"")):
+        decoders = DECODERS if self._rows else KEY_DECODERS
+        if decode := decoders.get(fields.get(b"event", b"")):
             try:
                 event = decode(fields[b"data"])
             except _calls.MALFORMED:

@@ -119,3 +119,14 @@ async fn a_deeply_nested_value_is_watched_and_read() -> Result<()> {
     assert!(page.rows[0].registers["route"].as_str() == deep);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_watch_of_keys_names_the_rows_that_change() -> Result<()> {
+    let cluster = start(1).await?;
+    let mut db = client(&cluster)?;
+    let mut watch = db.watch_keys("shipments", "S", None).await?;
+    db.write([shipment("S1").set("status", "booked")]).await?;
+    let event = timeout(Duration::from_secs(60), watch.next()).await??;
+    assert!(matches!(&event, Event::Key(change) if change.key == "S1"), "{event:?}");
+    Ok(())
+}

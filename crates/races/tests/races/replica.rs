@@ -142,6 +142,7 @@ async fn watch(replica: Replica, told: Arc<Mutex<[i128; ROWS]>>) {
                 }
                 let (Event::Change { bookmark, .. }
                 | Event::TooLarge { bookmark, .. }
+                | Event::Key { bookmark, .. }
                 | Event::Reset { bookmark }
                 | Event::Progress { bookmark }) = event;
                 resume = Some(bookmark);

@@ -13,7 +13,7 @@ use tidemark_bucket::table::{KeyRange, Layer, Merge, Readahead};
 use tidemark_crdt::{Position, RowKey, TideNo};
 use tokio::time::{Instant, sleep};
 
-use super::{RETRY_INTERVAL, STALL_TIMEOUT};
+use super::{Content, RETRY_INTERVAL, STALL_TIMEOUT};
 use crate::memory::Priority;
 use crate::read::batch_demand;
 use crate::state::{Shared, State};
@@ -46,6 +46,7 @@ pub(super) struct Batch {
 pub(super) struct Backlog {
     shared: Arc<Shared>,
     keys: KeyRange,
+    content: Content,
     /// Every change up to this tide is in a batch, or has been told.
     listed: TideNo,
     /// The last tide of a round that is partly listed, and the key at which it goes on.
@@ -59,9 +60,24 @@ pub(super) struct Backlog {
 
 impl Backlog {
     /// Starts after the tide `listed`, and after the own segment `own`.
-    pub fn new(shared: Arc<Shared>, keys: KeyRange, listed: TideNo, own: Option<Position>) -> Self {
+    pub fn new(
+        shared: Arc<Shared>,
+        keys: KeyRange,
+        content: Content,
+        listed: TideNo,
+        own: Option<Position>,
+    ) -> Self {
         let memory = shared.answers.empty(Priority::Background);
-        Self { shared, keys, listed, unfinished: None, own, batches: VecDeque::new(), memory }
+        Self {
+            shared,
+            keys,
+            content,
+            listed,
+            unfinished: None,
+            own,
+            batches: VecDeque::new(),
+            memory,
+        }
     }
 
     /// The batch that is to be told next.
@@ -91,8 +107,8 @@ impl Backlog {
 
     /// A test of whether the replica has changes that are not listed yet.
     pub fn news_check(&self) -> impl Fn(&State) -> bool + use<> {
-        let (listed, own) = (self.listed, self.own);
-        move |state| state.header.tide > listed || state.version().plus > own
+        let (listed, own, has_rows) = (self.listed, self.own, self.content == Content::Rows);
+        move |state| state.header.tide > listed || has_rows && state.version().plus > own
     }
 
     /// Adds up to `max_keys` of the keys that own segments have changed. The tides tell the others.
@@ -165,7 +181,7 @@ impl Backlog {
             return;
         }
         let start = || self.shared.bucket.env().spawn(prefetch(self.shared.clone(), keys.clone()));
-        let prefetch = (!keys.is_empty()).then(start);
+        let prefetch = (self.content == Content::Rows && !keys.is_empty()).then(start);
         self.batches.push_back(Batch { keys, early, completes, prefetch });
     }
 }

@@ -68,6 +68,15 @@ pub enum Event {
         /// Where to resume after this event.
         bookmark: Bookmark,
     },
+    /// A row was written to. Only a watch of [keys](crate::Replica::watch_keys) tells this.
+    Key {
+        /// Which.
+        key: RowKey,
+        /// A version that includes the write.
+        version: Version,
+        /// Where to resume after this event.
+        bookmark: Bookmark,
+    },
     /// Changes were missed. Read the rows again; changes go on from here.
     Reset {
         /// Where to resume after this event.
@@ -78,4 +87,16 @@ pub enum Event {
         /// Where to resume after this event.
         bookmark: Bookmark,
     },
+}
+
+impl Event {
+    pub(super) fn bookmark_mut(&mut self) -> &mut Bookmark {
+        match self {
+            Self::Change { bookmark, .. }
+            | Self::TooLarge { bookmark, .. }
+            | Self::Key { bookmark, .. }
+            | Self::Reset { bookmark }
+            | Self::Progress { bookmark } => bookmark,
+        }
+    }
 }

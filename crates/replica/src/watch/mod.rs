@@ -5,7 +5,7 @@
 //! that it has not looked at are forgotten, and it gets a reset.
 //!
 //! `backlog` finds the changed keys and prefetches their rows. This module reads those rows, a few
-//! at a time, and makes events of them.
+//! at a time, and makes events of them. A watch of keys alone reads no rows.
 //!
 //! A watch that cannot stay current ends, so that its client resumes on another replica. That is
 //! when the replica has stopped pulling, when no row can be read, or when the watch is far behind.
@@ -47,9 +47,17 @@ const READ_MEMORY: usize = 256 << 10;
 /// The most rows that are told ahead of their tide at one time.
 const MAX_TOLD_EARLY: usize = 256;
 
+/// What the events of a watch carry.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Content {
+    Rows,
+    Keys,
+}
+
 /// A stream of changes to the rows with one prefix.
 pub struct Watch {
     replica: Replica,
+    content: Content,
     backlog: Backlog,
     told: Bookmark,
     /// Hashes of the rows that were told as soon as they were saved here, so that their tide need
@@ -78,6 +86,26 @@ impl Replica {
         resume: Option<Bookmark>,
         call: &Call,
     ) -> Result<Watch, Error> {
+        self.start_watch(prefix, Content::Rows, resume, call).await
+    }
+
+    /// As [`Self::watch`], but each change is an [`Event::Key`], and no row is read.
+    pub async fn watch_keys(
+        &self,
+        prefix: RowKey,
+        resume: Option<Bookmark>,
+        call: &Call,
+    ) -> Result<Watch, Error> {
+        self.start_watch(prefix, Content::Keys, resume, call).await
+    }
+
+    async fn start_watch(
+        &self,
+        prefix: RowKey,
+        content: Content,
+        resume: Option<Bookmark>,
+        call: &Call,
+    ) -> Result<Watch, Error> {
         let (shared, deadline) = (&self.shared, call.deadline());
         shared.freshen(call, deadline).await?;
         if let Some(Bookmark { session, .. }) = resume {
@@ -99,7 +127,8 @@ impl Replica {
         let own = version.plus.filter(|_| resume.is_none());
         Ok(Watch {
             replica: self.clone(),
-            backlog: Backlog::new(shared.clone(), keys, told.tide, own),
+            content,
+            backlog: Backlog::new(shared.clone(), keys, content, told.tide, own),
             told,
             told_early: BTreeMap::new(),
             events: [Event::Progress { bookmark: told }].into(),
@@ -210,7 +239,11 @@ impl Watch {
     async fn list(&mut self) {
         self.replica.shared.cpu.background_turn(Background::Watch).await;
         let max_keys = self.rows_per_read();
-        self.backlog.list_own(max_keys.min(MAX_TOLD_EARLY.saturating_sub(self.told_early.len())));
+        // Without the row, a watch could not tell whether the tide brings a further change to it.
+        if self.content == Content::Rows {
+            let room = MAX_TOLD_EARLY.saturating_sub(self.told_early.len());
+            self.backlog.list_own(max_keys.min(room));
+        }
         match timeout(STALL_TIMEOUT, self.backlog.list_tides(max_keys)).await {
             Ok(Ok(())) => {}
             Ok(Err(TidesLost)) => self.reset(),
@@ -237,8 +270,11 @@ impl Watch {
         if count > 0 {
             let call =
                 Call { session: Some(self.told.session), pull: Pull::None, ..Call::default() };
-            let demand = batch_demand(count, 2 * READ_MEMORY, Priority::Background);
+            // A read of no rows still gives a version that is no older than those told before.
+            let keys = if self.content == Content::Rows { keys } else { &[] };
+            let demand = batch_demand(keys.len(), 2 * READ_MEMORY, Priority::Background);
             match self.replica.shared.read_rows(keys, &call, demand).await {
+                Ok(answer) if self.content == Content::Keys => self.tell_keys(&answer),
                 Ok(answer) => self.tell(answer),
                 Err(Error::TooLarge | Error::Overloaded | Error::Timeout) if count > 1 => {
                     self.row_memory = READ_MEMORY / (count / 2);
@@ -279,16 +315,22 @@ impl Watch {
         }
     }
 
+    /// Makes events of all the keys of the first batch, at the version of `answer`.
+    fn tell_keys(&mut self, answer: &Answer<Vec<Found>>) {
+        let Some(batch) = self.backlog.front() else { return };
+        self.told.session = answer.session;
+        let event = |key| Event::Key { key, version: answer.version.clone(), bookmark: self.told };
+        self.events.extend(batch.keys.drain(..).map(event));
+    }
+
     /// Notes that every change up to `tide` has been told.
     ///
     /// A watch that lags ends only here, just after its bookmark has moved. Otherwise a client that
     /// is too slow for one large round would resume before it for ever.
     fn complete(&mut self, tide: TideNo) {
         self.told.tide = tide;
-        if let Some(Event::Change { bookmark, .. } | Event::TooLarge { bookmark, .. }) =
-            self.events.back_mut()
-        {
-            *bookmark = self.told;
+        if let Some(event) = self.events.back_mut() {
+            *event.bookmark_mut() = self.told;
         }
         self.pending_tide.take_if(|(pending, _)| *pending <= tide);
         if self.pending_tide.is_some_and(|(_, since)| since.elapsed() > MAX_LAG) {

@@ -103,6 +103,7 @@ impl Mirror {
                 self.shown = shown;
                 bookmark
             }
+            Event::Key { key, .. } => panic!("a watch of rows has told only the key {key:?}"),
             Event::TooLarge { key, .. } => panic!("no workload makes {key:?} too large to read"),
             Event::Progress { bookmark } if self.bookmark.is_some() => bookmark,
             Event::Progress { bookmark } | Event::Reset { bookmark } => {

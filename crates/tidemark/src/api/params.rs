@@ -28,6 +28,7 @@ pub struct Params<'a> {
     pub timeout: Duration,
     pub pull: Pull,
     pub vector: Vector,
+    pub rows: bool,
     pub key: Cow<'a, str>,
     pub prefix: Cow<'a, str>,
     pub after: Option<Cow<'a, str>>,
@@ -41,6 +42,7 @@ impl<'a> Params<'a> {
             timeout: Duration::from_secs(5),
             pull: Pull::Recent,
             vector: Vector::Full,
+            rows: true,
             key: Cow::Borrowed(""),
             prefix: Cow::Borrowed(""),
             after: None,
@@ -74,13 +76,16 @@ impl<'a> Params<'a> {
             ("vector", "full") => self.vector = Vector::Full,
             ("vector", "short") => self.vector = Vector::Short,
             ("vector", _) => return Err(Problem::invalid("`vector` must be full or short")),
+            ("rows", "true") => self.rows = true,
+            ("rows", "false") => self.rows = false,
+            ("rows", _) => return Err(Problem::invalid("`rows` must be true or false")),
             ("key", _) => self.key = value,
             ("prefix", _) => self.prefix = value,
             ("after", _) => self.after = Some(value),
             _ => {
                 return Err(Problem::invalid(format!(
                     "there is no parameter `{name}`; there are timeout_ms, pull, vector, key, \
-                     prefix, after and limit"
+                     prefix, after, limit and rows"
                 )));
             }
         }
@@ -135,6 +140,7 @@ mod tests {
         for query in [
             "pul=strong",
             "pull=STRONG",
+            "rows=0",
             "limit=0",
             "limit=1001",
             "timeout_ms=-1",

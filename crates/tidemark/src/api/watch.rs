@@ -11,7 +11,7 @@ use http::header::CACHE_CONTROL;
 use http::{HeaderName, HeaderValue};
 use serde::Serialize;
 use tidemark_crdt::RowValue;
-use tidemark_replica::{Event, Replica, Reservation, Watch, Work};
+use tidemark_replica::{Bookmark, Event, Replica, Reservation, Watch, Work};
 use utoipa::ToSchema;
 
 use super::input::Input;
@@ -28,9 +28,10 @@ const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
 pub struct Change<'a> {
     table: &'a str,
     key: &'a str,
-    /// The row as it is now, or null if it no longer exists.
-    #[schema(value_type = Option<schema::Row>, required)]
-    row: &'a Option<RowValue>,
+    /// The row as it is now, or null if it no longer exists. Left out with `rows=false`.
+    #[schema(value_type = Option<schema::Row>, required = false)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    row: Option<&'a Option<RowValue>>,
     #[schema(value_type = schema::Version)]
     version: Spelt<'a>,
 }
@@ -58,6 +59,8 @@ pub struct TooLarge<'a> {
     tag = "rows",
     params(
         schema::TablePath, schema::Prefix,
+        ("rows" = Option<bool>, Query, nullable = false,
+            description = "With `false`, a `change` event has no `row`, and costs no read"),
         ("Last-Event-ID" = Option<String>, Header, nullable = false, description = "Where to resume"),
         schema::SessionHeader, schema::Freshness, schema::Timeout,
     ),
@@ -75,7 +78,11 @@ pub async fn watch(
     let advice = "`Last-Event-ID` must be the `id` of an earlier event, unchanged";
     let resume = input.header(LAST_EVENT_ID, advice)?;
     let call = input.admit(replica, Work::ColdRead, &params).await?;
-    let watch = replica.watch(route.prefix(&params.prefix)?, resume, &call).await?;
+    let prefix = route.prefix(&params.prefix)?;
+    let watch = match params.rows {
+        true => replica.watch(prefix, resume, &call).await?,
+        false => replica.watch_keys(prefix, resume, &call).await?,
+    };
 
     let mut response = respond("text/event-stream", events(replica.clone(), watch, params.vector));
     let headers = response.headers_mut();
@@ -108,21 +115,33 @@ fn encode_all(events: Vec<Event>, mut memory: Reservation, vector: Vector) -> By
 fn encode(event: &Event, vector: Vector, out: &mut Vec<u8>) -> std::io::Result<()> {
     match event {
         Event::Change { key, row, version, bookmark } => {
-            let version = Spelt(version, vector);
-            write!(out, "event: change\nid: {bookmark}\ndata: ")?;
+            let (row, version) = (Some(row), Spelt(version, vector));
             let change = Change { table: key.table(), key: key.key(), row, version };
-            serde_json::to_writer(&mut *out, &change)?;
-            write!(out, "\n\n")
+            encode_data("change", bookmark, &change, out)
+        }
+        Event::Key { key, version, bookmark } => {
+            let (row, version) = (None, Spelt(version, vector));
+            let change = Change { table: key.table(), key: key.key(), row, version };
+            encode_data("change", bookmark, &change, out)
         }
         Event::TooLarge { key, version, bookmark } => {
             let version = Spelt(version, vector);
-            write!(out, "event: too_large\nid: {bookmark}\ndata: ")?;
             let row = TooLarge { table: key.table(), key: key.key(), version };
-            serde_json::to_writer(&mut *out, &row)?;
-            write!(out, "\n\n")
+            encode_data("too_large", bookmark, &row, out)
         }
         // Browsers drop an event that has no data.
         Event::Reset { bookmark } => write!(out, "event: reset\nid: {bookmark}\ndata: {{}}\n\n"),
         Event::Progress { bookmark } => write!(out, "id: {bookmark}\n\n"),
     }
+}
+
+fn encode_data(
+    name: &str,
+    bookmark: &Bookmark,
+    data: &impl Serialize,
+    out: &mut Vec<u8>,
+) -> std::io::Result<()> {
+    write!(out, "event: {name}\nid: {bookmark}\ndata: ")?;
+    serde_json::to_writer(&mut *out, data)?;
+    write!(out, "\n\n")
 }

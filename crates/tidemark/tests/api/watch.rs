@@ -134,3 +134,17 @@ async fn a_listener_that_stops_reading_holds_up_nobody() {
         brisk.change(|change| change["key"] == key(19)).await;
     }
 }
+
+#[tokio::test]
+async fn without_rows_a_change_has_only_its_key_and_version() {
+    let (cluster, writer) = start(2, &[]).await;
+    let mut listener = Listener::start(&writer, "rows=false").await;
+    writer.write(&[set("S1", 1)]).await.ok();
+    let change = listener.change(|_| true).await;
+    assert_eq!(change, json!({"table": "t", "key": "S1", "version": change["version"]}));
+
+    writer.write(&[json!({"op": "delete", "table": "t", "key": "S2"})]).await.ok();
+    let resuming = Client::of(&cluster, SECOND).with("Last-Event-ID", &listener.last_id);
+    let change = Listener::start(&resuming, "rows=false").await.change(|_| true).await;
+    assert_eq!((&change["key"], change.get("row")), (&json!("S2"), None));
+}

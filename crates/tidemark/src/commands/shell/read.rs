@@ -117,6 +117,10 @@ pub struct Watch {
     #[command(flatten)]
     rows: Rows,
 
+    /// Print the keys of the changed rows and not the rows, which the replica then need not read
+    #[arg(long, env = "TIDEMARK_KEYS_ONLY")]
+    keys_only: bool,
+
     #[command(flatten)]
     target: Target,
 }
@@ -132,11 +136,17 @@ impl Watch {
 
     async fn follow(self) -> Result<()> {
         let (table, prefix) = (self.rows.table, self.rows.prefix.unwrap_or_default());
-        let mut watch = self.target.client()?.watch(&table, &prefix).await.map_err(advise)?;
+        let client = self.target.client()?;
+        let watch = match self.keys_only {
+            true => client.watch_keys(&table, &prefix, None).await,
+            false => client.watch(&table, &prefix).await,
+        };
+        let mut watch = watch.map_err(advise)?;
         tracing::info!(table, prefix, "watching");
         loop {
             match watch.next().await {
                 Ok(Event::Change(change)) => print(&change)?,
+                Ok(Event::Key(change)) => print(&change)?,
                 Ok(Event::TooLarge(row)) => print_too_large(&row.table, &row.key)?,
                 Ok(Event::Reset) => print(&serde_json::json!({"reset": true}))?,
                 Err(error) if error.is_transient() => tracing::warn!(%error, "still trying"),
