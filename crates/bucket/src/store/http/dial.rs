@@ -27,6 +27,9 @@ use tower_service::Service;
 
 const DEFAULT_USER_AGENT: &str = concat!("tidemark/", env!("CARGO_PKG_VERSION"));
 const DEFAULT_CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The most that a connection reads at once. It keeps its buffer while it is idle, and a process may
+/// have over a thousand connections.
+const MAX_BUFFER: usize = 32 << 10;
 
 pub type DialError = Box<dyn Error + Send + Sync>;
 
@@ -93,7 +96,8 @@ impl Dialer {
             let stream = tokio::time::timeout(timeout, connector.call(origin))
                 .await
                 .map_err(|_| format!("no connection in {timeout:?}"))??;
-            let (sender, driver) = http1::handshake(stream).await?;
+            let (sender, driver) =
+                http1::Builder::new().max_buf_size(MAX_BUFFER).handshake(stream).await?;
             Ok(Connection { sender, driver: Some(Box::new(driver)) })
         }
     }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use futures::StreamExt;
 use object_store::ClientOptions;
 use object_store::client::{HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequestBody};
 use parking_lot::Mutex;
@@ -76,6 +77,7 @@ impl Server {
                     ("502 Bad Gateway\r\ndate: Thu, 15 Jan 2037 08:00:00 GMT", String::new())
                 }
                 TIDE => ("200 OK", format!("{number:60000}")),
+                "large" => ("200 OK", "x".repeat(8 << 20)),
                 _ => ("200 OK", number.to_string()),
             };
             let head = format!("HTTP/1.1 {status}\r\ncontent-length: {}\r\n\r\n", body.len());
@@ -227,4 +229,14 @@ async fn plain_http_needs_permission() {
     let client = connector().connect(&ClientOptions::new()).unwrap();
     assert!(server.get(&client, "a").await.is_err());
     assert_eq!(server.accepted.load(Ordering::SeqCst), 0);
+}
+
+#[tokio::test]
+async fn a_large_answer_does_not_leave_its_connection_a_large_buffer() {
+    let (server, client) = Server::start().await;
+    let request = http::Request::get(format!("{}/large", server.url));
+    let answer = client.execute(request.body(HttpRequestBody::empty()).unwrap()).await.unwrap();
+    let reads = answer.into_body().bytes_stream().map(|chunk| chunk.unwrap().len());
+    let largest = reads.collect::<Vec<_>>().await.into_iter().max().unwrap();
+    assert!(largest <= 64 << 10, "one read took {largest} bytes");
 }
