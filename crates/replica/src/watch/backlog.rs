@@ -175,13 +175,19 @@ impl Backlog {
         }
     }
 
+    /// Of many watches of the same rows, all but the first few find them cached.
+    fn needs_prefetch(&self, keys: &[RowKey]) -> bool {
+        let state = self.shared.lock();
+        self.content == Content::Rows && !keys.iter().all(|key| state.rows.contains(key))
+    }
+
     fn push(&mut self, keys: Vec<RowKey>, early: bool, completes: Option<TideNo>) {
         if let (true, Some(last)) = (keys.is_empty(), self.batches.back_mut()) {
             last.completes = last.completes.max(completes);
             return;
         }
         let start = || self.shared.bucket.env().spawn(prefetch(self.shared.clone(), keys.clone()));
-        let prefetch = (self.content == Content::Rows && !keys.is_empty()).then(start);
+        let prefetch = self.needs_prefetch(&keys).then(start);
         self.batches.push_back(Batch { keys, early, completes, prefetch });
     }
 }

@@ -157,6 +157,7 @@ impl Watch {
     }
 
     /// As [`Self::next`], but all the events that are ready, and the reservation that covers them.
+    /// The changes among them all have the same version.
     pub async fn next_batch(&mut self) -> Option<(Vec<Event>, Reservation)> {
         self.fill().await;
         let (events, memory) = (self.events.drain(..).collect::<Vec<_>>(), self.take_memory());

@@ -3,15 +3,16 @@
 //! Nothing is queued here. The connection asks the replica's [`Watch`] for an event only when the
 //! client has taken those before it, so a slow listener holds up nobody but itself.
 
-use std::io::Write;
+use std::io::{self, Write};
 
 use bytes::Bytes;
 use futures::stream;
 use http::header::CACHE_CONTROL;
 use http::{HeaderName, HeaderValue};
 use serde::Serialize;
-use tidemark_crdt::RowValue;
-use tidemark_replica::{Bookmark, Event, Replica, Reservation, Watch, Work};
+use serde_json::value::{RawValue, to_raw_value};
+use tidemark_crdt::{RowKey, RowValue};
+use tidemark_replica::{Bookmark, Event, Replica, Reservation, Version, Watch, Work};
 use utoipa::ToSchema;
 
 use super::input::Input;
@@ -33,16 +34,17 @@ pub struct Change<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     row: Option<&'a Option<RowValue>>,
     #[schema(value_type = schema::Version)]
-    version: Spelt<'a>,
+    version: &'a RawValue,
 }
 
 /// The `data` of a `too_large` event: the row has changed, and must be read in pages.
-#[derive(Serialize, ToSchema)]
+#[derive(ToSchema)]
+#[expect(dead_code, reason = "it is encoded as a `Change` without a row")]
 pub struct TooLarge<'a> {
     table: &'a str,
     key: &'a str,
     #[schema(value_type = schema::Version)]
-    version: Spelt<'a>,
+    version: &'a RawValue,
 }
 
 /// Follow the changes to a table
@@ -102,46 +104,67 @@ fn events(replica: Replica, watch: Watch, vector: Vector) -> Body {
 }
 
 fn encode_all(events: Vec<Event>, mut memory: Reservation, vector: Vector) -> Bytes {
-    let mut text = Vec::new();
+    let mut encoder = Encoder { text: Vec::new(), vector, version: None, id: None };
     for event in events {
-        encode(&event, vector, &mut text).expect("writing to memory cannot fail");
+        encoder.encode(&event).expect("writing to memory cannot fail");
     }
     // If the text is larger than was reserved for it, and there is no room, it is sent anyway.
     // The connection asks for no more events until then.
-    let _ = memory.resize(text.len());
-    guarded(text.into(), memory)
+    let _ = memory.resize(encoder.text.len());
+    guarded(encoder.text.into(), memory)
 }
 
-fn encode(event: &Event, vector: Vector, out: &mut Vec<u8>) -> std::io::Result<()> {
-    match event {
-        Event::Change { key, row, version, bookmark } => {
-            let (row, version) = (Some(row), Spelt(version, vector));
-            let change = Change { table: key.table(), key: key.key(), row, version };
-            encode_data("change", bookmark, &change, out)
+/// Encodes one batch. Its changes share a version, which lists every log and so is encoded once.
+struct Encoder {
+    text: Vec<u8>,
+    vector: Vector,
+    version: Option<Box<RawValue>>,
+    /// The latest bookmark, and its text.
+    id: Option<(Bookmark, String)>,
+}
+
+impl Encoder {
+    fn encode(&mut self, event: &Event) -> io::Result<()> {
+        match event {
+            Event::Change { key, row, version, bookmark } => {
+                self.begin("change", bookmark)?;
+                self.data(key, Some(row), version)?;
+            }
+            Event::Key { key, version, bookmark } => {
+                self.begin("change", bookmark)?;
+                self.data(key, None, version)?;
+            }
+            Event::TooLarge { key, version, bookmark } => {
+                self.begin("too_large", bookmark)?;
+                self.data(key, None, version)?;
+            }
+            Event::Reset { bookmark } => {
+                self.begin("reset", bookmark)?;
+                // Browsers drop an event that has no data.
+                self.text.write_all(b"{}")?;
+            }
+            Event::Progress { bookmark } => write!(self.text, "id: {bookmark}")?,
         }
-        Event::Key { key, version, bookmark } => {
-            let (row, version) = (None, Spelt(version, vector));
-            let change = Change { table: key.table(), key: key.key(), row, version };
-            encode_data("change", bookmark, &change, out)
-        }
-        Event::TooLarge { key, version, bookmark } => {
-            let version = Spelt(version, vector);
-            let row = TooLarge { table: key.table(), key: key.key(), version };
-            encode_data("too_large", bookmark, &row, out)
-        }
-        // Browsers drop an event that has no data.
-        Event::Reset { bookmark } => write!(out, "event: reset\nid: {bookmark}\ndata: {{}}\n\n"),
-        Event::Progress { bookmark } => write!(out, "id: {bookmark}\n\n"),
+        self.text.write_all(b"\n\n")
     }
-}
 
-fn encode_data(
-    name: &str,
-    bookmark: &Bookmark,
-    data: &impl Serialize,
-    out: &mut Vec<u8>,
-) -> std::io::Result<()> {
-    write!(out, "event: {name}\nid: {bookmark}\ndata: ")?;
-    serde_json::to_writer(&mut *out, data)?;
-    write!(out, "\n\n")
+    fn begin(&mut self, name: &str, bookmark: &Bookmark) -> io::Result<()> {
+        self.id.take_if(|(latest, _)| latest != bookmark);
+        let (_, id) = self.id.get_or_insert_with(|| (*bookmark, bookmark.to_string()));
+        write!(self.text, "event: {name}\nid: {id}\ndata: ")
+    }
+
+    fn data(
+        &mut self,
+        key: &RowKey,
+        row: Option<&Option<RowValue>>,
+        version: &Version,
+    ) -> io::Result<()> {
+        let version = match &self.version {
+            Some(encoded) => encoded,
+            None => self.version.insert(to_raw_value(&Spelt(version, self.vector))?),
+        };
+        let change = Change { table: key.table(), key: key.key(), row, version };
+        Ok(serde_json::to_writer(&mut self.text, &change)?)
+    }
 }
