@@ -24,7 +24,7 @@ const DISTANCE: Duration = Duration::from_secs(3600);
 fn fetch(limiter: &Arc<ConcurrencyLimit>, work: BoxFuture<'static, ()>) -> BoxFuture<'static, ()> {
     let limiter = limiter.clone();
     let fetch = async move {
-        let _permit = limiter.acquire(DISTANCE, 0).await;
+        let _permit = limiter.acquire(DISTANCE, 0, false).await;
         work.await;
     };
     fetch.boxed()

@@ -13,7 +13,7 @@ use std::task::Poll;
 
 use tokio::sync::OnceCell;
 
-use crate::memory::Meter;
+use crate::memory::{Meter, Priority};
 
 tokio::task_local! {
     static CONTEXT: RefCell<ReadContext>;
@@ -51,6 +51,12 @@ impl ReadContext {
     /// Calls `change` with the context, if this task is running a read.
     pub fn with<T>(change: impl FnOnce(&mut Self) -> T) -> Option<T> {
         CONTEXT.try_with(|context| change(&mut context.borrow_mut())).ok()
+    }
+
+    /// Whether this task is reading for a watch.
+    pub fn is_for_watch() -> bool {
+        let priority = Self::with(|context| context.meter.as_ref().map(Meter::priority));
+        priority.flatten() == Some(Priority::Background)
     }
 
     /// Notes that the read waits for the bucket.

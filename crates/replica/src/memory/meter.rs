@@ -74,6 +74,10 @@ pub(crate) async fn cooperate(bytes: usize) {
 }
 
 impl Meter {
+    pub fn priority(&self) -> Priority {
+        self.demand.priority
+    }
+
     /// Whether a charge has found no room.
     pub fn is_stopped(&self) -> bool {
         self.stopped

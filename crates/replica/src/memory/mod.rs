@@ -36,7 +36,7 @@ const WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long the budget counts as exhausted after a request has failed to get memory.
 const EXHAUSTED_FOR: Duration = Duration::from_secs(2);
 
-/// Which part of the budget a reservation may use.
+/// Which part of the budget a read may use, and whose fetches go first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Priority {
     /// A client waits for this answer. If it is small, it may use the part kept for small ones.

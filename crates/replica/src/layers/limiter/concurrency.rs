@@ -6,7 +6,8 @@
 //! a new connection can explain.
 //!
 //! Waiting fetches go in order of arrival. Once the oldest has waited long, the newest goes first:
-//! otherwise every permit would go to a fetch that is about to be abandoned.
+//! otherwise every permit would go to a fetch that is about to be abandoned. A watch may have
+//! thousands waiting, so its fetches go after all others.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -41,14 +42,15 @@ struct State {
     overdue_share: f64,
     /// When a fetch last ended in time, or began with no other in flight.
     last_progress: Instant,
-    /// By ticket, which is the order of arrival.
-    waiting: BTreeMap<u64, (Instant, oneshot::Sender<()>)>,
+    /// The fetches of requests, then those of watches. Each by ticket, which is the order of arrival.
+    waiting: [BTreeMap<u64, (Instant, oneshot::Sender<()>)>; 2],
     next_ticket: u64,
 }
 
 /// A place in the queue, and then among the fetches in flight. It is given up when dropped.
 pub(super) struct Permit<'a> {
     limit: &'a ConcurrencyLimit,
+    queue: usize,
     ticket: u64,
     /// Set once the fetch has begun.
     overdue_at: Option<Instant>,
@@ -63,13 +65,14 @@ impl ConcurrencyLimit {
             distance: Duration::ZERO,
             overdue_share: 0.0,
             last_progress: Instant::now(),
-            waiting: BTreeMap::new(),
+            waiting: Default::default(),
             next_ticket: 0,
         }))
     }
 
     /// Waits until `bytes` may be fetched from a bucket at `distance`.
-    pub async fn acquire(&self, distance: Duration, bytes: u64) -> Permit<'_> {
+    pub async fn acquire(&self, distance: Duration, bytes: u64, is_for_watch: bool) -> Permit<'_> {
+        let queue = usize::from(is_for_watch);
         let (grant, granted) = oneshot::channel();
         let mut permit = {
             let (mut state, now) = (self.0.lock(), Instant::now());
@@ -78,9 +81,9 @@ impl ConcurrencyLimit {
             if state.in_flight == 0 {
                 state.last_progress = now;
             }
-            state.waiting.insert(ticket, (now, grant));
+            state.waiting[queue].insert(ticket, (now, grant));
             state.grant(now);
-            Permit { limit: self, ticket, overdue_at: None }
+            Permit { limit: self, queue, ticket, overdue_at: None }
         };
         granted.await.expect("a waiter is removed only by a grant, or by its own permit");
         let transfer = Duration::from_millis(bytes / BYTES_PER_MS);
@@ -101,10 +104,11 @@ impl State {
         let highest = (MAX_RATE * (self.distance + SERVICE_TIME).as_secs_f64()) as usize;
         let limit = if is_stalled { MIN_LIMIT } else { self.limit.min(highest) };
         while self.in_flight < limit
-            && let Some((_, &(since, _))) = self.waiting.first_key_value()
+            && let Some(queue) = self.waiting.iter_mut().find(|queue| !queue.is_empty())
+            && let Some((_, &(since, _))) = queue.first_key_value()
             && let Some((_, (_, grant))) = match now - since < MAX_FIFO_WAIT {
-                true => self.waiting.pop_first(),
-                false => self.waiting.pop_last(),
+                true => queue.pop_first(),
+                false => queue.pop_last(),
             }
         {
             self.in_flight += 1;
@@ -129,7 +133,7 @@ impl State {
 impl Drop for Permit<'_> {
     fn drop(&mut self) {
         let (mut state, now) = (self.limit.0.lock(), Instant::now());
-        if state.waiting.remove(&self.ticket).is_some() {
+        if state.waiting[self.queue].remove(&self.ticket).is_some() {
             return;
         }
         if let Some(overdue_at) = self.overdue_at {

@@ -68,7 +68,10 @@ impl FetchLimiter {
             return Err(Error::Unreachable("the replica is limiting its cold reads".into()));
         }
         self.current_rate().count_fetch();
-        let _permit = self.concurrency.acquire(self.bucket.distance(), bytes).await;
+        let _permit = self
+            .concurrency
+            .acquire(self.bucket.distance(), bytes, ReadContext::is_for_watch())
+            .await;
         fetch.await
     }
 

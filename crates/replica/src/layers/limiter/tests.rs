@@ -29,7 +29,7 @@ async fn offer(
         (ConcurrencyLimit::new(MAX_FETCHES), Instant::now(), Cell::new(0));
     let peaks = vec![Cell::new(0); seconds as usize + 6];
     let fetch = async |number| {
-        let _permit = limit.acquire(FAR, 5000).await;
+        let _permit = limit.acquire(FAR, 5000, false).await;
         let (_counted, second) = (InFlight(&in_flight), start.elapsed().as_secs());
         in_flight.update(|count| count + 1);
         peaks[second as usize].update(|peak| peak.max(in_flight.get()));
@@ -54,6 +54,20 @@ async fn a_sudden_load_with_jitter_and_new_connections_does_not_queue() {
     };
     let (times, _) = offer(2000, 5, latency).await;
     assert!(times.iter().all(|&time| time < Duration::from_millis(710)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_does_not_wait_behind_the_fetches_of_a_watch() {
+    let (limit, start) = (ConcurrencyLimit::new(100), Instant::now());
+    let fetch = async |is_for_watch| {
+        let _permit = limit.acquire(FAR, 5000, is_for_watch).await;
+        sleep(FAR).await;
+        start.elapsed()
+    };
+    let kinds = [true; 999].into_iter().chain([false]);
+    let times = tokio::task::unconstrained(join_all(kinds.map(fetch))).await;
+    assert_eq!(times[999], 2 * FAR);
+    assert_eq!(times[998], 10 * FAR, "the watch must get every permit that no request needs");
 }
 
 #[tokio::test(start_paused = true)]
