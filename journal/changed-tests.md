@@ -338,3 +338,9 @@ check was left as it is.
 | Pool: a burst leaves only the spares behind | Still allows three times the connections that a quiet class keeps, which are now 15 and were 4. Demands that 12 requests find a connection, where it demanded 2. | A quiet process now stays ready for the load. |
 | Pool: warm-ups are a small share | 8%, where it was 3%. | The budget was raised. |
 | Pool: spare connections are warmed up | The server delays the whole answer, and not only its body. | The pool now goes by the round trip. |
+
+## The queue for answer memory
+
+| Test | Change | Reason |
+|---|---|---|
+| `a_waiting_request_gets_what_another_gives_back` | It asserted that a reservation cannot grow while a request waits. It now asserts that it can, and that a new request cannot overtake the one that waits. | The old rule made every running read start again whenever there was a queue. See `answer-memory.md`. |

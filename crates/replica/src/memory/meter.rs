@@ -175,6 +175,25 @@ mod tests {
         assert_eq!(budget.used(), 0);
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn a_queue_for_memory_does_not_make_reads_fetch_their_rows_twice() {
+        let (budget, fetches) = (AnswerBudget::new(64 << 20), Cell::new(0));
+        let large_row = || async {
+            charge_or_stop(MIB).await;
+            fetches.update(|fetches| fetches + 1);
+            sleep(Duration::from_millis(20)).await;
+            charge_or_stop(2 * MIB).await;
+            Ok(())
+        };
+        let (demand, deadline) =
+            (Demand { expected: 0, ..DEMAND }, Instant::now() + Duration::from_secs(5));
+        let read = async |_| budget.run(Some(demand), deadline, large_row).await.map(drop);
+        let results = tokio::task::unconstrained(join_all((0..1000).map(read))).await;
+        assert_eq!(results, vec![Ok(()); 1000]);
+        // Only those that filled the budget before there was a queue may have to start again.
+        assert!(fetches.get() <= 1064, "{} fetches", fetches.get());
+    }
+
     #[tokio::test]
     async fn a_read_that_never_waits_still_lets_other_tasks_run() {
         let mut read = pin!(async {

@@ -14,23 +14,22 @@
 //! The size of an answer is not known in advance. `meter` finds it out while the read runs.
 
 mod meter;
+mod pool;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
 
 pub(crate) use self::meter::{Demand, Meter, charge, charge_or_stop, cooperate};
+use self::pool::{Pool, Share};
 use crate::Error;
 
 /// Reservations of up to this many bytes are not counted.
 const FREE: usize = 32 << 10;
 /// A reservation is small if it is at most this fraction of the budget.
 const SMALL_DIVISOR: usize = 64;
-/// The bytes that one permit stands for.
-const UNIT: usize = 1024;
 /// How long a request waits for memory before it fails as overloaded.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long the budget counts as exhausted after a request has failed to get memory.
@@ -48,16 +47,10 @@ pub(crate) enum Priority {
 /// The memory that all answers in progress share.
 #[derive(Debug)]
 pub struct AnswerBudget {
-    small: Pool,
-    general: Pool,
+    small: Arc<Pool>,
+    general: Arc<Pool>,
     max_small: usize,
     last_refusal: Mutex<Option<Instant>>,
-}
-
-#[derive(Debug)]
-struct Pool {
-    permits: Arc<Semaphore>,
-    capacity: usize,
 }
 
 /// A part of the [`AnswerBudget`]. It is given back when dropped.
@@ -65,23 +58,7 @@ struct Pool {
 pub struct Reservation {
     budget: Arc<AnswerBudget>,
     priority: Priority,
-    held: Option<OwnedSemaphorePermit>,
-}
-
-impl Pool {
-    fn new(bytes: usize) -> Self {
-        let capacity = (bytes / UNIT).clamp(1, Semaphore::MAX_PERMITS.min(u32::MAX as usize));
-        Self { permits: Arc::new(Semaphore::new(capacity)), capacity }
-    }
-
-    /// The largest reservation does not need the whole pool, since a busy pool is never empty.
-    fn permits_for(&self, bytes: usize) -> u32 {
-        bytes.div_ceil(UNIT).min(self.capacity - self.capacity / 8) as u32
-    }
-
-    fn used(&self) -> usize {
-        (self.capacity - self.permits.available_permits()) * UNIT
-    }
+    held: Option<Share>,
 }
 
 impl AnswerBudget {
@@ -122,14 +99,13 @@ impl AnswerBudget {
             return Ok(reservation);
         }
         let pool = if self.is_small(bytes, priority) { &self.small } else { &self.general };
-        let permits = pool.permits.clone().acquire_many_owned(pool.permits_for(bytes));
         let deadline = deadline.min(Instant::now() + WAIT_TIMEOUT);
         // Boxed, so that a read which does not wait does not carry the state of the wait.
-        let Ok(Ok(permits)) = Box::pin(timeout_at(deadline, permits)).await else {
+        let Ok(share) = Box::pin(timeout_at(deadline, pool.take(bytes))).await else {
             *self.last_refusal.lock() = Some(Instant::now());
             return Err(Error::Overloaded);
         };
-        reservation.held = Some(permits);
+        reservation.held = Some(share);
         Ok(reservation)
     }
 
@@ -141,7 +117,7 @@ impl AnswerBudget {
 impl Reservation {
     /// About the bytes that it covers, up to the size of the budget.
     pub fn size(&self) -> usize {
-        self.held.as_ref().map_or(0, |permits| permits.num_permits() * UNIT)
+        self.held.as_ref().map_or(0, Share::size)
     }
 
     /// Makes it cover `bytes`, without waiting. Returns false, and changes nothing, if it would
@@ -154,26 +130,11 @@ impl Reservation {
         }
         let budget = &*self.budget;
         let small = budget.is_small(bytes, self.priority).then_some(&budget.small);
-        [Some(&budget.general), small]
-            .into_iter()
-            .flatten()
-            .any(|pool| resize_in(pool, &mut self.held, pool.permits_for(bytes)))
+        [Some(&budget.general), small].into_iter().flatten().any(|pool| match &mut self.held {
+            Some(share) if share.is_of(pool) => share.resize(bytes),
+            held => pool.try_take(bytes).map(|share| *held = Some(share)).is_some(),
+        })
     }
-}
-
-/// Makes `held` exactly `wanted` permits of `pool`, if there are enough.
-fn resize_in(pool: &Pool, held: &mut Option<OwnedSemaphorePermit>, wanted: u32) -> bool {
-    let acquire = |count| pool.permits.clone().try_acquire_many_owned(count);
-    let Some(permits) = held.as_mut().filter(|held| Arc::ptr_eq(held.semaphore(), &pool.permits))
-    else {
-        return acquire(wanted).map(|permits| *held = Some(permits)).is_ok();
-    };
-    let count = permits.num_permits() as u32;
-    if wanted <= count {
-        drop(permits.split((count - wanted) as usize));
-        return true;
-    }
-    acquire(wanted - count).map(|more| permits.merge(more)).is_ok()
 }
 
 #[cfg(test)]
@@ -211,7 +172,9 @@ mod tests {
         let mut first = reserve(&budget, 40 * MIB).await.unwrap();
         let shrink = async {
             tokio::time::sleep(WAIT_TIMEOUT / 2).await;
-            assert!(!first.resize(41 * MIB), "growth must not overtake a waiting request");
+            let mut new = budget.empty(Priority::Request);
+            assert!(!new.resize(2 * MIB), "a new request must not overtake a waiting one");
+            assert!(first.resize(41 * MIB), "a running one may, or its work would be lost");
             assert!(first.resize(10 * MIB));
         };
         let (second, ()) = tokio::join!(reserve(&budget, 30 * MIB), shrink);
