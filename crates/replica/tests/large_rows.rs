@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join_all};
+use object_store::ObjectStore;
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use tidemark_bucket::format::Settings;
@@ -72,7 +73,11 @@ impl Database {
 
     /// A replica whose row cache has room for about 200 members.
     async fn replica(&self, hold: Hold) -> Replica {
-        let disk = Bucket::local(Arc::new(InMemory::new()), self.bucket.env().clone());
+        self.replica_on(Arc::new(InMemory::new()), hold).await
+    }
+
+    async fn replica_on(&self, disk: Arc<dyn ObjectStore>, hold: Hold) -> Replica {
+        let disk = Bucket::local(disk, self.bucket.env().clone());
         let max_row_size = MAX_MEMBERS * (MEMBER_SIZE + 3) + "s".len() + 4;
         let config = Config { hold, memory: 8 << 20, max_row_size, ..Config::default() };
         let replica = Replica::start(self.bucket.clone(), disk, config).await.unwrap();
@@ -302,4 +307,26 @@ async fn the_files_of_one_row_are_not_fetched_one_after_another() {
     let call = Call { timeout: 8 * ROUND_TRIP, ..Call::default() };
     let answer = reader.read(&[key("m")], &call).await.unwrap();
     assert!(answer.cold && answer.value == [row_of("m", 0..MAX_MEMBERS)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_readers_do_not_all_read_the_disk_at_once() {
+    let database = Database::with_files_of(Effort::COMPACTOR.file_size).await;
+    let writer = database.replica(Hold::Hot).await;
+    let keys: Vec<_> = (10..74).map(|n| key(&n.to_string())).collect();
+    for key in &keys {
+        save(&writer, key.key(), 0..150, add).await;
+    }
+    compaction().await;
+    let disk_time = Duration::from_millis(10);
+    let delays = ThrottleConfig { wait_get_per_call: disk_time, ..Default::default() };
+    let disk = Arc::new(ThrottledStore::new(InMemory::new(), delays));
+    let reader = database.replica_on(disk, Hold::All).await;
+    compaction().await;
+
+    let (began, call) = (Instant::now(), Call::default());
+    let reads = join_all(keys.chunks(1).map(|key| reader.read(key, &call))).await;
+    assert!(reads.into_iter().all(|answer| !answer.unwrap().cold));
+    // The parts of 64 rows, 16 at a time.
+    assert!((4 * disk_time..=10 * disk_time).contains(&began.elapsed()), "{:?}", began.elapsed());
 }

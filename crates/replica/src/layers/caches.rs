@@ -15,6 +15,7 @@ use hashlink::LinkedHashMap;
 use parking_lot::Mutex;
 use tidemark_bucket::table::{Block, Table};
 use tidemark_bucket::{Bucket, Error, Key, Result};
+use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::Xxh3DefaultBuilder;
 
 use super::disk_cache::DiskCache;
@@ -25,6 +26,8 @@ use crate::context::ReadContext;
 
 /// How many blocks are remembered as having been asked for once.
 const ASKED_ONCE: usize = 8192;
+/// The most reads of the copy on disk at once. Each takes a thread, which has a heap of its own.
+const MAX_DISK_READS: usize = 16;
 
 /// An object, and the number of a block in it.
 pub(super) type BlockId = (Key, usize);
@@ -32,6 +35,7 @@ pub(super) type BlockId = (Key, usize);
 pub(crate) struct Caches {
     bucket: Bucket,
     pub disk: Bucket,
+    disk_reads: Semaphore,
     pub disk_cache: DiskCache,
     memory: Mutex<MemoryCache>,
     pub limiter: FetchLimiter,
@@ -55,6 +59,7 @@ impl Caches {
             bucket,
             disk_cache: DiskCache::new(disk.clone(), config),
             disk,
+            disk_reads: Semaphore::new(MAX_DISK_READS),
             memory: Mutex::new(MemoryCache { blocks, size: 0, budget: budget.blocks, asked_once }),
             copy_is_damaged: AtomicBool::new(false),
         }
@@ -109,6 +114,7 @@ impl Caches {
         decode: impl Fn(Bytes) -> Result<T>,
     ) -> Result<T> {
         if on_disk {
+            let _permit = self.disk_reads.acquire().await;
             // The bucket still has the rows, so to a reader this is no worse than a swept file.
             let read = async { decode(self.disk.get_range(table.key, range).await?) };
             return read.await.map_err(|error| {
