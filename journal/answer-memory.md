@@ -73,9 +73,9 @@ for one large tide would resume before that tide for ever.
 The report was that 1,000 clients reading rows of 240 KB halved the throughput, and took the replica
 to 520 MiB. The runs here are on an 8-core virtual machine: one replica, 600 rows of four registers,
 and clients that send their next read at once, also after a 429. One run of 4 to 12 s each. They
-showed the loss of throughput, but never more than 273 MiB. So the 520 MiB is not explained for certain.
+showed the loss of throughput, but never more than 293 MiB. So the 520 MiB is not explained for certain.
 
-There were three causes.
+There were four causes.
 
 1. **A queue made every read start again.** The pools were semaphores, which give each free byte to
    the first waiter. So while anyone waited, no reservation could grow. A cold read reserves its parts,
@@ -83,7 +83,10 @@ There were three causes.
    row had left the row cache before its next turn.
 2. **Connections to the store kept their buffers.** `hyper` lets a read buffer grow to about 400 KB, and
    1,000 cold reads open 1,000 connections. No budget counted those buffers. They now have 32 KiB.
-3. **Refusals for lack of CPU took the CPU.** See `overload.md`.
+3. **Each read of the copy on disk took a thread,** up to Tokio's 512, and each thread has a heap of its
+   own. Waking them was the largest part of the serving thread's profile. There are now 16 at most. That
+   alone took the peak from 270 to 142 MiB.
+4. **Refusals for lack of CPU took the CPU.** See `overload.md`.
 
 The first attempt at the first cause reserved four times the size of the parts before fetching them.
 Nothing was fetched twice, but fewer reads fitted in the budget: 1,018 reads a second from the bucket
@@ -99,20 +102,20 @@ queue, nothing has changed.
 | From the bucket, 100 clients | not measured | 1,101; 101 MiB |
 | The same, 1,000 clients, HTTP/1.1 | 907; 273 MiB | 1,599; 187 MiB |
 | The same, HTTP/2 | 1,732; 236 MiB | 1,517; 168 MiB |
-| From the copy on disk, 8 clients | 1,831; 113 MiB | 1,437; 114 MiB |
-| The same, 1,000 clients, HTTP/1.1 | 1,327; 225 MiB | 1,092; 228 MiB |
-| The same, HTTP/2 | 386; 146 MiB | 1,648; 166 MiB |
+| From the copy on disk, 8 clients | 1,831; 113 MiB | 1,691; 126 MiB |
+| The same, 1,000 clients, HTTP/1.1 | 1,327; 225 MiB | 1,433; 142 MiB |
+| The same, HTTP/2 | 386; 146 MiB | 1,938; 146 MiB |
 
-The code for 8 clients hardly changed, so that line shows how much such runs vary. With 1,000 clients
-a request can still wait for more than a second, and gets 429 then.
+Such runs vary: with 8 clients, whose path hardly changed, five gave from 1,327 to 1,831. With 1,000
+clients a request can still wait for more than a second, and gets 429 then.
 
 ## A watch beside writes
 
 On a quiet 8-core virtual machine, with 20 million rows, the scenario `watch` met its target before any
 change: the lag was 971 ms at p99 and 1,337 at worst, and no write was refused. But the watch took 70%
 of the serving thread. A profile showed no large part to remove: a quarter is the kernel, and a seventh
-is decompression, for about one GET for each row. So on a busy machine the thread was full, and the
-replica refused writes. Watches now get the CPU last (`overload.md`), and these things changed here:
+is decompression, for about one GET for each row. So the misses on a busy machine were probably a
+full thread. Watches now get the CPU last (`overload.md`), and these things changed here:
 
 - **A watch's fetches go after all others.** It may have about 5,000 waiting for the 1,536 permits, and a
   write with `if_exists` queued behind them. One limit on the prefetches of all watches was considered.
@@ -123,5 +126,6 @@ replica refused writes. Watches now get the CPU last (`overload.md`), and these 
   rows starts no prefetch. Watches already shared fetches and cached rows. They do not share encoded
   events, since each reads at a version of its own.
 
-With 1,500 watches of 1,000 changed rows a second, all of 1,000 writes were saved, and no watch ended in
-those 10 s.
+After that, with 60 million rows, the lag was 979 ms at p99 and 1,256 at worst, and no write was
+refused. With 1,500 watches of 1,000 changed rows a second, all of 1,000 writes were saved, and no watch
+ended in those 10 s. Their lag was not measured.
