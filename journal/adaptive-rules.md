@@ -1,0 +1,29 @@
+# Counting the adaptive rules
+
+Version two answered each overload with a rule that measures something and adapts to it. Those rules then
+caused failures of their own: 429s for 9 s after a blip of 503s, and tides four times slower for three
+minutes. The aim is to have at least four fewer than at `942d316`. Merging names does not count.
+
+[The table](../docs/adaptive-rules.md) states the criterion, and describes the rules that exist now. The
+criterion leaves some room for judgement, so the same names are used before and after.
+
+## The 23 rules at `942d316`
+
+| Area | Rules |
+|---|---|
+| Reading a log | 1 probe timing, 2 read window, 3 announced jitter |
+| Requests | 4 hedge delay, 5 hedge budget, 6 erratic store, 7 throttled requests, 8 upload timeout |
+| Connections | 9 connection budget, 10 connection limits, 11 spare connections, 12 warm-ups |
+| Gaps | 13 push gap, 14 pushing in step, 15 idle fleet, 16 stretched gaps, 17 hold after a relapse |
+| Admission | 18 fetch rate, 19 fetches in flight, 20 CPU shortage |
+| Takeover | 21 takeover timeout, 22 grace for a large tide |
+| Time | 23 the majority's clock |
+
+The tide gap's dependence on the number of logs is left out, since that number is known and not measured.
+
+## Since then
+
+| Change | Count | Journal |
+|---|--:|---|
+| Grace for a large tide (22) has gone. The sign of life that replaces it measures nothing. | 22 | [takeover](takeover.md) |
+| The majority's clock (23) has gone, and the store's clock has come. | 22 | [clock](clock.md) |
