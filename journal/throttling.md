@@ -38,3 +38,9 @@ number of slots that a reader asks for, as TCP does with its window.
 
 The longer hold applies only to throttling. A shortage of CPU can end at any moment, so that level falls
 after 1.5 s.
+
+## Saying which shortage it is
+
+A segment had one flag for "throttled" and "short of CPU", and the gatherer read it as CPU. So when only the
+replicas' PUTs were throttled, the gaps shrank again after 1.5 s, which is the oscillation described above.
+This was found by reading the code. The flag was given a value for each shortage.

@@ -22,9 +22,9 @@ const RELAPSE_WITHIN: Duration = Duration::from_secs(10);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Shortage {
     None,
-    /// Many replicas report pressure.
+    /// Many replicas are short of CPU.
     Replicas,
-    /// The store is throttling the gatherer.
+    /// The store is throttling the gatherer, or many replicas.
     Store,
 }
 

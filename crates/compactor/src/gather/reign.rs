@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
-use tidemark_bucket::format::{Header, Role, Tide, TideId, Timing};
+use tidemark_bucket::format::{Header, Pulse, Role, Tide, TideId, Timing};
 use tidemark_bucket::log::{Holder, fill};
 use tidemark_bucket::{Bucket, Key, Nonce, Task};
 use tidemark_crdt::{Dot, LogId, TideNo, Write, gather};
@@ -56,8 +56,8 @@ pub(super) struct Reign<'a> {
     proposals: Proposals,
     rhythm: Rhythm,
     readers: Readers,
-    /// The logs whose last segment reported pressure, and when it came.
-    pressed: BTreeMap<LogId, Instant>,
+    /// The logs whose last segment reported pressure, with its kind and when it came.
+    pressed: BTreeMap<LogId, (u8, Instant)>,
     /// When there was last enough for a large tide.
     last_large: Option<Instant>,
     /// What has been collected, while it waits for the followers to be warned of its size.
@@ -254,11 +254,16 @@ impl<'a> Reign<'a> {
 
     /// Whether the store or the fleet needs fewer tides and segments.
     fn shortage(&mut self) -> Shortage {
-        self.pressed.retain(|_, reported| reported.elapsed() < PRESSURE_LIFETIME);
+        self.pressed.retain(|_, (_, reported)| reported.elapsed() < PRESSURE_LIFETIME);
+        let many_report = |pressure| {
+            let logs = self.pressed.values().filter(|&&(kind, _)| kind == pressure).count();
+            logs * PRESSED_ONE_IN > self.readers.by_log.len()
+        };
         let bucket = &self.process.bucket;
-        if bucket.is_throttling_reads() || bucket.is_throttling_writes() {
+        let is_throttled = bucket.is_throttling_reads() || bucket.is_throttling_writes();
+        if is_throttled || many_report(Pulse::THROTTLED) {
             Shortage::Store
-        } else if self.pressed.len() * PRESSED_ONE_IN > self.readers.by_log.len() {
+        } else if many_report(Pulse::SHORT_OF_CPU) {
             Shortage::Replicas
         } else {
             Shortage::None
@@ -306,7 +311,7 @@ impl<'a> Reign<'a> {
                     let position = self.ledger.include(log, &segment);
                     match segment.pulse.pressure {
                         0 => self.pressed.remove(&log),
-                        _ => self.pressed.insert(log, arrived),
+                        kind => self.pressed.insert(log, (kind, arrived)),
                     };
                     let dots = (0..).map(|index| Dot { position, index });
                     haul.writes.extend(dots.zip(segment.writes));

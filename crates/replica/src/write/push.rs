@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::{FuturesOrdered, FuturesUnordered};
 use futures::{FutureExt, Stream, StreamExt, stream};
-use tidemark_bucket::format::{Join, Seal};
+use tidemark_bucket::format::{Join, Pulse, Seal};
 use tidemark_bucket::log::{Holder, fill};
 use tidemark_bucket::{Bucket, Error, Folder, Key, Nonce, Result};
 use tidemark_crdt::{LogId, Position, Seq, TideNo};
@@ -165,7 +165,11 @@ impl<'a> Pusher<'a> {
         let conditions = Conditions {
             is_far: bucket.is_far(),
             jitter: bucket.segment_jitter(),
-            is_pressed: bucket.is_throttling_writes() || self.shared.cpu.is_under_pressure(),
+            pressure: match (bucket.is_throttling_writes(), self.shared.cpu.is_under_pressure()) {
+                (true, _) => Pulse::THROTTLED,
+                (false, true) => Pulse::SHORT_OF_CPU,
+                (false, false) => 0,
+            },
             min_gap: own.min_push_gap,
         };
         let pulse = if own.has_full_segment() {
