@@ -344,3 +344,11 @@ check was left as it is.
 | Test | Change | Reason |
 |---|---|---|
 | `a_waiting_request_gets_what_another_gives_back` | It asserted that a reservation cannot grow while a request waits. It now asserts that it can, and that a new request cannot overtake the one that waits. | The old rule made every running read start again whenever there was a queue. See `answer-memory.md`. |
+
+## One decision while the store throttles
+
+| Test | Change | Reason |
+|---|---|---|
+| The three tests of the model fleet in `limiter/tests.rs` | Removed with `rate.rs`. `gather/throttling/tests.rs` has a model of the new rule, with the same limit of 3% throttled. Its tides follow the gap, it leaves out the first 8 s and not 2 s, and it demands 3,000 fetches a second and not 2,200. | The rule has moved to the gatherer, and waits out a blip on purpose. |
+| `a_lasting_limit_of_the_store_is_tested_more_and_more_rarely` | Removed. | It demanded the hold of three minutes, which was the defect. |
+| `cold_reads_leave_room_for_tides_when_the_store_throttles` | Its keys now come from a function that other stories share. No limit, timing or seed has changed. | |

@@ -10,6 +10,10 @@ The first limiter knew only about connections. It called an answer slow at 1.25 
 answers, so it fell to 16 and stayed there: 35% of 2,000 cold reads a second were served in Sydney. It
 also served the newest fetch first, and a watch needs its oldest first.
 
+The next two sections describe version two. [The gatherer](throttling.md#one-decision-for-the-gaps-and-the-cold-reads)
+now sets the rate, and `rate.rs` has gone. The admission of whole reads and the limits on background fetches
+remain. The limit in flight [no longer adapts](#one-guard-against-a-storm-of-connections).
+
 ## Fetches in flight
 
 `layers/limiter/concurrency.rs` turns the rule round. The limit starts at its highest, which is what

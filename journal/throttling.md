@@ -6,6 +6,8 @@ A new bucket is one partition, with 3,500 writes and 5,500 reads a second. The p
 many deletes, and 8,000 GETs before any cold read. Version one answered each 503 with retries, hedges and
 wider windows. A tenth of the fleet on a tenth of a partition saved 20 of 3,000 writes a second.
 
+The next two sections describe version two. [One decision](#one-decision-for-the-gaps-and-the-cold-reads) is the present rule.
+
 ## Who decides
 
 Each replica could slow its own pushes when its own PUTs are throttled. But it sends ten a second, so it
@@ -43,4 +45,70 @@ after 1.5 s.
 
 A segment had one flag for "throttled" and "short of CPU", and the gatherer read it as CPU. So when only the
 replicas' PUTs were throttled, the gaps shrank again after 1.5 s, which is the oscillation described above.
-This was found by reading the code. The flag was given a value for each shortage.
+This was found by reading the code. The flag was given a value for each shortage. The next change
+replaced that value by counts, so the flag now means only CPU. It was not measured by itself.
+
+## One decision for the gaps and the cold reads
+
+Two rules reacted to throttling, and both acted on blips. After 0.3 s of 503s a replica refused 32% of its
+cold reads from 2 to 9 s later. After three blips of 0.1 s, the fleet still had 3.3 tides a second, in
+place of 14.3, when 20 s had passed. The gaps also stretched to at most four times the usual gap, which
+is too little with tides every 50 ms.
+
+The missing signal was **how long the throttling has lasted**. One replica cannot know that, since at 2%
+it sees a 503 every three seconds. So segments now carry their replica's counts, and
+[`gather/throttling.rs`](../crates/compactor/src/gather/throttling.rs) decides for everyone:
+
+- Nothing is done until throttling has gone on for 2.2 s. A blip of 1 s can be reported over 2 s.
+- The gap then goes straight to 320 ms, whatever the usual gap is.
+- The fleet is to make 10% fewer reads than the store served. What the longer gap does not save is taken
+  from the replicas that fetch most, by one limit that each tide announces.
+- Without throttling, the limit grows at a rate that rises with time, and ends after 8 s. The gap then shrinks
+  in the same way, twice as fast. A shorter gap makes no probe miss, so the gap no longer needs levels or a hold.
+
+A replica keeps a token bucket. It also refuses cold reads while its own reads are being throttled, and for
+0.6 s after. That was not in the plan, but the decision travels in a tide, and unlimited cold
+reads would make the GETs of that tide fail too.
+
+Sixty replicas with 4 million rows on an 8-core virtual machine, `partition` (700 writes and 1,100 reads a
+second). The target of 2,000 GETs a second for cold reads is 400 at this size. One line is one run.
+
+| Rule | Usual gap | Visible p99, ms | Snapshot GETs a second | Tide GETs a second | Throttled a second | Cold read p99 in Sydney, ms |
+|---|--:|--:|--:|--:|--:|--:|
+| Two rules | 70 | 1,417 | 566 | 261 | 34 | 848 |
+| Two rules | 70 | 1,204 | 562 | 262 | 35 | 729 |
+| Two rules | 50 | 1,450 | 371 | 359 | 54 | 1,012 |
+| One decision | 70 | 1,376 | 627 | 226 | 32 | 655 |
+| One decision | 50 | 1,434 | 635 | 226 | 31 | 651 |
+| One decision, with the later changes to the pool | 50 | 1,507 | 618 | 235 | 47 | 696 |
+| The same, with 40 million rows | 50 | 1,450 | 618 | 238 | 34 | 655 |
+
+Every run saved every write, had no failure but 429, and refused within 11 ms at p99. So the timeouts of
+the full-size run did not appear at this size with either rule. The likely cause has gone: one read could
+wait 3 s for the token bucket on each try, and now waits 1 s at most. After the two tests of blips above,
+no read failed, and there were 14.3 tides a second.
+
+### What failed
+
+These were judged by `cold_reads_leave_room_for_tides_when_the_store_throttles`, which allows 59 slow
+refusals in 6,000 reads.
+
+- **A first limit from each replica's latest rate.** Until there is a limit, a replica alternates between
+  refusing everything and fetching freely. The first limit was anything from 3 to 138 fetches a second, where
+  about 70 were right. Summing over the episode gave 24 to 40, and came late, since the served fetches
+  hid how many more were wanted. With the refused reads counted as demand, it was 56 or 57.
+- **A small rate, in place of refusing, while a replica's own reads are throttled.** The one read that waited for
+  that rate often held the fetch of an index, and all other reads waited behind it: up to 182 slow refusals.
+- **The next decision after 1 s.** The reports did not yet show the first decision, so the limit was cut twice.
+- **No limit while most reads are throttled**, to tell an outage from a limit. In the model of 300 replicas, a
+  fleet that wants ten times the capacity then never got a limit. Now only a store that serves no fetch at all sets none.
+- **A gap that shrinks as slowly as the limit grows.** From 320 to 50 ms it was not back 15 s after a shortage. The
+  runs above were made before that was changed.
+
+Sixteen trials varied five constants, each on 18 seeds. The chosen set had 14 to 46 slow refusals.
+
+### Known limits
+
+- An outage of 503s that lasts longer than 2 s can leave a low limit for 8 s after its end.
+- The gaps are normal only up to 15 s after a real shortage has ended. Until then a blip counts as its return.
+- A store that keeps refusing over 1% of requests at random is taken to be short of capacity.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_crdt::{Admission, LogId, Position, RowKey, Seq, Text, TideNo, Write};
 
 use super::frame::{self, Extensions, Kind, Unpacked};
-use super::{Entry, Features, Pulse, TideId};
+use super::{Entry, Features, Pulse, StoreReport, TideId};
 use crate::table::LONGEST_KEY;
 use crate::{Error, Key, Nonce, Result};
 
@@ -15,6 +15,8 @@ use crate::{Error, Key, Nonce, Result};
 const ADMISSIONS: u16 = 1;
 /// The tag of the extension that holds [`Segment::awaited_homes`].
 const AWAITED_HOMES: u16 = 2;
+/// The tag of the extension that holds [`Segment::report`].
+const REPORT: u16 = 3;
 
 /// The writes that a replica took since its last segment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +38,9 @@ pub struct Segment {
     /// Resent writes are waiting for these logs to raise their floors, or to be retired.
     #[serde(skip)]
     pub awaited_homes: Vec<LogId>,
+    /// Its replica's requests to the store since the previous segment.
+    #[serde(skip)]
+    pub report: StoreReport,
 }
 
 impl Segment {
@@ -50,6 +55,7 @@ impl Segment {
             wants_drain: false,
             writes: Vec::new(),
             awaited_homes: Vec::new(),
+            report: StoreReport::default(),
         }
     }
 
@@ -62,6 +68,7 @@ impl Segment {
             required = Features::KEYED_WRITES;
         }
         frame::put_extension(&mut extensions, AWAITED_HOMES, &self.awaited_homes);
+        frame::put_extension(&mut extensions, REPORT, &self.report);
         frame::pack(Key::Segment(position), Kind::Segment, required, self, &extensions)
     }
 }
@@ -71,6 +78,7 @@ impl Entry for Segment {
         let Unpacked::<Self> { value: mut segment, extensions, .. } =
             frame::unpack(key, Kind::Segment, &bytes)?;
         segment.awaited_homes = frame::get_extension(key, &extensions, AWAITED_HOMES)?;
+        segment.report = frame::get_extension(key, &extensions, REPORT)?;
         let admissions: Vec<Admission> = frame::get_extension(key, &extensions, ADMISSIONS)?;
         for (write, admission) in segment.writes.iter_mut().zip(admissions) {
             Arc::make_mut(write).admission = admission;

@@ -27,16 +27,9 @@ pub struct Pulse {
     pub steady: bool,
     /// How much later than usual the owner's slowest recent entries were stored.
     pub spread_ms: u16,
-    /// In a segment, what its replica is short of, or 0. In a tide, how many times the gatherer has
-    /// doubled the gap for such a reason; replicas then push no more often either.
+    /// In a segment, 1 while its replica is short of CPU. In a tide, how many times the gatherer has
+    /// doubled the gap, rounded up. Replicas then push no more often either.
     pub pressure: u8,
-}
-
-impl Pulse {
-    /// A segment's `pressure` while its replica is short of CPU.
-    pub const SHORT_OF_CPU: u8 = 1;
-    /// A segment's `pressure` while the store throttles its replica's PUTs.
-    pub const THROTTLED: u8 = 2;
 }
 
 /// Ends a log. Whatever lies behind it does not count.

@@ -1,6 +1,7 @@
 //! Tides: a header in an envelope, and then a table of rows.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_crdt::{Dot, LogId, Row, RowKey};
@@ -14,6 +15,8 @@ use crate::{Error, Key, Result};
 const AWAITED_HOMES: u16 = 2;
 /// The tag of the extension that holds [`Timing::dropped`].
 const DROPPED: u16 = 3;
+/// The tag of the extension that holds [`Timing::fetch_interval`].
+const FETCH_INTERVAL: u16 = 4;
 
 /// The header, the pulse, and the table's description and checksum if it has any rows.
 type Front<H> = (H, Pulse, Option<(TableMeta, u32)>);
@@ -39,6 +42,9 @@ pub struct Timing {
     /// The proposals that this tide has dropped, and those that the tide before it has if that is of
     /// the same term. With them, `repair` can make either tide again from the logs.
     pub dropped: Vec<Dot>,
+    /// The average time that each replica must leave between its fetches for cold reads. It is zero
+    /// unless the store is throttling.
+    pub fetch_interval: Duration,
 }
 
 impl Timing {
@@ -47,13 +53,19 @@ impl Timing {
             pulse,
             awaited_homes: frame::get_extension(key, &extensions, AWAITED_HOMES)?,
             dropped: frame::get_extension(key, &extensions, DROPPED)?,
+            fetch_interval: frame::get_extension(key, &extensions, FETCH_INTERVAL)?,
         })
     }
 }
 
 impl From<Pulse> for Timing {
     fn from(pulse: Pulse) -> Self {
-        Self { pulse, awaited_homes: Vec::new(), dropped: Vec::new() }
+        Self {
+            pulse,
+            awaited_homes: Vec::new(),
+            dropped: Vec::new(),
+            fetch_interval: Duration::ZERO,
+        }
     }
 }
 
@@ -64,7 +76,7 @@ impl Tide {
         timing: impl Into<Timing>,
         rows: impl Iterator<Item = (&'a RowKey, Row)>,
     ) -> Bytes {
-        let Timing { pulse, awaited_homes, dropped } = timing.into();
+        let Timing { pulse, awaited_homes, dropped, fetch_interval } = timing.into();
         let key = Key::Tide(header.term, header.tide);
         let mut writer = TableWriter::new(key, TableOptions::TIDE);
         rows.for_each(|(key, row)| writer.push(key.as_bytes(), &row));
@@ -76,6 +88,7 @@ impl Tide {
         let mut extensions = Extensions::new();
         frame::put_extension(&mut extensions, AWAITED_HOMES, &awaited_homes);
         frame::put_extension(&mut extensions, DROPPED, &dropped);
+        frame::put_extension(&mut extensions, FETCH_INTERVAL, &fetch_interval);
         let envelope = frame::pack(key, Kind::Tide, required, &front, &extensions);
         [&envelope[..], &body].concat().into()
     }

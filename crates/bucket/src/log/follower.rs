@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use super::fences::{check_not_fenced, check_seal_stands};
 use super::holes::{check_same_chain, examine_damaged_slot};
 use super::{Found, FreeSlot, Log, Tail, examine_free_slot, read_slot};
-use crate::format::{Header, Manifest, Pulse, Seal, Tide, TideId};
+use crate::format::{Header, Manifest, Pulse, Seal, Tide, TideId, Timing};
 use crate::{Bucket, Error, Key, Nonce, Result, RunningClock, Task};
 
 /// The limit on the tides fetched at once, each over a connection of its own, lies in this range.
@@ -55,6 +55,8 @@ pub struct Progress {
     pub term: Nonce,
     /// The send timing of the last tide. It is not steady once that tide's term is sealed.
     pub pulse: Pulse,
+    /// The last tide's [`Timing::fetch_interval`].
+    pub fetch_interval: Duration,
     /// The latest time at which the last tide was, as far as can be told, the newest.
     pub current_at: Option<Instant>,
     /// The first and the latest of an unbroken run of probes that found the next slot free.
@@ -134,6 +136,7 @@ impl Follower {
                 header,
                 term,
                 pulse: Pulse::default(),
+                fetch_interval: Duration::ZERO,
                 current_at: None,
                 silence: None,
                 sealed_term: None,
@@ -197,7 +200,7 @@ impl Follower {
                 let newest_until = newest_until.filter(|_| self.vouched_at.is_some());
                 let newest_until = newest_until.max(self.reach_horizon(&tide.header));
                 self.vouched_at = self.vouched_at.max(newest_until);
-                self.move_to(tide.header.clone(), tide.timing.pulse, newest_until);
+                self.move_to(tide.header.clone(), &tide.timing, newest_until);
                 self.tail.set_max_window(self.max_window(&tide));
                 if newest_until.is_some_and(|until| until.elapsed() > self.catch_up.longest_replay)
                 {
@@ -317,19 +320,29 @@ impl Follower {
                 } else {
                     self.tail = Self::tail(&self.bucket, header.term, header.tide + 1);
                 }
-                self.move_to(header, Pulse::default(), None);
+                self.move_to(header, &Pulse::default().into(), None);
                 Some(Step::Leap(manifest))
             }
             Verdict::Overtaken(_) | Verdict::Leap(_) | Verdict::Nothing => None,
         }
     }
 
-    fn move_to(&self, header: Arc<Header>, pulse: Pulse, current_at: Option<Instant>) {
+    fn move_to(&self, header: Arc<Header>, timing: &Timing, current_at: Option<Instant>) {
+        let Timing { pulse, fetch_interval, .. } = *timing;
         self.progress.send_modify(|progress| {
             let (term, current_at) = (header.term, progress.current_at.max(current_at));
             let (silence, sealed_term, mut clock) = (None, None, progress.clock);
             clock.advance_to(header.clock_ms);
-            *progress = Progress { header, term, pulse, current_at, silence, sealed_term, clock };
+            *progress = Progress {
+                header,
+                term,
+                pulse,
+                fetch_interval,
+                current_at,
+                silence,
+                sealed_term,
+                clock,
+            };
         });
     }
 }

@@ -13,6 +13,7 @@ use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture};
 use metrics::Counter;
 use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::class::{KINDS, RequestClass};
@@ -48,6 +49,7 @@ pub(super) struct Sender {
     monitor: Mutex<Monitor>,
     timeout_doublings: AtomicU32,
     waits_out_throttling: AtomicBool,
+    pub read_throttled: Notify,
 }
 
 impl Sender {
@@ -66,6 +68,7 @@ impl Sender {
             monitor: Mutex::new(Monitor::new()),
             timeout_doublings: 0.into(),
             waits_out_throttling: false.into(),
+            read_throttled: Notify::new(),
         }
     }
 
@@ -207,6 +210,9 @@ impl Sender {
         if error.is_throttled() {
             self.count(class, |it| &it.throttled, 1);
             monitor.throttled(class);
+            if !class.is_write() && class != RequestClass::List {
+                self.read_throttled.notify_one();
+            }
         }
         let is_throttled = error.is_throttled() && monitor.is_throttling(class.is_write());
         let (max_failures, first_pause_ms) = match (is_throttled, class) {

@@ -31,6 +31,7 @@ use self::database::Database;
 pub use self::date::StoreClock;
 use self::hedge::Sender;
 pub use self::list::Listing;
+use crate::format::RequestCounts;
 use crate::{Env, Error, Key, Result};
 
 /// S3's limit on keys in one listing page, and in one bulk delete.
@@ -164,19 +165,19 @@ impl Bucket {
         self.0.sender.monitor().is_erratic()
     }
 
-    /// Whether the store has lately been turning reads away because it has too many.
+    /// Whether the store is turning more than the odd read away, because it has too many.
     pub fn is_throttling_reads(&self) -> bool {
         self.0.sender.monitor().is_throttling(false)
     }
 
-    /// How many reads the store has turned away so far, counting those that were then retried.
-    pub fn throttled_reads(&self) -> u64 {
-        self.0.sender.monitor().throttled_reads()
+    /// Waits until a read has been throttled since this last returned. It is for one waiter.
+    pub async fn read_throttled(&self) {
+        self.0.sender.read_throttled.notified().await;
     }
 
-    /// As [`Self::is_throttling_reads`], for PUTs.
-    pub fn is_throttling_writes(&self) -> bool {
-        self.0.sender.monitor().is_throttling(true)
+    /// The requests since the last call, by any clone.
+    pub fn take_request_counts(&self) -> RequestCounts {
+        self.0.sender.monitor().take_counts()
     }
 
     /// How much longer than the median all but the slowest few segments have taken to store.

@@ -6,6 +6,7 @@ use tokio::time::Instant;
 
 use super::class::RequestClass;
 use crate::LatencyWindow;
+use crate::format::{RequestCount, RequestCounts};
 
 const LATENCY_SAMPLES: usize = 128;
 /// Assumed before the first answer.
@@ -34,6 +35,8 @@ const OUTLIER_SAMPLES: f64 = 1000.0;
 const THROTTLED_SHARE: f64 = 0.01;
 const THROTTLED_COUNT: f64 = 2.5;
 const THROTTLE_MEMORY: Duration = Duration::from_millis(1500);
+/// The store has stopped throttling after this long without a throttled request.
+const THROTTLE_TIMEOUT: Duration = Duration::from_millis(600);
 
 /// A count of events in which each event fades exponentially.
 #[derive(Clone, Copy)]
@@ -57,6 +60,8 @@ impl DecayingCount {
 struct Direction {
     answered: DecayingCount,
     throttled: DecayingCount,
+    /// Since they were last taken.
+    unreported: RequestCount,
     last_answer: Option<Instant>,
     /// When answers last began again after a [`SILENCE`].
     resumed: Option<Instant>,
@@ -71,14 +76,18 @@ pub(super) struct Monitor {
     last_was_late: bool,
     hedge_tokens: f64,
     last_hedge: Option<Instant>,
-    throttled_reads: u64,
 }
 
 impl Monitor {
     pub fn new() -> Self {
         let zero = DecayingCount { count: 0.0, at: Instant::now() };
-        let direction =
-            Direction { answered: zero, throttled: zero, last_answer: None, resumed: None };
+        let direction = Direction {
+            answered: zero,
+            throttled: zero,
+            unreported: RequestCount::default(),
+            last_answer: None,
+            resumed: None,
+        };
         Self {
             latencies: std::array::from_fn(|_| LatencyWindow::new(LATENCY_SAMPLES)),
             directions: [direction; 2],
@@ -87,7 +96,6 @@ impl Monitor {
             last_was_late: false,
             hedge_tokens: HEDGES_SAVED,
             last_hedge: None,
-            throttled_reads: 0,
         }
     }
 
@@ -111,8 +119,10 @@ impl Monitor {
         self.directions[0].last_answer
     }
 
-    pub fn throttled_reads(&self) -> u64 {
-        self.throttled_reads
+    pub fn take_counts(&mut self) -> RequestCounts {
+        let [reads, writes] =
+            self.directions.each_mut().map(|it| std::mem::take(&mut it.unreported));
+        RequestCounts { reads, writes }
     }
 
     pub fn is_erratic(&self) -> bool {
@@ -122,7 +132,7 @@ impl Monitor {
     pub fn is_throttling(&self, writes: bool) -> bool {
         let (direction, now) = (&self.directions[usize::from(writes)], Instant::now());
         let least = THROTTLED_COUNT.max(THROTTLED_SHARE * direction.answered.get(now));
-        direction.throttled.get(now) >= least
+        direction.throttled.get(now) >= least && now - direction.throttled.at < THROTTLE_TIMEOUT
     }
 
     /// How long a request of `class` may take before it is hedged.
@@ -149,6 +159,7 @@ impl Monitor {
             direction.resumed = Some(now);
         }
         direction.answered.add(now);
+        direction.unreported.served = direction.unreported.served.saturating_add(1);
         let most = HEDGES_SAVED.max(direction.answered.count * HEDGES_EARNED);
         self.hedge_tokens = (self.hedge_tokens + HEDGES_EARNED).min(most.max(self.hedge_tokens));
     }
@@ -158,8 +169,9 @@ impl Monitor {
         if matches!(class, RequestClass::List | RequestClass::Delete) {
             return;
         }
-        self.throttled_reads += u64::from(!class.is_write());
-        self.directions[usize::from(class.is_write())].throttled.add(Instant::now());
+        let direction = &mut self.directions[usize::from(class.is_write())];
+        direction.throttled.add(Instant::now());
+        direction.unreported.throttled = direction.unreported.throttled.saturating_add(1);
     }
 
     /// Whether a slow request that `began` then may be sent again.
@@ -226,6 +238,12 @@ mod tests {
         let granted =
             (0..9).filter(|_| monitor.take_hedge_token(RequestClass::TideRead, Instant::now()));
         assert_eq!(granted.count(), 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn throttling_is_over_within_a_second_of_a_blip() {
+        let monitor = after_reads(|n| (!(1830..1930).contains(&n)).then_some(80)).await;
+        assert!(!monitor.is_throttling(false));
     }
 
     #[tokio::test(start_paused = true)]

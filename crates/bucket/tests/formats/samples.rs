@@ -25,6 +25,7 @@ pub fn encoded() -> [Bytes; 10] {
     let shared = writes.iter().cloned().map(Arc::new).collect();
     let segment = Segment {
         awaited_homes: Vec::new(),
+        report: Default::default(),
         pulse: PULSE,
         wall_clock_ms: 1_800_000_000_050,
         acknowledged: 15,

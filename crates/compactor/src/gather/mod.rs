@@ -23,6 +23,7 @@ mod reader;
 mod reign;
 mod rhythm;
 mod standby;
+mod throttling;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};

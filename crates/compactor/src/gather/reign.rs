@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
-use tidemark_bucket::format::{Header, Pulse, Role, Tide, TideId, Timing};
+use tidemark_bucket::format::{Header, Role, Tide, TideId, Timing};
 use tidemark_bucket::log::{Holder, fill};
 use tidemark_bucket::{Bucket, Key, Nonce, Task};
 use tidemark_crdt::{Dot, LogId, TideNo, Write, gather};
@@ -17,11 +17,11 @@ use tokio::time::{Instant, sleep_until};
 use super::joins::{Joins, watch_joins};
 use super::ledger::Ledger;
 use super::liveness::{SIGN_INTERVAL, give_signs_of_life, upload_timeout};
-use super::pressure::Shortage;
 use super::proposals::Proposals;
 use super::reader::{Readers, Report};
 use super::rhythm::{HEARTBEAT, Rhythm};
 use super::standby::{Standby, Takeover};
+use super::throttling::Throttling;
 
 /// Tides being stored at once.
 const PIPELINE: usize = 24;
@@ -55,9 +55,10 @@ pub(super) struct Reign<'a> {
     ledger: Ledger,
     proposals: Proposals,
     rhythm: Rhythm,
+    throttling: Throttling,
     readers: Readers,
-    /// The logs whose last segment reported pressure, with its kind and when it came.
-    pressed: BTreeMap<LogId, (u8, Instant)>,
+    /// The logs whose last segment reported pressure, and when it came.
+    pressed: BTreeMap<LogId, Instant>,
     /// When there was last enough for a large tide.
     last_large: Option<Instant>,
     /// What has been collected, while it waits for the followers to be warned of its size.
@@ -124,6 +125,7 @@ impl<'a> Reign<'a> {
             ledger: Ledger::new(&after.header, after.clock, term, config),
             proposals: Proposals::new(after.header.tide),
             rhythm: Rhythm::new(config.tide_gap, after.pulse),
+            throttling: Throttling::new(Instant::now(), after.fetch_interval),
             readers: readers.unwrap_or_else(|| Readers::start(bucket, &after.header)),
             pressed: BTreeMap::new(),
             last_large: None,
@@ -221,8 +223,11 @@ impl<'a> Reign<'a> {
     }
 
     fn on_beat(&mut self) {
-        let shortage = self.shortage();
-        let beat = self.rhythm.step(self.readers.by_log.len(), shortage);
+        let usual_gap = self.rhythm.usual_gap(self.readers.by_log.len());
+        let own_requests = self.process.bucket.take_request_counts();
+        self.throttling.update(Instant::now(), own_requests, usual_gap);
+        let is_short_of_cpu = self.is_short_of_cpu();
+        let beat = self.rhythm.step(usual_gap, is_short_of_cpu, &self.throttling);
         let bytes_in_flight: usize = self.sizes_in_flight.iter().sum();
         if self.storing.len() >= PIPELINE || bytes_in_flight >= MAX_BYTES_IN_FLIGHT {
             return;
@@ -239,8 +244,13 @@ impl<'a> Reign<'a> {
             }
         }
         let haul = self.include(collected);
-        let news =
-            admitted || haul.any_log_ended || !haul.writes.is_empty() || self.ledger.is_awaited();
+        // The limit on fetches changes with nearly every tide.
+        let is_limited = !self.throttling.fetch_interval().is_zero();
+        let news = admitted
+            || is_limited
+            || haul.any_log_ended
+            || !haul.writes.is_empty()
+            || self.ledger.is_awaited();
         if news {
             self.rhythm.note_news(beat);
         }
@@ -252,22 +262,10 @@ impl<'a> Reign<'a> {
         }
     }
 
-    /// Whether the store or the fleet needs fewer tides and segments.
-    fn shortage(&mut self) -> Shortage {
-        self.pressed.retain(|_, (_, reported)| reported.elapsed() < PRESSURE_LIFETIME);
-        let many_report = |pressure| {
-            let logs = self.pressed.values().filter(|&&(kind, _)| kind == pressure).count();
-            logs * PRESSED_ONE_IN > self.readers.by_log.len()
-        };
-        let bucket = &self.process.bucket;
-        let is_throttled = bucket.is_throttling_reads() || bucket.is_throttling_writes();
-        if is_throttled || many_report(Pulse::THROTTLED) {
-            Shortage::Store
-        } else if many_report(Pulse::SHORT_OF_CPU) {
-            Shortage::Replicas
-        } else {
-            Shortage::None
-        }
+    /// Whether so many replicas are short of CPU that the fleet needs fewer tides and segments.
+    fn is_short_of_cpu(&mut self) -> bool {
+        self.pressed.retain(|_, reported| reported.elapsed() < PRESSURE_LIFETIME);
+        self.pressed.len() * PRESSED_ONE_IN > self.readers.by_log.len()
     }
 
     /// Admits whoever is waiting, and says whether anyone was.
@@ -309,9 +307,10 @@ impl<'a> Reign<'a> {
             match report {
                 Report::Segment(segment, arrived) => {
                     let position = self.ledger.include(log, &segment);
+                    self.throttling.record(log, segment.report);
                     match segment.pulse.pressure {
                         0 => self.pressed.remove(&log),
-                        kind => self.pressed.insert(log, (kind, arrived)),
+                        _ => self.pressed.insert(log, arrived),
                     };
                     let dots = (0..).map(|index| Dot { position, index });
                     haul.writes.extend(dots.zip(segment.writes));
@@ -343,6 +342,7 @@ impl<'a> Reign<'a> {
         let pulse = self.rhythm.pulse(beat, !writes.is_empty());
         let mut timing = Timing::from(pulse);
         timing.dropped = self.proposals.decide(&mut writes, header.tidemark);
+        timing.fetch_interval = self.throttling.fetch_interval();
         timing.awaited_homes = self.ledger.homes.take_announcements();
         metrics::counter!("tidemark_tides_total").increment(1);
         metrics::counter!("tidemark_gathered_writes_total").increment(writes.len() as u64);

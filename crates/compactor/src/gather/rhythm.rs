@@ -6,7 +6,8 @@ use tidemark_bucket::LatencyWindow;
 use tidemark_bucket::format::Pulse;
 use tokio::time::Instant;
 
-use super::pressure::{Pressure, Shortage};
+use super::pressure::Pressure;
+use super::throttling::{MAX_STRETCHED_GAP, Throttling};
 
 /// With nothing to gather, an empty tide this often shows that the gatherer is alive.
 pub(super) const HEARTBEAT: Duration = Duration::from_secs(1);
@@ -19,9 +20,6 @@ const LINGER: Duration = Duration::from_secs(2);
 /// find nothing, so every log, that of the tides too, is probed only once an interval.
 const IDLE_AFTER: Duration = Duration::from_secs(8);
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_millis(330);
-
-/// The gap is not stretched beyond this.
-const MAX_STRETCHED_GAP: Duration = Duration::from_millis(320);
 
 /// Readers wait for the slowest tides but this share.
 const LATE_SHARE: f64 = 0.01;
@@ -46,6 +44,8 @@ pub(super) struct Rhythm {
     last_news: Instant,
     steady_until: Instant,
     pressure: Pressure,
+    /// How many times `gap` is the usual gap doubled, rounded up.
+    doublings: u8,
     /// From each recent tide's beat to its acknowledgement.
     store_times: LatencyWindow,
     /// The last gatherer's spread, which stands until this one has measured its own.
@@ -65,6 +65,7 @@ impl Rhythm {
             last_news: now,
             steady_until: now,
             pressure: Pressure::new(last.pressure),
+            doublings: 0,
             store_times: LatencyWindow::new(STORE_TIME_SAMPLES),
             inherited_spread: Duration::from_millis(last.spread_ms.into()),
         }
@@ -75,13 +76,24 @@ impl Rhythm {
         self.beat
     }
 
+    /// The gap while nothing is short.
+    pub fn usual_gap(&self, live_logs: usize) -> Duration {
+        self.fixed_gap.unwrap_or(gap_for(live_logs))
+    }
+
     /// Moves on from the beat that has come. Those lost to a stall are skipped.
-    pub fn step(&mut self, live_logs: usize, shortage: Shortage) -> Instant {
+    pub fn step(
+        &mut self,
+        usual: Duration,
+        is_short_of_cpu: bool,
+        throttling: &Throttling,
+    ) -> Instant {
         let missed = self.beat.elapsed().div_duration_f64(self.gap) as u32;
         let current = self.beat + self.gap * missed;
-        self.pressure.update(current, shortage);
-        let usual = self.fixed_gap.unwrap_or(gap_for(live_logs));
-        self.gap = (usual * (1 << self.pressure.level())).min(MAX_STRETCHED_GAP.max(usual));
+        self.pressure.update(current, is_short_of_cpu);
+        let stretched = throttling.min_gap().max(usual * (1 << self.pressure.level()));
+        self.gap = stretched.min(MAX_STRETCHED_GAP).max(usual);
+        self.doublings = self.gap.div_duration_f64(usual).log2().ceil() as u8;
         self.beat = current + self.gap;
         current
     }
@@ -102,7 +114,7 @@ impl Rhythm {
 
     /// The least time between two probes of a replica's log that is not steady.
     pub fn quiet_probe_interval(&self) -> Duration {
-        match (self.is_idle(), self.pressure.level()) {
+        match (self.is_idle(), self.doublings) {
             (true, _) => IDLE_PROBE_INTERVAL,
             (false, 0) => Duration::ZERO,
             (false, _) => self.gap,
@@ -121,7 +133,7 @@ impl Rhythm {
             gap_ms: gap.as_millis().try_into().unwrap_or(u16::MAX),
             steady: beat < self.steady_until,
             spread_ms: self.spread().min(MAX_SPREAD).as_millis() as u16,
-            pressure: self.pressure.level(),
+            pressure: self.doublings,
         }
     }
 

@@ -54,6 +54,7 @@ pub(crate) async fn pull_for_ever(shared: Arc<Shared>, mut follower: Follower) {
             Step::Leap(manifest) => leap(&shared, &manifest),
             Step::Current => {}
         }
+        shared.caches.limiter.set_interval(progress.borrow().fetch_interval);
         let wakes_pusher = {
             let mut state = shared.lock();
             state.health.pulled(progress.borrow().current_at);

@@ -32,8 +32,8 @@ pub(super) struct Conditions {
     pub is_far: bool,
     /// How much later than usual its slowest PUTs are acknowledged.
     pub jitter: Duration,
-    /// What this replica is short of. See [`Pulse::pressure`].
-    pub pressure: u8,
+    /// Whether this replica is short of CPU.
+    pub is_pressed: bool,
     /// The gap that the gatherer asks every replica to keep, while the fleet is under pressure.
     pub min_gap: Duration,
 }
@@ -74,7 +74,7 @@ impl Cadence {
             gap_ms: gap.as_millis().try_into().unwrap_or(u16::MAX),
             steady: self.back_to_back >= STEADY_AFTER,
             spread_ms: conditions.jitter.min(timing.max_jitter).as_millis() as u16,
-            pressure: conditions.pressure,
+            pressure: conditions.is_pressed.into(),
         }
     }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_bucket::format::{Header, Pulse, Segment, Tide, TideId};
+use tidemark_bucket::format::{Header, Pulse, Segment, StoreReport, Tide, TideId};
 use tidemark_bucket::table::KeyRange;
 use tidemark_crdt::{
     Admission, Change, Dot, GATHERER_LOG, LogId, Op, Position, Row, RowKey, Seq, TideNo, Timestamp,
@@ -199,6 +199,7 @@ impl OwnLog {
         &mut self,
         applied: &Arc<Header>,
         pulse: Pulse,
+        report: StoreReport,
         wall_clock_ms: u64,
     ) -> (Position, Bytes) {
         let position = self.next_position();
@@ -217,6 +218,7 @@ impl OwnLog {
             wants_drain,
             writes,
             awaited_homes,
+            report,
         }
         .encode(position);
         segment.sent = Some((Instant::now(), bytes.clone()));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::{FuturesOrdered, FuturesUnordered};
 use futures::{FutureExt, Stream, StreamExt, stream};
-use tidemark_bucket::format::{Join, Pulse, Seal};
+use tidemark_bucket::format::{Join, Seal};
 use tidemark_bucket::log::{Holder, fill};
 use tidemark_bucket::{Bucket, Error, Folder, Key, Nonce, Result};
 use tidemark_crdt::{LogId, Position, Seq, TideNo};
@@ -25,6 +25,8 @@ const SUSPECT_AFTER: Duration = Duration::from_secs(2);
 /// After this long, the writes of an ended log are left unknown, so that the next log can begin.
 const WIND_UP_WITHIN: Duration = Duration::from_secs(2);
 const LONGEST_HEARTBEAT: Duration = Duration::from_secs(10);
+/// An idle log reports throttled reads this long after the first.
+const REPORT_DELAY: Duration = Duration::from_millis(250);
 
 /// Returns only after a clean shutdown.
 pub(crate) async fn push_for_ever(shared: Arc<Shared>) {
@@ -96,12 +98,20 @@ struct Pusher<'a> {
     /// When an idle log next pushes an empty segment, to raise its floor from `floor`.
     heartbeat: Instant,
     floor: TideNo,
+    /// Whether a read has been throttled since the last segment. The gatherer must hear of that soon.
+    must_report: bool,
 }
 
 impl<'a> Pusher<'a> {
     fn new(shared: &'a Shared) -> Self {
         let heartbeat = Instant::now() + Self::heartbeat_every(shared);
-        Self { shared, cadence: Cadence::new(shared.config.push_gap), heartbeat, floor: 0 }
+        Self {
+            shared,
+            cadence: Cadence::new(shared.config.push_gap),
+            heartbeat,
+            floor: 0,
+            must_report: false,
+        }
     }
 
     fn heartbeat_every(shared: &Shared) -> Duration {
@@ -146,6 +156,10 @@ impl<'a> Pusher<'a> {
                     }
                 }
                 () = shared.push_wanted.notified() => {}
+                () = bucket.read_throttled(), if !self.must_report => {
+                    self.must_report = true;
+                    self.heartbeat = self.heartbeat.min(Instant::now() + REPORT_DELAY);
+                }
                 () = &mut mending => {}
             }
         }
@@ -157,7 +171,8 @@ impl<'a> Pusher<'a> {
         let applied = state.header.clone();
         let own = state.own.as_mut()?;
         self.heartbeat = now + Self::heartbeat_every(self.shared);
-        if !own.has_unsent() && applied.tide == self.floor {
+        let must_report = std::mem::take(&mut self.must_report);
+        if !own.has_unsent() && !must_report && applied.tide == self.floor {
             return None;
         }
         self.floor = applied.tide;
@@ -165,11 +180,7 @@ impl<'a> Pusher<'a> {
         let conditions = Conditions {
             is_far: bucket.is_far(),
             jitter: bucket.segment_jitter(),
-            pressure: match (bucket.is_throttling_writes(), self.shared.cpu.is_under_pressure()) {
-                (true, _) => Pulse::THROTTLED,
-                (false, true) => Pulse::SHORT_OF_CPU,
-                (false, false) => 0,
-            },
+            is_pressed: self.shared.cpu.is_under_pressure(),
             min_gap: own.min_push_gap,
         };
         let pulse = if own.has_full_segment() {
@@ -177,7 +188,8 @@ impl<'a> Pusher<'a> {
         } else {
             self.cadence.push(now, own.has_unsent(), conditions)
         };
-        Some(own.cut(&applied, pulse, self.shared.bucket.env().wall_clock_ms()))
+        let report = self.shared.caches.limiter.take_report();
+        Some(own.cut(&applied, pulse, report, self.shared.bucket.env().wall_clock_ms()))
     }
 }
 

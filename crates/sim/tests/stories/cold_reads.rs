@@ -3,7 +3,7 @@
 use futures::future::join_all;
 use tidemark_bucket::format::Settings;
 use tidemark_compactor::tree::{Effort, Policy};
-use tidemark_crdt::{Change, Op};
+use tidemark_crdt::{Change, Op, RowKey};
 use tidemark_replica::{Error, Hold, Pull, Scan};
 use tidemark_sim::{Broken, Partition, Plan, Region, ReplicaPlan, World, large_write};
 use tokio::time::{Instant, sleep};
@@ -21,12 +21,17 @@ async fn folded(world: &World) -> Result<(), Broken> {
 
 /// One replica in each region, with `memory` bytes for its caches and no disk. Only the first
 /// fold goes into the bottom run.
-fn hot_replicas(memory: u64) -> Plan {
+pub fn hot_replicas(memory: u64) -> Plan {
     let replica = |region| ReplicaPlan { region, hold: Hold::Hot, memory, disk: 0 };
     let replicas = [Region::UsEast, Region::London, Region::Sydney].map(replica).into();
     let policy = Policy { bottom_ratio: f64::MAX, tidy_rate: 0, ..Policy::DEFAULT };
     let settings = Settings { snapshot_every: secs(1), ..Settings::default() };
     Plan { replicas, settings, effort: Effort { policy, ..Effort::COMPACTOR }, ..Plan::default() }
+}
+
+/// A row that has not been read before, and that would lie in one of the hundred blocks.
+pub fn cold_row(number: u64) -> RowKey {
+    key(&format!("row{:03}-{number}", number * 37 % 199))
 }
 
 #[test]
@@ -71,8 +76,7 @@ fn cold_reads_leave_room_for_tides_when_the_store_throttles() {
         let read = async |number: u64| {
             sleep(millis(number * 1000 / READS_A_SECOND)).await;
             let (replica, began) = (&world.replicas[number as usize % 3], Instant::now());
-            let row = key(&format!("row{:03}-{number}", number * 37 % 199));
-            let result = world.client().read(replica, vec![row], Pull::None).await;
+            let result = world.client().read(replica, vec![cold_row(number)], Pull::None).await;
             (result.err(), began.elapsed())
         };
         let write = async |number: u64| {
@@ -162,7 +166,7 @@ fn a_busy_row_can_be_read_although_the_tides_of_one_fetch_exceed_the_memory() {
 }
 
 /// Saves 200 rows that take a hundred blocks, and waits until they are folded.
-async fn hundred_blocks(world: &World) -> Result<(), Broken> {
+pub async fn hundred_blocks(world: &World) -> Result<(), Broken> {
     all_ready(world).await?;
     // They are sent together, to be in the same fold.
     let fill = async |first| {

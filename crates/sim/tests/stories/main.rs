@@ -24,6 +24,7 @@ mod sleepers;
 mod slowness;
 mod storms;
 mod takeovers;
+mod throttling;
 
 use std::num::NonZero;
 use std::ops::{ControlFlow, Range};

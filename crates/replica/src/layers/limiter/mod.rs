@@ -1,25 +1,26 @@
 //! Limits on the ranged GETs of snapshot files, so that reads cannot overwhelm the store.
 //!
 //! - `concurrency` bounds the fetches in flight, and so the connections.
-//! - `rate` bounds the fetches a second, while the store is throttling.
+//! - A token bucket bounds the fetches a second, while the store is throttling. The gatherer sets its
+//!   rate from the reports of all replicas, and announces it in the tides.
 //!
 //! A read is admitted or refused as a whole, when it first needs the bucket. A read that the caches
 //! can answer is never refused here. Tides and segments do not pass through these limits.
 
 mod concurrency;
-mod rate;
 #[cfg(test)]
 mod tests;
 
+use std::mem::{replace, take};
 use std::time::Duration;
 
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
+use tidemark_bucket::format::StoreReport;
 use tidemark_bucket::{Bucket, Error, Result};
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use self::concurrency::ConcurrencyLimit;
-use self::rate::{RateLimit, Throttling};
 use crate::context::ReadContext;
 
 /// The most fetches in flight, and so about the most connections.
@@ -29,23 +30,45 @@ const MAX_FETCHES: usize = 1536;
 const MAX_BACKGROUND_FETCHES: usize = 12;
 /// While the rate is limited, they may use this share of it.
 const BACKGROUND_SHARE: f64 = 0.5;
+/// Unused fetches are saved up for this long.
+const BURST: Duration = Duration::from_millis(200);
+/// The fetches of one large read delay the next read by this much at most.
+const MAX_DEBT: Duration = Duration::from_secs(1);
 
 pub(crate) struct FetchLimiter {
     bucket: Bucket,
     concurrency: ConcurrencyLimit,
-    rate: Mutex<RateLimit>,
+    rate: Mutex<Rate>,
     waiting_read: Semaphore,
     background: Semaphore,
     /// Held while a background fetch waits for its share of the rate.
     background_pacing: tokio::sync::Mutex<()>,
 }
 
+struct Rate {
+    /// The average time between fetches, as the last tide announced it.
+    interval: Duration,
+    /// The token bucket, as the time at which all fetches so far are paid for.
+    paid_at: Instant,
+    /// The successful fetches and the refused reads since `reported_at`.
+    fetches: u32,
+    refused_reads: u32,
+    reported_at: Instant,
+}
+
 impl FetchLimiter {
     pub fn new(bucket: Bucket) -> Self {
+        let now = Instant::now();
         Self {
             bucket,
             concurrency: ConcurrencyLimit::new(MAX_FETCHES),
-            rate: Mutex::new(RateLimit::new(Instant::now())),
+            rate: Mutex::new(Rate {
+                interval: Duration::ZERO,
+                paid_at: now,
+                fetches: 0,
+                refused_reads: 0,
+                reported_at: now,
+            }),
             waiting_read: Semaphore::new(1),
             background: Semaphore::new(MAX_BACKGROUND_FETCHES),
             background_pacing: Default::default(),
@@ -54,7 +77,26 @@ impl FetchLimiter {
 
     /// The fetches allowed each second, if the store has made a limit necessary.
     pub fn rate_limit(&self) -> Option<f64> {
-        self.current_rate().rate()
+        self.interval().map(|interval| interval.as_secs_f64().recip())
+    }
+
+    fn interval(&self) -> Option<Duration> {
+        Some(self.rate.lock().interval).filter(|interval| !interval.is_zero())
+    }
+
+    /// Notes the time between fetches that the last tide asks for.
+    pub fn set_interval(&self, interval: Duration) {
+        self.rate.lock().interval = interval.min(MAX_DEBT);
+    }
+
+    /// What the gatherer needs to know of the time since the last call.
+    pub fn take_report(&self) -> StoreReport {
+        let (requests, now) = (self.bucket.take_request_counts(), Instant::now());
+        let mut rate = self.rate.lock();
+        let elapsed = now - replace(&mut rate.reported_at, now);
+        let period_ms = elapsed.as_millis().try_into().unwrap_or(u32::MAX);
+        let (fetches, refused_reads) = (take(&mut rate.fetches), take(&mut rate.refused_reads));
+        StoreReport { requests, fetches, refused_reads, period_ms }
     }
 
     /// Runs `fetch`, which gets `bytes`, within the limits. Only a read can be refused: see
@@ -67,12 +109,17 @@ impl FetchLimiter {
         if !ReadContext::is_admitted(|| self.admit_read()).await {
             return Err(Error::Unreachable("the replica is limiting its cold reads".into()));
         }
-        self.current_rate().count_fetch();
-        let _permit = self
-            .concurrency
-            .acquire(self.bucket.distance(), bytes, ReadContext::is_for_watch())
-            .await;
-        fetch.await
+        if let Some(interval) = self.interval() {
+            let (mut rate, now) = (self.rate.lock(), Instant::now());
+            let saved_since = now.checked_sub(BURST).unwrap_or(now);
+            rate.paid_at = (rate.paid_at.max(saved_since) + interval).min(now + MAX_DEBT);
+        }
+        let (distance, is_for_watch) = (self.bucket.distance(), ReadContext::is_for_watch());
+        let _permit = self.concurrency.acquire(distance, bytes, is_for_watch).await;
+        let fetched = fetch.await?;
+        let mut rate = self.rate.lock();
+        rate.fetches = rate.fetches.saturating_add(1);
+        Ok(fetched)
     }
 
     /// Waits until a fetch that no read waits for may begin. Keep the permit until it has ended.
@@ -88,31 +135,31 @@ impl FetchLimiter {
         permit
     }
 
+    /// A read may make all the fetches that it needs, and later reads wait until those are paid for.
+    /// So no fetch is spent on a read that is then refused.
+    ///
     /// One read at a time may wait for the rate to allow it, so a client that sends its reads one
     /// after another is only slowed down. All others are refused at once.
     async fn admit_read(&self) -> bool {
-        let wait = || self.current_rate().wait_for_read();
-        if self.rate_limit().is_none() {
+        // The gatherer's decision comes in a tide, and the GET of that tide may be throttled too.
+        if self.bucket.is_throttling_reads() {
+            return self.refuse();
+        }
+        if self.interval().is_none() {
             return true;
         }
-        let Ok(_place) = self.waiting_read.try_acquire() else {
-            metrics::counter!("tidemark_throttled_reads_total").increment(1);
-            return false;
-        };
-        while let Some(time) = wait() {
-            sleep(time).await;
+        let Ok(_place) = self.waiting_read.try_acquire() else { return self.refuse() };
+        let paid_at = self.rate.lock().paid_at;
+        if paid_at > Instant::now() {
+            sleep_until(paid_at).await;
         }
         true
     }
 
-    fn current_rate(&self) -> MutexGuard<'_, RateLimit> {
-        let throttling = Throttling {
-            is_active: self.bucket.is_throttling_reads(),
-            total: self.bucket.throttled_reads(),
-            distance: self.bucket.distance(),
-        };
+    fn refuse(&self) -> bool {
+        metrics::counter!("tidemark_throttled_reads_total").increment(1);
         let mut rate = self.rate.lock();
-        rate.update(Instant::now(), throttling);
-        rate
+        rate.refused_reads = rate.refused_reads.saturating_add(1);
+        false
     }
 }

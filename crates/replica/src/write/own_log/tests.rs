@@ -24,7 +24,7 @@ fn batch(values: usize) -> Vec<Op> {
 }
 
 fn cut(log: &mut OwnLog, applied: TideNo) -> (Seq, Segment) {
-    let (position, bytes) = log.cut(&header(applied), Pulse::default(), 0);
+    let (position, bytes) = log.cut(&header(applied), Pulse::default(), Default::default(), 0);
     (position.seq, Segment::decode(Key::Segment(position), bytes).unwrap())
 }
 

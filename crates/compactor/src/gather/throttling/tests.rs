@@ -1,0 +1,114 @@
+use std::ops::Range;
+
+use super::*;
+
+const REPLICAS: LogId = 300;
+const USUAL_GAP: Duration = Duration::from_millis(50);
+const STEP: Duration = Duration::from_millis(100);
+
+/// What happened in one step.
+#[derive(Clone, Copy, Debug)]
+struct Step {
+    gap: Duration,
+    is_limited: bool,
+    throttled_share: f64,
+    /// Successful fetches a second.
+    fetches: f64,
+}
+
+/// A fleet whose log `n` wants `demand(n)` fetches a second, besides two GETs for each gap. The store
+/// serves `capacity(ms)` GETs a second, and saves them up for a second. A decision takes 0.6 s to act.
+fn run(seconds: u64, demand: impl Fn(LogId) -> f64, capacity: impl Fn(u64) -> f64) -> Vec<Step> {
+    let (start, step) = (Instant::now(), STEP.as_secs_f64());
+    let mut throttling = Throttling::new(start, Duration::ZERO);
+    let mut decisions = vec![(USUAL_GAP, Duration::ZERO); 6];
+    let mut tokens = capacity(0);
+    // The fractions differ, so that the replicas do not all fetch in the same step.
+    let mut fetched: Vec<_> =
+        (0..REPLICAS).map(|log| f64::from(log) / f64::from(REPLICAS)).collect();
+    let take_step = |number: u32| {
+        let (gap, interval) = decisions[number as usize];
+        let fetches = |log| demand(log).min(interval.as_secs_f64().recip());
+        let all_fetches: f64 = (0..REPLICAS).map(fetches).sum();
+        let wanted = (all_fetches + 2.0 * f64::from(REPLICAS) / gap.as_secs_f64()) * step;
+        let capacity = capacity(u64::from(number) * 100);
+        tokens = capacity.min(tokens + capacity * step);
+        let served_share = (tokens / wanted).min(1.0);
+        tokens -= wanted * served_share;
+
+        for log in 0..REPLICAS {
+            let before = fetched[log as usize] as u32;
+            fetched[log as usize] += fetches(log) * served_share * step;
+            let fetches = fetched[log as usize] as u32 - before;
+            let refused_reads = ((demand(log) * step) as u32).saturating_sub(fetches);
+            let report =
+                StoreReport { fetches, refused_reads, period_ms: 100, ..Default::default() };
+            throttling.record(log, report);
+        }
+        let throttled_share = 1.0 - served_share;
+        let reads = RequestCount {
+            served: (wanted * served_share) as u32,
+            throttled: (wanted * throttled_share) as u32,
+        };
+        let counts = RequestCounts { reads, ..RequestCounts::default() };
+        throttling.update(start + STEP * number, counts, USUAL_GAP);
+        decisions.push((throttling.min_gap().max(USUAL_GAP), throttling.fetch_interval()));
+        let (is_limited, fetches) = (!interval.is_zero(), all_fetches * served_share);
+        Step { gap, is_limited, throttled_share, fetches }
+    };
+    (0..seconds as u32 * 10).map(take_step).collect()
+}
+
+fn mean(steps: &[Step], seconds: Range<usize>, value: fn(&Step) -> f64) -> f64 {
+    let steps = &steps[seconds.start * 10..seconds.end * 10];
+    steps.iter().map(value).sum::<f64>() / steps.len() as f64
+}
+
+fn is_normal(step: &Step) -> bool {
+    step.gap == USUAL_GAP && !step.is_limited
+}
+
+#[test]
+fn a_fleet_shares_what_tides_leave_of_a_partition() {
+    let demands: [fn(LogId) -> f64; 3] =
+        [|_| 25.0, |_| 200.0, |log| if log == 0 { 6000.0 } else { 1.0 }];
+    for demand in demands {
+        let steps = run(120, demand, |_| 5500.0);
+        assert!(mean(&steps, 8..120, |it| it.throttled_share) < 0.03, "{steps:?}");
+        assert!(mean(&steps, 8..120, |it| it.fetches) > 3000.0, "{steps:?}");
+        assert!(steps[80..].iter().all(|step| step.gap == MAX_STRETCHED_GAP), "{steps:?}");
+    }
+}
+
+#[test]
+fn a_fleet_that_backed_off_too_far_recovers_without_swinging() {
+    let steps = run(60, |_| 130.0, |ms| if ms < 5000 { 2000.0 } else { 5500.0 });
+    assert!(mean(&steps, 20..60, |it| it.throttled_share) < 0.03, "{steps:?}");
+    assert!(mean(&steps, 20..60, |it| it.fetches) > 3000.0, "{steps:?}");
+}
+
+#[test]
+fn fetches_are_not_limited_if_longer_gaps_make_room_for_them() {
+    let steps = run(120, |_| 5.0, |_| 5500.0);
+    assert!(steps.iter().all(|step| !step.is_limited), "{steps:?}");
+}
+
+#[test]
+fn the_limit_goes_and_then_the_gaps_shrink_when_the_store_has_room_again() {
+    let steps = run(60, |_| 100.0, |ms| if ms < 30_000 { 5500.0 } else { 100_000.0 });
+    assert!(steps[390..].iter().all(|step| !step.is_limited), "{steps:?}");
+    assert!(steps[450..].iter().all(is_normal), "{steps:?}");
+}
+
+#[test]
+fn repeated_blips_change_nothing() {
+    // A blip of a second may be reported over two.
+    let steps = run(120, |_| 100.0, |ms| if ms % 4000 < 2000 { 100_000.0 } else { 0.0 });
+    assert!(steps.iter().all(is_normal), "{steps:?}");
+}
+
+#[test]
+fn an_outage_sets_no_limit_on_fetches() {
+    let steps = run(30, |_| 100.0, |ms| if ms < 10_000 { 0.0 } else { 100_000.0 });
+    assert!(steps.iter().all(|step| !step.is_limited), "{steps:?}");
+}

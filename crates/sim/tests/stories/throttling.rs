@@ -1,0 +1,110 @@
+//! The defences against a throttling store act on a shortage that lasts, and on nothing else.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tidemark_replica::{Error, Pull};
+use tidemark_sim::{Broken, Partition, Weather, World};
+use tokio::time::{Instant, sleep};
+
+use crate::cold_reads::{cold_row, hot_replicas, hundred_blocks};
+use crate::{millis, secs, set, tell};
+
+/// Tells `story` while one replica writes all the time, with rows that no cache can hold.
+fn tell_with_writes(story: impl AsyncFn(&World) + Sync) {
+    tell(hot_replicas(20_000), async |world| -> Result<(), Broken> {
+        hundred_blocks(world).await?;
+        let write = async {
+            loop {
+                world.client().write(&world.replicas[0], set("z", "sailing")).await.ok();
+            }
+        };
+        tokio::select! { biased; () = story(world) => {}, never = write => never }
+        world.heal();
+        world.converge().await
+    });
+}
+
+/// Makes `rate` cold reads a second for `seconds`, at all replicas. Returns the errors, each with
+/// the time at which its read began.
+async fn cold_reads(world: &World, rate: u64, seconds: u64) -> Vec<(Duration, Error)> {
+    let first = world.dice().millis(0..=1 << 30).as_millis() as u64;
+    let read = async |number: u64| {
+        let (at, replica) = (millis(number * 1000 / rate), &world.replicas[number as usize % 3]);
+        sleep(at).await;
+        let result = world.client().read(replica, vec![cold_row(first + number)], Pull::None).await;
+        result.err().map(|error| (at, error))
+    };
+    join_all((0..rate * seconds).map(read)).await.into_iter().flatten().collect()
+}
+
+/// The tides of the next two seconds.
+async fn count_tides(world: &World) -> u64 {
+    let first = world.newest_tide().tide;
+    sleep(secs(2)).await;
+    world.newest_tide().tide - first
+}
+
+#[test]
+fn blips_of_503s_leave_no_trace_although_they_repeat() {
+    tell_with_writes(async |world| {
+        sleep(secs(1)).await;
+        let usual = count_tides(world).await;
+        for (length, unavailable) in [(100, 1.0), (1000, 1.0), (1000, 0.5), (300, 1.0), (1000, 1.0)]
+        {
+            let blip = async {
+                world.set_weather(Weather { unavailable, ..Weather::default() });
+                sleep(millis(length)).await;
+                world.set_weather(Weather::default());
+                sleep(secs(2)).await;
+                count_tides(world).await
+            };
+            let (tides, errors) = tokio::join!(blip, cold_reads(world, 150, 5));
+            assert!(errors.iter().all(|(at, _)| *at < millis(length) + secs(1)), "{errors:?}");
+            assert!(tides + 1 >= usual, "{tides} tides after the blip, and {usual} before");
+        }
+    });
+}
+
+#[test]
+fn the_odd_503_refuses_nothing() {
+    tell_with_writes(async |world| {
+        world.set_weather(Weather { unavailable: 0.0005, ..Weather::default() });
+        assert_eq!(cold_reads(world, 300, 20).await, []);
+    });
+}
+
+#[test]
+fn a_limit_on_writes_stretches_the_gaps_and_refuses_no_cold_read() {
+    tell_with_writes(async |world| {
+        sleep(secs(1)).await;
+        let usual = count_tides(world).await;
+        world.throttle(Partition { writes: 25, reads: 10_000 });
+        let later = async {
+            sleep(secs(10)).await;
+            count_tides(world).await
+        };
+        let (tides, errors) = tokio::join!(later, cold_reads(world, 150, 12));
+        assert!(tides <= usual / 2, "{tides} tides with the limit, and {usual} before");
+        assert_eq!(errors, []);
+    });
+}
+
+#[test]
+fn the_defences_let_go_when_a_long_shortage_ends() {
+    tell_with_writes(async |world| {
+        sleep(secs(1)).await;
+        let usual = count_tides(world).await;
+        world.throttle(Partition { writes: 1000, reads: 150 });
+        let errors = cold_reads(world, 300, 30).await;
+        assert!(errors.len() > 3000);
+        assert!(errors.iter().all(|(_, error)| *error == Error::Overloaded));
+
+        world.heal();
+        let healed = Instant::now();
+        let errors = cold_reads(world, 300, 12).await;
+        assert!(errors.iter().all(|(at, _)| *at < secs(10)));
+        sleep(secs(15).saturating_sub(healed.elapsed())).await;
+        assert!(count_tides(world).await + 1 >= usual);
+    });
+}
