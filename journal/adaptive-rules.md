@@ -28,3 +28,4 @@ The tide gap's dependence on the number of logs is left out, since that number i
 | Grace for a large tide (22) has gone. The sign of life that replaces it measures nothing. | 22 | [takeover](takeover.md) |
 | The majority's clock (23) has gone, and the store's clock has come. | 22 | [clock](clock.md) |
 | The hold after a relapse (17) and each replica's fetch rate (18) have gone. Fleet throttling has come, and stretched gaps (16) now follow only the CPU. | 21 | [throttling](throttling.md) |
+| The adaptation of fetches in flight (19) has gone. Their limit follows from the distance alone. | 20 | [fetch limits](fetch-limits.md) |

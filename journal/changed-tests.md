@@ -352,3 +352,11 @@ check was left as it is.
 | The three tests of the model fleet in `limiter/tests.rs` | Removed with `rate.rs`. `gather/throttling/tests.rs` has a model of the new rule, with the same limit of 3% throttled. Its tides follow the gap, it leaves out the first 8 s and not 2 s, and it demands 3,000 fetches a second and not 2,200. | The rule has moved to the gatherer, and waits out a blip on purpose. |
 | `a_lasting_limit_of_the_store_is_tested_more_and_more_rarely` | Removed. | It demanded the hold of three minutes, which was the defect. |
 | `cold_reads_leave_room_for_tides_when_the_store_throttles` | Its keys now come from a function that other stories share. No limit, timing or seed has changed. | |
+| `cold_reads_leave_room_for_tides_when_the_store_throttles` | Its rows are now made by two functions that other stories share. No limit, timing or seed has changed. | |
+
+## One guard against a storm of connections
+
+| Test | Change | Reason |
+|---|---|---|
+| `a_slow_store_gets_few_connections_until_it_recovers`, `a_queue_that_built_up_during_an_outage_clears` | They run with the limit for a process without the pool, and allow 256 fetches in flight in place of 16. The limits on time are the same. The first is renamed. | The adaptation down to 16 has gone. With the pool, `store/http` has the tests of a slow store. |
+| `races/tests/fetch_limiter.rs` | Passes its limit of 24 to each fetch, and no longer to the limiter. | The signature has changed. |

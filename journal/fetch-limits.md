@@ -75,3 +75,28 @@ replica's one thread needed more than half a core:
 - `watch`: it keeps up, with a lag of 1.2 s at the median and 5.1 s at p99. In the first seconds of the
   step the replica also refused 0.5% of the fleet's writes. The likely cause is that fetches already
   in flight are not shed, so a burst of them can delay the thread enough to shed writes.
+
+## One guard against a storm of connections
+
+The limit in flight was made to adapt because a slow store caused cold reads to open thousands of
+connections. The connection pool has since got a budget for requests of every kind, with its own test of
+"slow". So the adaptation was deleted. The limit that follows from the distance stays, and so does the queue's
+order. The pool is not used behind a proxy, and the limit is then 256.
+
+Single runs on 8-core virtual machines, without link-time optimisation:
+
+| | With the adaptation | Without |
+|---|---|---|
+| `cold-reads`, 40 million rows: p99 of cold reads, failures | 631 ms, none | 631 ms, none |
+| `cold-start`, 60 replicas, 4 million rows: visible p99, failures | 729 ms, none | 791 ms, none |
+| `return`, the same: visible p99 afterwards, failures on healthy replicas | 598 ms, none | 524 ms, none |
+| A slow store: reads served meanwhile | 42% | 44% |
+| The same: p99 in the first 2 s after it, and in the next 6 s | 3.3 s, 1.3 s | 3.0 s, 1.4 s |
+| The same: connections opened meanwhile, and in the 8 s after it | **405, 675** | **975, 889** |
+
+"A slow store" is one replica in Sydney with 400 reads a second of a million rows, while every GET takes 2 s longer for 10 s.
+
+This is a trade-off. Clients see no difference, but a store that becomes slow gets more new connections. The likely
+reason is that the pool calls a store silent after 1.5 s, and then goes on using the connections that it has. The
+adaptation stopped at 16 after 1.1 s. The pool's budget still bounds the number, so the simpler design was kept. The
+adaptation is in `942d316`.

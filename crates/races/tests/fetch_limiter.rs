@@ -1,12 +1,12 @@
 //! The replica's fetch limiter loses no wake-up when turns end and waiters give up at the same time.
 
 #[path = "../../replica/src/layers/limiter/concurrency.rs"]
+#[expect(dead_code, reason = "the limit is fixed here")]
 mod source;
 
 use std::future::{pending, ready};
 use std::sync::Arc;
 use std::task::{Context, Waker};
-use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -15,16 +15,14 @@ use shuttle::{check_random_with_seed, thread};
 
 use self::source::ConcurrencyLimit;
 
-/// The limiter's highest limit.
+/// The limiter's limit.
 const TURNS: usize = 24;
 const SCHEDULES: usize = 5000;
-/// So far that no fetch is ever overdue.
-const DISTANCE: Duration = Duration::from_secs(3600);
 
 fn fetch(limiter: &Arc<ConcurrencyLimit>, work: BoxFuture<'static, ()>) -> BoxFuture<'static, ()> {
     let limiter = limiter.clone();
     let fetch = async move {
-        let _permit = limiter.acquire(DISTANCE, 0, false).await;
+        let _permit = limiter.acquire(TURNS, false).await;
         work.await;
     };
     fetch.boxed()
@@ -40,7 +38,7 @@ fn stuck_fetch(limiter: &Arc<ConcurrencyLimit>) -> BoxFuture<'static, ()> {
 /// Only one turn becomes free, so each wake-up must be passed on. Shuttle reports a deadlock if a
 /// waiter is left behind.
 fn one_free_turn_serves_every_waiter() {
-    let limiter = Arc::new(ConcurrencyLimit::new(TURNS));
+    let limiter = Arc::new(ConcurrencyLimit::default());
     let mut turns: Vec<_> = (0..TURNS).map(|_| stuck_fetch(&limiter)).collect();
     let waiters = [(); 2].map(|()| fetch(&limiter, ready(()).boxed()));
     let waiters = waiters.map(|fetch| thread::spawn(|| block_on(fetch)));

@@ -1,6 +1,7 @@
 //! From a URL to a store.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
@@ -9,7 +10,9 @@ use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, ObjectStoreScheme, RetryConfig};
 use url::Url;
 
+use super::Shared;
 use super::credentials::refreshed;
+use super::hedge::Sender;
 use super::http::Connector;
 use crate::{Bucket, Env, Error, Result, StoreClock};
 
@@ -21,14 +24,16 @@ impl Bucket {
     /// Sends nothing yet.
     pub fn connect(url: &str, env: Env) -> Result<Self> {
         check_plain_http(url)?;
-        let clock = StoreClock::new(env.clone());
-        let store = open(url, &env, &clock).map_err(|why| {
+        let (clock, lacks_pool) = (StoreClock::new(env.clone()), Arc::default());
+        let store = open(url, &env, &clock, &lacks_pool).map_err(|why| {
             Error::Misconfigured(format!(
                 "cannot use the bucket `{url}`: {why}. A bucket looks like s3://name/prefix, \
                  gs://name/prefix or az://container/prefix"
             ))
         })?;
-        Ok(Self::with_clock(store, env, clock))
+        let sender = Sender::new(env.clone(), false);
+        let shared = Shared { store, env, sender, clock: Some(clock), lacks_pool };
+        Ok(Self(Arc::new(shared), Arc::default()))
     }
 }
 
@@ -63,6 +68,7 @@ fn open(
     url: &str,
     env: &Env,
     clock: &StoreClock,
+    lacks_pool: &Arc<AtomicBool>,
 ) -> Result<Arc<dyn ObjectStore>, Box<dyn std::error::Error>> {
     // The three builders have the same methods, but no trait in common.
     macro_rules! build {
@@ -73,7 +79,7 @@ fn open(
             let source = builder.clone().with_http_connector(Connector::Standard).build()?;
             let builder = builder
                 .with_credentials(refreshed(source.credentials(), env))
-                .with_http_connector(Connector::Pooled(clock.clone()))
+                .with_http_connector(Connector::Pooled(clock.clone(), lacks_pool.clone()))
                 .with_config($key::Client(TIMEOUT.0), TIMEOUT.1);
             Box::new(builder.build()?)
         }};

@@ -18,6 +18,7 @@ mod monitor;
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -71,6 +72,8 @@ struct Shared {
     sender: Sender,
     /// Absent for a store that is not reached by HTTP.
     clock: Option<StoreClock>,
+    /// Set once a request has been sent by the standard HTTP client, in place of the pool.
+    lacks_pool: Arc<AtomicBool>,
 }
 
 impl Bucket {
@@ -105,7 +108,8 @@ impl Bucket {
         is_local: bool,
     ) -> Self {
         let sender = Sender::new(env.clone(), is_local);
-        Self(Arc::new(Shared { store, env, sender, clock }), Arc::default())
+        let shared = Shared { store, env, sender, clock, lacks_pool: Arc::default() };
+        Self(Arc::new(shared), Arc::default())
     }
 
     /// Makes these connections retry a throttled request for minutes. A server gives up at once and
@@ -147,6 +151,11 @@ impl Bucket {
     /// About the least time that a read takes: how far away the bucket is, however busy.
     pub fn distance(&self) -> Duration {
         self.0.sender.monitor().min_rtt().unwrap_or_default()
+    }
+
+    /// Whether the connection pool bounds new connections. It does not behind a proxy, for example.
+    pub fn has_pool(&self) -> bool {
+        !self.0.lacks_pool.load(Ordering::Relaxed)
     }
 
     /// When a read was last answered, if only with "no such object".

@@ -124,6 +124,6 @@ impl Caches {
             });
         }
         ReadContext::note_fetch();
-        self.limiter.run(range.end - range.start, table.fetch(&self.bucket, range, decode)).await
+        self.limiter.run(table.fetch(&self.bucket, range, decode)).await
     }
 }

@@ -16,7 +16,9 @@ fn tell_with_writes(story: impl AsyncFn(&World) + Sync) {
         hundred_blocks(world).await?;
         let write = async {
             loop {
-                world.client().write(&world.replicas[0], set("z", "sailing")).await.ok();
+                if world.client().write(&world.replicas[0], set("z", "sailing")).await.is_err() {
+                    sleep(millis(10)).await;
+                }
             }
         };
         tokio::select! { biased; () = story(world) => {}, never = write => never }
@@ -106,5 +108,17 @@ fn the_defences_let_go_when_a_long_shortage_ends() {
         assert!(errors.iter().all(|(at, _)| *at < secs(10)));
         sleep(secs(15).saturating_sub(healed.elapsed())).await;
         assert!(count_tides(world).await + 1 >= usual);
+    });
+}
+
+#[test]
+fn a_store_that_is_only_slow_refuses_nothing_and_stretches_no_gap() {
+    tell_with_writes(async |world| {
+        world.set_weather(Weather { slow_answer: 0.1, ..Weather::default() });
+        let errors = cold_reads(world, 300, 10).await;
+        assert!(errors.iter().all(|(_, error)| *error != Error::Overloaded), "{errors:?}");
+        world.set_weather(Weather::default());
+        sleep(secs(1)).await;
+        assert!(count_tides(world).await > 20);
     });
 }

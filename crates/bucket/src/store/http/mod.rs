@@ -29,6 +29,7 @@ mod usage;
 mod warm_up;
 
 use std::fmt;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::UNIX_EPOCH;
 
@@ -62,8 +63,9 @@ const UNSUPPORTED_OPTIONS: [ClientConfigKey; 6] = [
 #[derive(Debug)]
 pub(super) enum Connector {
     /// For the store, with Tidemark's pool. Every request must be safe to send twice, and have its
-    /// own timeout. The dates of the answers go to this clock.
-    Pooled(StoreClock),
+    /// own timeout. The dates of the answers go to the clock. The flag is set if the pool turns out
+    /// not to be usable.
+    Pooled(StoreClock, Arc<AtomicBool>),
     /// For the source of credentials: the standard client, which is not built until it is used.
     Standard,
 }
@@ -73,12 +75,13 @@ impl HttpConnector for Connector {
         let defaults = ClientOptions::default();
         let is_default = |key| options.get_config_value(key) == defaults.get_config_value(key);
         let supported = UNSUPPORTED_OPTIONS.iter().all(is_default);
-        let clock = match self {
-            Self::Pooled(clock) => Some(clock.clone()),
-            Self::Standard => None,
+        let (clock, lacks_pool) = match self {
+            Self::Pooled(clock, lacks_pool) => (Some(clock.clone()), lacks_pool.clone()),
+            Self::Standard => (None, Arc::default()),
         };
         let client = Client {
             clock,
+            lacks_pool,
             options: options.clone(),
             pool: OnceLock::new(),
             standard: Default::default(),
@@ -96,6 +99,7 @@ impl HttpConnector for Connector {
 
 struct Client {
     clock: Option<StoreClock>,
+    lacks_pool: Arc<AtomicBool>,
     options: ClientOptions,
     /// For the host of the first request, which is how the store's address becomes known.
     pool: OnceLock<Option<Arc<Pool>>>,
@@ -134,6 +138,8 @@ impl Client {
             if !(response.status().is_redirection() && response.headers().contains_key(LOCATION)) {
                 return Ok(response);
             }
+        } else {
+            self.lacks_pool.store(true, Ordering::Relaxed);
         }
         let invalid = |error| HttpError::new(HttpErrorKind::InvalidRequest, error);
         self.standard(class).map_err(invalid)?.execute(request).await

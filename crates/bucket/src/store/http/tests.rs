@@ -103,7 +103,7 @@ impl Server {
 }
 
 fn connector() -> Connector {
-    Connector::Pooled(StoreClock::new(Env::system(0)))
+    Connector::Pooled(StoreClock::new(Env::system(0)), Default::default())
 }
 
 fn client() -> HttpClient {
@@ -215,7 +215,8 @@ async fn the_date_of_the_store_is_noted_also_through_a_proxy_but_not_that_of_an_
     let proxied = direct.clone().with_proxy_url(&server.url);
     for (options, url) in [(direct, &*server.url), (proxied, "http://store.invalid")] {
         let clock = StoreClock::new(Env::system(0));
-        let client = Connector::Pooled(clock.clone()).connect(&options).unwrap();
+        let client =
+            Connector::Pooled(clock.clone(), Default::default()).connect(&options).unwrap();
         get(&client, &format!("{url}/failed")).await.unwrap();
         assert_eq!(clock.now_ms(), None);
         get(&client, &format!("{url}/dated")).await.unwrap();

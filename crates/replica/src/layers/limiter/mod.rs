@@ -20,11 +20,9 @@ use tidemark_bucket::{Bucket, Error, Result};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use self::concurrency::ConcurrencyLimit;
+use self::concurrency::{ConcurrencyLimit, limit_for};
 use crate::context::ReadContext;
 
-/// The most fetches in flight, and so about the most connections.
-const MAX_FETCHES: usize = 1536;
 /// Fetches of indexes, filters and whole files that no read waits for. With the tides that it
 /// catches up on, a starting replica then needs fewer than 50 connections.
 const MAX_BACKGROUND_FETCHES: usize = 12;
@@ -61,7 +59,7 @@ impl FetchLimiter {
         let now = Instant::now();
         Self {
             bucket,
-            concurrency: ConcurrencyLimit::new(MAX_FETCHES),
+            concurrency: ConcurrencyLimit::default(),
             rate: Mutex::new(Rate {
                 interval: Duration::ZERO,
                 paid_at: now,
@@ -99,13 +97,8 @@ impl FetchLimiter {
         StoreReport { requests, fetches, refused_reads, period_ms }
     }
 
-    /// Runs `fetch`, which gets `bytes`, within the limits. Only a read can be refused: see
-    /// [`ReadContext`].
-    pub(super) async fn run<T>(
-        &self,
-        bytes: u64,
-        fetch: impl Future<Output = Result<T>>,
-    ) -> Result<T> {
+    /// Runs `fetch` within the limits. Only a read can be refused: see [`ReadContext`].
+    pub(super) async fn run<T>(&self, fetch: impl Future<Output = Result<T>>) -> Result<T> {
         if !ReadContext::is_admitted(|| self.admit_read()).await {
             return Err(Error::Unreachable("the replica is limiting its cold reads".into()));
         }
@@ -114,8 +107,8 @@ impl FetchLimiter {
             let saved_since = now.checked_sub(BURST).unwrap_or(now);
             rate.paid_at = (rate.paid_at.max(saved_since) + interval).min(now + MAX_DEBT);
         }
-        let (distance, is_for_watch) = (self.bucket.distance(), ReadContext::is_for_watch());
-        let _permit = self.concurrency.acquire(distance, bytes, is_for_watch).await;
+        let limit = limit_for(self.bucket.distance(), self.bucket.has_pool());
+        let _permit = self.concurrency.acquire(limit, ReadContext::is_for_watch()).await;
         let fetched = fetch.await?;
         let mut rate = self.rate.lock();
         rate.fetches = rate.fetches.saturating_add(1);

@@ -4,8 +4,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::MAX_FETCHES;
-use super::concurrency::ConcurrencyLimit;
+use super::concurrency::{ConcurrencyLimit, limit_for};
 
 const FAR: Duration = Duration::from_millis(200);
 
@@ -13,6 +12,7 @@ const FAR: Duration = Duration::from_millis(200);
 /// fetch's time in ms, from its number and the second in which it is sent. Returns the time that
 /// each took, and the most that were in flight in each second.
 async fn offer(
+    has_pool: bool,
     rate: u64,
     seconds: u64,
     latency: impl Fn(u64, u64) -> u64,
@@ -23,11 +23,10 @@ async fn offer(
             self.0.update(|count| count - 1);
         }
     }
-    let (limit, start, in_flight) =
-        (ConcurrencyLimit::new(MAX_FETCHES), Instant::now(), Cell::new(0));
+    let (limit, start, in_flight) = (ConcurrencyLimit::default(), Instant::now(), Cell::new(0));
     let peaks = vec![Cell::new(0); seconds as usize + 6];
     let fetch = async |number| {
-        let _permit = limit.acquire(FAR, 5000, false).await;
+        let _permit = limit.acquire(limit_for(FAR, has_pool), false).await;
         let (_counted, second) = (InFlight(&in_flight), start.elapsed().as_secs());
         in_flight.update(|count| count + 1);
         peaks[second as usize].update(|peak| peak.max(in_flight.get()));
@@ -50,15 +49,15 @@ async fn a_sudden_load_with_jitter_and_new_connections_does_not_queue() {
         0 => 700,
         other => 210 + 6 * other,
     };
-    let (times, _) = offer(2000, 5, latency).await;
+    let (times, _) = offer(true, 2000, 5, latency).await;
     assert!(times.iter().all(|&time| time < Duration::from_millis(710)));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_request_does_not_wait_behind_the_fetches_of_a_watch() {
-    let (limit, start) = (ConcurrencyLimit::new(100), Instant::now());
+    let (limit, start) = (ConcurrencyLimit::default(), Instant::now());
     let fetch = async |is_for_watch| {
-        let _permit = limit.acquire(FAR, 5000, is_for_watch).await;
+        let _permit = limit.acquire(100, is_for_watch).await;
         sleep(FAR).await;
         start.elapsed()
     };
@@ -69,15 +68,17 @@ async fn a_request_does_not_wait_behind_the_fetches_of_a_watch() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_slow_store_gets_few_connections_until_it_recovers() {
-    let (times, peaks) = offer(200, 40, |_, second| if second < 20 { 2000 } else { 250 }).await;
-    assert!(peaks[10..20].iter().all(|&peak| peak <= 16), "{peaks:?}");
+async fn a_slow_store_gets_few_connections_without_the_pool_too() {
+    let (times, peaks) =
+        offer(false, 200, 40, |_, second| if second < 20 { 2000 } else { 250 }).await;
+    assert!(peaks[10..20].iter().all(|&peak| peak <= 256), "{peaks:?}");
     assert!(times[30 * 200..].iter().all(|&time| time < Duration::from_millis(260)));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_queue_that_built_up_during_an_outage_clears() {
-    let (times, peaks) = offer(200, 30, |_, second| if second < 10 { 60_000 } else { 300 }).await;
-    assert!(peaks[2..10].iter().all(|&peak| peak <= 16), "{peaks:?}");
+    let (times, peaks) =
+        offer(false, 200, 30, |_, second| if second < 10 { 60_000 } else { 300 }).await;
+    assert!(peaks[2..10].iter().all(|&peak| peak <= 256), "{peaks:?}");
     assert!(times[20 * 200..].iter().all(|&time| time < Duration::from_secs(5)));
 }
