@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::io::{self, Cursor};
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use object_store::ObjectStore;
