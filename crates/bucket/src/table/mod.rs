@@ -48,7 +48,7 @@ pub use self::part::{Continuation, Directory, Part, RowSize, Splitter, StoredPar
 pub use self::source::{Resident, Source, Stored};
 pub use self::writer::{TableOptions, TableWriter};
 use crate::error::twice_if_corrupt;
-use crate::format::{Seal, frame};
+use crate::format::frame;
 use crate::{Bucket, Error, Key, Result};
 
 /// The keys from `from` up to, but not including, `until`.
@@ -221,16 +221,18 @@ impl Table {
             }
         };
         match twice_if_corrupt(attempt).await {
-            Err(Error::Corrupt { .. }) if self.gave_way_to_seal(bucket).await? => {
+            Err(Error::Corrupt { .. }) if self.is_covered_tide(bucket).await? => {
                 Err(Error::Gone(self.key))
             }
             result => result.inspect_err(Error::raise_alarm),
         }
     }
 
-    /// Whether this is a tide that was swept, after which a sleeper put a false seal in its slot.
-    async fn gave_way_to_seal(&self, bucket: &Bucket) -> Result<bool> {
-        Ok(matches!(self.key, Key::Tide(..)) && bucket.head(self.key).await? == Some(Seal::SIZE))
+    /// Whether this is a tide that the snapshot covers. It may have been swept, and then its slot
+    /// may hold a false seal for a while. Only the manifest, read afterwards, can rule that out.
+    async fn is_covered_tide(&self, bucket: &Bucket) -> Result<bool> {
+        let Key::Tide(_, tide) = self.key else { return Ok(false) };
+        Ok(Box::pin(bucket.manifest()).await?.value.header.tide >= tide)
     }
 
     /// Checks every checksum, given the whole `object`, without decompressing the rows.

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use tidemark_bucket::Key;
 use tidemark_replica::{Error, Hold, Pull};
-use tidemark_sim::{Broken, Damage, Node, Plan, Weather, Workload, World};
+use tidemark_sim::{
+    Broken, Damage, Node, Plan, Region, ReplicaPlan, Request, Weather, Workload, World,
+};
 use tokio::time::sleep;
 
 use crate::{all_ready, brisk, expect, key, millis, regions, secs, set, shows, tell};
@@ -63,6 +65,43 @@ fn a_tide_is_damaged(tide_gap: Option<Duration>) {
             world.converge().await
         });
     }
+}
+
+/// A reader cannot tell such damage from a false seal that came and went after the tide was swept.
+#[test]
+fn a_tide_that_the_snapshot_covers_is_not_called_corrupt() {
+    // No tide fits in this replica's memory, so it reads their rows from the bucket.
+    let reader = ReplicaPlan { region: Region::UsEast, hold: Hold::Hot, memory: 2_000, disk: 0 };
+    let mut plan = Plan::default();
+    plan.replicas.push(reader);
+    plan.settings.snapshot_every = secs(3);
+    tell(plan, async |world| {
+        let (writer, reader) = (&world.replicas[0], &world.replicas[3]);
+        all_ready(world).await?;
+        world.client().write(writer, set("S1", "booked")).await.unwrap();
+        sleep(secs(1)).await;
+        let newest = world.newest_tide().tide;
+
+        let damage_tides = async {
+            let reads_rows = |request: &Request| {
+                matches!(request, Request::Get { key: Key::Tide(..), range: Some(_), .. })
+            };
+            reader.freeze_at(false, reads_rows).await;
+            let is_folded = || world.manifest().header.tide >= newest;
+            expect(world, secs(20), "the tides are folded", is_folded).await.unwrap();
+            for key in world.objects() {
+                if matches!(key, Key::Tide(_, tide) if tide <= newest) && !world.is_seal(key) {
+                    world.damage(key, Damage::ZeroedBlock);
+                }
+            }
+            reader.thaw();
+        };
+        let mut client = world.client();
+        client.timeout = secs(60);
+        let read = client.read(reader, vec![key("S1")], Pull::None);
+        assert!(futures::join!(damage_tides, read).1.unwrap().value[0].is_some());
+        Ok(())
+    });
 }
 
 #[test]
