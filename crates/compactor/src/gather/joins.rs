@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use tidemark_bucket::format::{Header, Join};
 use tidemark_bucket::log::Progress;
@@ -15,7 +16,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 const LIST_EVERY: Duration = Duration::from_millis(300);
-/// A round waits this long for a listing or a deletion. Neither is hedged, and joins wait meanwhile.
+/// The wait for a listing or a deletion is limited to this, since neither is hedged.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 const MOST_LISTED: usize = 2000;
 
@@ -39,7 +40,7 @@ pub(super) fn watch_joins(
     let bucket = bucket.clone();
     let task = bucket.env().clone().spawn(async move {
         let list = || Box::pin(bucket.list(Folder::Joins, MOST_LISTED));
-        let mut slow_listing = None;
+        let (mut slow_listing, mut deletion) = (None, None::<Task<()>>);
         loop {
             // A mailbox or a slow listing may name a join that has been deleted, so each is read again.
             let (mut listing, known) = match slow_listing.take() {
@@ -57,11 +58,18 @@ pub(super) fn watch_joins(
             sender.send_replace(read(&bucket, term, &found, &known).await);
             // Left in the bucket, a dead replica's join would be admitted again after each retirement.
             let admitted = admitted_among(&found, &progress.borrow().header);
-            let deletion = timeout(REQUEST_TIMEOUT, bucket.delete(&admitted));
-            futures::future::join(sleep(LIST_EVERY), deletion).await.1.ok();
+            if deletion.as_mut().is_none_or(|task| task.now_or_never().is_some()) {
+                deletion = Some(delete_in_background(&bucket, admitted));
+            }
+            sleep(LIST_EVERY).await;
         }
     });
     (receiver, task)
+}
+
+fn delete_in_background(bucket: &Bucket, joins: Vec<Key>) -> Task<()> {
+    let (env, bucket) = (bucket.env(), bucket.clone());
+    env.spawn(async move { drop(timeout(REQUEST_TIMEOUT, bucket.delete(&joins)).await) })
 }
 
 /// The joins that the mailboxes name, and the request for a handover if there is one.

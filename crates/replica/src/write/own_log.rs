@@ -22,6 +22,9 @@ use tokio::time::Instant;
 use super::overlay::{Overlay, OwnOp};
 use crate::health::CAUGHT_UP;
 
+/// The slot of a saved segment, when it was sent, and its bytes.
+pub(super) type SavedSegment = (Position, Instant, Bytes);
+
 /// The memory that an operation takes here, besides its text.
 const OP_OVERHEAD: usize = 300;
 /// A segment takes no write that would bring its operations past this many bytes. A larger write
@@ -253,11 +256,12 @@ impl OwnLog {
         sent.is_some_and(|(at, _)| at.elapsed() > CAUGHT_UP)
     }
 
-    /// The saved segment that the gatherer needs next, when it was sent, and its bytes.
-    pub fn first_uncovered(&self) -> Option<(Position, Instant, Bytes)> {
-        let position = Position { log: self.id, seq: self.covered + 1 };
-        let (sent, bytes) = self.segment(position.seq)?.sent.clone()?;
-        self.has_saved(position).then_some((position, sent, bytes))
+    /// The saved segments that no tide has covered, oldest first.
+    pub fn uncovered(&self) -> impl Iterator<Item = SavedSegment> {
+        (self.covered + 1..=self.saved).map_while(|seq| {
+            let (sent, bytes) = self.segment(seq)?.sent.clone()?;
+            Some((Position { log: self.id, seq }, sent, bytes))
+        })
     }
 
     /// Whether `header` includes segments under this log's id that this log never sent.

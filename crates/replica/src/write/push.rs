@@ -4,16 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::stream::{FuturesOrdered, FuturesUnordered};
+use futures::stream::{BoxStream, FuturesOrdered, FuturesUnordered};
 use futures::{FutureExt, Stream, StreamExt, stream};
 use tidemark_bucket::format::{Join, Seal};
 use tidemark_bucket::log::{Holder, fill};
 use tidemark_bucket::{Bucket, Error, Folder, Key, Nonce, Result};
-use tidemark_crdt::{LogId, Position, Seq, TideNo};
+use tidemark_crdt::{LogId, Position, TideNo};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::OwnLog;
 use super::cadence::{Cadence, Conditions};
+use super::own_log::SavedSegment;
 use crate::health::CAUGHT_UP;
 use crate::state::Shared;
 
@@ -22,7 +23,7 @@ const PIPELINE: usize = 32;
 const REPEAT_JOIN_EVERY: Duration = Duration::from_secs(2);
 /// A saved segment that no tide has covered after this long is checked for damage or loss.
 const SUSPECT_AFTER: Duration = Duration::from_secs(2);
-/// After this long, the writes of an ended log are left unknown, so that the next log can begin.
+/// After this long, the writes of an ended log are left unknown.
 const WIND_UP_WITHIN: Duration = Duration::from_secs(2);
 const LONGEST_HEARTBEAT: Duration = Duration::from_secs(10);
 /// An idle log reports throttled reads this long after the first.
@@ -33,13 +34,13 @@ pub(crate) async fn push_for_ever(shared: Arc<Shared>) {
     let mut tidying = FuturesUnordered::new();
     while !shared.lock().closing {
         let life = async {
-            let (log, nonce) = join(&shared).await?;
+            let nonce = join(&shared).await?;
             // Left lying, the join could be admitted a second time. The gatherer deletes it too,
             // so the next log does not wait for this.
             let bucket = shared.bucket.clone();
             let delete_join = async move { bucket.delete(&[Key::Join(nonce)]).await };
             let _deleting = shared.bucket.env().spawn(delete_join);
-            Some(Position { log, seq: Pusher::new(&shared).run().await })
+            Some(Pusher::new(&shared).run().await)
         };
         let mut life = std::pin::pin!(life);
         let ended = loop {
@@ -49,13 +50,13 @@ pub(crate) async fn push_for_ever(shared: Arc<Shared>) {
                 Some(()) = tidying.next() => {}
             }
         };
-        tidying.extend(ended.map(|last_saved| delete_seals(&shared, last_saved)));
+        tidying.extend(ended.flatten().map(|ended| tidy_up(&shared, ended)));
     }
     tidying.count().await;
 }
 
 /// Asks for a log until a tide grants one, or the replica shuts down.
-async fn join(shared: &Shared) -> Option<(LogId, Nonce)> {
+async fn join(shared: &Shared) -> Option<Nonce> {
     let nonce = Nonce(shared.bucket.env().random());
     let config = &shared.config;
     let join = Join::new(&config.name, &config.region);
@@ -88,7 +89,7 @@ async fn join(shared: &Shared) -> Option<(LogId, Nonce)> {
         None => shared.bucket.delete(&[Key::Join(nonce)]).await.unwrap_or(()),
     }
     shared.announce();
-    Some((log?, nonce))
+    log.map(|_| nonce)
 }
 
 /// Pushes the segments of one log.
@@ -118,18 +119,19 @@ impl<'a> Pusher<'a> {
         LONGEST_HEARTBEAT.min(shared.settings.retire_after / 6)
     }
 
-    /// Returns when the log has ended, and no write of it will ever be acknowledged again. The
-    /// result is the last segment that was.
-    async fn run(mut self) -> Seq {
+    /// Returns when the log has ended.
+    async fn run(mut self) -> Option<EndedLog<'a>> {
         let (shared, bucket) = (self.shared, &self.shared.bucket);
         let mut storing = FuturesOrdered::new();
-        let mut mending = std::pin::pin!(mend_for_ever(shared));
+        let mut mending = std::pin::pin!(mend_for_ever(bucket, || {
+            shared.lock().own.as_ref()?.uncovered().next()
+        }));
         loop {
             let status = {
                 let state = shared.lock();
                 state.own.as_ref().map(|own| (own.has_unsent(), state.closing))
             };
-            let Some((unsent, closing)) = status else { return wind_up(shared, storing).await };
+            let Some((unsent, closing)) = status else { return meet_seal(shared, storing) };
             if closing && !unsent && storing.is_empty() {
                 return seal_own_log(shared).await;
             }
@@ -141,7 +143,7 @@ impl<'a> Pusher<'a> {
                 // In order: a slot counts only when all before it do.
                 Some((position, holder)) = storing.next() => {
                     if !on_stored(shared, position, holder) {
-                        return wind_up(shared, stream::iter([(position, holder)]).chain(storing)).await;
+                        return meet_seal(shared, stream::iter([(position, holder)]).chain(storing));
                     }
                 }
                 // A timer would round a push that is already due up to the next millisecond.
@@ -205,15 +207,43 @@ fn on_stored(shared: &Shared, position: Position, holder: Holder) -> bool {
     own.has_saved(position)
 }
 
-/// Takes no more writes into a log that has ended, and tells the waiting ones what can be known.
-/// `stored` yields what holds each of the slots in flight, in order. Returns the last one saved.
-async fn wind_up(
+/// A log that takes no more writes.
+struct EndedLog<'a> {
+    own: OwnLog,
+    /// What holds each of the slots that were in flight, in order.
+    stored: BoxStream<'a, (Position, Holder)>,
+}
+
+/// Takes no more writes into a log that someone else has ended.
+fn meet_seal<'a>(
     shared: &Shared,
-    mut stored: impl Stream<Item = (Position, Holder)> + Unpin,
-) -> Seq {
-    let Some(mut own) = take_own_log(shared) else { return 0 };
+    stored: impl Stream<Item = (Position, Holder)> + Send + 'a,
+) -> Option<EndedLog<'a>> {
+    let mut own = take_own_log(shared)?;
     tracing::warn!(log = own.id(), "this replica's log was sealed");
     own.refuse_from(own.next_position().seq);
+    Some(EndedLog { own, stored: stored.boxed() })
+}
+
+/// Does what is left to do for a log that has ended. The next log does not wait for this.
+async fn tidy_up(shared: &Shared, ended: EndedLog<'_>) {
+    let (last_saved, uncovered) = wind_up(shared, ended).await;
+    let first_uncovered = || {
+        let header = shared.lock().header.clone();
+        uncovered.iter().find(|(position, ..)| !header.vector.includes(*position)).cloned()
+    };
+    tokio::select! {
+        biased;
+        () = shared.wait(|state| state.header.vector.is_retired(last_saved.log).then_some(())) => {}
+        () = mend_for_ever(&shared.bucket, first_uncovered) => {}
+    }
+    delete_seals(&shared.bucket, last_saved).await;
+}
+
+/// Tells the waiting writes what can be known. Returns the last segment that was saved, and the
+/// saved segments that the gatherer may still need.
+async fn wind_up(shared: &Shared, ended: EndedLog<'_>) -> (Position, Vec<SavedSegment>) {
+    let EndedLog { mut own, mut stored } = ended;
     let settle = async {
         while let Some((position, holder)) = stored.next().await {
             if holder == Holder::Us || own.has_saved(position) {
@@ -229,7 +259,7 @@ async fn wind_up(
         }
     };
     timeout(WIND_UP_WITHIN, settle).await.ok();
-    own.saved()
+    (Position { log: own.id(), seq: own.saved() }, own.uncovered().collect())
 }
 
 fn take_own_log(shared: &Shared) -> Option<OwnLog> {
@@ -252,19 +282,17 @@ async fn seals_of(bucket: &Bucket, log: LogId) -> Result<Vec<Key>> {
     Ok(objects.iter().filter(|object| object.size <= Seal::SIZE).map(|seal| seal.key).collect())
 }
 
-async fn seal_own_log(shared: &Shared) -> Seq {
-    let Some(own) = take_own_log(shared) else { return 0 };
+async fn seal_own_log(shared: &Shared) -> Option<EndedLog<'_>> {
+    let own = take_own_log(shared)?;
     let key = Key::Segment(own.next_position());
     fill(&shared.bucket, key, Seal::FINAL.encode(key)).await;
-    own.saved()
+    Some(EndedLog { own, stored: stream::empty().boxed() })
 }
 
 /// A seal is there to stop the log's owner, so only the owner can tell when it is needed no more:
 /// once it has stopped acknowledging, and the gatherer has read the seal.
-async fn delete_seals(shared: &Shared, last_saved: Position) {
+async fn delete_seals(bucket: &Bucket, last_saved: Position) {
     let log = last_saved.log;
-    shared.wait(|state| state.header.vector.is_retired(log).then_some(())).await;
-    let bucket = &shared.bucket;
     let mut is_checked = false;
     let mut attempt = async || {
         let seals = seals_of(bucket, log).await?;
@@ -295,14 +323,13 @@ fn check_end(last_saved: Position, seals: &[Key]) {
 }
 
 /// A damaged or lost segment stops its log. Until a tide covers it, its owner can write it again.
-async fn mend_for_ever(shared: &Shared) {
+async fn mend_for_ever(bucket: &Bucket, first_uncovered: impl Fn() -> Option<SavedSegment>) {
     loop {
         sleep(SUSPECT_AFTER / 2).await;
-        let waiting = shared.lock().own.as_ref().and_then(OwnLog::first_uncovered);
-        if let Some((position, sent, bytes)) = waiting
+        if let Some((position, sent, bytes)) = first_uncovered()
             && sent.elapsed() > SUSPECT_AFTER
         {
-            mend(&shared.bucket, position, bytes).await.ok();
+            mend(bucket, position, bytes).await.ok();
         }
     }
 }

@@ -42,6 +42,25 @@ fn a_lost_segment_is_stored_again_by_its_owner() {
 }
 
 #[test]
+fn a_lost_segment_is_stored_again_after_its_owner_has_moved_to_another_log() {
+    tell(Plan::default(), async |world| {
+        let [us_east, london, _] = regions(world);
+        all_ready(world).await?;
+        world.compactors.iter().for_each(Node::freeze);
+        sleep(secs(1) / 5).await;
+        let lost = world.client().write(us_east, set("lost", "booked")).await.unwrap().position;
+        world.seal(lost.log);
+        world.lose(Key::Segment(lost));
+        assert!(world.client().write(us_east, set("refused", "booked")).await.is_err());
+        world.compactors.iter().for_each(Node::thaw);
+
+        sleep(secs(6)).await;
+        assert!(shows(world, london, "lost").await);
+        world.settle().await
+    });
+}
+
+#[test]
 fn a_hole_in_a_dead_owners_log_is_not_sealed_but_waits_for_repair() {
     tell(brisk(), async |world| {
         let [us_east, london, sydney] = regions(world);

@@ -3,7 +3,7 @@
 use tidemark_bucket::Key;
 use tidemark_replica::Hold;
 use tidemark_sim::{
-    Broken, Failure, Node, Plan, Region, ReplicaPlan, RequestKind, Workload, World,
+    Broken, Failure, Node, Plan, Region, ReplicaPlan, Request, RequestKind, Workload, World,
 };
 use tokio::time::sleep;
 
@@ -88,6 +88,36 @@ fn a_replica_whose_log_is_sealed_gets_another_without_list_and_delete() {
             expect(world, secs(10), "it has another log", has_joined).await?;
         }
         world.flows_within(secs(2)).await
+    });
+}
+
+#[test]
+fn a_new_replica_does_not_wait_for_the_deletion_of_an_earlier_join() {
+    without_list_and_delete(brisk(), async |world| {
+        let [us_east, ..] = regions(world);
+        for _ in 0..5 {
+            us_east.restart();
+            sleep(millis(100)).await;
+            expect(world, secs(2), "it has a log", || us_east.is_ready()).await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_replica_whose_log_was_retired_asks_for_another_before_it_lists_the_seals() {
+    without_list_and_delete(brisk(), async |world| {
+        let [us_east, ..] = regions(world);
+        let log = us_east.home().unwrap();
+        let is_segment = |it: &Request| matches!(it, Request::Put { key: Key::Segment(_), .. });
+        us_east.freeze_at(false, is_segment).await;
+        let is_retired = || world.manifest().header.vector.is_retired(log);
+        expect(world, secs(15), "its log is retired", is_retired).await?;
+
+        let joins = || world.objects().into_iter().filter(|it| matches!(it, Key::Join(_))).count();
+        let earlier_joins = joins();
+        us_east.thaw();
+        expect(world, secs(1), "it has asked for a log", || joins() > earlier_joins).await
     });
 }
 
