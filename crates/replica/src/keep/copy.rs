@@ -106,7 +106,13 @@ impl LocalCopy {
             let batch;
             (batch, missing) = missing.split_at(fits.count().max(1));
             let fetches: Vec<_> = batch.iter().map(|file| fetch(&self.shared, file)).collect();
-            for (file, bytes) in batch.iter().zip(try_join_all(fetches).await?) {
+            let fetched = tokio::select! {
+                biased;
+                fetched = try_join_all(fetches) => fetched?,
+                // A file of this snapshot is gone, and a read is waiting for the next snapshot.
+                () = self.shared.upkeep_wanted.notified() => break,
+            };
+            for (file, bytes) in batch.iter().zip(fetched) {
                 let Some(bytes) = bytes else { continue };
                 if let Err(error) = self.disk.put(file.key(), bytes).await {
                     return Ok(Err(error));

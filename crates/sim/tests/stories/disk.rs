@@ -1,10 +1,13 @@
 //! A replica's disk. The simulated disk fails the run if it ever holds more than `--disk`.
 
+use object_store::GetRange;
+use tidemark_bucket::Key;
 use tidemark_compactor::tree::Effort;
 use tidemark_replica::{Hold, Pull};
-use tidemark_sim::{Node, Plan, Region, ReplicaPlan, World};
+use tidemark_sim::{Node, Plan, Region, ReplicaPlan, Request, World, large_write};
+use tokio::time::sleep;
 
-use crate::{all_ready, brisk, delete, expect, key, secs, set, tell};
+use crate::{all_ready, brisk, delete, expect, key, millis, regions, secs, set, tell};
 
 const DISK: u64 = 40_000;
 /// Together these rows take about twice the disk.
@@ -21,6 +24,41 @@ fn noise(world: &World) -> String {
 
 fn holds(replica: &Node, hold: Hold) -> bool {
     replica.replica_status().is_some_and(|status| status.hold == hold)
+}
+
+#[test]
+fn a_slow_download_of_the_snapshot_does_not_keep_reads_on_files_that_are_gone() {
+    let mut plan = brisk();
+    plan.effort.file_size = 4 << 20;
+    plan.replicas[1] = ReplicaPlan { hold: Hold::All, memory: 20_000, ..plan.replicas[1] };
+    tell(plan, async |world| {
+        let [us_east, london, _] = regions(world);
+        all_ready(world).await?;
+        london.kill();
+        london.wipe_disk();
+        let large = large_write(&key("large"), 300_000, world.dice());
+        world.client().write(us_east, large).await.unwrap();
+        sleep(secs(3)).await;
+        london.lose_requests(|request| match request {
+            Request::Get { key: Key::File(_), range: Some(GetRange::Bounded(range)), .. } => {
+                range.start == 0 && range.end > 100_000
+            }
+            _ => false,
+        });
+        london.start();
+        all_ready(world).await?;
+
+        for number in 0..30 {
+            let name = format!("S{number}");
+            world.client().write(us_east, set(&name, "booked")).await.unwrap();
+            sleep(millis(500)).await;
+            let mut client = world.client();
+            client.timeout = secs(2);
+            let earlier = key(&format!("S{}", number.max(5) - 5));
+            client.read(london, vec![earlier], Pull::None).await.unwrap();
+        }
+        Ok(())
+    });
 }
 
 #[test]
