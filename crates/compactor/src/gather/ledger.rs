@@ -22,7 +22,8 @@ pub(super) struct Ledger {
     /// Numbered as the tide being made.
     next: Header,
     /// How long each log's floor has stood still, counting only time in which tides were stored.
-    still_for: BTreeMap<LogId, Duration>,
+    /// The count begins when the next tide is stored, since the time before that may be older.
+    still_for: BTreeMap<LogId, Option<Duration>>,
     /// The joins of the live logs.
     admitted: BTreeSet<Nonce>,
     retired: BTreeMap<Nonce, Duration>,
@@ -58,7 +59,11 @@ impl Ledger {
         Self {
             // The term's first drain shows when it has gathered the backlog. See `liveness`.
             next: Header { drain_asked: last.tide + 1, ..last.succeeded_by(term, gatherer) },
-            still_for: last.owners.iter().map(|(&log, owner)| (log, still_for(owner))).collect(),
+            still_for: last
+                .owners
+                .iter()
+                .map(|(&log, owner)| (log, Some(still_for(owner))))
+                .collect(),
             admitted: last.owners.values().map(|owner| owner.nonce).collect(),
             retired: BTreeMap::new(),
             drain: None,
@@ -79,7 +84,7 @@ impl Ledger {
         self.next.vector.logs.insert(log, 0);
         // It learns its id from this tide, so it will write nothing that has not seen it.
         self.next.owners.insert(log, Owner { floor: self.next.tide, nonce, join });
-        self.still_for.insert(log, Duration::ZERO);
+        self.still_for.insert(log, None);
         self.reported_ms = self.reported_ms.max(wall_clock_ms);
         Some(log)
     }
@@ -91,7 +96,7 @@ impl Ledger {
         if segment.floor > owner.floor {
             owner.floor = segment.floor;
             self.homes.forget(log);
-            self.still_for.insert(log, Duration::ZERO);
+            self.still_for.insert(log, None);
         }
         self.reported_ms = self.reported_ms.max(segment.wall_clock_ms);
         let timestamps = segment.writes.iter().map(|write| write.timestamp);
@@ -121,17 +126,17 @@ impl Ledger {
     pub fn tide_stored(&mut self, elapsed: Duration) {
         self.next.acknowledged += 1;
         self.homes.tide_stored(elapsed);
-        self.still_for
-            .values_mut()
-            .chain(self.retired.values_mut())
-            .for_each(|age| *age += elapsed);
+        for age in self.still_for.values_mut() {
+            *age = Some(age.map_or(Duration::ZERO, |age| age + elapsed));
+        }
+        self.retired.values_mut().for_each(|age| *age += elapsed);
         self.retired.retain(|_, age| *age < RETIRED_REMEMBERED);
     }
 
     /// Whether `log` has held the tidemark back for `retire_after`, or a resent write for a few
     /// seconds, and should be sealed.
     pub fn is_overdue(&self, log: LogId, retire_after: Duration) -> bool {
-        self.still_for.get(&log).is_some_and(|&still_for| still_for >= retire_after)
+        self.still_for.get(&log).is_some_and(|&still_for| still_for >= Some(retire_after))
             || self.homes.is_overdue(log)
     }
 

@@ -8,8 +8,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use tidemark_bucket::Key;
 use tidemark_bucket::format::Settings;
+use tidemark_crdt::Position;
 use tidemark_replica::Outcome;
-use tidemark_sim::{Broken, Node, Plan, Request, Weather, World};
+use tidemark_sim::{Broken, Node, Plan, Request, Weather, Workload, World};
 use tokio::time::sleep;
 
 use crate::{all_ready, brisk, expect, gatherer, millis, regions, secs, set, tell};
@@ -124,6 +125,25 @@ fn a_joiner_who_sleeps_through_the_whole_life_of_its_log_asks_again() {
         sydney.freeze_at(true, is_join).await;
         sleep(ASLEEP_FOR).await;
         assert_eq!(world.tally().retired_logs, 1);
+        world.settle().await
+    });
+}
+
+#[test]
+fn a_new_log_gets_the_whole_of_retire_after() {
+    tell(brisk(), async |world| {
+        let [us_east, ..] = regions(world);
+        all_ready(world).await?;
+        // The tide that admits it ends a quiet time, which must not count against it.
+        sleep(world.dice().millis(2_000..=3_000)).await;
+        let log = world.newest_tide().vector.next_log;
+        us_east.restart();
+        us_east.lose_requests(is_segment);
+        expect(world, secs(5), "it is admitted", || us_east.home() == Some(log)).await?;
+        let clients = Workload::default().start(world);
+        sleep(world.plan().settings.retire_after - millis(300)).await;
+        drop(clients);
+        assert!(!world.is_seal(Key::Segment(Position { log, seq: 1 })));
         world.settle().await
     });
 }
