@@ -142,8 +142,16 @@ impl World {
     /// Many files earn more time than `limit`, but only for as long as merges keep replacing them.
     async fn compacts_within(&self, limit: Duration) -> Result<(), Broken> {
         let files = || self.manifest().files().map(|file| file.key()).collect::<Vec<_>>();
-        let deadline = Instant::now() + limit + TIDYING_PER_FILE * self.files();
-        let mut outcome = self.within(limit, Promise::Bounded, || self.is_compact()).await;
+        // The files are counted once they hold the tides that were waiting to be folded.
+        let (began, backlog) = (Instant::now(), self.newest_tide().tide);
+        let is_folded = || match self.manifest().header.tide {
+            folded if folded >= backlog => Ok(()),
+            _ => Err(format!("tide {backlog} is not in the snapshot")),
+        };
+        self.within(limit, Promise::Bounded, is_folded).await?;
+        let deadline = began + limit + TIDYING_PER_FILE * self.files();
+        let rest = limit.saturating_sub(began.elapsed());
+        let mut outcome = self.within(rest, Promise::Bounded, || self.is_compact()).await;
         while outcome.is_err() && Instant::now() < deadline {
             let (before, more) = (files(), MERGE_STEP.min(deadline - Instant::now()));
             outcome = self.within(more, Promise::Bounded, || self.is_compact()).await;
