@@ -41,6 +41,19 @@ struct Counters {
     throttled: Counter,
 }
 
+/// The latest outcomes of writes that need no bandwidth. They tell an outage from a slow link.
+#[derive(Default)]
+struct SmallWrites {
+    answered: Option<Instant>,
+    timed_out: Option<Instant>,
+}
+
+impl SmallWrites {
+    fn show_outage_since(&self, began: Instant) -> bool {
+        self.timed_out > Some(began) && self.answered <= Some(began)
+    }
+}
+
 /// Sends the attempts of each request.
 pub(super) struct Sender {
     env: Env,
@@ -48,6 +61,7 @@ pub(super) struct Sender {
     counters: Option<[Counters; KINDS.len()]>,
     monitor: Mutex<Monitor>,
     timeout_doublings: AtomicU32,
+    small_writes: Mutex<SmallWrites>,
     waits_out_throttling: AtomicBool,
     pub read_throttled: Notify,
 }
@@ -67,6 +81,7 @@ impl Sender {
             counters,
             monitor: Mutex::new(Monitor::new()),
             timeout_doublings: 0.into(),
+            small_writes: Mutex::default(),
             waits_out_throttling: false.into(),
             read_throttled: Notify::new(),
         }
@@ -241,11 +256,15 @@ impl Sender {
         let result = self.with_timeout(allowed, request).await;
         if size > MAX_HEDGED_SIZE / 4 {
             let doublings = match result {
+                Err(_) if self.small_writes.lock().show_outage_since(began) => doublings,
                 Err(_) => MAX_TIMEOUT_DOUBLINGS.min(doublings + 1),
                 Ok(_) if began.elapsed() < timeout_for(allowed) / 4 => doublings.saturating_sub(1),
                 Ok(_) => doublings,
             };
             self.timeout_doublings.store(doublings, Ordering::Relaxed);
+        } else if size > 0 {
+            let SmallWrites { answered, timed_out } = &mut *self.small_writes.lock();
+            *(if result.is_ok() { answered } else { timed_out }) = Some(Instant::now());
         }
         result?
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tidemark_replica::Pull;
-use tidemark_sim::{Broken, CpuCost, Latency, Partition, Plan, Workload, World, large_write};
+use tidemark_sim::{Broken, CpuCost, Cut, Latency, Partition, Plan, Workload, World, large_write};
 use tokio::time::sleep;
 
 use crate::{all_ready, brisk, check_each, key, millis, regions, secs, tell};
@@ -61,6 +61,25 @@ fn a_segment_that_takes_every_gatherer_seconds_to_decode_is_gathered_in_the_end(
     large_writes_arrive(1, 4_000_000, secs(120), |world| {
         let cost = CpuCost { per_byte: Duration::from_micros(2), ..CpuCost::default() };
         world.nodes().for_each(|node| node.set_cpu_cost(cost));
+    });
+}
+
+#[test]
+fn an_outage_does_not_lengthen_the_timeout_of_a_large_upload() {
+    let mut plan = Plan::default();
+    plan.replicas.iter_mut().for_each(|replica| replica.memory = 2 << 30);
+    let story = async |world: &World| {
+        let [us_east, ..] = regions(world);
+        all_ready(world).await?;
+        us_east.cut_off(Cut { reads: false, writes: true, silent: true });
+        let ops = large_write(&key("large"), 3_000_000, world.dice());
+        let (mut client, outage) = (world.client(), sleep(secs(47)));
+        assert!(futures::join!(client.write(us_east, ops), outage).0.is_err());
+        us_east.reconnect();
+        all_ready(world).await
+    };
+    check_each(0..2, |seed| {
+        tidemark_sim::simulate(seed, plan.clone(), tidemark_sim::Level::INFO, story)
     });
 }
 
