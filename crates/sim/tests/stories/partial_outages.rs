@@ -93,10 +93,16 @@ fn a_replica_whose_log_is_sealed_gets_another_without_list_and_delete() {
 
 #[test]
 fn a_new_replica_does_not_wait_for_the_deletion_of_an_earlier_join() {
-    without_list_and_delete(brisk(), async |world| {
+    tell(brisk(), async |world| {
         let [us_east, ..] = regions(world);
+        all_ready(world).await?;
+        world.fail_requests(RequestKind::List, Failure::Hang);
+        world.fail_requests(RequestKind::Delete, Failure::Hang);
         for _ in 0..5 {
-            us_east.restart();
+            // With a copy on disk, it would check that copy before it asked for a log.
+            us_east.kill();
+            us_east.wipe_disk();
+            us_east.start();
             sleep(millis(100)).await;
             expect(world, secs(2), "it has a log", || us_east.is_ready()).await?;
         }
