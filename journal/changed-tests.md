@@ -360,3 +360,9 @@ check was left as it is.
 |---|---|---|
 | `a_slow_store_gets_few_connections_until_it_recovers`, `a_queue_that_built_up_during_an_outage_clears` | They run with the limit for a process without the pool, and allow 256 fetches in flight in place of 16. The limits on time are the same. The first is renamed. | The adaptation down to 16 has gone. With the pool, `store/http` has the tests of a slow store. |
 | `races/tests/fetch_limiter.rs` | Passes its limit of 24 to each fetch, and no longer to the limiter. | The signature has changed. |
+
+## The last failing storms
+
+| Test | Change | Reason |
+|---|---|---|
+| The time in which the bucket must become compact | The 2 s for each file now go by the number of files once the waiting tides are folded, and not by the number at the start. The time still runs from the start, and that fold must come within the basic limit. | With no compactor until then, the manifest did not yet have the files that the time is meant for. The limit is longer if the fold adds files, and shorter if merges have removed some. `loss` 10007004. |

@@ -1,0 +1,40 @@
+# The last failing storms
+
+## The problem
+
+Of about 143,000 storms on b5893c6, seven failed. Earlier runs had left five more causes, whose seeds
+had since shifted. Each was traced on the commit where it failed. Each fix has a story, because any
+change shifts the schedules, and a seed that passes afterwards proves little.
+
+## Causes
+
+| Storm | Cause | Fix |
+|---|---|---|
+| `faults` 20011744: a read is told that a tide is corrupt | The tide was swept, and a false seal took its slot. The reader found too few bytes, and then asked for the object's size to recognise a seal. By then the seal had been deleted too. | The reader asks the manifest, as everyone else does who meets a seal. An unreadable tide that the snapshot covers is gone, and not corrupt. |
+| `loss` 20002496 and 20016640, `keyed-mixed` 20006172: a live owner does not store its lost segment again | The owner read one of its own segments back, got damaged bytes twice, and ended its log. It then dropped the saved segments that no tide had covered. | The owner keeps those segments, and mends them until the log is retired. |
+| A replica asks for a new log 2 s late while LIST hangs | It first listed the old log's seals, to tell the waiting writes their outcome. | All work on an ended log now runs beside the next log. |
+| `keyed` 20015480: a replica has no log after 10 s | While LIST and DELETE hung, the gatherer waited a second for each in turn, and read the mailboxes only every 2.3 s. The replica's name was also overwritten there three times. | The gatherer no longer waits for the deletion. |
+| `keyed` 20020900, `clocks` 10019897: a read times out with `keep` 0 | One task both downloads the copy on disk and moves reads to the newest snapshot. While it downloaded, reads stayed on files that had been swept. | A read that finds a file gone interrupts the download. Files that are on the disk are kept. |
+| `clocks` 10014772: a new log is sealed after 2.9 s, with `retire-after` at 3 s | Each stored tide added the time since the previous tide to each log's silence, although up to 1.1 s of it came before the log was admitted or raised its floor. | The count begins at the next stored tide. |
+| `slow` 10010231: a large segment is not stored for 11 s after an outage | Each timeout of a large upload doubled the time allowed for its bytes, as it must on a slow link. An outage did the same, so the attempt that was lost at its end had the longest timeout. | The timeout does not double if small writes timed out during the attempt and none was answered. |
+| `loss` 10007004: the bucket is not compact in time | The check allows time for each file, but counted the files before the first compactor had folded the backlog. | It counts them afterwards. See [changed tests](changed-tests.md). |
+
+## Rejected, and wrong guesses
+
+- *Reading a damaged slot until the same bytes come twice,* before the owner ends its log. Two answers
+  can be damaged in the same way, and a log can end for other reasons. Ending a log is always safe, so
+  the defect was to forget its segments.
+- *Doubling the timeout only if another write was answered meanwhile.* An import may send no other
+  write, and would then never get through a slow link.
+- The early seal in `clocks` 10014772 was first blamed on the 2 s that an awaited home has to answer.
+  The sum of the times between its tides explains it without that.
+
+## What is left
+
+- `keyed` 20007634: a strong read from Sydney times out after 5 s. The replica has 2,000 bytes of
+  memory, so each try fetches indexes and then blocks. With `keep` 0, a merge replaces some of the files
+  every second, and they are deleted 0.3 s later. A try that loses a file takes four or five round trips,
+  including those for the manifest. No fix was made.
+- An upload that is lost in an outage is still retried only after its timeout, which is 4 s and a second
+  for each megabyte.
+- Replicas can still overwrite each other in the mailboxes several times in a row.
