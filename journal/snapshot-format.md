@@ -10,7 +10,7 @@ any of them may come back damaged.
 ## The format
 
 Tides and snapshot files hold the same kind of table (`crates/bucket/src/table`), so one merge reads
-both, and a replica never applies a tide row by row.
+both, and a replica never applies a tide row by row. Only the [inside of a block](tide-format.md) differs.
 
 ```text
 block  block  block  …  index  filter  part  part  …

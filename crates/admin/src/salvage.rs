@@ -58,8 +58,8 @@ pub(crate) fn salvage(
             continue;
         };
         for (key, value) in good[0].entries() {
-            match table.row_in(bytes, value, &ElementRange::ALL) {
-                Ok(row) => keep(key, value, row),
+            match table.row_in(bytes, &value, &ElementRange::ALL) {
+                Ok(row) => keep(key, &value, row),
                 Err(_) => lose(KeyRange::of_key(key)),
             }
         }

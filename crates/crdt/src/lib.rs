@@ -26,6 +26,7 @@
 
 mod adds;
 mod causality;
+mod cells;
 mod clock;
 mod counter;
 mod deadline;
@@ -33,6 +34,7 @@ mod element;
 mod fields;
 mod json;
 mod key;
+mod key_order;
 mod op;
 mod receipt;
 mod register;
@@ -44,6 +46,7 @@ mod version;
 mod write_key;
 
 pub use causality::{Span, Tombstone};
+pub use cells::{Number, visit_cells};
 pub use clock::HybridClock;
 pub use deadline::DEADLINE_FIELD;
 pub use element::{Element, ElementKey, ElementRange, FieldKind};

@@ -6,6 +6,7 @@ use crate::adds::Add;
 use crate::causality::{Beneath, Origin};
 use crate::counter::Counter;
 use crate::fields::{Field, Fields};
+use crate::key_order::sorted_by_key;
 use crate::register::Register;
 use crate::set::Set;
 use crate::{Change, GATHERER_LOG, LogId, RowKey, RowValue, TideNo, Tombstone, Write};
@@ -181,13 +182,12 @@ pub fn gather<'a>(
     tide: TideNo,
     writes: impl IntoIterator<Item = (LogId, &'a Write)>,
 ) -> impl Iterator<Item = (&'a RowKey, Row)> {
-    let mut receipts = Vec::new();
-    let mut ops: Vec<_> = (writes.into_iter())
+    let mut receipts: Vec<&(RowKey, _)> = Vec::new();
+    let ops: Vec<_> = (writes.into_iter())
         .inspect(|(_, write)| receipts.extend(&write.admission.receipt))
         .flat_map(|(log, write)| write.effective_ops().map(move |op| (op, write, log)))
         .collect();
-    ops.sort_by_key(|(op, ..)| &op.row);
-    let mut ops = ops.into_iter().peekable();
+    let mut ops = sorted_by_key(&ops, |(op, ..)| op.row.as_bytes()).into_iter().peekable();
     let rows = std::iter::from_fn(move || {
         let key = &ops.peek()?.0.row;
         let mut row = Row::default();
@@ -196,7 +196,7 @@ pub fn gather<'a>(
         }
         Some((key, row))
     });
-    receipts.sort_by_key(|(key, _)| key);
+    let mut receipts = sorted_by_key(&receipts, |(key, _)| key.as_bytes());
     // A table cannot hold a key twice, so a faulty log must not be able to ask for that.
     receipts.dedup_by_key(|(key, _)| key);
     rows.chain(receipts.into_iter().map(move |(key, receipt)| (key, receipt.to_row(tide))))

@@ -131,7 +131,7 @@ fn decode_rows(tide: &Tide) -> Result<BTreeMap<RowKey, Row>> {
     let Some(table) = &tide.rows else { return Ok(rows) };
     for block in table.decode_all()? {
         for (key, value) in block.entries() {
-            let row = table.row(value, &ElementRange::ALL)?;
+            let row = table.row(&value, &ElementRange::ALL)?;
             rows.insert(RowKey::from_bytes(key).map_err(corrupt)?, row);
         }
     }

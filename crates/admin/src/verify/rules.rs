@@ -86,7 +86,7 @@ pub(super) fn table(table: &Resident) -> Result<()> {
     for number in 0..index.blocks() {
         let block = table.decode(number..number + 1)?.remove(0);
         for (key, encoded) in block.entries() {
-            count(&mut found, table, key, encoded).map_err(corrupt)?;
+            count(&mut found, table, key, &encoded).map_err(corrupt)?;
             let admitted = !Filter::covers(object, key)
                 || filter.as_ref().is_none_or(|it| it.may_contain(KeyHash::of(key)));
             require(admitted, "its filter denies a key that it has").map_err(corrupt)?;

@@ -25,6 +25,7 @@ const HEAD: usize = 10;
 /// The bytes that an envelope adds to its payload.
 pub(crate) const OVERHEAD: usize = HEAD + 4;
 const LARGEST_INFLATED: usize = 1 << 30;
+const NOT_COMPRESSED: &str = "it cannot be decompressed";
 
 const MIGRATE_FROM_VERSION_ONE: &str = "this database has the format of Tidemark version one. To \
     migrate it, stop its replicas and then its compactors, run `tidemark export` with the old \
@@ -167,22 +168,30 @@ thread_local! {
 }
 
 pub(crate) fn compress(plain: &[u8], level: i32, out: &mut Vec<u8>) {
+    out.extend((plain.len() as u32).to_le_bytes());
+    out.extend(zstd(plain, level));
+}
+
+/// A zstd frame alone.
+pub(crate) fn zstd(plain: &[u8], level: i32) -> Vec<u8> {
     let compressed = COMPRESSOR.with_borrow_mut(|zstd| {
         zstd.set_compression_level(level)?;
         zstd.compress(plain)
     });
-    out.extend((plain.len() as u32).to_le_bytes());
-    out.extend(compressed.expect("zstd can compress any bytes"));
+    compressed.expect("zstd can compress any bytes")
 }
 
 pub(crate) fn inflate(bytes: &[u8]) -> Result<Vec<u8>, &'static str> {
-    const WHY: &str = "it cannot be decompressed";
-    let (size, frame) = bytes.split_first_chunk().ok_or(WHY)?;
-    let size = u32::from_le_bytes(*size) as usize;
+    let (size, frame) = bytes.split_first_chunk().ok_or(NOT_COMPRESSED)?;
+    unzstd(frame, u32::from_le_bytes(*size) as usize)
+}
+
+/// The inverse of [`zstd`], for bytes that had `size`.
+pub(crate) fn unzstd(frame: &[u8], size: usize) -> Result<Vec<u8>, &'static str> {
     let mut plain = Vec::new();
-    plain.try_reserve_exact(size.min(LARGEST_INFLATED)).map_err(|_| WHY)?;
+    plain.try_reserve_exact(size.min(LARGEST_INFLATED)).map_err(|_| NOT_COMPRESSED)?;
     match DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress_to_buffer(frame, &mut plain)) {
         Ok(got) if got == size => Ok(plain),
-        _ => Err(WHY),
+        _ => Err(NOT_COMPRESSED),
     }
 }

@@ -47,8 +47,10 @@ pub struct Header {
     /// time that both the store's clock and some machine's have reached.
     pub clock_ms: u64,
     /// The segments included in the tides so far.
+    #[serde(with = "super::live_logs::vector")]
     pub vector: VersionVector,
     /// An entry for each live log.
+    #[serde(with = "super::live_logs::owners")]
     pub owners: BTreeMap<LogId, Owner>,
     /// Every write in a later tide has seen all tides up to this one.
     pub tidemark: TideNo,
@@ -63,7 +65,7 @@ pub struct Header {
 }
 
 /// The replica that owns a live log.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Owner {
     /// No write of this log in a later tide has a smaller `seen`.
     pub floor: TideNo,

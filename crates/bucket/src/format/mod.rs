@@ -4,9 +4,11 @@
 //! [`Error::Corrupt`](crate::Error::Corrupt) for anything it cannot vouch for, and never panics.
 //! `tests/fixtures` holds one of each object, so a change to a format fails a test.
 
+pub(crate) mod column;
 mod features;
 pub(crate) mod frame;
 mod header;
+mod live_logs;
 mod manifest;
 mod report;
 mod retention;

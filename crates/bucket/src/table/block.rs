@@ -1,6 +1,7 @@
 //! Blocks: the unit of compression, checksumming and fetching.
 //!
-//! Before compression a block is three columns, since like compresses well beside like:
+//! A tide's blocks are described in `columns`. Before compression any other block is three
+//! columns, since like compresses well beside like:
 //!
 //! ```text
 //! for each entry: (bytes shared with the key before, bytes that follow, bytes of value)
@@ -8,7 +9,18 @@
 //! each value
 //! ```
 
+use std::borrow::Cow;
+
+use tidemark_crdt::Tombstone;
+
+use super::Value;
+use super::columns::{self, ColumnsWriter, LazyRows};
+use crate::Key;
 use crate::format::frame;
+
+const MALFORMED: &str = "it has a malformed block";
+/// Stands for a row whose columns are malformed. No row or directory starts with this byte.
+const UNDECODABLE_VALUE: &[u8] = &[u8::MAX];
 
 /// A table name, a separator and a key.
 pub(crate) const LONGEST_KEY: usize = tidemark_crdt::limits::NAME + 1 + tidemark_crdt::limits::KEY;
@@ -19,38 +31,58 @@ type Lengths = Vec<(u16, u16, u32)>;
 #[derive(Debug)]
 pub struct Block {
     keys: Vec<u8>,
-    plain: Vec<u8>,
-    /// Where each key starts in `keys` and each value in `plain`, and then where the last end.
-    starts: Vec<(u32, u32)>,
+    /// Where each key starts in `keys`, and then where the last ends.
+    starts: Vec<u32>,
+    values: Values,
+}
+
+#[derive(Debug)]
+enum Values {
+    /// Where each value starts in the bytes, and then where the last ends.
+    Plain(Vec<u8>, Vec<u32>),
+    Columns(Box<LazyRows>),
+}
+
+/// Whether the rows of the table in `object` are stored in columns.
+pub(super) fn has_columns(object: Key) -> bool {
+    matches!(object, Key::Tide(..))
 }
 
 impl Block {
+    pub(super) fn decode_columns(bytes: &[u8]) -> Result<Self, &'static str> {
+        let (keys, starts, rows) = columns::decode(bytes).ok_or(MALFORMED)?;
+        Ok(Self { keys, starts, values: Values::Columns(rows.into()) })
+    }
+
     pub(super) fn decode(bytes: &[u8]) -> Result<Self, &'static str> {
-        const WHY: &str = "it has a malformed block";
         let plain = frame::inflate(bytes)?;
-        let (lengths, mut rests) = postcard::take_from_bytes::<Lengths>(&plain).map_err(|_| WHY)?;
+        let (lengths, mut rests) =
+            postcard::take_from_bytes::<Lengths>(&plain).map_err(|_| MALFORMED)?;
         let sum = |of: fn(&(u16, u16, u32)) -> usize| lengths.iter().map(of).sum::<usize>();
         let (shared, own) = (sum(|entry| entry.0.into()), sum(|entry| entry.1.into()));
         let fits = shared + own <= (lengths.len() * LONGEST_KEY).min(u32::MAX as usize);
         if lengths.is_empty() || !fits || own + sum(|entry| entry.2 as usize) != rests.len() {
-            return Err(WHY);
+            return Err(MALFORMED);
         }
 
         let mut keys = Vec::with_capacity(shared + own);
         let mut starts = Vec::with_capacity(lengths.len() + 1);
+        let mut value_starts = Vec::with_capacity(lengths.len() + 1);
         let (mut previous, mut value) = (0..0, (plain.len() - rests.len() + own) as u32);
         for (shared, own, value_length) in lengths {
             let start = keys.len();
             if usize::from(shared) > previous.len() {
-                return Err(WHY);
+                return Err(MALFORMED);
             }
-            starts.push((start as u32, value));
+            starts.push(start as u32);
+            value_starts.push(value);
             keys.extend_from_within(previous.start..previous.start + usize::from(shared));
-            keys.extend_from_slice(rests.split_off(..own.into()).ok_or(WHY)?);
+            keys.extend_from_slice(rests.split_off(..own.into()).ok_or(MALFORMED)?);
             (previous, value) = (start..keys.len(), value + value_length);
         }
-        starts.push((keys.len() as u32, value));
-        Ok(Self { keys, plain, starts })
+        starts.push(keys.len() as u32);
+        value_starts.push(value);
+        Ok(Self { keys, starts, values: Values::Plain(plain, value_starts) })
     }
 
     /// How many entries it has: at least one.
@@ -60,16 +92,36 @@ impl Block {
 
     /// The key of entry `at`.
     pub fn key(&self, at: usize) -> &[u8] {
-        &self.keys[self.starts[at].0 as usize..self.starts[at + 1].0 as usize]
+        &self.keys[self.starts[at] as usize..self.starts[at + 1] as usize]
     }
 
-    /// The value of entry `at`.
-    pub fn value(&self, at: usize) -> &[u8] {
-        &self.plain[self.starts[at].1 as usize..self.starts[at + 1].1 as usize]
+    /// The value of entry `at`. A tide's block has to put it together, so ask only for those needed.
+    pub fn value(&self, at: usize) -> Cow<'_, [u8]> {
+        match &self.values {
+            Values::Plain(plain, starts) => {
+                plain[starts[at] as usize..starts[at + 1] as usize].into()
+            }
+            Values::Columns(rows) => rows.get(at).map_or(UNDECODABLE_VALUE.into(), Cow::Owned),
+        }
+    }
+
+    /// Every key, in order.
+    pub fn keys(&self) -> impl Iterator<Item = &[u8]> {
+        (0..self.count()).map(|at| self.key(at))
+    }
+
+    /// The tombstones of those rows for whose keys `is_wanted` holds, in order.
+    pub fn tombstones(&self, is_wanted: impl Fn(&[u8]) -> bool) -> Vec<(&[u8], Tombstone)> {
+        let entries: Cow<[usize]> = match &self.values {
+            Values::Plain(..) => (0..self.count()).collect(),
+            Values::Columns(rows) => rows.deletes[..].into(),
+        };
+        let decode = |&at| Some((self.key(at), Value::decode_tombstone(&self.value(at)).ok()??));
+        entries.iter().filter(|&&at| is_wanted(self.key(at))).filter_map(decode).collect()
     }
 
     /// Every key and value, in order.
-    pub fn entries(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+    pub fn entries(&self) -> impl Iterator<Item = (&[u8], Cow<'_, [u8]>)> {
         (0..self.count()).map(|at| (self.key(at), self.value(at)))
     }
 
@@ -79,14 +131,18 @@ impl Block {
     }
 
     /// The value under `key`.
-    pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
+    pub fn get(&self, key: &[u8]) -> Option<Cow<'_, [u8]>> {
         let at = self.seek(key);
         (at < self.count() && self.key(at) == key).then(|| self.value(at))
     }
 
     /// The memory that it takes.
     pub fn memory(&self) -> usize {
-        size_of::<Self>() + self.keys.len() + self.plain.len() + size_of_val(&self.starts[..])
+        let values = match &self.values {
+            Values::Plain(plain, starts) => plain.len() + size_of_val(&starts[..]),
+            Values::Columns(rows) => rows.memory(),
+        };
+        size_of::<Self>() + self.keys.len() + size_of_val(&self.starts[..]) + values
     }
 }
 
@@ -101,19 +157,58 @@ pub(super) fn partition_point(count: usize, before: impl Fn(usize) -> bool) -> u
 }
 
 pub(super) fn shared_length(a: &[u8], b: &[u8]) -> usize {
-    a.iter().zip(b).take_while(|(a, b)| a == b).count()
+    let words = a.as_chunks::<8>().0.iter().zip(b.as_chunks::<8>().0);
+    let whole = 8 * words.take_while(|(a, b)| a == b).count();
+    whole + a[whole..].iter().zip(&b[whole..]).take_while(|(a, b)| a == b).count()
 }
 
-#[derive(Default)]
-pub(super) struct BlockWriter {
-    lengths: Lengths,
-    rests: Vec<u8>,
-    values: Vec<u8>,
-    /// The last key pushed, even if its block is finished.
-    pub last_key: Vec<u8>,
+/// Writes the blocks of a table's rows, in the layout that its object has.
+pub(super) enum BlockWriter {
+    Plain(PlainWriter),
+    Columns(Box<ColumnsWriter>),
 }
 
 impl BlockWriter {
+    pub fn new(object: Key) -> Self {
+        match has_columns(object) {
+            true => Self::Columns(Box::default()),
+            false => Self::Plain(PlainWriter::default()),
+        }
+    }
+
+    pub fn push(&mut self, key: &[u8], value: &[u8]) {
+        match self {
+            Self::Plain(writer) => writer.push(key, value),
+            Self::Columns(writer) => writer.push(key, value),
+        }
+    }
+
+    /// Roughly its size before compression, which is 0 only if it has no entry.
+    pub fn size(&self) -> usize {
+        match self {
+            Self::Plain(writer) => writer.size(),
+            Self::Columns(writer) => writer.size(),
+        }
+    }
+
+    /// Appends the compressed block to `out`, and starts another.
+    pub fn finish(&mut self, level: i32, out: &mut Vec<u8>) {
+        match self {
+            Self::Plain(writer) => writer.finish(level, out),
+            Self::Columns(writer) => writer.finish(level, out),
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct PlainWriter {
+    lengths: Lengths,
+    rests: Vec<u8>,
+    values: Vec<u8>,
+    last_key: Vec<u8>,
+}
+
+impl PlainWriter {
     pub fn push(&mut self, key: &[u8], value: &[u8]) {
         let shared = if self.is_empty() { 0 } else { shared_length(&self.last_key, key) };
         self.lengths.push((shared as u16, (key.len() - shared) as u16, value.len() as u32));
@@ -122,7 +217,7 @@ impl BlockWriter {
         key.clone_into(&mut self.last_key);
     }
 
-    pub fn is_empty(&self) -> bool {
+    fn is_empty(&self) -> bool {
         self.lengths.is_empty()
     }
 

@@ -1,5 +1,6 @@
 //! Walking through one layer in key order.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -67,6 +68,8 @@ pub(super) struct Cursor {
     /// The current block, and those after it that have arrived.
     blocks: VecDeque<Arc<Block>>,
     at: usize,
+    /// The current value, once it has been put together from columns.
+    assembled: OnceLock<Vec<u8>>,
     /// The table that each of `requests` is for.
     sources: VecDeque<usize>,
     /// The table that `blocks` are from.
@@ -97,6 +100,7 @@ impl Cursor {
             requests: VecDeque::new(),
             blocks: VecDeque::new(),
             at: 0,
+            assembled: OnceLock::new(),
             sources: VecDeque::new(),
             source: 0,
             parts: OnceLock::new(),
@@ -111,7 +115,12 @@ impl Cursor {
     }
 
     pub fn value(&self) -> &[u8] {
-        self.blocks[0].value(self.at)
+        self.assembled.get().map(Vec::as_slice).unwrap_or_else(|| {
+            match self.blocks[0].value(self.at) {
+                Cow::Borrowed(value) => value,
+                Cow::Owned(value) => self.assembled.get_or_init(|| value),
+            }
+        })
     }
 
     pub fn source(&self) -> &dyn Source {
@@ -127,6 +136,7 @@ impl Cursor {
     /// Moves to the next row, and says whether there is one.
     pub async fn advance(&mut self) -> Result<bool> {
         self.at += 1;
+        self.assembled.take();
         self.settle().await
     }
 

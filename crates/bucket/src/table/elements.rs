@@ -121,7 +121,7 @@ fn seek(directory: Directory, key: &ElementKey) -> (Directory, usize) {
 /// Fetches the only entry of a continuation.
 pub(super) async fn directory_of(source: &dyn Source) -> Result<Directory> {
     let blocks = source.blocks(&*source.index().await?, 0..1).await?;
-    match Value::decode(blocks[0].value(0)) {
+    match Value::decode(&blocks[0].value(0)) {
         Ok(Value::Split(directory)) => Ok(directory),
         _ => Err(Error::corrupt(source.table().key, "it does not continue a row, as it claims")),
     }

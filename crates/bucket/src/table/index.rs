@@ -24,7 +24,7 @@ impl Index {
         for (divider, size) in stored.entries() {
             starts.push((dividers.len() as u32, offset));
             dividers.extend_from_slice(divider.strip_prefix(prefix).ok_or(WHY)?);
-            let size = u32::from_le_bytes(size.try_into().map_err(|_| WHY)?);
+            let size = u32::from_le_bytes(size[..].try_into().map_err(|_| WHY)?);
             offset = offset.checked_add(size).ok_or(WHY)?;
         }
         starts.push((dividers.len() as u32, offset));

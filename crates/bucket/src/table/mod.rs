@@ -15,6 +15,7 @@
 //! (see `part`), and read in chunks by a [`RowReader`].
 
 mod block;
+mod columns;
 mod cursor;
 mod deadlines;
 mod elements;
@@ -196,10 +197,12 @@ impl Table {
         bytes: &[u8],
     ) -> Result<Vec<Arc<Block>>> {
         let base = self.blocks_range(index, blocks.clone()).start;
+        let layout =
+            if block::has_columns(self.key) { Block::decode_columns } else { Block::decode };
         let decode = |block: usize| {
             let at = self.blocks_range(index, block..block + 1);
             let bytes = self.slice(bytes, at.start - base..at.end - base)?;
-            self.decode_section(at.start, bytes, Block::decode).map(Arc::new)
+            self.decode_section(at.start, bytes, layout).map(Arc::new)
         };
         blocks.map(decode).collect()
     }

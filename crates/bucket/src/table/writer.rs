@@ -2,7 +2,7 @@
 
 use tidemark_crdt::{ElementKey, Row, RowKey};
 
-use super::block::{BlockWriter, shared_length};
+use super::block::{BlockWriter, PlainWriter, shared_length};
 use super::part::{self, Continuation, Directory, Part, RowSize, Splitter};
 use super::{Filter, Joined, KeyHash, TableMeta, possible_deadlines_ms, section_salt};
 use crate::format::frame;
@@ -22,7 +22,8 @@ pub struct TableOptions {
 }
 
 impl TableOptions {
-    /// A tide is on the path of every write, so it is compressed lightly.
+    /// A tide is on the path of every write, so it is compressed lightly. Its blocks have columns,
+    /// in which the same number of bytes holds more rows.
     pub const TIDE: Self = Self { level: 1, filter: true, ..Self::BOTTOM };
     /// A file with other runs beneath it.
     pub const UPPER: Self = Self { block_size: 24 << 10, ..Self::TIDE };
@@ -40,7 +41,7 @@ pub struct TableWriter {
     block: BlockWriter,
     /// Divides the open block from the one before.
     divider: Vec<u8>,
-    index: BlockWriter,
+    index: PlainWriter,
     hashes: Vec<KeyHash>,
     meta: TableMeta,
     encoded: Vec<u8>,
@@ -65,9 +66,9 @@ impl TableWriter {
             salt: key.salt(),
             options,
             out: Vec::new(),
-            block: BlockWriter::default(),
+            block: BlockWriter::new(key),
             divider: Vec::new(),
-            index: BlockWriter::default(),
+            index: PlainWriter::default(),
             hashes: Vec::new(),
             meta: TableMeta {
                 earliest_deadline_ms: if matches!(key, Key::File(_)) { u64::MAX } else { 0 },
@@ -93,7 +94,9 @@ impl TableWriter {
         } else {
             self.meta.tombstones += u32::from(row.tombstone().is_some());
             self.meta.unsettled += u32::from(!row.is_bare());
-            self.note_deadlines(row.possible_deadlines_ms());
+            if self.meta.earliest_deadline_ms > 0 {
+                self.note_deadlines(row.possible_deadlines_ms());
+            }
             self.push_entry(key, &encoded);
         }
         self.encoded = encoded;
@@ -144,12 +147,11 @@ impl TableWriter {
     /// The table and its description, unless it has no rows.
     pub(crate) fn finish(mut self) -> Option<(TableMeta, Vec<u8>)> {
         self.finish_split();
-        if self.block.last_key.is_empty() {
+        if self.meta.last.is_empty() {
             return None;
         }
         self.finish_block();
         let Self { salt, mut out, mut index, hashes, mut meta, parts, .. } = self;
-        meta.last = self.block.last_key;
         meta.blocks_size = offset_of_end(&out);
         meta.index_size = append_section(&mut out, salt, |out| index.finish(1, out));
         if self.options.filter {
@@ -213,16 +215,16 @@ impl TableWriter {
 
     fn push_entry(&mut self, key: &[u8], value: &[u8]) {
         // Receipts start a block of their own, which most readers need not decode.
-        if RowKey::is_receipt(key) && !RowKey::is_receipt(&self.block.last_key) {
+        if RowKey::is_receipt(key) && !RowKey::is_receipt(&self.meta.last) {
             self.finish_block();
         }
-        let last = &self.block.last_key[..];
+        let last = &self.meta.last[..];
         assert!(key > last, "keys must rise");
         assert!(self.meta.continuation.is_none(), "a continuation has one row");
         if self.meta.rows == 0 {
             self.meta.first = key.to_vec();
             self.divider = key.to_vec();
-        } else if self.block.is_empty() {
+        } else if self.block.size() == 0 {
             self.divider = key[..=shared_length(last, key)].to_vec();
         }
         self.meta.rows += 1;
@@ -230,13 +232,14 @@ impl TableWriter {
             self.hashes.push(KeyHash::of(key));
         }
         self.block.push(key, value);
+        key.clone_into(&mut self.meta.last);
         if self.block.size() >= self.options.block_size {
             self.finish_block();
         }
     }
 
     fn finish_block(&mut self) {
-        if !self.block.is_empty() {
+        if self.block.size() > 0 {
             let (out, level) = (&mut self.out, self.options.level);
             let size = append_section(out, self.salt, |out| self.block.finish(level, out));
             self.index.push(&self.divider, &size.to_le_bytes());

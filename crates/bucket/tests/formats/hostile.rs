@@ -3,7 +3,7 @@
 //! The envelope, the compression and the checksums are written again here from their descriptions,
 //! which also shows that those descriptions are enough.
 
-use tidemark_bucket::format::{File, Manifest};
+use tidemark_bucket::format::{File, Manifest, Tide};
 use tidemark_bucket::table::TableMeta;
 use tidemark_bucket::{Key, Result};
 
@@ -23,6 +23,8 @@ pub enum Decoder {
     Segment,
     /// A tide's header and description, in front of real rows.
     Tide,
+    /// A tide's only block, and so its columns.
+    Columns,
     /// The payload of an envelope, before it is decompressed.
     Compressed,
     /// A table's only block, and so its keys and rows.
@@ -33,11 +35,12 @@ pub enum Decoder {
 }
 
 impl Decoder {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Manifest,
         Self::Join,
         Self::Segment,
         Self::Tide,
+        Self::Columns,
         Self::Compressed,
         Self::Block,
         Self::Index,
@@ -53,6 +56,7 @@ impl Decoder {
             Self::Join => inflate(payload(JOIN)),
             Self::Segment => inflate(payload(SEGMENT)),
             Self::Tide => inflate(payload(TIDE)),
+            Self::Columns => unsummed(tide_table().1[0]),
             Self::Compressed => payload(EMPTY_TIDE).to_vec(),
             Self::Block => inflate(&unsummed(blocks)),
             Self::Index => inflate(&unsummed(index)),
@@ -74,6 +78,7 @@ impl Decoder {
             Self::Join => rewrap(JOIN, &deflate(input)),
             Self::Segment => rewrap(SEGMENT, &deflate(input)),
             Self::Tide => rewrap(TIDE, &deflate(input)),
+            Self::Columns => (key(TIDE.0), tide_with_block(input)),
             Self::Compressed => rewrap(EMPTY_TIDE, input),
             Self::Block | Self::Index | Self::Filter => return self.feed_table(input),
         };
@@ -86,33 +91,66 @@ impl Decoder {
         match self {
             Self::Block => {
                 block = deflate(input);
-                // The index ends with the size of its last block.
-                let mut entries = inflate(&index);
-                entries.truncate(entries.len() - 4);
-                entries.extend(((block.len() + SUM) as u32).to_le_bytes());
-                index = deflate(&entries);
+                index = index_for(&block, &index);
             }
             Self::Index => index = deflate(input),
             _ => filter = input.to_vec(),
         }
-        let mut table = Vec::new();
-        let [blocks_size, index_size, filter_size] = [block, index, filter].map(|part| {
-            let salt = salt(file.key()) ^ table.len() as u32;
-            table.extend([&part[..], &checksum(salt, &part)].concat());
-            (part.len() + SUM) as u32
-        });
+        let (meta, table) = table(file.key(), file.meta.clone(), [block, index, filter]);
         let bytes = [envelope(file.key(), b'F', VERSION, &[]), table].concat();
-        let meta = TableMeta { blocks_size, index_size, filter_size, ..file.meta };
         objects::read_file(&File { name: file.name, meta }, bytes.into()).map(drop)
     }
+}
+
+/// A table of `parts`, each with its checksum, and its description.
+fn table(key: Key, meta: TableMeta, parts: [Vec<u8>; 3]) -> (TableMeta, Vec<u8>) {
+    let mut table = Vec::new();
+    let [blocks_size, index_size, filter_size] = parts.map(|part| {
+        let salt = salt(key) ^ table.len() as u32;
+        table.extend([&part[..], &checksum(salt, &part)].concat());
+        (part.len() + SUM) as u32
+    });
+    (TableMeta { blocks_size, index_size, filter_size, ..meta }, table)
+}
+
+/// The `index` of a table with one block, changed to fit `block`.
+fn index_for(block: &[u8], index: &[u8]) -> Vec<u8> {
+    // An index ends with the size of its last block.
+    let mut entries = inflate(index);
+    entries.truncate(entries.len() - 4);
+    entries.extend(((block.len() + SUM) as u32).to_le_bytes());
+    deflate(&entries)
+}
+
+/// The tide's fixture, with `block` in place of its only block.
+fn tide_with_block(block: &[u8]) -> Vec<u8> {
+    let (key, (meta, parts)) = (key(TIDE.0), tide_table());
+    let [_, index, filter] = parts.map(|it| &it[..it.len() - SUM]);
+    let (meta, table) = table(key, meta, [block.into(), index_for(block, index), filter.into()]);
+    let (header, timing) = Tide::decode_header(key, TIDE.1).unwrap();
+    let front = (header, timing.pulse, Some((meta, crc32fast::hash(&table))));
+    let (no_features, no_extensions) = (0u8, 0u8);
+    let plain = postcard::to_stdvec(&(no_features, front, no_extensions)).unwrap();
+    [envelope(key, b'T', VERSION, &deflate(&plain)), table].concat()
+}
+
+fn tide_table() -> (TableMeta, [&'static [u8]; 3]) {
+    let meta = Tide::decode_meta(key(TIDE.0), TIDE.1).unwrap().unwrap();
+    let parts = parts(&meta, &TIDE.1[HEAD + payload(TIDE).len() + SUM..]);
+    (meta, parts)
+}
+
+fn parts<'a>(meta: &TableMeta, table: &'a [u8]) -> [&'a [u8]; 3] {
+    let (blocks, rest) = table.split_at(meta.blocks_size as usize);
+    let (index, filter) = rest.split_at(meta.index_size as usize);
+    [blocks, index, filter]
 }
 
 /// The fixture whose table has a single block, and the parts of that table.
 fn upper_file() -> (File, [&'static [u8]; 3]) {
     let file = Manifest::decode(MANIFEST.1).unwrap().runs[1].files[0].clone();
-    let (blocks, rest) = UPPER_FILE.1[HEAD + SUM..].split_at(file.meta.blocks_size as usize);
-    let (index, filter) = rest.split_at(file.meta.index_size as usize);
-    (file, [blocks, index, filter])
+    let parts = parts(&file.meta, &UPPER_FILE.1[HEAD + SUM..]);
+    (file, parts)
 }
 
 pub fn envelope(key: Key, kind: u8, version: u8, payload: &[u8]) -> Vec<u8> {

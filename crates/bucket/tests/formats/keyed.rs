@@ -57,7 +57,8 @@ fn a_tide_keeps_its_receipts_and_says_what_it_dropped() {
         assert_eq!(tide.timing, timing);
         let rows = tide.rows.unwrap();
         let block = rows.decode_all().unwrap().remove(0);
-        let row = rows.row(block.get(b"~\x001800000000.a@2").unwrap(), &ElementRange::ALL).unwrap();
+        let row =
+            rows.row(&block.get(b"~\x001800000000.a@2").unwrap(), &ElementRange::ALL).unwrap();
         assert_eq!(Receipt::from_row(&row), Some(RECEIPT));
     }
 }

@@ -101,8 +101,8 @@ fn read_table(table: &Resident) -> Result<String> {
                 && block.get(key).is_some()
                 && filter.as_ref().is_none_or(|filter| filter.may_contain(KeyHash::of(key)));
             let key = RowKey::from_bytes(key).map_err(corrupt)?;
-            let row = table.row(encoded, &ElementRange::ALL)?;
-            assert_eq!(Value::decode_tombstone(encoded), Ok(row.tombstone()));
+            let row = table.row(&encoded, &ElementRange::ALL)?;
+            assert_eq!(Value::decode_tombstone(&encoded), Ok(row.tombstone()));
             let mut joined = row.clone();
             joined.join(row.clone(), 0);
             joined.trim(u64::MAX, true);

@@ -1,5 +1,5 @@
-//! Measures the choices behind the snapshot, for `journal/compaction-policy.md` and
-//! `journal/snapshot-format.md`.
+//! Measures the choices behind the snapshot, for `journal/compaction-policy.md`,
+//! `journal/snapshot-format.md` and `journal/tide-format.md`.
 //!
 //! ```text
 //! cargo run --release -p tidemark-compactor --example upkeep -- tree --rows 4000000
@@ -11,6 +11,7 @@ mod blocks;
 mod model;
 mod shipments;
 mod tally;
+mod tides;
 mod tree;
 
 use clap::{Args, Parser};
@@ -27,6 +28,8 @@ enum Command {
     Model(Trial),
     /// Compares block sizes and compression levels.
     Blocks,
+    /// Measures the size of tides, and the time to encode and decode them.
+    Tides,
 }
 
 #[derive(Args)]
@@ -55,6 +58,7 @@ async fn main() -> tidemark_bucket::Result<()> {
         Command::Tree(trial) => tree::measure(&trial).await?,
         Command::Model(trial) => model::measure(&trial),
         Command::Blocks => blocks::measure()?,
+        Command::Tides => tides::measure()?,
     }
     Ok(())
 }

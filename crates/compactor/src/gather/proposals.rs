@@ -30,7 +30,7 @@ struct Generation {
     after: TideNo,
     /// The last tide that touched each row. Two rows with one hash can only cause a needless drop.
     #[allow(clippy::disallowed_types, reason = "it is never iterated")]
-    touched: std::collections::HashMap<KeyHash, TideNo>,
+    touched: std::collections::HashMap<KeyHash, TideNo, foldhash::fast::RandomState>,
 }
 
 impl Generation {
@@ -79,7 +79,10 @@ impl Proposals {
     }
 
     fn note_touched(&mut self, write: &Write) {
-        self.newer.touched.extend(write.rows().map(|row| (hash(row), self.last_tide)));
+        // Most writes have several operations in a row on one key.
+        let mut previous = None;
+        let rows = write.rows().filter(|&row| previous.replace(row) != Some(row));
+        self.newer.touched.extend(rows.map(|row| (hash(row), self.last_tide)));
     }
 
     /// Whether it is certain that no tide after `seen` has touched `row`.

@@ -68,7 +68,7 @@ impl Found {
     fn search(&mut self, block: &Block, due_by_ms: u64) {
         for (key, value) in block.entries() {
             let mut is_due = false;
-            for deadline_ms in possible_deadlines_ms(value) {
+            for deadline_ms in possible_deadlines_ms(&value) {
                 match deadline_ms <= due_by_ms {
                     true => is_due = true,
                     false => self.next_ms = self.next_ms.min(deadline_ms),
@@ -76,7 +76,7 @@ impl Found {
             }
             if is_due {
                 self.due.extend(RowKey::from_bytes(key));
-            } else if Value::is_split(value) {
+            } else if Value::is_split(&value) {
                 self.large.extend(RowKey::from_bytes(key));
             }
         }

@@ -56,7 +56,7 @@ impl Barrens {
 
     pub fn exclude_keys_of(&mut self, block: &Block) {
         if !self.0.is_empty() {
-            block.entries().for_each(|(key, _)| self.exclude(key));
+            block.keys().for_each(|key| self.exclude(key));
         }
     }
 }

@@ -175,7 +175,7 @@ impl Handle {
         let rows = self.held.lock().resident.clone()?;
         let block = self.resident_block(&rows, rows.resident_index().find(key.as_bytes()));
         Some(block.and_then(|block| {
-            block.get(key.as_bytes()).map(|value| rows.row(value, range)).transpose()
+            block.get(key.as_bytes()).map(|value| rows.row(&value, range)).transpose()
         }))
     }
 
@@ -184,7 +184,7 @@ impl Handle {
         let key = key.as_bytes();
         self.table.meta.parts_size > 0
             && (self.resident_blocks(key, key).into_iter().flatten())
-                .any(|block| block.get(key).is_some_and(Value::is_split))
+                .any(|block| block.get(key).is_some_and(|value| Value::is_split(&value)))
     }
 
     /// The blocks that may have a key from `first` to `last`, if the whole object is in memory.
@@ -222,7 +222,7 @@ impl Handle {
             let mut rows = Vec::new();
             for (at, key) in wanted {
                 if let Some(value) = block.get(key.as_bytes()) {
-                    rows.push((at, Delta::decode(key.as_bytes(), value, tables)?));
+                    rows.push((at, Delta::decode(key.as_bytes(), &value, tables)?));
                 }
             }
             drop(block);

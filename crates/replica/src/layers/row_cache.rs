@@ -84,11 +84,18 @@ impl RowCache {
         self.evict();
     }
 
-    /// Puts a tide's encoded `delta` on top of the row `key`, if that is cached. `tidemark` may be
-    /// that of any tide up to this one.
-    pub fn update(&mut self, key: &[u8], delta: &[u8], tidemark: TideNo) {
+    /// Puts a tide's encoded `delta` on top of the row `key`, and asks for it only if that is cached.
+    /// `tidemark` may be that of any tide up to this one.
+    pub fn update<D: AsRef<[u8]>>(
+        &mut self,
+        key: &[u8],
+        delta: impl FnOnce() -> D,
+        tidemark: TideNo,
+    ) {
         self.tidemark = tidemark;
         let Some(entry) = self.rows.get_mut(key) else { return };
+        let delta = delta();
+        let delta = delta.as_ref();
         self.size -= entry.size();
         // Joining so large a delta is left to a reader, which does not hold the lock for it.
         if Value::is_split(delta) {
@@ -212,7 +219,7 @@ mod tests {
         let (key, mut cache) = (RowKey::new("t", "k").unwrap(), RowCache::new(1 << 20));
         cache.insert(key.clone(), Arc::default());
         for tide in 2..2000 {
-            cache.update(key.as_bytes(), &increment(&key, tide), tide - 1);
+            cache.update(key.as_bytes(), || increment(&key, tide), tide - 1);
             assert!(cache.size < 4 * MOST_WAITING);
             if tide.is_power_of_two() {
                 let row = cache.get(&key).unwrap().value(&key).unwrap();
@@ -227,7 +234,7 @@ mod tests {
         let count = |cache: &mut RowCache, key| Some(cache.get(key)?.value(key)?.counters["n"]);
         let mut cache = RowCache::new(1 << 20);
         cache.insert(old.clone(), Arc::default());
-        cache.update(old.as_bytes(), &increment(&old, 2), 1);
+        cache.update(old.as_bytes(), || increment(&old, 2), 1);
 
         cache.pause_inserts();
         let copy = cache.copy_of(old.as_bytes()).unwrap();
@@ -244,7 +251,7 @@ mod tests {
     fn a_row_with_a_delta_that_cannot_be_decoded_is_forgotten() {
         let (key, mut cache) = (RowKey::new("t", "k").unwrap(), RowCache::new(1 << 20));
         cache.insert(key.clone(), Arc::default());
-        cache.update(key.as_bytes(), &[0xff], 1);
+        cache.update(key.as_bytes(), || [0xff], 1);
         assert_eq!((cache.get(&key), cache.size), (None, 0));
     }
 }

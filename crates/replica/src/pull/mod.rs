@@ -12,8 +12,8 @@ use std::time::Duration;
 use tidemark_bucket::Error;
 use tidemark_bucket::format::{Manifest, Tide};
 use tidemark_bucket::log::{CatchUp, Follower, Step};
-use tidemark_bucket::table::{Block, Resident, Value};
-use tidemark_crdt::{RowKey, Tombstone};
+use tidemark_bucket::table::{Block, Resident};
+use tidemark_crdt::RowKey;
 
 use self::staging::Staged;
 use crate::Hold;
@@ -112,11 +112,7 @@ async fn apply(shared: &Arc<Shared>, tide: Tide) {
 /// Only decoding tells how large a tide is, since it may be compressed a thousand times over.
 async fn prepare(shared: &Arc<Shared>, rows: &Arc<Resident>) -> tidemark_bucket::Result<Prepared> {
     let (mut blocks, mut memory) = (Vec::new(), 0);
-    for number in 0..rows.resident_index().blocks() {
-        // No cache holds receipts, so blocks that have nothing else are not even decoded.
-        if rows.resident_index().divider(number)[..] >= RowKey::FIRST_RECEIPT[..1] {
-            break;
-        }
+    for number in blocks_of_rows(rows) {
         let block = rows.decode(number..number + 1)?.remove(0);
         memory += block.memory();
         if memory > MAX_INLINE_TIDE {
@@ -128,21 +124,22 @@ async fn prepare(shared: &Arc<Shared>, rows: &Arc<Resident>) -> tidemark_bucket:
     Ok(Prepared::Inline(blocks))
 }
 
+/// The numbers of a tide's blocks, without those of its receipts, which no cache holds.
+fn blocks_of_rows(tide: &Resident) -> impl Iterator<Item = usize> {
+    let index = tide.resident_index();
+    (0..index.blocks()).take_while(|&block| index.divider(block)[..] < RowKey::FIRST_RECEIPT[..1])
+}
+
 fn apply_block(state: &mut State, block: &Block) {
     state.barrens.exclude_keys_of(block);
-    for (key, delta) in block.entries() {
-        state.rows.update(key, delta, state.header.tidemark);
+    for (at, key) in block.keys().enumerate() {
+        state.rows.update(key, || block.value(at), state.header.tidemark);
     }
     if let Some(own) = &mut state.own {
-        for (key, tombstone) in tombstones(block) {
+        for (key, tombstone) in block.tombstones(|key| own.has_written(key)) {
             state.overruled += own.report_overruled(key, tombstone);
         }
     }
-}
-
-/// The rows that a tide's `block` deletes.
-fn tombstones(block: &Block) -> impl Iterator<Item = (&[u8], Tombstone)> {
-    block.entries().filter_map(|(key, delta)| Some((key, Value::decode_tombstone(delta).ok()??)))
 }
 
 fn leap(shared: &Shared, manifest: &Manifest) {

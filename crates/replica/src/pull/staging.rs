@@ -10,7 +10,7 @@ use tidemark_bucket::Result;
 use tidemark_bucket::table::Resident;
 use tidemark_crdt::Tombstone;
 
-use super::tombstones;
+use super::blocks_of_rows;
 use crate::layers::{Barrens, CachedRow};
 use crate::state::{Shared, State};
 
@@ -34,21 +34,22 @@ impl Staged {
         };
         let mut staged = Self { rows: Vec::new(), barrens, deletes: Vec::new() };
         let mut memory = 0;
-        for number in 0..tide.resident_index().blocks() {
+        for number in blocks_of_rows(&tide) {
             let block = tide.decode(number..number + 1)?.remove(0);
             let cached: Vec<_> = {
                 let rows = &shared.lock().rows;
-                let copy = |(key, delta)| Some((key, delta, rows.copy_of(key)?));
-                block.entries().filter_map(copy).collect()
+                let copy = |(at, key)| Some((at, key, rows.copy_of(key)?));
+                block.keys().enumerate().filter_map(copy).collect()
             };
-            for (key, delta, row) in cached {
+            for (at, key, row) in cached {
                 let fits = memory < shared.budget.rows;
-                let row = fits.then(|| row.joined_with(key, delta, tidemark)).flatten();
+                let row = fits.then(|| row.joined_with(key, &block.value(at), tidemark)).flatten();
                 memory += row.as_ref().map_or(0, CachedRow::size);
                 staged.rows.push((key.to_vec(), row));
             }
             staged.barrens.exclude_keys_of(&block);
-            staged.deletes.extend(tombstones(&block).map(|(key, it)| (key.to_vec(), it)));
+            let deletes = block.tombstones(|_| true).into_iter();
+            staged.deletes.extend(deletes.map(|(key, it)| (key.to_vec(), it)));
             tokio::task::yield_now().await;
         }
         Ok(staged)

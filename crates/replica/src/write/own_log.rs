@@ -335,6 +335,11 @@ impl OwnLog {
         self.overlay.keys()
     }
 
+    /// Whether `key` is one of [`Self::written_rows`].
+    pub fn has_written(&self, key: &[u8]) -> bool {
+        self.overlay.ops(key, 0, Seq::MAX).next().is_some()
+    }
+
     /// Logs each write to `key` that a new tide's `tombstone` overrules, and counts them.
     pub fn report_overruled(&mut self, key: &[u8], tombstone: Tombstone) -> u64 {
         let own_delete = self.last_delete_in(key, tombstone);

@@ -1,0 +1,192 @@
+//! Finding the cells of an encoded row, so that a tide can store rows in columns.
+//!
+//! A *cell* is a tombstone, a register's candidate, a part of a counter, an add or a remove. The first
+//! cell of a field includes the field's name. What differs from write to write in a cell are its
+//! [`Number`]s. The rest is often the same in many rows.
+//!
+//! This module follows the layout that `Row`'s derived `Serialize` has in postcard. If the two
+//! disagree, tides grow but stay right, since a reader only puts the same bytes together again.
+
+use std::ops::Range;
+
+use crate::Undecodable;
+
+/// The amounts that are reported as [`Number::Amount`]. Receipts have such amounts.
+const LARGE_AMOUNTS: Range<u128> = 1 << 32..1 << 96;
+
+/// A variable-length integer in a cell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Number {
+    /// The log of the write.
+    Log(u64),
+    /// The last tide that the write had seen.
+    Seen(u64),
+    /// The write's timestamp.
+    Timestamp(u64),
+    /// The amount of a counter's part without a guard, if it has 33 to 96 bits. It is encoded as
+    /// twice its value, like every positive signed integer.
+    Amount(u128),
+}
+
+/// Calls `visit` for each cell of the `encoded` row, in order, with its place and its numbers.
+pub fn visit_cells(
+    encoded: &[u8],
+    visit: impl FnMut(Range<usize>, &[(Range<usize>, Number)]),
+) -> Result<(), Undecodable> {
+    let numbers = [const { (0..0, Number::Log(0)) }; 3];
+    let mut parser = Parser { encoded, at: 0, cell_start: 0, numbers, count: 0, visit };
+    parser.row().filter(|()| parser.at == encoded.len()).ok_or(Undecodable)
+}
+
+struct Parser<'a, V> {
+    encoded: &'a [u8],
+    at: usize,
+    cell_start: usize,
+    /// The first `count` are those of the current cell.
+    numbers: [(Range<usize>, Number); 3],
+    count: usize,
+    visit: V,
+}
+
+impl<V: FnMut(Range<usize>, &[(Range<usize>, Number)])> Parser<'_, V> {
+    fn row(&mut self) -> Option<()> {
+        let has_tombstone = self.is_some()?;
+        if has_tombstone {
+            self.cell_start = self.at;
+            self.integer()?;
+            self.number(Number::Log)?;
+            self.integer()?;
+            self.number(Number::Seen)?;
+            self.end_cell();
+        }
+        self.fields(|parser| parser.list(Self::candidate))?;
+        self.fields(|parser| parser.list(Self::counter_part))?;
+        self.fields(|parser| {
+            parser.list(|parser| parser.text().and_then(|()| parser.list(Self::add)))?;
+            parser.list(Self::remove)
+        })
+    }
+
+    fn fields(&mut self, field: impl Fn(&mut Self) -> Option<()>) -> Option<()> {
+        self.list(|parser| {
+            parser.cell_start = parser.at;
+            parser.text()?;
+            field(parser)
+        })
+    }
+
+    fn candidate(&mut self) -> Option<()> {
+        if self.is_some()? {
+            self.origin()?;
+            self.number(Number::Timestamp)?;
+        }
+        if self.is_some()? {
+            self.text()?;
+        }
+        self.end_cell();
+        Some(())
+    }
+
+    fn counter_part(&mut self) -> Option<()> {
+        let has_guard = self.guard()?;
+        let (start, zigzag) = (self.at, self.integer()?);
+        if !has_guard && zigzag % 2 == 0 && LARGE_AMOUNTS.contains(&(zigzag / 2)) {
+            self.note(start, Number::Amount(zigzag / 2));
+        }
+        self.end_cell();
+        Some(())
+    }
+
+    fn add(&mut self) -> Option<()> {
+        let is_settled = self.integer()? == 0;
+        if !is_settled {
+            self.origin()?;
+        }
+        self.end_cell();
+        Some(())
+    }
+
+    fn remove(&mut self) -> Option<()> {
+        self.text()?;
+        self.guard()?;
+        self.end_cell();
+        Some(())
+    }
+
+    fn origin(&mut self) -> Option<()> {
+        self.number(Number::Log)?;
+        if self.is_some()? {
+            self.number(Number::Seen)?;
+        }
+        self.integer().map(drop)
+    }
+
+    /// An optional guard. Says whether it is there.
+    fn guard(&mut self) -> Option<bool> {
+        let is_some = self.is_some()?;
+        if is_some {
+            self.number(Number::Log)?;
+            self.number(Number::Seen)?;
+        }
+        Some(is_some)
+    }
+
+    fn list(&mut self, item: impl Fn(&mut Self) -> Option<()>) -> Option<()> {
+        (0..self.length()?).try_for_each(|_| item(self))
+    }
+
+    fn text(&mut self) -> Option<()> {
+        let length = self.length()?;
+        self.at = self.at.checked_add(length).filter(|&end| end <= self.encoded.len())?;
+        Some(())
+    }
+
+    fn length(&mut self) -> Option<usize> {
+        self.integer()?.try_into().ok()
+    }
+
+    fn is_some(&mut self) -> Option<bool> {
+        self.integer().filter(|&tag| tag <= 1).map(|tag| tag == 1)
+    }
+
+    fn number(&mut self, kind: fn(u64) -> Number) -> Option<()> {
+        let (start, value) = (self.at, self.integer()?);
+        self.note(start, kind(value.try_into().ok()?));
+        Some(())
+    }
+
+    fn note(&mut self, start: usize, number: Number) {
+        self.numbers[self.count] = (start..self.at, number);
+        self.count += 1;
+    }
+
+    fn end_cell(&mut self) {
+        (self.visit)(self.cell_start..self.at, &self.numbers[..self.count]);
+        (self.cell_start, self.count) = (self.at, 0);
+    }
+
+    /// Only the shortest encoding of a value is accepted, since a reader writes no other.
+    #[inline(always)]
+    fn integer(&mut self) -> Option<u128> {
+        match *self.encoded.get(self.at)? {
+            small @ ..0x80 => {
+                self.at += 1;
+                Some(small.into())
+            }
+            _ => self.long_integer(),
+        }
+    }
+
+    fn long_integer(&mut self) -> Option<u128> {
+        let mut value = 0;
+        for shift in (0..126).step_by(7) {
+            let byte = *self.encoded.get(self.at)?;
+            self.at += 1;
+            value |= u128::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return (byte != 0).then_some(value);
+            }
+        }
+        None
+    }
+}

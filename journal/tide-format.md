@@ -1,0 +1,88 @@
+# The bytes of a tide
+
+## The problem
+
+Every replica downloads and decodes every tide, 20 a second. At 300 logs and 30,000 keyed writes a
+second, a write cost 42 bytes of tide: 28 of rows, 10 of receipts and 4 of header. Egress was a quarter of
+the bill, and a tide of 63 KB needs three round trips on a TCP connection whose window is new.
+
+A tide's blocks were those of a snapshot file: encoded rows end to end, in one zstd frame. In a tide each
+element of a row carries its log, `seen`, tide and timestamp. Those few random bytes break up every
+match, and one Huffman code has to serve them, the keys and the values together.
+
+## The design
+
+A tide's block is [in columns](../crates/bucket/src/table/columns/mod.rs), each with its own zstd frame.
+
+- The numbers that say who wrote an element are taken out of it, and are stored once for each write to a
+  row. Each of their bytes has a column.
+- What remains of an element, such as "add 1 to `scans`", is a template. The 255 most frequent
+  templates of a block cost one byte each before compression. The others are stored whole.
+- Keys share their beginning and their end with the key before.
+- A receipt is a row like any other. Its checksum and segment number take the place of log and `seen`.
+- The header's live logs are in columns too. One header is still all that a takeover needs.
+
+The reader knows nothing about rows. It fills gaps in templates, and gets the bytes of the encoded row. So
+merges, snapshot files and the row cache are as they were. The writer takes any bytes, and a mistake in
+[finding the elements](../crates/crdt/src/cells.rs) can only make a tide larger.
+
+Decoding a block decodes its keys. The other columns are decompressed when the first row is asked for,
+and only the rows that are asked for are put together. A replica asks for the rows that it has cached,
+and for the tombstones of rows that it has written.
+
+## Measurements
+
+`cargo run --release -p tidemark-compactor --example upkeep -- tides` makes one tide of each workload, with
+a library's key on every write. Bytes for each write, before and after:
+
+| Workload | Writes | Logs | Header | Rows | Receipts | All |
+|---|--:|--:|--:|--:|--:|--:|
+| Standard | 1 | 3 | 209, 224 | 167, 195 | 68, 92 | 444, 511 |
+| Standard | 10 | 3 | 20, 22 | 54, 65 | 19, 23 | 94, 110 |
+| Standard | 100 | 30 | 8.1, 6.7 | 32.1, 26.4 | 11.5, 9.6 | 51.7, 42.7 |
+| Standard | 1,500 | 300 | 4.2, 2.8 | 27.7, 16.3 | 10.1, 5.9 | **42.0, 25.0** |
+| Standard | 15,000 | 1,000 | 1.4, 0.9 | 26.1, 14.8 | 7.7, 4.8 | **35.2, 20.5** |
+| Random keys, 200 random characters | 1,500 | 300 | 4.2, 2.8 | 200, 178 | 10.1, 5.9 | 214, 186 |
+| Texts of up to 5 KB | 1,500 | 300 | 4.2, 2.8 | 605, 611 | 10.1, 5.9 | 619, 620 |
+| 5,000 tables, 2,000 field names | 1,500 | 300 | 4.2, 2.7 | 64.4, 49.8 | 10.1, 5.9 | 78.7, 58.4 |
+| Five hot rows | 1,500 | 300 | 4.1, 2.7 | 3.7, 2.8 | 10.1, 5.9 | 17.9, 11.4 |
+| Three big sets | 1,500 | 300 | 4.1, 2.7 | 8.4, 7.9 | 10.1, 5.9 | 22.6, 16.5 |
+| Deletes | 1,500 | 300 | 4.1, 2.8 | 5.0, 3.6 | 10.1, 5.9 | 19.2, 12.3 |
+
+A tide of ten writes or fewer is a sixth larger, and still fits one packet. A second layout for such
+tides is not worth having.
+
+TIMES
+
+## Choices
+
+**Blocks of 32 KiB.** Larger blocks have fewer dictionaries and Huffman tables, but a cold read of a
+recently written row decompresses a whole block. At 1,500 standard writes, on a busy machine:
+
+| Block | Bytes of rows for each write | With zstd level 3 | One row, µs |
+|--:|--:|--:|--:|
+| 16 KiB | 18.3 | 18.4 | 33 |
+| **32 KiB** | 16.2 | 16.4 | 67 |
+| 64 KiB | 14.7 | 14.9 | 120 |
+| 128 KiB | 14.1 | 14.3 | 126 |
+
+**Receipts stay in the tide.** Four of their 5.9 bytes are the request's checksum, which cannot be
+compressed, and 1.5 are the keys. A shorter checksum would let more reused keys pass as repeats. A second
+object would save all 5.9, but adds a PUT to every tide, and an object that can be lost or late. It was
+not built.
+
+**Nonces stay in the header.** They are 8 of its 14 bytes for each log. A successor needs them so that
+it does not admit a join twice, and leaving them out would take a new rule for when a join is surely gone.
+
+**No list of hashes.** An earlier trial listed a 4-byte hash for each row and used 8 KiB blocks, so that a
+replica could skip most blocks. It halved a replica's CPU at 300,000 writes a second, and made tides 29%
+larger. With columns it would cost more, since small blocks lose most of their gain. So a replica that has
+cached one row of a block still decompresses that block.
+
+## What did not work
+
+- The aim was 16 bytes a write. Beside the checksum (4) and the nonces (1.6), the largest items are
+  the values that occur once in a block (6), the keys (2.7), who wrote and when (3) and the filter.
+- Columns were expected to make encoding faster, since zstd gets half the bytes. Cutting rows into
+  templates costs more than that saves. [Sorting keys as integers](../crates/crdt/src/key_order.rs) won
+  back part of it.
