@@ -52,7 +52,35 @@ a library's key on every write. Bytes for each write, before and after:
 A tide of ten writes or fewer is a sixth larger, and still fits one packet. A second layout for such
 tides is not worth having.
 
-TIMES
+Microseconds for each tide, before and after, on an 8-core virtual machine. Each is the best of two or
+three runs, which differed by up to a half. *Apply* decodes the blocks of rows and takes one row in a
+hundred, without the lookups in the row cache. *Read* decodes the first block and takes one row.
+
+| Workload, 1,500 writes unless stated | Encode | Decode the header | Apply | Read |
+|---|--:|--:|--:|--:|
+| Standard | 1,439, 1,747 | 40, 33 | 86, 115 | 22, 50 |
+| Standard, 15,000 writes | 14,572, 16,269 | 99, 73 | 1,163, 1,074 | 20, 28 |
+| Random keys and characters | 1,702, 2,087 | 26, 24 | 338, 311 | 23, 23 |
+| Texts | 9,454, 10,542 | 26, 24 | 3,025, 621 | 24, 26 |
+| Many tables | 1,909, 2,518 | 27, 24 | 198, 228 | 23, 31 |
+| Hot rows | 606, 767 | 27, 25 | 11, 17 | 11, 17 |
+| Big sets | 776, 985 | 27, 24 | 17, 35 | 17, 35 |
+| Deletes | 624, 757 | 27, 25 | 22, 34 | 22, 33 |
+
+So encoding is 12 to 32% slower, and decoding costs about the same unless values are long. A read that a
+tide's filter has misled decodes only keys: 16 µs for the first block of the standard tide.
+
+With 60 real replicas, 4 million rows and 6,000 writes a second on `--latency cloud`, on one such machine:
+
+| | Before (one run) | After (two runs) |
+|---|--:|--:|
+| A replica's downloads, with cold reads, KiB/s | 381 | 306, 305 |
+| Its memory, MiB | 75 | 67, 66 |
+| Its CPU, cores | 0.070 | 0.070, 0.071 |
+| Visible p99, ms | 778 | 766, 647 |
+
+The machine was nearly full, and the later build also had changes to the connection pool. So these runs
+say nothing about latency.
 
 ## Choices
 
@@ -74,6 +102,9 @@ not built.
 **Nonces stay in the header.** They are 8 of its 14 bytes for each log. A successor needs them so that
 it does not admit a join twice, and leaving them out would take a new rule for when a join is surely gone.
 
+**The filter keeps 8 bits a key.** Sixteen would spare a cold read a few decodings of keys, and add more than
+a byte to every write.
+
 **No list of hashes.** An earlier trial listed a 4-byte hash for each row and used 8 KiB blocks, so that a
 replica could skip most blocks. It halved a replica's CPU at 300,000 writes a second, and made tides 29%
 larger. With columns it would cost more, since small blocks lose most of their gain. So a replica that has
@@ -86,3 +117,6 @@ cached one row of a block still decompresses that block.
 - Columns were expected to make encoding faster, since zstd gets half the bytes. Cutting rows into
   templates costs more than that saves. [Sorting keys as integers](../crates/crdt/src/key_order.rs) won
   back part of it.
+- A replica's CPU did not fall. Only with long values does it skip most blocks.
+- A replica decides by a tide's decompressed size whether to stage it on another thread. Rows with very
+  many equal elements are now small by that measure, so more of them can be joined in one step.
