@@ -366,3 +366,4 @@ check was left as it is.
 | Test | Change | Reason |
 |---|---|---|
 | The time in which the bucket must become compact | The 2 s for each file now go by the number of files once the waiting tides are folded, and not by the number at the start. The time still runs from the start, and that fold must come within the basic limit. | With no compactor until then, the manifest did not yet have the files that the time is meant for. The limit is longer if the fold adds files, and shorter if merges have removed some. `loss` 10007004. |
+| Story: a late copy confirms a missing row while it waits for its home | 50 seeds, where it had 6. | Seed 24 failed before an awaited home's answer caused a tide. |

@@ -17,6 +17,7 @@ change shifts the schedules, and a seed that passes afterwards proves little.
 | `keyed` 20020900, `clocks` 10019897: a read times out with `keep` 0 | One task both downloads the copy on disk and moves reads to the newest snapshot. While it downloaded, reads stayed on files that had been swept. | A read that finds a file gone interrupts the download. Files that are on the disk are kept. |
 | `clocks` 10014772: a new log is sealed after 2.9 s, with `retire-after` at 3 s | Each stored tide added the time since the previous tide to each log's silence, although up to 1.1 s of it came before the log was admitted or raised its floor. | The count begins at the next stored tide. |
 | `slow` 10010231: a large segment is not stored for 11 s after an outage | Each timeout of a large upload doubled the time allowed for its bytes, as it must on a slow link. An outage did the same, so the attempt that was lost at its end had the longest timeout. | The timeout does not double if small writes timed out during the attempt and none was answered. |
+| The story of a late copy with `if_exists`, with tides every 50 ms: the answer takes 3.4 s | An awaited home's answer is an empty segment, which caused no tide. In a quiet database the write waited up to a second for the next one. | The answer causes a tide. In 200 seeds the longest wait was then 2.8 s. |
 | `loss` 10007004: the bucket is not compact in time | The check allows time for each file, but counted the files before the first compactor had folded the backlog. | It counts them afterwards. See [changed tests](changed-tests.md). |
 
 ## Rejected, and wrong guesses

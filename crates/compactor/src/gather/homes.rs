@@ -21,6 +21,8 @@ pub(super) struct AwaitedHomes {
     unanswered: BTreeMap<LogId, (Instant, Duration)>,
     /// Those that were named since the last tide.
     to_announce: BTreeSet<LogId>,
+    /// Whether one has answered since the last tide. The waiting write learns that from a tide.
+    has_answer: bool,
 }
 
 impl AwaitedHomes {
@@ -32,7 +34,7 @@ impl AwaitedHomes {
 
     /// Notes that `log` has raised its floor, or was retired.
     pub fn forget(&mut self, log: LogId) {
-        self.unanswered.remove(&log);
+        self.has_answer |= self.unanswered.remove(&log).is_some();
     }
 
     /// Notes that tides have been flowing for `elapsed` more. No home can answer in an outage.
@@ -49,11 +51,12 @@ impl AwaitedHomes {
 
     /// Whether the next tide should not wait for writes.
     pub fn wants_tide(&self) -> bool {
-        !self.to_announce.is_empty()
+        self.has_answer || !self.to_announce.is_empty()
     }
 
     /// The logs for the next tide to name.
     pub fn take_announcements(&mut self) -> Vec<LogId> {
+        self.has_answer = false;
         std::mem::take(&mut self.to_announce).into_iter().collect()
     }
 }

@@ -4,10 +4,10 @@ use futures::future::join_all;
 use tidemark_bucket::Key;
 use tidemark_crdt::{Change, Op};
 use tidemark_replica::{Error, Hold, KeyedAnswer, Pull};
-use tidemark_sim::{KeyedWrite, Node, Plan, Region, ReplicaPlan, Request, World};
+use tidemark_sim::{KeyedWrite, Level, Node, Plan, Region, ReplicaPlan, Request, World, simulate};
 use tokio::time::{Instant, sleep};
 
-use crate::{all_ready, delete, expect, key, millis, regions, secs, set, shows, tell};
+use crate::{all_ready, check_each, delete, expect, key, millis, regions, secs, set, shows, tell};
 
 /// A write whose key has no home, so that each copy is a proposal.
 fn proposal(world: &World, ops: Vec<Op>, if_exists: bool) -> KeyedWrite {
@@ -142,7 +142,8 @@ fn a_keyed_if_exists_finds_a_row_that_was_just_saved_elsewhere() {
 #[test]
 fn a_late_copy_confirms_a_missing_row_while_it_waits_for_its_home() {
     let replicas = vec![ReplicaPlan::roomy(Region::Sydney, Hold::Hot)];
-    tell(Plan { replicas, compactors: 0, ..Plan::default() }, async |world| {
+    let plan = Plan { replicas, compactors: 0, ..Plan::default() };
+    let story = async |world: &World| {
         let sydney = &world.replicas[0];
         expect(world, secs(30), "it is ready", || sydney.is_ready()).await?;
         let mut elapsed = Vec::new();
@@ -157,7 +158,9 @@ fn a_late_copy_confirms_a_missing_row_while_it_waits_for_its_home() {
         }
         assert!(elapsed[1] < elapsed[0] + secs(1), "{elapsed:?}");
         Ok(())
-    });
+    };
+    // Few schedules have no other tide to carry the home's answer.
+    check_each(0..50, |seed| simulate(seed, plan.clone(), Level::INFO, story));
 }
 
 #[test]
