@@ -29,3 +29,8 @@ The tide gap's dependence on the number of logs is left out, since that number i
 | The majority's clock (23) has gone, and the store's clock has come. | 22 | [clock](clock.md) |
 | The hold after a relapse (17) and each replica's fetch rate (18) have gone. Fleet throttling has come, and stretched gaps (16) now follow only the CPU. | 21 | [throttling](throttling.md) |
 | The adaptation of fetches in flight (19) has gone. Their limit follows from the distance alone. | 20 | [fetch limits](fetch-limits.md) |
+| Pushing in step (14) has gone. | 19 | [short gaps](short-gaps.md) |
+
+Two rules that remain have become simpler. CPU shortage (20) has one signal where it had two, and warm-ups (12)
+no longer measure whether slow start matters. Fleet throttling is not simpler than what it replaced: it has
+ten constants.
