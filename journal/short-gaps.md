@@ -39,7 +39,7 @@ about 965. The second machine was over four fifths full in its runs.
 
 ## What it costs
 
-Every replica fetches and applies 20 tides a second, where it had about 13. In these runs the replicas took
+Every replica fetches and applies 20 tides a second, where it had 11 to 14. In these runs the replicas took
 3.8, 4.2 and 4.1 cores before, and 3.9, 4.4 and 4.0 after. A cold read has more tides to ask, which
 [led to a change in how their filters are read](replica-cpu.md). [The performance page](../docs/performance.md)
 has the figures at full size.
