@@ -39,3 +39,8 @@ change shifts the schedules, and a seed that passes afterwards proves little.
 - An upload that is lost in an outage is still retried only after its timeout, which is 4 s and a second
   for each megabyte.
 - Replicas can still overwrite each other in the mailboxes several times in a row.
+- `loss` 40001146 at `f69ef5d`: a standby read a log's seal, and the store then lost that seal. The owner
+  saved six writes behind it, and the log was sealed again. The standby took over, and retired the log at the
+  first seal. Losing those writes is a [known limit](../docs/lost-objects.md#limits) when the store loses a seal.
+  But the owner would raise no alarm, because it finds a seal behind its last segment. The oracle also takes the
+  second seal for the end. Both lack the same fact: a tide that retires a log does not say where the log ended.
