@@ -192,7 +192,7 @@ fn an_idle_fleet_is_priced_and_its_extra_requests_are_timed_and_watched() {
         );
     }
     let kept = fs::read_dir(dir.path().join("kept")).unwrap().next().unwrap().unwrap();
-    assert!(kept.file_name().to_string_lossy().starts_with("format-"));
+    assert!(kept.file_name().to_string_lossy().starts_with("build-"));
 }
 
 #[tokio::test]

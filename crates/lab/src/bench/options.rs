@@ -122,7 +122,7 @@ pub struct ClusterOptions {
     #[arg(long, value_name = "DIR")]
     pub temp: Option<PathBuf>,
     /// Keep a copy of the freshly imported store under DIR, and start from that copy whenever the
-    /// rows, settings and stored format are the same. On the same disk as --work, it is made of
+    /// rows, the settings and the build are the same. On the same disk as --work, it is made of
     /// hard links.
     #[arg(long, value_name = "DIR", conflicts_with = "trace")]
     pub reuse: Option<PathBuf>,

@@ -144,6 +144,11 @@ impl Cluster {
         self.dir.path()
     }
 
+    /// The `tidemark` program of the replicas, the compactors and the tools.
+    pub fn binary(&self) -> &Path {
+        &self.binary
+    }
+
     /// The node's `--data`.
     pub fn data_dir(&self, node: Node) -> PathBuf {
         self.dir().join(node.to_string())

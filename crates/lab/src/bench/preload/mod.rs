@@ -77,7 +77,7 @@ impl Preload {
         let started = Instant::now();
         cluster.start_store().await?;
         cluster.init().await?;
-        let pristine = reuse::pristine_dir(self, cluster, options).await?;
+        let pristine = reuse::pristine_dir(self, cluster, options)?;
         if let Some(pristine) = pristine.as_ref().filter(|dir| dir.exists()) {
             eprintln!("starting from {}", pristine.display());
             reuse::start_from(cluster, pristine).await?;

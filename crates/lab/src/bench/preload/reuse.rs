@@ -10,14 +10,10 @@ use super::Preload;
 use crate::bench::options::ClusterOptions;
 use crate::bench::workload::shipments::Shipments;
 use crate::cluster::{Cluster, Node};
-use crate::torture::Bucket;
-
-/// The manifest begins with four magic bytes and its kind, and then has the version of the format.
-const FORMAT_OFFSET: usize = 5;
 
 /// Where the copy is kept, if one is wanted. It is named by all that shapes the imported store.
-/// Builds that write the same format share a copy. The cluster's new database shows which they write.
-pub async fn pristine_dir(
+/// That includes the program itself, because a format changes in place until it is released.
+pub fn pristine_dir(
     preload: &Preload,
     cluster: &Cluster,
     options: &ClusterOptions,
@@ -27,20 +23,17 @@ pub async fn pristine_dir(
     else {
         return Ok(None);
     };
-    let manifest = Bucket::of(cluster)?.get("manifest").await?;
-    let format = manifest.get(FORMAT_OFFSET).context("the new database's manifest is too short")?;
+    let build = xxh3_64(&fs::read(cluster.binary()).context("cannot read the program")?) as u32;
     let settings = format!("{big_set} {:?} {:?}", options.init_args(), options.import_args);
     let settings = xxh3_64(settings.as_bytes()) as u32;
-    Ok(Some(dir.join(format!("format-{format}-rows-{rows}-seed-{seed}-{settings:08x}"))))
+    Ok(Some(dir.join(format!("build-{build:08x}-rows-{rows}-seed-{seed}-{settings:08x}"))))
 }
 
 /// Replaces the contents of the cluster's store with what was kept.
 pub async fn start_from(cluster: &Cluster, pristine: &Path) -> Result<()> {
     cluster.wipe(Node::Store).await?;
     copy_store(pristine, &cluster.data_dir(Node::Store))?;
-    cluster.start_store().await?;
-    let status = cluster.run_tool("status", &[]).await.map(drop);
-    status.with_context(|| format!("this build cannot read {}; delete it", pristine.display()))
+    cluster.start_store().await
 }
 
 /// Stops the cluster's store, copies it, and starts it again.
