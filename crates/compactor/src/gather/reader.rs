@@ -20,8 +20,11 @@ const SMALL_SEGMENT: usize = 32 << 10;
 const WIDEST_WINDOW: u64 = 16;
 /// After a large segment, a log's window is narrowed to about this many bytes.
 const MAX_WINDOW_BYTES: usize = 8 << 20;
-/// Enough for 300 busy logs from the far side of the world.
-const MAX_PROBES_IN_FLIGHT: usize = 1200;
+/// The readers share this many probes in flight for each log. That is enough for busy logs on the far
+/// side of the world.
+const PROBES_PER_LOG: usize = 4;
+/// A small fleet gets this many, so that all its logs can catch up at once.
+const MIN_PROBE_LIMIT: usize = 1200;
 /// The logs being sealed at once. Each needs a few dozen probes to rule out a hole.
 const SEAL_CONCURRENCY: usize = 16;
 const SEAL_INTERVAL: Duration = Duration::from_millis(500);
@@ -68,6 +71,8 @@ pub(super) struct Readers {
     bucket: Bucket,
     /// Each request takes one of these.
     permits: Arc<Semaphore>,
+    /// How many `permits` there are. The number follows the most logs that were live at once.
+    probe_limit: usize,
     /// Each attempt to seal a log takes one of these.
     sealing: Arc<Semaphore>,
     /// One permit for each byte of [`MAX_BUFFERED_BYTES`].
@@ -81,7 +86,8 @@ impl Readers {
             by_log: BTreeMap::new(),
             last_cut: watch::Sender::new(header.clone()),
             bucket: bucket.clone(),
-            permits: Arc::new(Semaphore::new(MAX_PROBES_IN_FLIGHT)),
+            permits: Arc::new(Semaphore::new(MIN_PROBE_LIMIT)),
+            probe_limit: MIN_PROBE_LIMIT,
             sealing: Arc::new(Semaphore::new(SEAL_CONCURRENCY)),
             memory: Arc::new(Semaphore::new(MAX_BUFFERED_BYTES)),
         };
@@ -100,6 +106,9 @@ impl Readers {
         let reader = ReaderTask { bucket, log, tail, last_cut, sealing, memory };
         let task = self.bucket.env().spawn(reader.run(receiver, sender));
         self.by_log.insert(log, Reader { reports, orders, _task: task });
+        let more = (PROBES_PER_LOG * self.by_log.len()).saturating_sub(self.probe_limit);
+        self.permits.add_permits(more);
+        self.probe_limit += more;
     }
 }
 
@@ -231,6 +240,7 @@ impl ReaderTask {
 #[cfg(test)]
 mod tests {
     use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
     use tidemark_bucket::{Env, Nonce};
     use tidemark_crdt::{Change, Json, RowKey, Write};
 
@@ -267,5 +277,23 @@ mod tests {
         assert_eq!((take_all(2), take_all(1)), (1, buffered));
         sleep(Duration::from_secs(10)).await;
         assert_eq!(take_all(1), 24 - buffered);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn every_log_of_a_large_fleet_is_read_in_one_round_trip() {
+        let (logs, round_trip) = (3000, Duration::from_millis(80));
+        let store = Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default()));
+        let bucket = Bucket::new(store.clone(), Env::system(0));
+        tidemark_bucket::init(&bucket, Default::default()).await.unwrap();
+        let header = Arc::new(Header::first(Nonce(1)));
+        for at in (1..=logs).map(|log| Position { log, seq: 1 }) {
+            bucket.put(Key::Segment(at), Segment::empty(header.id()).encode(at)).await.unwrap();
+        }
+        store.config_mut(|config| config.wait_get_per_call = round_trip);
+
+        let mut readers = Readers::start(&bucket, &header);
+        (1..=logs).for_each(|log| readers.add(log, 0));
+        sleep(round_trip * 3 / 2).await;
+        assert_eq!(readers.by_log.values_mut().filter_map(Reader::take).count(), logs as usize);
     }
 }

@@ -34,6 +34,9 @@ use crate::tree::Holdings;
 /// S3's limit on keys in one bulk delete.
 const BATCH: usize = 1000;
 const BATCHES_AT_ONCE: usize = 8;
+/// Covered segments get a further batch at once for each so many live logs. These fill a batch in
+/// about four seconds, so the sweeper keeps up even if a delete takes that long.
+const LOGS_PER_BATCH_AT_ONCE: usize = 25;
 /// The segments that a manifest covers go in about this many batches, unless they would be tiny.
 const PACED_BATCHES: usize = 40;
 const MIN_PACED_BATCH: usize = 64;
@@ -115,8 +118,8 @@ impl Broom {
             let (old, new) = (&before.header.vector, &manifest.header.vector);
             let covered = newly_covered(old, new);
             let batches = paced(covered, count_newly_covered(old, new), manifest.settings).map(Ok);
-            let deleted = batches.try_for_each_concurrent(BATCHES_AT_ONCE, |it| self.delete(it));
-            let deleted = deleted.await;
+            let at_once = BATCHES_AT_ONCE + new.logs.len() / LOGS_PER_BATCH_AT_ONCE;
+            let deleted = batches.try_for_each_concurrent(at_once, |it| self.delete(it)).await;
             swept.send_replace(manifest.clone());
             // Only a listing tells where a retired log's seal lies.
             let mut logs = old.logs.keys().copied().chain(old.next_log..new.next_log);

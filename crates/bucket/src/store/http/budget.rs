@@ -2,7 +2,7 @@
 //!
 //! A slow store makes requests overlap, and each request in flight needs a connection. Opening them
 //! all would add load at the worst moment. Yet a takeover, or a sudden rise in cold reads, really
-//! needs a thousand connections at once. The difference is whether the store is answering well.
+//! needs thousands of connections at once. The difference is whether the store is answering well.
 
 use std::time::Duration;
 
@@ -36,8 +36,10 @@ const BASE_CAPACITY: f64 = 32.0;
 const BASE_PER_SECOND: f64 = 8.0;
 /// Enough to replace the connections that the store closes after 100 requests.
 const BASE_PER_ANSWER: f64 = 0.02;
-const BURST_CAPACITY: f64 = 1536.0;
-const BURST_PER_SECOND: f64 = 128.0;
+/// Enough for a gatherer that takes over 1,500 logs. A smaller fleet uses less of it, because the
+/// gatherer limits its probes in flight by the number of logs.
+const BURST_CAPACITY: f64 = 6144.0;
+const BURST_PER_SECOND: f64 = 512.0;
 
 /// How many connections one class may open.
 pub struct ConnectionBudget {

@@ -97,6 +97,7 @@ fn a_burst_leaves_only_the_spares_behind_and_they_stay_ready() {
 #[test]
 fn only_a_healthy_store_gets_a_burst_of_connections() {
     assert_eq!(Model::new(100).queue(1000), 1000);
+    assert_eq!(Model::new(100).queue(4000), 4000, "a takeover of 1,000 logs");
     let troubles: [fn(&mut Observed); 3] = [
         |store| store.answered(StatusCode::SERVICE_UNAVAILABLE, 1, false),
         |store| store.timed_read(8 * TICK, true),
