@@ -22,6 +22,10 @@ pub trait Host: Send + Sync + 'static {
     fn spawn(&self, task: BoxFuture<'static, ()>);
     /// Runs `task` where heavy computing delays nobody.
     fn spawn_bulk(&self, task: BoxFuture<'static, ()>);
+    /// Runs `task` where heavy computing delays nobody, and no bulk work delays the task.
+    fn spawn_urgent(&self, task: BoxFuture<'static, ()>) {
+        self.spawn(task);
+    }
 }
 
 /// A shared [`Host`].
@@ -34,10 +38,11 @@ impl Env {
         Self(host)
     }
 
-    /// The real machine, which starts `bulk_threads` threads when it is first given bulk work.
-    /// With none, bulk work shares the caller's threads, which suits a test that pauses time.
+    /// The real machine, which starts `bulk_threads` threads when it is first given bulk work, and
+    /// as many for urgent work. With none, all work shares the caller's threads, which suits a test
+    /// that pauses time.
     pub fn system(bulk_threads: usize) -> Self {
-        Self(Arc::new(System { bulk_threads, bulk: OnceLock::new() }))
+        Self(Arc::new(System { bulk_threads, bulk: OnceLock::new(), urgent: OnceLock::new() }))
     }
 
     /// See [`Host::wall_clock_ms`].
@@ -72,6 +77,16 @@ impl Env {
     ) -> Task<T> {
         let (task, future) = Task::new(work);
         self.0.spawn_bulk(future);
+        task
+    }
+
+    /// See [`Host::spawn_urgent`].
+    pub fn spawn_urgent<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
+        let (task, future) = Task::new(work);
+        self.0.spawn_urgent(future);
         task
     }
 }
@@ -112,6 +127,19 @@ impl<T> Drop for Task<T> {
 struct System {
     bulk_threads: usize,
     bulk: OnceLock<Runtime>,
+    urgent: OnceLock<Runtime>,
+}
+
+impl System {
+    fn start_threads(&self, name: &str, on_start: fn()) -> Runtime {
+        Builder::new_multi_thread()
+            .worker_threads(self.bulk_threads)
+            .thread_name(name)
+            .on_thread_start(on_start)
+            .enable_all()
+            .build()
+            .expect("the system can start threads")
+    }
 }
 
 #[allow(clippy::disallowed_methods, reason = "this is where the real world comes in")]
@@ -132,22 +160,20 @@ impl Host for System {
         if self.bulk_threads == 0 {
             return self.spawn(task);
         }
-        let start = || {
-            Builder::new_multi_thread()
-                .worker_threads(self.bulk_threads)
-                .thread_name("tidemark-bulk")
-                .on_thread_start(give_way)
-                .enable_all()
-                .build()
-                .expect("the system can start threads")
-        };
-        self.bulk.get_or_init(start).spawn(task);
+        self.bulk.get_or_init(|| self.start_threads("tidemark-bulk", give_way)).spawn(task);
+    }
+
+    fn spawn_urgent(&self, task: BoxFuture<'static, ()>) {
+        if self.bulk_threads == 0 {
+            return self.spawn(task);
+        }
+        self.urgent.get_or_init(|| self.start_threads("tidemark-urgent", || ())).spawn(task);
     }
 }
 
 impl Drop for System {
     fn drop(&mut self) {
-        if let Some(runtime) = self.bulk.take() {
+        for runtime in [self.bulk.take(), self.urgent.take()].into_iter().flatten() {
             runtime.shutdown_background();
         }
     }

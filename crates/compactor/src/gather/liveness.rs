@@ -22,12 +22,12 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 /// The time between two signs of life, and between a compactor's looks at them.
 pub(super) const SIGN_INTERVAL: Duration = Duration::from_millis(100);
-/// The bytes of operations a second that a gatherer is expected to store, at the least.
+/// The bytes a second that a gatherer is expected to store, at the least.
 const MIN_UPLOAD_RATE: f64 = 500_000.0;
 /// False takeovers double the timeouts this many times at most.
 const MAX_DOUBLINGS: u32 = 7;
 
-/// How long tides with `size` bytes of operations may take to store, after `doublings`.
+/// How long tides of `size` bytes may take to store, after `doublings`.
 pub(super) fn upload_timeout(size: usize, doublings: u32) -> Duration {
     Duration::from_secs_f64(size as f64 / MIN_UPLOAD_RATE) * (1 << doublings)
 }

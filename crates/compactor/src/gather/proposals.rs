@@ -72,6 +72,8 @@ impl Proposals {
         // Every later proposal has seen the tides up to the tidemark.
         if self.newer.after <= tidemark || self.newer.touched.len() >= MAX_GENERATION_ROWS {
             self.older = std::mem::replace(&mut self.newer, Generation::after(self.last_tide));
+            // A table that grows is copied whole, and a tide would wait for that.
+            self.newer.touched.reserve(self.older.touched.len().min(MAX_GENERATION_ROWS));
         }
         let mut both = std::mem::replace(&mut self.last_dropped, dropped.clone());
         both.extend(dropped);

@@ -17,6 +17,10 @@ const BACKLOG: usize = 32;
 const MAX_BUFFERED_BYTES: usize = 64 << 20;
 /// A segment of up to this size is not counted, so that it never waits behind large ones.
 const SMALL_SEGMENT: usize = 32 << 10;
+/// About this many bytes of an operation are names that a sorted tide shares with its neighbours.
+/// The rest are assumed not to compress.
+const SHARED_OP_BYTES: usize = 32;
+const MIN_STORED_OP_SIZE: usize = 6;
 const WIDEST_WINDOW: u64 = 16;
 /// After a large segment, a log's window is narrowed to about this many bytes.
 const MAX_WINDOW_BYTES: usize = 8 << 20;
@@ -44,9 +48,18 @@ pub(super) enum Report {
 
 impl Report {
     /// The bytes of the operations in it.
-    pub fn size(&self) -> usize {
-        let Self::Segment(segment, _) = self else { return 0 };
-        segment.writes.iter().flat_map(|write| &write.ops).map(Op::size).sum()
+    fn size(&self) -> usize {
+        self.ops().map(Op::size).sum()
+    }
+
+    /// About how many bytes it adds to a tide.
+    pub fn stored_size(&self) -> usize {
+        self.ops().map(|op| op.size().saturating_sub(SHARED_OP_BYTES).max(MIN_STORED_OP_SIZE)).sum()
+    }
+
+    fn ops(&self) -> impl Iterator<Item = &Op> {
+        let writes = if let Self::Segment(segment, _) = self { &segment.writes[..] } else { &[] };
+        writes.iter().flat_map(|write| &write.ops)
     }
 }
 

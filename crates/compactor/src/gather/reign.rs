@@ -11,7 +11,7 @@ use tidemark_bucket::format::{Header, Role, Tide, TideId, Timing};
 use tidemark_bucket::log::{Holder, fill};
 use tidemark_bucket::{Bucket, Key, Nonce, Task};
 use tidemark_crdt::{Dot, LogId, TideNo, Write, gather};
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
 use super::joins::{Joins, watch_joins};
@@ -29,15 +29,15 @@ const PIPELINE: usize = 24;
 const PRESSED_ONE_IN: usize = 8;
 /// A log's report of pressure stands for this long, unless a later segment withdraws it.
 const PRESSURE_LIFETIME: Duration = Duration::from_secs(1);
-/// A tide stops taking segments at this size, so that a backlog comes out in pieces.
+/// A tide stops taking segments at this size, so that a backlog comes out in pieces. All sizes here
+/// are [estimates](Report::stored_size) of the bytes to store.
 const LARGEST_TIDE: usize = 4 << 20;
-/// A tide with more bytes of operations than this is encoded and sent on a bulk thread, and the tide
-/// before it warns the readers.
+/// A larger tide is sent from a bulk thread, and the tide before it warns the readers.
 const LARGE_TIDE: usize = 1 << 20;
 /// Tides repeat that warning for this long after a large one.
 const LARGE_TIDE_WARNING_TIMEOUT: Duration = Duration::from_secs(1);
-/// No tide is cut while this many bytes of operations are being stored. More would only share the
-/// link with the oldest tide, which all readers wait for.
+/// No tide is cut while this many bytes are being stored. More would only share the link
+/// with the oldest tide, which all readers wait for.
 const MAX_BYTES_IN_FLIGHT: usize = 2 * LARGEST_TIDE;
 /// A replica finishes the backlog that it took over before it hands over, because the compactor would
 /// have to read it all again. But it may be too weak ever to finish, so it gets only this long.
@@ -68,7 +68,7 @@ pub(super) struct Reign<'a> {
     joins: watch::Receiver<Joins>,
     _listing: Task<()>,
     storing: FuturesOrdered<Task<StoredTide>>,
-    /// The bytes of operations in each tide of `storing`.
+    /// The size of each tide of `storing`.
     sizes_in_flight: VecDeque<usize>,
     /// The last tide that is known to be stored.
     acknowledged: Arc<Header>,
@@ -95,7 +95,7 @@ struct StoredTide {
     header: Arc<Header>,
 }
 
-/// The readers' reports since the last tide, and the bytes of operations in them.
+/// The readers' reports since the last tide, and their size.
 #[derive(Default)]
 struct Collected {
     reports: Vec<(LogId, Report)>,
@@ -107,7 +107,6 @@ struct Collected {
 struct Haul {
     writes: Vec<(Dot, Arc<Write>)>,
     any_log_ended: bool,
-    /// The bytes of the operations.
     size: usize,
 }
 
@@ -293,7 +292,7 @@ impl<'a> Reign<'a> {
                 && let Some(report) = reader.take()
             {
                 self.first_served = log + 1;
-                collected.size += report.size();
+                collected.size += report.stored_size();
                 collected.reports.push((log, report));
             }
         }
@@ -350,9 +349,18 @@ impl<'a> Reign<'a> {
         metrics::gauge!("tidemark_tide_spread_seconds").set(f64::from(pulse.spread_ms) / 1000.0);
 
         let (id, encoded_header) = (header.id(), header.clone());
+        // Freeing the writes takes a while too, so the bytes are handed over first.
+        let (sender, encoded) = oneshot::channel();
+        let encoding = env.spawn_urgent(async move {
+            let by_log = writes.iter().map(|(dot, write)| (dot.position.log, &**write));
+            sender.send(Tide::encode(&encoded_header, timing, gather(id.tide, by_log))).ok();
+        });
         let encoded = async move {
-            let writes = writes.iter().map(|(dot, write)| (dot.position.log, &**write));
-            Tide::encode(&encoded_header, timing, gather(id.tide, writes))
+            let _encoding = encoding;
+            match encoded.await {
+                Ok(bytes) => bytes,
+                Err(_) => std::future::pending().await,
+            }
         }
         .boxed()
         .shared();
