@@ -62,6 +62,13 @@ impl Recent {
         self.0.lock().forget_up_to(tide);
     }
 
+    /// The stored size of the tides after `tide` that are here and have rows.
+    pub(super) fn size_after(&self, tide: TideNo) -> u64 {
+        let window = self.0.lock();
+        let unfolded = window.tides.iter().rev().take_while(|it| it.header.tide > tide);
+        unfolded.filter_map(|it| it.rows.as_ref()).map(|rows| rows.object().len() as u64).sum()
+    }
+
     /// The next tides after `header`, as many as suit one fold. The caller must be the one who
     /// folds, for then they cannot have been swept.
     pub(super) async fn batch_after(self, bucket: Bucket, header: Arc<Header>) -> Result<Batch> {

@@ -3,6 +3,9 @@
 //! Every replica fetches every manifest, so there is one for each beat, and it brings whatever the
 //! merges have done since the last. It comes even if nothing has changed: it is also the sign of
 //! life that keeps the standbys waiting. So a compactor that cannot fold must give the epoch up.
+//!
+//! Replicas keep the tides in memory until a manifest covers them. So under heavy traffic a beat
+//! comes early, and every fold is published as soon as it ends.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,11 +21,14 @@ use super::Folding;
 use super::backlog::Batch;
 use super::stall::Stall;
 use crate::sweep::Sweeper;
-use crate::tree::{Totals, Tree};
+use crate::tree::{FOLD_SIZE, Totals, Tree};
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 /// With this many runs, a backlog is folded only at the beat, so that merges can keep pace.
 const CROWDED: usize = 48;
+/// Google Cloud Storage accepts one write a second to an object.
+const MIN_PUBLISH_INTERVAL: Duration = Duration::from_secs(1);
+const SIZE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) struct Epoch<'a> {
     process: &'a Folding,
@@ -31,8 +37,12 @@ pub(super) struct Epoch<'a> {
     counted: Totals,
     sweeper: Sweeper,
     next_beat: Instant,
-    /// While a beat's manifest waits for its fold, the time at which to go without it.
+    next_size_check: Instant,
+    /// When the next manifest is due. While a beat's manifest waits for its fold, this is the time
+    /// at which to go without it.
     publish_by: Option<Instant>,
+    /// No manifest is published before this time.
+    publish_from: Instant,
     fetching: Option<Task<Result<Batch>>>,
     /// Whether the last batch left tides behind.
     behind: bool,
@@ -68,7 +78,9 @@ impl<'a> Epoch<'a> {
             tree,
             counted: Totals::default(),
             next_beat: Instant::now(),
+            next_size_check: Instant::now(),
             publish_by: None,
+            publish_from: Instant::now(),
             fetching: None,
             behind: false,
             stall,
@@ -78,11 +90,11 @@ impl<'a> Epoch<'a> {
     /// Works until a rival has swapped the manifest, folding has stalled, or `stopping` is true.
     pub async fn run(mut self, stopping: &mut watch::Receiver<bool>) -> End {
         let end = loop {
-            let publish_by = OptionFuture::from(self.publish_by.map(sleep_until));
+            let publish_by = self.publish_by.map(|due| sleep_until(due.max(self.publish_from)));
             tokio::select! {
                 biased;
                 () = async { drop(stopping.wait_for(|&stop| stop).await) } => break End::Stopped,
-                Some(()) = publish_by => {
+                Some(()) = OptionFuture::from(publish_by) => {
                     self.publish_by = None;
                     if !self.publish(&self.process.name).await {
                         return End::Deposed;
@@ -94,6 +106,7 @@ impl<'a> Epoch<'a> {
                 () = sleep_until(self.next_beat) => self.on_beat(),
                 Some(batch) = OptionFuture::from(self.fetching.as_mut()) => self.on_batch(batch),
                 change = self.tree.changed() => self.on_change(change),
+                () = sleep_until(self.next_size_check) => self.check_size(),
             }
         };
         self.publish("").await;
@@ -105,6 +118,17 @@ impl<'a> Epoch<'a> {
         self.next_beat = (self.next_beat + every).max(Instant::now() + every / 2);
         self.publish_by.get_or_insert(Instant::now() + every / 2);
         self.fetch();
+    }
+
+    /// Brings the next beat forward if enough tides wait to be folded.
+    fn check_size(&mut self) {
+        self.next_size_check = Instant::now() + SIZE_CHECK_INTERVAL;
+        // A stall is measured in manifests, so failures must not make them more frequent.
+        let may_fold =
+            !self.is_busy() && !self.stall.has_failed() && self.tree.runs().len() < CROWDED;
+        if may_fold && self.process.recent.size_after(self.tree.header().tide) >= FOLD_SIZE {
+            self.next_beat = Instant::now();
+        }
     }
 
     fn is_busy(&self) -> bool {
@@ -142,12 +166,14 @@ impl<'a> Epoch<'a> {
         self.go_on();
     }
 
-    /// Once a fold is over, publishes it if a beat is waiting, and starts on any backlog.
+    /// Once a fold is over, publishes it, and starts on any backlog.
     fn go_on(&mut self) {
         if self.is_busy() {
             return;
         }
-        self.publish_by = self.publish_by.map(|_| Instant::now());
+        if self.publish_by.is_some() || self.tree.header().tide > self.published.value.header.tide {
+            self.publish_by = Some(Instant::now());
+        }
         if self.behind && self.tree.runs().len() < CROWDED {
             self.fetch();
         }
@@ -168,6 +194,8 @@ impl<'a> Epoch<'a> {
         };
         new.retention = self.sweeper.retention_for(&new);
         let Some(published) = self.swap(new).await else { return false };
+        let every = published.value.settings.snapshot_every;
+        self.publish_from = Instant::now() + MIN_PUBLISH_INTERVAL.min(every / 4);
         self.process.store_manifest_copy(&published.value).await;
         self.process.board.saw_manifest(&published.value);
         let covers_new_tides = published.value.header.tide > self.published.value.header.tide;

@@ -31,6 +31,11 @@ impl Stall {
         self.has_failed = true;
     }
 
+    /// Whether anything has failed since the last manifest that covered new tides.
+    pub fn has_failed(&self) -> bool {
+        self.has_failed
+    }
+
     /// Notes a published manifest. A fold that is still running and has not failed is only slow,
     /// and does not count: a successor would have to begin it again.
     pub fn on_publish(&mut self, covers_new_tides: bool, is_folding: bool) {

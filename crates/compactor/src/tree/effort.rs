@@ -11,7 +11,8 @@ pub struct Effort {
     pub file_size: usize,
     /// How far a merge reads ahead in each of its inputs.
     pub readahead: Readahead,
-    /// How many merges work at once. A fold comes on top, and never waits for them.
+    /// How many merges work at once. A fold comes on top, in up to as many key ranges, and never
+    /// waits for them.
     pub jobs: usize,
     /// When runs are merged.
     pub policy: Policy,

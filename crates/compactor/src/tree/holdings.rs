@@ -49,6 +49,11 @@ impl Drafts {
         self.names.push(name);
     }
 
+    /// Takes over the names of `other`, which must be of the same tree.
+    pub fn append(&mut self, mut other: Self) {
+        self.names.append(&mut other.names);
+    }
+
     pub fn names(&self) -> &[FileName] {
         &self.names
     }

@@ -22,6 +22,7 @@
 //! one on its disk. A tree knows nothing of manifests, and never deletes a file of its runs.
 
 mod effort;
+mod fold;
 mod holdings;
 mod job;
 mod large_rows;
@@ -37,23 +38,22 @@ use std::task::{Context, Poll};
 
 use futures::future::OptionFuture;
 use tidemark_bucket::format::{Header, Run};
-use tidemark_bucket::table::{KeyRange, Readahead, TideInterval};
+use tidemark_bucket::table::{KeyRange, TideInterval};
 use tidemark_bucket::{Bucket, Result};
 use tidemark_crdt::{KeyWindow, Span};
 use tokio::time::{Instant, sleep_until};
 
 pub use self::effort::Effort;
+pub use self::fold::FOLD_SIZE;
+use self::fold::fold_tides;
 pub use self::holdings::Holdings;
 use self::job::Job;
 use self::large_rows::LargeRows;
-use self::output::{Output, Piece, Workshop};
+use self::output::{Piece, Workshop};
 pub use self::plan::{Ages, Policy};
 use self::receipts::ExpiredReceipts;
 use self::slice::Slice;
 use self::tier::Tier;
-
-/// Tides are many, and already in memory.
-const TIDE_READAHEAD: Readahead = Readahead { first: 1, most: 1, depth: 1 };
 
 /// A snapshot, and the work that keeps it small. Dropping it stops that work.
 pub struct Tree {
@@ -244,11 +244,8 @@ impl Tree {
     fn start_fold(&mut self) {
         let Some(fold) = &mut self.fold else { return };
         if fold.job.is_ready() {
-            let (mut output, tides) = (Output::new(&self.shop, &fold.run), fold.tides.clone());
-            fold.job.start(self.shop.bucket.env().spawn_bulk(async move {
-                let done = output.rewrite(tides.layers(), &KeyRange::ALL, TIDE_READAHEAD).await;
-                output.finish(done.map(|()| None)).await
-            }));
+            let work = fold_tides(self.shop.clone(), fold.run.clone(), fold.tides.clone());
+            fold.job.start(self.shop.bucket.env().spawn_bulk(work));
         }
     }
 

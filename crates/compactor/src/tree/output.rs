@@ -38,6 +38,15 @@ pub(super) struct Piece {
     pub drafts: Drafts,
 }
 
+impl Piece {
+    /// This piece and `next`, whose keys are all higher, as one.
+    pub fn followed_by(mut self, next: Self) -> Self {
+        self.files.extend(next.files);
+        self.drafts.append(next.drafts);
+        Self { until: next.until, written: self.written + next.written, ..self }
+    }
+}
+
 /// Joins rows, trims them, and stores them as files of one run.
 pub(super) struct Output {
     shop: Workshop,

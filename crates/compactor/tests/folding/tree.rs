@@ -182,3 +182,17 @@ async fn a_failed_fold_deletes_its_files_and_is_tried_again() {
     assert_eq!(history.tree.header().tide, 2);
     history.check().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_large_fold_stores_the_files_of_several_key_ranges_at_once() {
+    let mut times = Vec::new();
+    for jobs in [1, 3] {
+        let mut history = History::new(Effort { jobs, ..TINY });
+        (0..4 * ROWS).for_each(|row| history.write(0, row, set(row)));
+        let began = tokio::time::Instant::now();
+        history.fold().await;
+        times.push(began.elapsed());
+        history.check().await;
+    }
+    assert!(2 * times[1] < times[0], "{times:?}");
+}

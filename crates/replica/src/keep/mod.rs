@@ -19,17 +19,21 @@ use futures::TryStreamExt;
 use tidemark_bucket::format::{Manifest, Slot, TideId};
 use tidemark_bucket::log::{restore_slot, slots_from};
 use tidemark_bucket::{Error, Result};
+use tidemark_compactor::tree::FOLD_SIZE;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::aids::Warming;
 use self::copy::LocalCopy;
 use crate::Hold;
 use crate::layers::{Handle, Snapshot};
-use crate::state::Shared;
+use crate::state::{Shared, State};
 
 /// A new snapshot is put to use after this long even if its indexes are not all loaded.
 const WARM_UP_FOR: Duration = Duration::from_secs(2);
 const SHORTEST_POLL: Duration = Duration::from_millis(200);
+/// The compactor publishes by the size of the tides as well as by the clock. So a replica also
+/// reads the manifest whenever it has received this many bytes of tides.
+const TIDE_BYTES_PER_POLL: u64 = FOLD_SIZE / 2;
 /// After the disk has failed, it is left alone for twice as long each time, between these two.
 const DISK_REST: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(600));
 
@@ -77,7 +81,19 @@ impl Keeper {
             };
             self.shed();
             sleep(SHORTEST_POLL / 4).await;
-            timeout(pause, self.shared.upkeep_wanted.notified()).await.ok();
+            self.wait_for_manifest(pause).await;
+        }
+    }
+
+    /// Waits for at most `pause`, until a newer manifest is needed or likely.
+    async fn wait_for_manifest(&self, pause: Duration) {
+        let enough = self.shared.lock().layers.bytes_received() + TIDE_BYTES_PER_POLL;
+        let has_enough =
+            |state: &mut State| (state.layers.bytes_received() >= enough).then_some(());
+        tokio::select! {
+            biased;
+            () = self.shared.upkeep_wanted.notified() => {}
+            _ = self.shared.wait_until(Instant::now() + pause, has_enough) => {}
         }
     }
 
@@ -143,8 +159,7 @@ impl Keeper {
         if self.generation.is_some() {
             timeout(WARM_UP_FOR.min(shared.settings.keep / 4), warming.indexed()).await.ok();
         }
-        let reached =
-            |state: &mut crate::state::State| (state.header.tide >= snapshot.tide).then_some(());
+        let reached = |state: &mut State| (state.header.tide >= snapshot.tide).then_some(());
         shared.wait_until(Instant::now() + WARM_UP_FOR, reached).await;
 
         // A copy on disk can be ahead of the bucket's snapshot, and have absorbed the tides between.

@@ -74,6 +74,7 @@ pub(crate) struct Layers {
     empty: Span,
     released: usize,
     memory: usize,
+    bytes_received: u64,
     /// Each [`TidePin`] with the last tide before it, oldest first.
     pins: VecDeque<(TideNo, Weak<TidePin>)>,
 }
@@ -86,7 +87,16 @@ impl Layers {
         let (known_after, snapshot) = (snapshot.tide, Arc::new(snapshot));
         let empty = Span { after: known_after, upto: known_after };
         let (tides, pins) = (VecDeque::new(), VecDeque::new());
-        Self { snapshot, tides, known_after, empty, released: 0, memory: 0, pins }
+        Self {
+            snapshot,
+            tides,
+            known_after,
+            empty,
+            released: 0,
+            memory: 0,
+            bytes_received: 0,
+            pins,
+        }
     }
 
     pub fn snapshot(&self) -> &Arc<Snapshot> {
@@ -95,6 +105,11 @@ impl Layers {
 
     pub fn known_after(&self) -> TideNo {
         self.known_after
+    }
+
+    /// The size of all tides that have been added.
+    pub fn bytes_received(&self) -> u64 {
+        self.bytes_received
     }
 
     /// Whether tides that are still needed have outgrown their memory.
@@ -108,6 +123,7 @@ impl Layers {
         self.empty.upto = number;
         if let Some(handle) = rows {
             self.memory += handle.resident_size();
+            self.bytes_received += handle.resident_size() as u64;
             let empty_after = std::mem::replace(&mut self.empty.after, number);
             self.tides.push_back(HeldTide::new(number, empty_after, handle));
         }

@@ -9,6 +9,7 @@ mod damage;
 mod disk;
 mod expiry;
 mod gathering;
+mod heavy_traffic;
 mod histories;
 mod keyed;
 mod large_tides;

@@ -16,8 +16,9 @@ use crate::flags::{self, BucketFlag};
 use crate::process;
 use crate::server::ServerFlags;
 
-/// Threads that merge and compress, at a lower priority than those that gather.
-const BULK_THREADS: usize = 3;
+/// Threads that merge and compress, at a lower priority than those that gather. There is one for each
+/// merge, and one for each key range of a fold.
+const BULK_THREADS: usize = 2 * Effort::COMPACTOR.jobs;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
