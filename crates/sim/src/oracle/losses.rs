@@ -39,7 +39,7 @@ pub(super) struct Losses {
     holes: BTreeMap<Position, Option<Instant>>,
     /// Who has found which slot free, and whether a later segment attested it at the last such time.
     found_free: BTreeMap<(Position, String), bool>,
-    /// The slots that were lost at a time when their owner listed its log.
+    /// The slots that were missing when their owner last listed its log.
     pub hidden_from_owner: BTreeSet<Position>,
     /// Whether the manifest has ever been lost.
     pub manifest_was_lost: bool,
@@ -90,11 +90,15 @@ impl Oracle {
 
     /// Takes in that `reader` has listed the objects whose names start with `prefix`.
     pub fn listed(&mut self, prefix: &str, reader: &Process) {
+        let is_listed_by_owner = |at: Position| {
+            let owner = self.logs.get(&at.log).and_then(|log| log.owner.as_ref());
+            owner.is_some_and(|owner| owner.number == reader.number)
+                && Key::Segment(at).to_string().starts_with(prefix)
+        };
+        self.losses.hidden_from_owner.retain(|&at| !is_listed_by_owner(at));
         for &key in &self.losses.missing {
             if let Key::Segment(at) = key
-                && key.to_string().starts_with(prefix)
-                && let Some(owner) = self.logs.get(&at.log).and_then(|log| log.owner.as_ref())
-                && owner.number == reader.number
+                && is_listed_by_owner(at)
             {
                 self.losses.hidden_from_owner.insert(at);
             }

@@ -77,6 +77,10 @@ impl World {
         {
             self.stage.network.put_back(Key::Manifest);
             ensure!(self.verify_names_losses().await?, Loss, "verify fails on a healthy store");
+            // `repair` must still overcome all the losses together.
+            if self.is_attested(Key::Manifest) {
+                self.lose(Key::Manifest);
+            }
         }
         self.put_back_what_repair_cannot_rebuild().await;
         let needs_repair = |&key: &Key| match key {
