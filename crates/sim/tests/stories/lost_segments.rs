@@ -21,6 +21,8 @@ async fn lose_first_of(world: &World, names: &[&str]) -> Result<Position, Broken
     for name in names {
         positions.push(world.client().write(us_east, set(name, "booked")).await.unwrap().position);
     }
+    // A hedged PUT that is still on its way would store it again.
+    sleep(secs(1) / 5).await;
     world.lose(Key::Segment(positions[0]));
     world.compactors.iter().for_each(Node::thaw);
     Ok(positions[0])
@@ -79,6 +81,25 @@ fn a_hole_in_a_dead_owners_log_is_not_sealed_but_waits_for_repair() {
         world.recover_from_losses().await?;
         world.settle().await?;
         assert_eq!((world.tally().repairs, world.tally().forfeited), (1, 1));
+        world.nothing_was_lost_silently()
+    });
+}
+
+#[test]
+fn one_repair_overcomes_a_hole_and_a_lost_manifest() {
+    tell(brisk(), async |world| {
+        let [us_east, ..] = regions(world);
+        lose_first_of(world, &["lost", "behind"]).await?;
+        us_east.kill();
+        sleep(secs(10)).await;
+        expect(world, secs(5), "the manifest has a copy", || world.is_attested(Key::Manifest))
+            .await?;
+        world.lose(Key::Manifest);
+        sleep(secs(10)).await;
+
+        world.recover_from_losses().await?;
+        world.settle().await?;
+        assert_eq!(world.tally().forfeited, 1);
         world.nothing_was_lost_silently()
     });
 }

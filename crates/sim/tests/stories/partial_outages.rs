@@ -93,18 +93,20 @@ fn a_replica_whose_log_is_sealed_gets_another_without_list_and_delete() {
 
 #[test]
 fn a_new_replica_does_not_wait_for_the_deletion_of_an_earlier_join() {
-    tell(brisk(), async |world| {
+    without_list_and_delete(brisk(), async |world| {
         let [us_east, ..] = regions(world);
-        all_ready(world).await?;
-        world.fail_requests(RequestKind::List, Failure::Hang);
-        world.fail_requests(RequestKind::Delete, Failure::Hang);
-        for _ in 0..5 {
-            // With a copy on disk, it would check that copy before it asked for a log.
-            us_east.kill();
-            us_east.wipe_disk();
-            us_east.start();
-            sleep(millis(100)).await;
-            expect(world, secs(2), "it has a log", || us_east.is_ready()).await?;
+        // With a copy on disk, it first checks that copy, and waits up to 1 s for a listing.
+        for has_copy in [false, true] {
+            for _ in 0..5 {
+                us_east.kill();
+                if !has_copy {
+                    us_east.wipe_disk();
+                }
+                us_east.start();
+                sleep(millis(100)).await;
+                let limit = secs(if has_copy { 3 } else { 2 });
+                expect(world, limit, "it has a log", || us_east.is_ready()).await?;
+            }
         }
         Ok(())
     });

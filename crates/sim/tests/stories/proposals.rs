@@ -3,7 +3,7 @@
 use futures::future::join_all;
 use tidemark_bucket::Key;
 use tidemark_crdt::{Change, Op};
-use tidemark_replica::{Error, Hold, KeyedAnswer, Pull};
+use tidemark_replica::{Error, Hold, KeyedAnswer, Outcome, Pull};
 use tidemark_sim::{KeyedWrite, Level, Node, Plan, Region, ReplicaPlan, Request, World, simulate};
 use tokio::time::{Instant, sleep};
 
@@ -99,17 +99,54 @@ fn a_copy_behind_a_seal_is_not_told_that_it_was_first() {
     tell(Plan::default(), async |world| {
         all_ready(world).await?;
         let [us_east, _, sydney] = regions(world);
-        let write = proposal(world, set("S1", "booked"), false);
+        let (write, log) = (proposal(world, set("S1", "booked"), false), sydney.home().unwrap());
+        let send_near_and_seal = async {
+            // Sydney's proposal is stamped, and has not reached the bucket.
+            let is_segment = |it: &Request| matches!(it, Request::Put { key: Key::Segment(_), .. });
+            sydney.freeze_at(false, is_segment).await;
+            let near = send(world, us_east, &write).await;
+            world.seal(log);
+            sydney.thaw();
+            near
+        };
+        sydney.delay_answers(secs(1), |it| matches!(it, Request::Get { .. }));
+        let (near, far) = futures::join!(send_near_and_seal, send(world, sydney, &write));
+        assert!(near.result.is_ok() && far.result.is_ok(), "{near:?} {far:?}");
+        assert!(!near.replayed && far.replayed);
+        Ok(())
+    });
+}
+
+/// The seal races with the other copy. If it wins, there is no receipt yet when the log ends.
+#[test]
+fn a_copy_behind_a_seal_is_refused_only_if_its_log_ends_before_the_key_is_decided() {
+    tell(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [us_east, _, sydney] = regions(world);
+        let (write, log) = (proposal(world, set("S1", "booked"), false), sydney.home().unwrap());
         let seal = async {
             // Sydney's proposal is stamped, and has not reached the bucket.
             sleep(millis(50)).await;
-            world.seal(sydney.home().unwrap());
+            world.seal(log);
+            let mut last_with_log = world.newest_tide();
+            while !world.newest_tide().vector.is_retired(log) {
+                last_with_log = world.newest_tide();
+                sleep(millis(1)).await;
+            }
+            last_with_log.tide + 1
         };
         sydney.delay_answers(secs(1), |it| matches!(it, Request::Get { .. }));
-        let (near, far, ()) =
+        let (near, far, retired_in) =
             futures::join!(send(world, us_east, &write), send(world, sydney, &write), seal);
-        assert!(near.result.is_ok() && far.result.is_ok(), "{near:?} {far:?}");
-        assert!(!near.replayed && far.replayed);
+        assert!(!near.replayed);
+        let decided_in = near.result.unwrap().position.seq;
+        match far.result {
+            Ok(_) => assert!(far.replayed),
+            Err(failure) => {
+                assert!(retired_in < decided_in, "{failure:?}");
+                assert_eq!((failure.outcome, failure.error), (Outcome::Refused, Error::NotReady));
+            }
+        }
         Ok(())
     });
 }
