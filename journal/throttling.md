@@ -110,5 +110,7 @@ Sixteen trials varied five constants, each on 18 seeds. The chosen set had 14 to
 ### Known limits
 
 - An outage of 503s that lasts longer than 2 s can leave a low limit for 8 s after its end.
+- If the store's capacity rises but stays below the demand, the limit on fetches ends after 8 s, and the fleet is throttled
+  again for up to 5 s. The rule before this one did not do that in its model. [The numbers](changed-tests.md#a-third-reading).
 - The gaps are normal only up to 15 s after a real shortage has ended. Until then a blip counts as its return.
 - A store that keeps refusing over 1% of requests at random is taken to be short of capacity.

@@ -99,6 +99,19 @@ fn stalls_of_a_replica_that_has_room_refuse_nothing() {
 }
 
 #[test]
+fn a_busy_machine_and_a_long_freeze_refuse_nothing() {
+    let mut model = Model::new([30, 50, 20]);
+    for stall in [3, 45, 80, 25, 400, 30, 60, 9].repeat(20) {
+        model.pass(stall);
+        assert_eq!(model.run(100).refused, [0; 3]);
+    }
+    // Clients stop sending to a frozen replica, here after 5 s.
+    model.pass(5000);
+    model.now += Duration::from_secs(55);
+    assert_eq!(model.run(5000).refused, [0; 3]);
+}
+
+#[test]
 fn a_short_stall_does_not_ask_for_longer_gaps() {
     let mut model = Model::new([100, 150, 50]);
     for _ in 0..10 {
@@ -128,7 +141,8 @@ fn lasting_overload_refuses_the_lowest_priority_first_and_relief_ends_that() {
         assert!(seen.had_pressure && seen.served.iter().sum::<u32>() > 19_000, "{seen:?}");
 
         model.rates = [100; 3];
-        model.run(3000);
+        model.run(1500);
+        assert_eq!(model.run(1500).refused, [0; 3]);
         let seen = model.run(5000);
         assert!(seen.refused == [0; 3] && !seen.had_pressure, "{seen:?}");
     }

@@ -11,7 +11,9 @@ const STEP: Duration = Duration::from_millis(100);
 struct Step {
     gap: Duration,
     is_limited: bool,
-    throttled_share: f64,
+    /// The GETs of this step.
+    sent: f64,
+    throttled: f64,
     /// Successful fetches a second.
     fetches: f64,
 }
@@ -54,7 +56,7 @@ fn run(seconds: u64, demand: impl Fn(LogId) -> f64, capacity: impl Fn(u64) -> f6
         throttling.update(start + STEP * number, counts, USUAL_GAP);
         decisions.push((throttling.min_gap().max(USUAL_GAP), throttling.fetch_interval()));
         let (is_limited, fetches) = (!interval.is_zero(), all_fetches * served_share);
-        Step { gap, is_limited, throttled_share, fetches }
+        Step { gap, is_limited, sent: wanted, throttled: wanted * throttled_share, fetches }
     };
     (0..seconds as u32 * 10).map(take_step).collect()
 }
@@ -62,6 +64,10 @@ fn run(seconds: u64, demand: impl Fn(LogId) -> f64, capacity: impl Fn(u64) -> f6
 fn mean(steps: &[Step], seconds: Range<usize>, value: fn(&Step) -> f64) -> f64 {
     let steps = &steps[seconds.start * 10..seconds.end * 10];
     steps.iter().map(value).sum::<f64>() / steps.len() as f64
+}
+
+fn throttled_share(steps: &[Step], seconds: Range<usize>) -> f64 {
+    mean(steps, seconds.clone(), |it| it.throttled) / mean(steps, seconds, |it| it.sent)
 }
 
 fn is_normal(step: &Step) -> bool {
@@ -74,17 +80,20 @@ fn a_fleet_shares_what_tides_leave_of_a_partition() {
         [|_| 25.0, |_| 200.0, |log| if log == 0 { 6000.0 } else { 1.0 }];
     for demand in demands {
         let steps = run(120, demand, |_| 5500.0);
-        assert!(mean(&steps, 8..120, |it| it.throttled_share) < 0.03, "{steps:?}");
+        assert!(throttled_share(&steps, 5..11) < 0.03, "{steps:?}");
+        assert!(throttled_share(&steps, 8..120) < 0.03, "{steps:?}");
         assert!(mean(&steps, 8..120, |it| it.fetches) > 3000.0, "{steps:?}");
         assert!(steps[80..].iter().all(|step| step.gap == MAX_STRETCHED_GAP), "{steps:?}");
     }
 }
 
+/// The limit on fetches ends at 13 s, far below the demand, and takes until 18 s to be found again.
 #[test]
-fn a_fleet_that_backed_off_too_far_recovers_without_swinging() {
+fn a_fleet_that_backed_off_too_far_overshoots_once_and_then_settles() {
     let steps = run(60, |_| 130.0, |ms| if ms < 5000 { 2000.0 } else { 5500.0 });
-    assert!(mean(&steps, 20..60, |it| it.throttled_share) < 0.03, "{steps:?}");
-    assert!(mean(&steps, 20..60, |it| it.fetches) > 3000.0, "{steps:?}");
+    assert!(throttled_share(&steps, 6..13) < 0.03, "{steps:?}");
+    assert!(throttled_share(&steps, 18..60) < 0.03, "{steps:?}");
+    assert!(mean(&steps, 12..60, |it| it.fetches) > 3000.0, "{steps:?}");
 }
 
 #[test]

@@ -67,18 +67,23 @@ async fn a_request_does_not_wait_behind_the_fetches_of_a_watch() {
     assert_eq!(times[998], 10 * FAR, "the watch must get every permit that no request needs");
 }
 
+/// With the pool, it is the pool that bounds the connections.
 #[tokio::test(start_paused = true)]
-async fn a_slow_store_gets_few_connections_without_the_pool_too() {
-    let (times, peaks) =
-        offer(false, 200, 40, |_, second| if second < 20 { 2000 } else { 250 }).await;
-    assert!(peaks[10..20].iter().all(|&peak| peak <= 256), "{peaks:?}");
-    assert!(times[30 * 200..].iter().all(|&time| time < Duration::from_millis(260)));
+async fn a_slow_store_gets_few_connections_without_the_pool_and_no_queue_outlasts_it() {
+    for has_pool in [false, true] {
+        let latency = |_, second| if second < 20 { 2000 } else { 250 };
+        let (times, peaks) = offer(has_pool, 200, 40, latency).await;
+        assert!(has_pool || peaks[10..20].iter().all(|&peak| peak <= 256), "{peaks:?}");
+        assert!(times[30 * 200..].iter().all(|&time| time < Duration::from_millis(260)));
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_queue_that_built_up_during_an_outage_clears() {
-    let (times, peaks) =
-        offer(false, 200, 30, |_, second| if second < 10 { 60_000 } else { 300 }).await;
-    assert!(peaks[2..10].iter().all(|&peak| peak <= 256), "{peaks:?}");
-    assert!(times[20 * 200..].iter().all(|&time| time < Duration::from_secs(5)));
+    for has_pool in [false, true] {
+        let latency = |_, second| if second < 10 { 60_000 } else { 300 };
+        let (times, peaks) = offer(has_pool, 200, 30, latency).await;
+        assert!(has_pool || peaks[2..10].iter().all(|&peak| peak <= 256), "{peaks:?}");
+        assert!(times[20 * 200..].iter().all(|&time| time < Duration::from_secs(5)));
+    }
 }

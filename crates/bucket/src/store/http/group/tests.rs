@@ -112,6 +112,41 @@ fn only_a_healthy_store_gets_a_burst_of_connections() {
     }
 }
 
+/// Requests go on arriving at 200 a second while the store takes 2 s over each, or answers none.
+#[test]
+fn a_store_that_stays_slow_or_silent_gets_few_new_connections() {
+    for latency_ticks in [8, 240] {
+        let mut model = Model::new(1000);
+        model.run(40, 50);
+        let (mut busy, mut opened) = (VecDeque::<(usize, Taken<()>)>::new(), Vec::new());
+        for tick in 0..80 {
+            while let Some((_, taken)) = busy.pop_front_if(|(end, _)| *end <= tick) {
+                let Taken { usage, ticket, .. } = taken;
+                model.store.answered(StatusCode::OK, 1, false);
+                model.store.timed_read(TICK * latency_ticks as u32, true);
+                model.group.budget.answered();
+                model.group.release(ticket, Some(((), Usage { idle_since: model.now, ..usage })));
+            }
+            let dials = model.queue(50);
+            model.open(dials);
+            model.now += TICK;
+            while let Some(((), taken)) =
+                model.group.serve_waiter(&model.store, model.now, |()| false)
+            {
+                model.store.sent();
+                busy.push_back((tick + latency_ticks, taken));
+            }
+            model.store.tick();
+            let spares = model.group.tick(TICK, &model.store, model.now, |()| false);
+            model.open(spares);
+            opened.push(model.opened);
+        }
+        // Until the pool can know, after 1.5 s, each request gets a connection.
+        assert!(opened[7] <= 340, "{opened:?}");
+        assert!(opened[7..].windows(5).all(|second| second[4] - second[0] <= 13), "{opened:?}");
+    }
+}
+
 #[test]
 fn a_request_takes_a_freed_connection_before_a_cold_one_until_its_deadline() {
     let mut model = Model::new(100);
