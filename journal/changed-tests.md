@@ -367,3 +367,57 @@ check was left as it is.
 |---|---|---|
 | The time in which the bucket must become compact | The 2 s for each file now go by the number of files once the waiting tides are folded, and not by the number at the start. The time still runs from the start, and that fold must come within the basic limit. | With no compactor until then, the manifest did not yet have the files that the time is meant for. The limit is longer if the fold adds files, and shorter if merges have removed some. `loss` 10007004. |
 | Story: a late copy confirms a missing row while it waits for its home | 50 seeds, where it had 6. | Seed 24 failed before an awaited home's answer caused a tide. |
+
+## A third reading
+
+A reader who wrote none of them compared every test, oracle and checker of `f62e712` with its successor at
+`7c6df4b`. This covers the sections from "Lost seals and a lost manifest" to "The last failing storms".
+
+### Weaker, and the system fails the old limit
+
+None of these breaks a promise. In none was the old test wrong: the behaviour was changed.
+
+| Test | What the system now does | What is now demanded |
+|---|---|---|
+| Throttling: a fleet that backed off too far recovers without swinging | **It swings.** The old test allowed 4% throttled from 6 s on. The new one began at 20 s, which was not listed. The limit on fetches ends at 13 s, and 75%, 49%, 28% and 16% are throttled in the seconds from 14 to 17. Over the old span it is 15%. | Under 3% from 6 to 13 s and from 18 s on, and the fetches from 12 s on, as before. The test is renamed. |
+| Throttling: a fleet shares a partition | From 2 to 8 s, 38 to 74% are throttled, where 3% were allowed. The gatherer waits 2.2 s on purpose. | Under 3% from 5 to 11 s, so that the start is checked by itself again. |
+| A slow store gets few connections | With the pool, and 200 requests a second, 332 are open before the pool calls the store silent. It then adds up to 12 a second until each request has one. The old limit was 16 in flight. Only a single burst was tested for the pool. | A new test of the pool has those bounds. The limiter's two limits on time apply with the pool too. |
+
+The model of throttling also averaged the share over time, which gives less weight to the steps with most requests.
+It counts requests again. The model lacks the replica's own refusals after a 503, so the swing was also tried in the simulator,
+with three replicas and a limit that rose from 90 to 250 GETs a second at 5 s. In all six seeds the throttling returned at 14 s,
+for 1 to 5 s, with 77 to 99 throttled GETs in the first. It was not fixed. Keeping the limit for longer would break the other demand,
+that it ends within 10 s of a shortage.
+
+### Relaxed further than needed, and tightened
+
+| Check | Was the old one wrong? | What was tightened |
+|---|---|---|
+| Oracle: a log's seal that may stay | Yes | Any listing by the owner while the seal was lost excused it for ever. Now only the last listing counts. |
+| Oracle: what `verify` must name without a manifest | Yes | Putting the manifest back also spared `repair` the two losses together. It is now lost again before the repair, and a new story takes that path. |
+| Story: a new replica does not wait for the deletion of an earlier join (not listed) | Yes. A replica with a copy on disk waits up to 1 s for a listing. | It had also lost two of its three kinds of outage, and its final checks. They are back, and so is the restart with a copy, which gets that second more. |
+| The two tests of the CPU probe (removed, not listed) | Their subject has gone. | Their successors lacked the busy machine and the freeze of 60 s, and gave relief 3 s. Those cases are back, and refusals must end in 1.5 s. The old rule took two probes. If requests keep arriving throughout a stall of 8 s or more, a few are now refused. |
+
+### Sound
+
+| Test | Verdict |
+|---|---|
+| The time in which the bucket must become compact | The fold has a limit of its own, and merges must still make progress every 15 s. |
+| Pushing in step; the waits in a tide; the hold after a relapse | Removed with their rules. |
+| Pool: spares after a burst; the share of warm-ups | They follow constants that were raised on purpose. The ranges are as narrow: up to 42 of the 45 connections are used. |
+| Pool: warm-ups by the round trip; the widest connection (not listed) | The same assertions. That connection is now one that was just used, and a new test covers one that was not. |
+| The queue for answer memory | The old assertion was the defect. A new request still cannot overtake, and the waiting one must still be served. |
+| `lost_answers` (moved, not listed) | Stricter. Every old case runs over both versions of HTTP, and the replica must have answered. The test of a token that is never reached still uses HTTP/1.1 only. |
+| Tides in columns; the rebuilt tide; the races' limiter; the cold reads' story | Ported with the same assertions. Hostile input now reaches the columns too. |
+| A late copy confirms a missing row | Stricter: more seeds. |
+
+### Two stories that did not establish their premises
+
+Neither showed a defect. The reader made these two changes, as well as the tightenings above.
+
+| Story | Failed, of 2,000 seeds | Cause, in the two traces that were read | Change |
+|---|--:|---|---|
+| A copy behind a seal is not told that it was first | 28 | A tide retired the log before the other copy was decided. With no receipt, the copy was rightly refused. | The log is sealed once the other copy is answered. The assertions are the same. A second story keeps the race, and allows a refusal only in that order of tides. Both fail if such a copy is told that it was first. |
+| An owner whose last segment was lost while it was frozen | 12 | A hedged PUT stored the segment again 40 ms after its loss, so nothing was lost. | `lose_first_of` waits 200 ms before the loss. The assertions are the same. |
+
+Each of the three then passed seeds 0 to 1,999.
