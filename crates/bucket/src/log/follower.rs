@@ -196,6 +196,9 @@ impl Follower {
         match found {
             Found::Entry(tide, newest_until) => {
                 self.check_history(&tide.header)?;
+                if let Some(slot) = self.horizon_to_try(&tide, newest_until) {
+                    self.start_check(look_ahead(self.bucket.clone(), tide.header.term, slot));
+                }
                 // The tail's sense of time rests on a 404, which needs to have been checked.
                 let newest_until = newest_until.filter(|_| self.vouched_at.is_some());
                 let newest_until = newest_until.max(self.reach_horizon(&tide.header));
@@ -256,6 +259,21 @@ impl Follower {
         }
         let checked = check_same_chain(header, &manifest.header);
         checked.inspect_err(|error| self.bucket.halt_if_fatal(error)).ok()
+    }
+
+    /// A slot that should still be free, if no 404 has been checked yet and none is likely to come.
+    ///
+    /// Tides that are not steady get no calibration probes. If one comes at every beat all the same,
+    /// as it does after throttling, every GET finds its tide.
+    fn horizon_to_try(&self, tide: &Tide, newest_until: Option<Instant>) -> Option<TideNo> {
+        let Pulse { gap_ms, steady, .. } = tide.timing.pulse;
+        let expects_miss = steady || self.progress.borrow().silence.is_some();
+        if self.vouched_at.is_some() || self.horizon.is_some() || expects_miss {
+            return None;
+        }
+        let tides_since =
+            (newest_until?.elapsed().as_millis() as u64).checked_div(gap_ms.into())?;
+        Some(self.tail.head() + tides_since + 1)
     }
 
     /// When `header` was the newest or yet to come, if it is at the horizon.

@@ -1,7 +1,8 @@
 //! With no compactor the snapshot stands still, and a replica that starts reads every tide since.
 
+use tidemark_bucket::Key;
 use tidemark_replica::Hold;
-use tidemark_sim::{Broken, Node, Plan, Region, ReplicaPlan, Workload, World};
+use tidemark_sim::{Broken, Node, Plan, Region, ReplicaPlan, Request, Workload, World};
 use tokio::time::sleep;
 
 use crate::{all_ready, brisk, expect, gatherer, secs, tell};
@@ -54,5 +55,21 @@ fn a_far_replica_starts_within_ten_seconds_after_a_minute_and_a_half_without_a_c
         sleep(secs(90)).await;
         world.replicas[0].restart();
         all_ready(world).await
+    });
+}
+
+/// From `clocks` storm 40003468. With this gap, every beat has a tide although nobody writes.
+#[test]
+fn a_replica_whose_first_404_was_not_checked_gets_ready_although_every_get_finds_a_tide() {
+    tell(Plan { tide_gap: Some(secs(1)), ..Plan::default() }, async |world| {
+        all_ready(world).await?;
+        for replica in &world.replicas {
+            replica.restart();
+            // The check of a 404 asks for the tide's copy.
+            replica.lose_requests(|it| matches!(it, Request::Get { key: Key::TideCopy(..), .. }));
+        }
+        sleep(secs(15)).await;
+        world.heal();
+        world.converge().await
     });
 }
