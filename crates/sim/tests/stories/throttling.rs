@@ -8,7 +8,7 @@ use tidemark_sim::{Broken, Partition, Weather, World};
 use tokio::time::{Instant, sleep};
 
 use crate::cold_reads::{cold_row, hot_replicas, hundred_blocks};
-use crate::{millis, secs, set, tell};
+use crate::{key, millis, secs, set, tell};
 
 /// Tells `story` while one replica writes all the time, with rows that no cache can hold.
 fn tell_with_writes(story: impl AsyncFn(&World) + Sync) {
@@ -120,5 +120,31 @@ fn a_store_that_is_only_slow_refuses_nothing_and_stretches_no_gap() {
         world.set_weather(Weather::default());
         sleep(secs(1)).await;
         assert!(count_tides(world).await > 20);
+    });
+}
+
+/// From `faults` storm 40002704. The limit on fetches outlasts the shortage by some seconds.
+#[test]
+fn watches_cause_no_refusal_of_a_client_that_reads_one_row_after_another() {
+    tell_with_writes(async |world| {
+        world.throttle(Partition { writes: 1000, reads: 150 });
+        cold_reads(world, 300, 10).await;
+        world.heal();
+        let _watchers = [(); 6].map(|()| world.watcher(key("row")));
+        sleep(secs(2)).await;
+
+        let end = Instant::now() + secs(4);
+        let change_all_rows = async {
+            while Instant::now() < end {
+                let rows = (0..200).flat_map(|row| set(&format!("row{row:03}"), "sailing"));
+                world.client().write(&world.replicas[0], rows.collect()).await.unwrap();
+            }
+        };
+        let read_in_turn = async |replica| {
+            for row in (1 << 40..).take_while(|_| Instant::now() < end).map(cold_row) {
+                assert_eq!(world.client().read(replica, vec![row], Pull::None).await.err(), None);
+            }
+        };
+        tokio::join!(change_all_rows, join_all(world.replicas.iter().map(read_in_turn)));
     });
 }

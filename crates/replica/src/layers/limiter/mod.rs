@@ -37,7 +37,8 @@ pub(crate) struct FetchLimiter {
     bucket: Bucket,
     concurrency: ConcurrencyLimit,
     rate: Mutex<Rate>,
-    waiting_read: Semaphore,
+    /// The places in which to wait for the rate: one for requests, and one for watches.
+    waiting_reads: [Semaphore; 2],
     background: Semaphore,
     /// Held while a background fetch waits for its share of the rate.
     background_pacing: tokio::sync::Mutex<()>,
@@ -67,7 +68,7 @@ impl FetchLimiter {
                 refused_reads: 0,
                 reported_at: now,
             }),
-            waiting_read: Semaphore::new(1),
+            waiting_reads: [Semaphore::new(1), Semaphore::new(1)],
             background: Semaphore::new(MAX_BACKGROUND_FETCHES),
             background_pacing: Default::default(),
         }
@@ -132,7 +133,8 @@ impl FetchLimiter {
     /// So no fetch is spent on a read that is then refused.
     ///
     /// One read at a time may wait for the rate to allow it, so a client that sends its reads one
-    /// after another is only slowed down. All others are refused at once.
+    /// after another is only slowed down. All others are refused at once. Watches have a place of
+    /// their own, since a busy watch would take the only one again and again.
     async fn admit_read(&self) -> bool {
         // The gatherer's decision comes in a tide, and the GET of that tide may be throttled too.
         if self.bucket.is_throttling_reads() {
@@ -141,7 +143,8 @@ impl FetchLimiter {
         if self.interval().is_none() {
             return true;
         }
-        let Ok(_place) = self.waiting_read.try_acquire() else { return self.refuse() };
+        let places = &self.waiting_reads[usize::from(ReadContext::is_for_watch())];
+        let Ok(_place) = places.try_acquire() else { return self.refuse() };
         let paid_at = self.rate.lock().paid_at;
         if paid_at > Instant::now() {
             sleep_until(paid_at).await;
