@@ -5,6 +5,7 @@
 Of about 143,000 storms on b5893c6, seven failed. Earlier runs had left five more causes, whose seeds
 had since shifted. Each was traced on the commit where it failed. Each fix has a story, because any
 change shifts the schedules, and a seed that passes afterwards proves little.
+The seeds from 40000000 on are from a later run of 70,000 storms, on f69ef5d.
 
 ## Causes
 
@@ -19,6 +20,8 @@ change shifts the schedules, and a seed that passes afterwards proves little.
 | `slow` 10010231: a large segment is not stored for 11 s after an outage | Each timeout of a large upload doubled the time allowed for its bytes, as it must on a slow link. An outage did the same, so the attempt that was lost at its end had the longest timeout. | The timeout does not double if small writes timed out during the attempt and none was answered. |
 | The story of a late copy with `if_exists`, with tides every 50 ms: the answer takes 3.4 s | An awaited home's answer is an empty segment, which caused no tide. In a quiet database the write waited up to a second for the next one. | The answer causes a tide. In 200 seeds the longest wait was then 2.8 s. |
 | `loss` 10007004: the bucket is not compact in time | The check allows time for each file, but counted the files before the first compactor had folded the backlog. | It counts them afterwards. See [changed tests](changed-tests.md). |
+| `clocks` 40003468 and 40008182, `keyed-mixed` 40004113, `restore` 40005056 and 40005427: a replica has every tide, but takes no writes | A new follower counts as current only after one 404 has been checked against the manifest, and its first 404s had gone unchecked. While fetches are limited, a tide comes at every beat. Without writes those tides are not steady, so they get no calibration probes, and no 404 came again. | Such a follower asks for a slot that should still be free, as one does that every snapshot overtakes. |
+| `faults` 40002704: a digest is refused 10 s after the faults | The limit on fetches was still in force. Only one read may wait for it, and a watch had taken that place. | Watches have a place of their own. |
 
 ## Rejected, and wrong guesses
 
@@ -29,13 +32,19 @@ change shifts the schedules, and a seed that passes afterwards proves little.
   write, and would then never get through a slow link.
 - The early seal in `clocks` 10014772 was first blamed on the 2 s that an awaited home has to answer.
   The sum of the times between its tides explains it without that.
+- *Trusting a follower's estimate of the delay without a checked 404.* A lost tide that is put back looks
+  like one that has just been stored, so a replica that is far behind could believe that it is current.
+- *No tide at every beat while fetches are limited.* The limit would reach the replicas up to a second
+  late, and a long `tide-gap` gives the same pattern of tides.
 
 ## What is left
 
 - `keyed` 20007634: a strong read from Sydney times out after 5 s. The replica has 2,000 bytes of
   memory, so each try fetches indexes and then blocks. With `keep` 0, a merge replaces some of the files
   every second, and they are deleted 0.3 s later. A try that loses a file takes four or five round trips,
-  including those for the manifest. No fix was made.
+  including those for the manifest. No fix was made. `keyed-mixed` 40005097 has the same plan of memory,
+  distance and `keep`. Its read takes 1.45 s to drain, and 0.66 s to find that some rows are too large for
+  the cache. The first try to stream those loses a file after 1.6 s, and the second has only 1.3 s.
 - An upload that is lost in an outage is still retried only after its timeout, which is 4 s and a second
   for each megabyte.
 - Replicas can still overwrite each other in the mailboxes several times in a row.
