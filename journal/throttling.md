@@ -107,10 +107,25 @@ refusals in 6,000 reads.
 
 Sixteen trials varied five constants, each on 18 seeds. The chosen set had 14 to 46 slow refusals.
 
+### One replica's 503s slowed all the others
+
+The counts were simply added up. With six replicas, of which one alone got 503 for 30% of its requests, the
+gap stretched, and a healthy replica refused half of its 100 cold reads a second after 10 s. No decision could
+end those 503s, so the limit kept falling.
+
+A store's shortage reaches every client. So each round now leaves out up to half of the replicas: those with
+the most 503s in earlier rounds. With two of six replicas failing in that way, the healthy one refused nothing.
+Three other ways were considered, and not built:
+
+- **Leave out the worst of the same round.** At 2% that removes every replica that saw a 503.
+- **Leave out one replica.** An endpoint usually serves a region.
+- **Wait until most replicas have seen a 503.** With long gaps that takes seconds, at every decision.
+
 ### Known limits
 
 - An outage of 503s that lasts longer than 2 s can leave a low limit for 8 s after its end.
 - If the store's capacity rises but stays below the demand, the limit on fetches ends after 8 s, and the fleet is throttled
   again for up to 5 s. The rule before this one did not do that in its model. [The numbers](changed-tests.md#a-third-reading).
 - The gaps are normal only up to 15 s after a real shortage has ended. Until then a blip counts as its return.
+- The gatherer's own requests always count, so 503s for it alone slow the fleet.
 - A store that keeps refusing over 1% of requests at random is taken to be short of capacity.

@@ -222,9 +222,10 @@ impl<'a> Reign<'a> {
     }
 
     fn on_beat(&mut self) {
-        let usual_gap = self.rhythm.usual_gap(self.readers.by_log.len());
+        let live_logs = self.readers.by_log.len();
+        let usual_gap = self.rhythm.usual_gap(live_logs);
         let own_requests = self.process.bucket.take_request_counts();
-        self.throttling.update(Instant::now(), own_requests, usual_gap);
+        self.throttling.update(Instant::now(), own_requests, usual_gap, live_logs);
         let is_short_of_cpu = self.is_short_of_cpu();
         let beat = self.rhythm.step(usual_gap, is_short_of_cpu, &self.throttling);
         let bytes_in_flight: usize = self.sizes_in_flight.iter().sum();

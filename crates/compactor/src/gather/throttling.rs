@@ -11,23 +11,24 @@
 //! increase speeds up with the time since the last throttling. So a limit of the store that lasts is
 //! exceeded only slightly, and one that has ended is forgotten within seconds.
 
+mod round;
+
 use std::collections::BTreeMap;
 use std::iter::successors;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tidemark_bucket::format::{RequestCount, RequestCounts, StoreReport};
+use tidemark_bucket::format::{RequestCounts, StoreReport};
 use tidemark_crdt::LogId;
 use tokio::time::Instant;
+
+use self::round::Round;
 
 /// The gap is not stretched beyond this.
 pub(super) const MAX_STRETCHED_GAP: Duration = Duration::from_millis(320);
 
 /// The counts are added up over this time.
 const ROUND: Duration = Duration::from_millis(300);
-/// A store sends the odd 503 at any load. A round is throttled only with this share, and this many.
-const THROTTLED_SHARE: f64 = 0.01;
-const THROTTLED_COUNT: f64 = 2.0;
 /// An episode of throttling ends after this long without a throttled round.
 const EPISODE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time until a decision has reached the replicas, and shows in their reports.
@@ -55,32 +56,13 @@ pub(super) struct Throttling {
     /// The fetches a second that each replica may make.
     fetch_limit: Option<f64>,
     round_began: Instant,
-    /// This round's reads and writes.
-    round: [Tally; 2],
+    round: Round,
     usage: Usage,
     /// The first of the throttled rounds that have followed each other closely.
     episode_began: Option<Instant>,
     last_throttled: Instant,
     last_throttled_reads: Instant,
     next_decision: Instant,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Tally {
-    served: f64,
-    throttled: f64,
-}
-
-impl Tally {
-    /// Throttled requests are reported at once, so they are recent and count in full.
-    fn add(&mut self, count: RequestCount, weight: f64) {
-        self.served += f64::from(count.served) * weight;
-        self.throttled += f64::from(count.throttled);
-    }
-
-    fn is_throttled(self) -> bool {
-        self.throttled >= THROTTLED_COUNT.max(THROTTLED_SHARE * (self.served + self.throttled))
-    }
 }
 
 /// The reads of this episode, since the last decision.
@@ -102,7 +84,7 @@ impl Throttling {
             min_gap: fetch_limit.map(|_| MAX_STRETCHED_GAP),
             fetch_limit,
             round_began: now,
-            round: Default::default(),
+            round: Round::default(),
             usage: Usage::default(),
             episode_began: None,
             last_throttled: now,
@@ -125,28 +107,30 @@ impl Throttling {
     pub fn record(&mut self, log: LogId, report: StoreReport) {
         let period = Duration::from_millis(report.period_ms.max(1).into());
         let weight = MAX_REPORT_PERIOD.div_duration_f64(period).min(1.0);
-        self.count(report.requests, weight);
+        self.round.add_report(log, report.requests, weight);
+        self.usage.reads += f64::from(report.requests.reads.served) * weight;
         self.usage.fetches += f64::from(report.fetches) * weight;
         let (wanted, seconds) = self.usage.demand.entry(log).or_default();
         *wanted += (f64::from(report.fetches) + f64::from(report.refused_reads)) * weight;
         *seconds += period.as_secs_f64() * weight;
     }
 
-    fn count(&mut self, RequestCounts { reads, writes }: RequestCounts, weight: f64) {
-        self.round[0].add(reads, weight);
-        self.round[1].add(writes, weight);
-        self.usage.reads += f64::from(reads.served) * weight;
-    }
-
     /// Notes the gatherer's `own` requests since the last call, and decides.
-    pub fn update(&mut self, now: Instant, own: RequestCounts, usual_gap: Duration) {
-        self.count(own, 1.0);
+    pub fn update(
+        &mut self,
+        now: Instant,
+        own: RequestCounts,
+        usual_gap: Duration,
+        live_logs: usize,
+    ) {
+        self.round.add_own(own);
+        self.usage.reads += f64::from(own.reads.served);
         let elapsed = now - self.round_began;
         if elapsed < ROUND {
             return;
         }
         self.round_began = now;
-        let [reads, writes] = std::mem::take(&mut self.round).map(Tally::is_throttled);
+        let [reads, writes] = self.round.finish(live_logs);
         if reads || writes {
             self.on_throttled(now, reads, usual_gap);
         } else if now - self.last_throttled > EPISODE_TIMEOUT {

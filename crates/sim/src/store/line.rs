@@ -45,6 +45,8 @@ pub(crate) struct Line {
     pub lag: Mutex<Option<Lag>>,
     /// The requests that vanish on their way.
     pub loses: Mutex<Option<RequestFilter>>,
+    /// The share of requests that get a 503, whatever the store's state.
+    pub unavailable: Mutex<Option<f64>>,
     tripwire: Mutex<Option<Tripwire>>,
 }
 
@@ -57,6 +59,7 @@ impl Line {
             cut: Mutex::default(),
             lag: Mutex::default(),
             loses: Mutex::default(),
+            unavailable: Mutex::default(),
             tripwire: Mutex::default(),
         }
     }
@@ -116,6 +119,10 @@ impl Backend for Link {
         }
         if line.loses.lock().is_some_and(|matches| matches(&request)) {
             return std::future::pending().await;
+        }
+        if line.unavailable.lock().is_some_and(|share| network.dice.chance(share)) {
+            sleep(Duration::from_millis(2)).await;
+            return Response::Failed("503 Service Unavailable");
         }
         let lag = line.lag.lock().as_ref().filter(|lag| (lag.matches)(&request)).map(|lag| lag.by);
         let (reply, answer) = oneshot::channel();

@@ -164,8 +164,15 @@ impl Node {
         *self.0.line.loses.lock() = Some(matches);
     }
 
+    /// Until [`Self::reconnect`], this `share` of its requests gets a 503, as from a failing proxy.
+    pub fn refuse_requests(&self, share: f64) {
+        tracing::info!("FAULT: some requests of {} get a 503", self.name());
+        *self.0.line.unavailable.lock() = Some(share);
+    }
+
     /// Mends its line to the bucket.
     pub fn reconnect(&self) {
+        self.0.line.unavailable.lock().take();
         self.0.line.loses.lock().take();
         self.0.line.lag.lock().take();
         if self.0.line.cut.lock().take().is_some() {

@@ -30,9 +30,20 @@ fn tell_with_writes(story: impl AsyncFn(&World) + Sync) {
 /// Makes `rate` cold reads a second for `seconds`, at all replicas. Returns the errors, each with
 /// the time at which its read began.
 async fn cold_reads(world: &World, rate: u64, seconds: u64) -> Vec<(Duration, Error)> {
+    cold_reads_at(world, &[0, 1, 2], rate, seconds).await
+}
+
+/// The same, at these `replicas` only.
+async fn cold_reads_at(
+    world: &World,
+    replicas: &[usize],
+    rate: u64,
+    seconds: u64,
+) -> Vec<(Duration, Error)> {
     let first = world.dice().millis(0..=1 << 30).as_millis() as u64;
     let read = async |number: u64| {
-        let (at, replica) = (millis(number * 1000 / rate), &world.replicas[number as usize % 3]);
+        let at = millis(number * 1000 / rate);
+        let replica = &world.replicas[replicas[number as usize % replicas.len()]];
         sleep(at).await;
         let result = world.client().read(replica, vec![cold_row(first + number)], Pull::None).await;
         result.err().map(|error| (at, error))
@@ -73,6 +84,22 @@ fn the_odd_503_refuses_nothing() {
     tell_with_writes(async |world| {
         world.set_weather(Weather { unavailable: 0.0005, ..Weather::default() });
         assert_eq!(cold_reads(world, 300, 20).await, []);
+    });
+}
+
+#[test]
+fn a_replica_that_alone_gets_503s_slows_no_other() {
+    tell_with_writes(async |world| {
+        sleep(secs(1)).await;
+        let usual = count_tides(world).await;
+        world.replicas[1].refuse_requests(0.3);
+        let later = async {
+            sleep(secs(18)).await;
+            count_tides(world).await
+        };
+        let (tides, errors) = tokio::join!(later, cold_reads_at(world, &[0, 2], 100, 20));
+        assert!(tides + 1 >= usual, "{tides} tides, and {usual} before");
+        assert_eq!(errors, []);
     });
 }
 

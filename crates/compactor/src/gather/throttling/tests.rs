@@ -1,5 +1,7 @@
 use std::ops::Range;
 
+use tidemark_bucket::format::RequestCount;
+
 use super::*;
 
 const REPLICAS: LogId = 300;
@@ -53,7 +55,7 @@ fn run(seconds: u64, demand: impl Fn(LogId) -> f64, capacity: impl Fn(u64) -> f6
             throttled: (wanted * throttled_share) as u32,
         };
         let counts = RequestCounts { reads, ..RequestCounts::default() };
-        throttling.update(start + STEP * number, counts, USUAL_GAP);
+        throttling.update(start + STEP * number, counts, USUAL_GAP, REPLICAS as usize);
         decisions.push((throttling.min_gap().max(USUAL_GAP), throttling.fetch_interval()));
         let (is_limited, fetches) = (!interval.is_zero(), all_fetches * served_share);
         Step { gap, is_limited, sent: wanted, throttled: wanted * throttled_share, fetches }
@@ -120,4 +122,28 @@ fn repeated_blips_change_nothing() {
 fn an_outage_sets_no_limit_on_fetches() {
     let steps = run(30, |_| 100.0, |ms| if ms < 10_000 { 0.0 } else { 100_000.0 });
     assert!(steps.iter().all(|step| !step.is_limited), "{steps:?}");
+}
+
+/// Whether the fleet is slowed within ten seconds, in which one request in `period` of each of the
+/// first `affected` replicas is throttled.
+fn is_slowed_by(affected: LogId, period: u32) -> bool {
+    let start = Instant::now();
+    let mut throttling = Throttling::new(start, Duration::ZERO);
+    (0..100).any(|step| {
+        for log in 0..REPLICAS {
+            let throttled = u32::from(log < affected && (log + step) % (period / 5) == 0);
+            let reads = RequestCount { served: 5 - throttled, throttled };
+            let requests = RequestCounts { reads, ..RequestCounts::default() };
+            throttling.record(log, StoreReport { requests, period_ms: 100, ..Default::default() });
+        }
+        let own = RequestCounts::default();
+        throttling.update(start + STEP * step, own, USUAL_GAP, REPLICAS as usize);
+        !throttling.min_gap().is_zero()
+    })
+}
+
+#[test]
+fn a_few_503s_for_all_slow_the_fleet_and_many_for_one_region_do_not() {
+    assert!(is_slowed_by(REPLICAS, 50));
+    assert!(!is_slowed_by(REPLICAS / 3, 5));
 }
