@@ -371,7 +371,7 @@ check was left as it is.
 ## A third reading
 
 A reader who wrote none of them compared every test, oracle and checker of `f62e712` with its successor at
-`7c6df4b`. This covers the sections from "Lost seals and a lost manifest" to "The last failing storms".
+`1e3e45c`. This covers the sections from "Lost seals and a lost manifest" to "The last failing storms".
 
 ### Weaker, and the system fails the old limit
 
@@ -398,6 +398,10 @@ that it ends within 10 s of a shortage.
 | Story: a new replica does not wait for the deletion of an earlier join (not listed) | Yes. A replica with a copy on disk waits up to 1 s for a listing. | It had also lost two of its three kinds of outage, and its final checks. They are back, and so is the restart with a copy, which gets that second more. |
 | The two tests of the CPU probe (removed, not listed) | Their subject has gone. | Their successors lacked the busy machine and the freeze of 60 s, and gave relief 3 s. Those cases are back, and refusals must end in 1.5 s. The old rule took two probes. If requests keep arriving throughout a stall of 8 s or more, a few are now refused. |
 
+With the tighter oracles, `loss` 0..3000 was run once. Seed 1583 fails, and does so without them too. A file is lost just
+before a manifest drops it, that manifest's copy is not stored, and the manifest is lost. The newest copy names the lost
+file, so `repair` refuses. The storm means to draw one loss at a time, and here drew two. The check was left as it is.
+
 ### Sound
 
 | Test | Verdict |
@@ -410,6 +414,7 @@ that it ends within 10 s of a shortage.
 | `lost_answers` (moved, not listed) | Stricter. Every old case runs over both versions of HTTP, and the replica must have answered. The test of a token that is never reached still uses HTTP/1.1 only. |
 | Tides in columns; the rebuilt tide; the races' limiter; the cold reads' story | Ported with the same assertions. Hostile input now reaches the columns too. |
 | A late copy confirms a missing row | Stricter: more seeds. |
+| The benchmark's kept store (not listed) | Its folder has a new name. |
 
 ### Two stories that did not establish their premises
 
