@@ -121,11 +121,26 @@ Three other ways were considered, and not built:
 - **Leave out one replica.** An endpoint usually serves a region.
 - **Wait until most replicas have seen a 503.** With long gaps that takes seconds, at every decision.
 
+### Two blips set the lowest limit
+
+Two blips of 1 s, with 1 or 2 s between them, count as one episode. The first decision only stretched the gaps. The
+second came 1.5 s later and knew only the second blip, in which hardly a fetch was served. With six replicas, of
+which one made 100 cold reads a second, about 90% of those were refused for 8 s.
+
+After a decision that sets no limit, the next now waits for a whole further episode. In six such runs nothing
+was refused from 1 s after the blips. These did less:
+
+- **2.2 s between all decisions** still refused in three runs of six.
+- **Keeping the counts until a limit is set** refused in none of six, but did in the simulator.
+- **No limit in the decision that stretches the gaps** made the limit too late for a real shortage.
+
 ### Known limits
 
 - An outage of 503s that lasts longer than 2 s can leave a low limit for 8 s after its end.
 - If the store's capacity rises but stays below the demand, the limit on fetches ends after 8 s, and the fleet is throttled
   again for up to 5 s. The rule before this one did not do that in its model. [The numbers](changed-tests.md#a-third-reading).
 - The gaps are normal only up to 15 s after a real shortage has ended. Until then a blip counts as its return.
+- Two blips of 1 s with up to 2 s between them stretch the gaps for about 10 s. They still set a limit if cold reads
+  are a large part of all reads, since the reads served during a blip understate the capacity.
 - The gatherer's own requests always count, so 503s for it alone slow the fleet.
 - A store that keeps refusing over 1% of requests at random is taken to be short of capacity.

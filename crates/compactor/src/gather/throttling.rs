@@ -151,6 +151,11 @@ impl Throttling {
             if now >= self.next_decision {
                 self.cut_fetch_limit(old_gap.div_duration_f64(MAX_STRETCHED_GAP).min(1.0));
                 self.next_decision = now + FEEDBACK_DELAY;
+                // Longer gaps should be enough. Only throttling that lasts can show that they are
+                // not, since the reads that are served during a blip say nothing of the capacity.
+                if self.fetch_limit.is_none() {
+                    self.next_decision += MIN_EPISODE;
+                }
             }
         }
     }

@@ -80,6 +80,22 @@ fn blips_of_503s_leave_no_trace_although_they_repeat() {
 }
 
 #[test]
+fn two_blips_that_count_as_one_shortage_set_no_limit_on_a_few_cold_reads() {
+    tell_with_writes(async |world| {
+        let blips = async {
+            for pause in [2000, 1500] {
+                sleep(millis(pause)).await;
+                world.set_weather(Weather { unavailable: 1.0, ..Weather::default() });
+                sleep(secs(1)).await;
+                world.set_weather(Weather::default());
+            }
+        };
+        let ((), errors) = tokio::join!(blips, cold_reads(world, 60, 15));
+        assert!(errors.iter().all(|(at, _)| *at < millis(6500)), "{errors:?}");
+    });
+}
+
+#[test]
 fn the_odd_503_refuses_nothing() {
     tell_with_writes(async |world| {
         world.set_weather(Weather { unavailable: 0.0005, ..Weather::default() });
