@@ -29,9 +29,9 @@ const SETTLES_IN: Duration = Duration::from_millis(500);
 /// Beyond this, waiting for every tide costs readers more than missing the slow ones.
 const MAX_SPREAD: Duration = Duration::from_millis(120);
 
-/// Every replica fetches every tide, so a larger fleet gets fewer: about 7,000 GETs a second in all.
+/// Every replica fetches every tide, so a larger fleet gets fewer: about 4,500 GETs a second in all.
 fn gap_for(live_logs: usize) -> Duration {
-    Duration::from_millis(10 * live_logs.div_ceil(70) as u64).clamp(SHORTEST_GAP, LONGEST_GAP)
+    Duration::from_millis(10 * live_logs.div_ceil(45) as u64).clamp(SHORTEST_GAP, LONGEST_GAP)
 }
 
 /// Tides go out only on a regular beat, so that readers can time their probes.
