@@ -426,3 +426,10 @@ Neither showed a defect. The reader made these two changes, as well as the tight
 | An owner whose last segment was lost while it was frozen | 12 | A hedged PUT stored the segment again 40 ms after its loss, so nothing was lost. | `lose_first_of` waits 200 ms before the loss. The assertions are the same. |
 
 Each of the three then passed seeds 0 to 1,999.
+
+## The stories of a throttling store
+
+| Test | Change | Reason |
+|---|---|---|
+| `hundred_blocks`, which prepares the stories of cold reads and throttling | The same 200 rows are saved by one write, where there were ten. No assertion is changed. | A fold could come between the writes. With seed 2 the bottom run had 61 rows in place of 201, so most reads needed no fetch, and `the_defences_let_go_when_a_long_shortage_ends` saw too few refusals. |
+| Story: cold reads leave room for tides | The store's limit is lifted before the final check of convergence. Before that, with the limit, every replica must have applied every write within the same 10 s. | That check reads all blocks several times at all replicas at once, which can exceed 250 GETs a second. The store then throttled, and a read was rightly refused. Seeds 2, 14, 125 and 145. |

@@ -98,6 +98,9 @@ fn cold_reads_leave_room_for_tides_when_the_store_throttles() {
             count(|(error, took)| *error == Some(Error::Overloaded) && *took < millis(10));
         assert!(served > 800 && served + refused > settled.len() * 99 / 100, "{served}, {refused}");
         assert!(throttled < 125, "{throttled} of about 2,500 GETs were throttled");
+        world.catches_up_within(secs(10)).await?;
+        // The next check reads every block at all replicas at once, which is more than the limit.
+        world.heal();
         world.converge().await
     });
 }
@@ -168,13 +171,9 @@ fn a_busy_row_can_be_read_although_the_tides_of_one_fetch_exceed_the_memory() {
 /// Saves 200 rows that take a hundred blocks, and waits until they are folded.
 pub async fn hundred_blocks(world: &World) -> Result<(), Broken> {
     all_ready(world).await?;
-    // They are sent together, to be in the same fold.
-    let fill = async |first| {
-        let row = |row| set(&format!("row{row:03}"), &"x".repeat(16_000));
-        let rows = (first..first + 20).flat_map(row).collect();
-        world.client().write(&world.replicas[0], rows).await.unwrap();
-    };
-    join_all((0..200).step_by(20).map(fill)).await;
+    // A fold could come between several writes, and the later rows would miss the bottom run.
+    let row = |row| set(&format!("row{row:03}"), &"x".repeat(16_000));
+    world.client().write(&world.replicas[0], (0..200).flat_map(row).collect()).await.unwrap();
     folded(world).await
 }
 
