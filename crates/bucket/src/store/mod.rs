@@ -179,6 +179,11 @@ impl Bucket {
         self.0.sender.monitor().is_throttling(false)
     }
 
+    /// Whether the store is turning more than the odd write away.
+    pub fn is_throttling_writes(&self) -> bool {
+        self.0.sender.monitor().is_throttling(true)
+    }
+
     /// Waits until a read has been throttled since this last returned. It is for one waiter.
     pub async fn read_throttled(&self) {
         self.0.sender.read_throttled.notified().await;

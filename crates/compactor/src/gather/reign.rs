@@ -25,6 +25,9 @@ use super::throttling::Throttling;
 
 /// Tides being stored at once.
 const PIPELINE: usize = 24;
+/// The same while the store throttles this process's writes. Readers wait for the oldest tide, and
+/// the PUTs of many later ones would take the capacity that it needs, until a standby takes over.
+const THROTTLED_PIPELINE: usize = 2;
 /// The gap stretches when one live log in this many reports pressure.
 const PRESSED_ONE_IN: usize = 8;
 /// A log's report of pressure stands for this long, unless a later segment withdraws it.
@@ -229,7 +232,9 @@ impl<'a> Reign<'a> {
         let is_short_of_cpu = self.is_short_of_cpu();
         let beat = self.rhythm.step(usual_gap, is_short_of_cpu, &self.throttling);
         let bytes_in_flight: usize = self.sizes_in_flight.iter().sum();
-        if self.storing.len() >= PIPELINE || bytes_in_flight >= MAX_BYTES_IN_FLIGHT {
+        let is_throttled = self.process.bucket.is_throttling_writes();
+        let pipeline = if is_throttled { THROTTLED_PIPELINE } else { PIPELINE };
+        if self.storing.len() >= pipeline || bytes_in_flight >= MAX_BYTES_IN_FLIGHT {
             return;
         }
         let admitted = self.admit();
