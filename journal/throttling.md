@@ -134,6 +134,43 @@ was refused from 1 s after the blips. These did less:
 - **Keeping the counts until a limit is set** refused in none of six, but did in the simulator.
 - **No limit in the decision that stretches the gaps** made the limit too late for a real shortage.
 
+
+### Throttled tides starved each other
+
+With a limit of 25 writes a second, `a_limit_on_writes_stretches_the_gaps_and_refuses_no_cold_read` failed 12 of
+150 seeds. The gatherer kept 24 tides and their copies in flight, and all of them were retried. The oldest, which
+readers wait for, got no larger share than the rest. One term added two tides to the chain in 3.4 s. So a standby
+took over every two or three seconds, and each new gatherer began its wait of 2.2 s again, at the usual gap.
+
+| Change | Seeds that failed |
+|---|--:|
+| A new gatherer keeps the stretched gap | 20 of 300 |
+| Each tide says how long the throttling has lasted | 14 of 300 |
+| **Two tides in flight while the gatherer's own writes are throttled** | 0 of 300 |
+
+The first two assumed that the successor had forgotten the decision. But the tides that held the decision never joined
+the chain. Neither was kept.
+
+### The limit on fetches ended during a shortage
+
+`cold_reads_leave_room_for_tides_when_the_store_throttles` sometimes had up to 89 slow refusals, where 59 are allowed.
+In most of the traces that were read, the limit was still so low after 8 s that no throttling had been reported. It
+ended, and the replicas fetched freely. In one, a report from before the first decision had also cut the limit again, 1.6 s later.
+
+| Growth of the limit in 8 s | Time between decisions | Seeds that failed, of 400 |
+|--:|--:|--:|
+| 2.2 times | 1.5 s | 7 |
+| 2.7 times | 1.5 s | 4 |
+| 3.0 times | 1.5 s | 9 |
+| 2.2 times | 2.1 s | 7 |
+| **2.7 times** | **1.8 s** | 2 |
+
+On 600 other seeds, the first row failed 5 and the last 3. So the failure is somewhat rarer, and is not removed.
+A limit that is too low cannot be told from a shortage that
+has ended, except by exceeding it. With 2.1 s the model of 300 replicas fails its test. Growth with the third or
+fourth power of the time overshot, and failed 53 and 104 of 300 seeds. One retry of a throttled fetch ended the slow
+refusals, but a replica then refused writes on up to 5 of 300 seeds, which is worse.
+
 ### Known limits
 
 - An outage of 503s that lasts longer than 2 s can leave a low limit for 8 s after its end.

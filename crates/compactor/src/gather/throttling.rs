@@ -32,7 +32,7 @@ const ROUND: Duration = Duration::from_millis(300);
 /// An episode of throttling ends after this long without a throttled round.
 const EPISODE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time until a decision has reached the replicas, and shows in their reports.
-const FEEDBACK_DELAY: Duration = Duration::from_millis(1500);
+const FEEDBACK_DELAY: Duration = Duration::from_millis(1800);
 /// An episode must last this long before anything is done. A blip of 1 s may be reported over 2 s.
 const MIN_EPISODE: Duration = Duration::from_millis(2200);
 
@@ -46,8 +46,9 @@ const CUT: RangeInclusive<f64> = 0.6..=0.9;
 /// Fetches a second.
 const MIN_FETCH_LIMIT: f64 = 2.0;
 /// After `t` seconds without throttling, rates grow by `t` times this share a second.
-const ACCELERATION: f64 = 0.025;
-/// The limit on fetches ends after this long without throttled reads. It has doubled by then.
+const ACCELERATION: f64 = 1.0 / 32.0;
+/// The limit on fetches ends after this long without throttled reads. It has grown 2.7 times by
+/// then, so a shortage that lasts has usually been met again while the limit still applied.
 const FETCH_LIMIT_TIMEOUT: Duration = Duration::from_secs(8);
 
 pub(super) struct Throttling {
