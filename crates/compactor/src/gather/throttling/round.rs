@@ -41,7 +41,7 @@ impl Tally {
         self.throttled += f64::from(count.throttled);
     }
 
-    fn is_throttled(self) -> bool {
+    fn is_throttled(&self) -> bool {
         self.throttled >= THROTTLED_COUNT.max(THROTTLED_SHARE * (self.served + self.throttled))
     }
 }
