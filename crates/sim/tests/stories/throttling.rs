@@ -191,3 +191,16 @@ fn watches_cause_no_refusal_of_a_client_that_reads_one_row_after_another() {
         tokio::join!(change_all_rows, join_all(world.replicas.iter().map(read_in_turn)));
     });
 }
+
+/// With a full pipeline of tides, the retries alone were several times the store's limit.
+#[test]
+fn a_throttled_gatherer_does_not_flood_the_store_with_tides() {
+    tell_with_writes(async |world| {
+        sleep(secs(3)).await;
+        world.throttle(Partition { writes: 25, reads: 10_000 });
+        sleep(secs(5)).await;
+        let throttled = world.tally().throttled;
+        assert!(throttled < 200, "{throttled} requests were throttled");
+        world.catches_up_within(secs(10)).await.unwrap();
+    });
+}
