@@ -148,8 +148,15 @@ took over every two or three seconds, and each new gatherer began its wait of 2.
 | Each tide says how long the throttling has lasted | 14 of 300 |
 | **Two tides in flight while the gatherer's own writes are throttled** | 0 of 300 |
 
-The first two assumed that the successor had forgotten the decision. But the tides that held the decision never joined
-the chain. Neither was kept.
+The first two did little by themselves, since the tides that held the decision never joined the chain. The third passes
+the story, and cuts the throttled writes of 12 seeds from 245-581 to 51-172. But takeovers go on, and each one still
+forgot the stretched gap. So the second was kept as well. Over 60 seeds:
+
+| | Takeovers in 12 s | Rounds with a stretched gap, after the first 4 s |
+|---|--:|--:|
+| Before | 1.1 | 79% |
+| Two tides in flight | 1.5 | 66% |
+| **And each tide says how long the throttling has lasted** | 1.1 | 95% |
 
 ### The limit on fetches ended during a shortage
 
@@ -173,6 +180,7 @@ refusals, but a replica then refused writes on up to 5 of 300 seeds, which is wo
 
 ### Known limits
 
+- A tide whose PUT is throttled several times is late enough to cause a takeover.
 - An outage of 503s that lasts longer than 2 s can leave a low limit for 8 s after its end.
 - If the store's capacity rises but stays below the demand, the limit on fetches ends after 8 s, and the fleet is throttled
   again for up to 5 s. The rule before this one did not do that in its model. [The numbers](changed-tests.md#a-third-reading).

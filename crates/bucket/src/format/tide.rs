@@ -17,6 +17,8 @@ const AWAITED_HOMES: u16 = 2;
 const DROPPED: u16 = 3;
 /// The tag of the extension that holds [`Timing::fetch_interval`].
 const FETCH_INTERVAL: u16 = 4;
+/// The tag of the extension that holds [`Timing::throttled_for`].
+const THROTTLED_FOR: u16 = 5;
 
 /// The header, the pulse, and the table's description and checksum if it has any rows.
 type Front<H> = (H, Pulse, Option<(TableMeta, u32)>);
@@ -45,6 +47,8 @@ pub struct Timing {
     /// The average time that each replica must leave between its fetches for cold reads. It is zero
     /// unless the store is throttling.
     pub fetch_interval: Duration,
+    /// How long the store has been throttling. The next gatherer continues from this value.
+    pub throttled_for: Duration,
 }
 
 impl Timing {
@@ -54,6 +58,7 @@ impl Timing {
             awaited_homes: frame::get_extension(key, &extensions, AWAITED_HOMES)?,
             dropped: frame::get_extension(key, &extensions, DROPPED)?,
             fetch_interval: frame::get_extension(key, &extensions, FETCH_INTERVAL)?,
+            throttled_for: frame::get_extension(key, &extensions, THROTTLED_FOR)?,
         })
     }
 }
@@ -65,6 +70,7 @@ impl From<Pulse> for Timing {
             awaited_homes: Vec::new(),
             dropped: Vec::new(),
             fetch_interval: Duration::ZERO,
+            throttled_for: Duration::ZERO,
         }
     }
 }
@@ -76,7 +82,7 @@ impl Tide {
         timing: impl Into<Timing>,
         rows: impl Iterator<Item = (&'a RowKey, Row)>,
     ) -> Bytes {
-        let Timing { pulse, awaited_homes, dropped, fetch_interval } = timing.into();
+        let Timing { pulse, awaited_homes, dropped, fetch_interval, throttled_for } = timing.into();
         let key = Key::Tide(header.term, header.tide);
         let mut writer = TableWriter::new(key, TableOptions::TIDE);
         rows.for_each(|(key, row)| writer.push(key.as_bytes(), &row));
@@ -89,6 +95,7 @@ impl Tide {
         frame::put_extension(&mut extensions, AWAITED_HOMES, &awaited_homes);
         frame::put_extension(&mut extensions, DROPPED, &dropped);
         frame::put_extension(&mut extensions, FETCH_INTERVAL, &fetch_interval);
+        frame::put_extension(&mut extensions, THROTTLED_FOR, &throttled_for);
         let envelope = frame::pack(key, Kind::Tide, required, &front, &extensions);
         [&envelope[..], &body].concat().into()
     }

@@ -57,6 +57,8 @@ pub struct Progress {
     pub pulse: Pulse,
     /// The last tide's [`Timing::fetch_interval`].
     pub fetch_interval: Duration,
+    /// The last tide's [`Timing::throttled_for`].
+    pub throttled_for: Duration,
     /// The latest time at which the last tide was, as far as can be told, the newest.
     pub current_at: Option<Instant>,
     /// The first and the latest of an unbroken run of probes that found the next slot free.
@@ -137,6 +139,7 @@ impl Follower {
                 term,
                 pulse: Pulse::default(),
                 fetch_interval: Duration::ZERO,
+                throttled_for: Duration::ZERO,
                 current_at: None,
                 silence: None,
                 sealed_term: None,
@@ -346,7 +349,7 @@ impl Follower {
     }
 
     fn move_to(&self, header: Arc<Header>, timing: &Timing, current_at: Option<Instant>) {
-        let Timing { pulse, fetch_interval, .. } = *timing;
+        let Timing { pulse, fetch_interval, throttled_for, .. } = *timing;
         self.progress.send_modify(|progress| {
             let (term, current_at) = (header.term, progress.current_at.max(current_at));
             let (silence, sealed_term, mut clock) = (None, None, progress.clock);
@@ -356,6 +359,7 @@ impl Follower {
                 term,
                 pulse,
                 fetch_interval,
+                throttled_for,
                 current_at,
                 silence,
                 sealed_term,

@@ -26,7 +26,7 @@ use super::throttling::Throttling;
 /// Tides being stored at once.
 const PIPELINE: usize = 24;
 /// The same while the store throttles this process's writes. Readers wait for the oldest tide, and
-/// the PUTs of many later ones would take the capacity that it needs, until a standby takes over.
+/// the PUTs of many later ones would take the capacity that it needs.
 const THROTTLED_PIPELINE: usize = 2;
 /// The gap stretches when one live log in this many reports pressure.
 const PRESSED_ONE_IN: usize = 8;
@@ -127,7 +127,7 @@ impl<'a> Reign<'a> {
             ledger: Ledger::new(&after.header, after.clock, term, config),
             proposals: Proposals::new(after.header.tide),
             rhythm: Rhythm::new(config.tide_gap, after.pulse),
-            throttling: Throttling::new(Instant::now(), after.fetch_interval),
+            throttling: Throttling::new(Instant::now(), after.throttled_for, after.fetch_interval),
             readers: readers.unwrap_or_else(|| Readers::start(bucket, &after.header)),
             pressed: BTreeMap::new(),
             last_large: None,
@@ -348,6 +348,7 @@ impl<'a> Reign<'a> {
         let mut timing = Timing::from(pulse);
         timing.dropped = self.proposals.decide(&mut writes, header.tidemark);
         timing.fetch_interval = self.throttling.fetch_interval();
+        timing.throttled_for = self.throttling.throttled_for();
         timing.awaited_homes = self.ledger.homes.take_announcements();
         metrics::counter!("tidemark_tides_total").increment(1);
         metrics::counter!("tidemark_gathered_writes_total").increment(writes.len() as u64);

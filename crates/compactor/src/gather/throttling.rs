@@ -78,16 +78,17 @@ struct Usage {
 }
 
 impl Throttling {
-    /// Goes on from a gatherer whose last tide had this `fetch_interval`.
-    pub fn new(now: Instant, fetch_interval: Duration) -> Self {
+    /// Goes on from a gatherer whose last tide had these values. Throttled PUTs can make a gatherer
+    /// seem dead, so one shortage may outlast several gatherers.
+    pub fn new(now: Instant, throttled_for: Duration, fetch_interval: Duration) -> Self {
         let fetch_limit = (!fetch_interval.is_zero()).then(|| fetch_interval.as_secs_f64().recip());
         Self {
-            min_gap: fetch_limit.map(|_| MAX_STRETCHED_GAP),
+            min_gap: (throttled_for >= MIN_EPISODE).then_some(MAX_STRETCHED_GAP),
             fetch_limit,
             round_began: now,
             round: Round::default(),
             usage: Usage::default(),
-            episode_began: None,
+            episode_began: now.checked_sub(throttled_for).filter(|&began| began < now),
             last_throttled: now,
             last_throttled_reads: now,
             next_decision: now,
@@ -97,6 +98,14 @@ impl Throttling {
     /// The least gap between tides, and between a replica's pushes.
     pub fn min_gap(&self) -> Duration {
         self.min_gap.unwrap_or_default()
+    }
+
+    /// How long the throttling has lasted. It is [`MIN_EPISODE`] for as long as the gap is stretched.
+    pub fn throttled_for(&self) -> Duration {
+        match self.min_gap {
+            Some(_) => MIN_EPISODE,
+            None => self.episode_began.map_or(Duration::ZERO, |began| self.last_throttled - began),
+        }
     }
 
     /// The average time that a replica must leave between fetches.

@@ -24,7 +24,7 @@ struct Step {
 /// serves `capacity(ms)` GETs a second, and saves them up for a second. A decision takes 0.6 s to act.
 fn run(seconds: u64, demand: impl Fn(LogId) -> f64, capacity: impl Fn(u64) -> f64) -> Vec<Step> {
     let (start, step) = (Instant::now(), STEP.as_secs_f64());
-    let mut throttling = Throttling::new(start, Duration::ZERO);
+    let mut throttling = Throttling::new(start, Duration::ZERO, Duration::ZERO);
     let mut decisions = vec![(USUAL_GAP, Duration::ZERO); 6];
     let mut tokens = capacity(0);
     // The fractions differ, so that the replicas do not all fetch in the same step.
@@ -128,7 +128,7 @@ fn an_outage_sets_no_limit_on_fetches() {
 /// first `affected` replicas is throttled.
 fn is_slowed_by(affected: LogId, period: u32) -> bool {
     let start = Instant::now();
-    let mut throttling = Throttling::new(start, Duration::ZERO);
+    let mut throttling = Throttling::new(start, Duration::ZERO, Duration::ZERO);
     (0..100).any(|step| {
         for log in 0..REPLICAS {
             let throttled = u32::from(log < affected && (log + step) % (period / 5) == 0);
@@ -146,4 +146,18 @@ fn is_slowed_by(affected: LogId, period: u32) -> bool {
 fn a_few_503s_for_all_slow_the_fleet_and_many_for_one_region_do_not() {
     assert!(is_slowed_by(REPLICAS, 50));
     assert!(!is_slowed_by(REPLICAS / 3, 5));
+}
+
+#[test]
+fn a_shortage_of_writes_is_acted_on_although_the_gatherer_changes_every_second() {
+    let (start, mut throttled_for) = (Instant::now(), Duration::ZERO);
+    let writes = RequestCount { served: 2, throttled: 2 };
+    let own = RequestCounts { writes, ..RequestCounts::default() };
+    for term in 0..10 {
+        let began = start + Duration::from_secs(term);
+        let mut throttling = Throttling::new(began, throttled_for, Duration::ZERO);
+        assert!(term < 4 || throttling.min_gap() == MAX_STRETCHED_GAP);
+        (0..10).for_each(|step| throttling.update(began + STEP * step, own, USUAL_GAP, 3));
+        throttled_for = throttling.throttled_for();
+    }
 }
