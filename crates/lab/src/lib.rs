@@ -7,7 +7,9 @@
 //! [`cluster`] starts the processes and breaks them on demand.
 //! [`mod@bench`] offers them load, times it, and checks the answers.
 //! [`torture`] records what clients see meanwhile, and checks it against every promise.
+//! [`traces`] writes other loads for the benchmark, modelled on real systems.
 
 pub mod bench;
 pub mod cluster;
 pub mod torture;
+pub mod traces;

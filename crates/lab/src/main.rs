@@ -26,6 +26,8 @@ enum Command {
     Bench(Box<bench::Options>),
     /// Print the benchmark's preloaded rows, as `tidemark import` takes them.
     Rows(bench::Shipments),
+    /// Write a trace for `bench --trace`, modelled on the published traffic of a real system.
+    Trace(tidemark_lab::traces::Options),
     /// Start a throwaway cluster, print its addresses, and keep it up until Ctrl-C.
     Cluster {
         /// How many replicas to start.
@@ -41,6 +43,7 @@ async fn main() -> anyhow::Result<()> {
     match Cli::parse().command {
         Command::Bench(options) => run_bench(&options).await,
         Command::Rows(rows) => print_rows(&rows),
+        Command::Trace(options) => options.run(),
         Command::Cluster { replicas } => hold_cluster(replicas).await,
         Command::Torture(command) => command.run().await,
     }
