@@ -71,6 +71,11 @@ impl World<'_> {
         self.guess(write).unwrap_or_else(|| self.writes[write].is_in(self.version, self.replica))
     }
 
+    /// The other deletes overrule nothing, and a hot row can have thousands of them.
+    fn possibly_included(&self, deletes: &[(usize, ())]) -> Entries<()> {
+        deletes.iter().copied().filter(|&(delete, ())| self.includes(delete) != No).collect()
+    }
+
     fn saw(&self, write: usize, other: usize) -> Truth {
         if write == other { No } else { self.writes[write].saw(&self.writes[other]) }
     }
@@ -78,11 +83,15 @@ impl World<'_> {
     /// Delete wins: a write has to have seen every delete of its row.
     fn survives(&self, write: usize) -> Truth {
         let spares = |&(delete, ()): &_| (!self.includes(delete)).max(self.saw(write, delete));
-        self.deletes.iter().map(spares).min().unwrap_or(Yes)
+        let unless_no = |all: Truth, one| (one != No).then_some(all.min(one));
+        self.deletes.iter().rev().map(spares).try_fold(Yes, unless_no).unwrap_or(No)
     }
 
     fn counts(&self, write: usize) -> Truth {
-        self.guess(write).unwrap_or_else(|| self.includes(write).min(self.survives(write)))
+        self.guess(write).unwrap_or_else(|| match self.includes(write) {
+            No => No,
+            included => included.min(self.survives(write)),
+        })
     }
 
     /// Whether one of the rivals counts and has seen this write.
@@ -131,7 +140,8 @@ impl World<'_> {
             let seen = self.writes[newest].seen.earliest;
             entries.retain(|&(write, _)| write == newest || self.writes[write].tide.latest > seen);
         }
-        entries.retain(|&(write, _)| self.survives(write) != No);
+        // Writes that are still to come are not compared with every delete at every tide.
+        entries.retain(|&(write, _)| self.includes(write) == No || self.survives(write) != No);
     }
 
     /// Increments that surely count now share their fate: any further delete overrules them all.
@@ -164,7 +174,8 @@ impl<'a> Ledger<'a> {
         let (writes, guesses) = (self.writes, Vec::new());
         let world = World { writes, deletes: &[], version, replica: None, guesses };
         world.drop_beaten(&mut self.deletes, |delete| world.includes(delete) == Yes);
-        let world = World { deletes: &self.deletes, ..world };
+        let deletes = &world.possibly_included(&self.deletes);
+        let world = World { deletes, ..world };
         let is_certain = |write| world.counts(write) == Yes;
         self.registers.values_mut().for_each(|entries| world.drop_beaten(entries, is_certain));
         self.members.values_mut().for_each(|entries| world.drop_beaten(entries, is_certain));
@@ -200,14 +211,15 @@ impl<'a> Ledger<'a> {
         }
         let row = answer.row.as_ref().unwrap_or(&absent);
         self.check_shape(row)?;
-        let mut world = World {
+        let world = World {
             writes: self.writes,
-            deletes: &self.deletes,
+            deletes: &[],
             version: &answer.version,
             replica: Some(answer.replica),
             guesses: Vec::new(),
         };
-        self.search(&mut world, row)
+        let deletes = &world.possibly_included(&self.deletes);
+        self.search(&mut World { deletes, ..world }, row)
     }
 
     fn check_shape(&self, row: &Row) -> Result<(), String> {
