@@ -134,7 +134,6 @@ was refused from 1 s after the blips. These did less:
 - **Keeping the counts until a limit is set** refused in none of six, but did in the simulator.
 - **No limit in the decision that stretches the gaps** made the limit too late for a real shortage.
 
-
 ### Throttled tides starved each other
 
 With a limit of 25 writes a second, `a_limit_on_writes_stretches_the_gaps_and_refuses_no_cold_read` failed 12 of
