@@ -224,7 +224,7 @@ impl Audit {
             verdict.answers_checked += case.answers.len() as u64;
             for (position, reason) in judge(&mut case.writes, &case.answers) {
                 let is_final = case.read_back && position + 1 == case.answers.len();
-                let has_saved = case.writes.iter().any(|write| write.dot.is_some());
+                let has_saved = case.writes.iter().any(Write::was_saved);
                 verdict.lost_writes += u64::from(is_final && has_saved);
                 verdict.wrong.add(describe(&id, &case, position, &reason));
             }

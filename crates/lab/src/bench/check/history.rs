@@ -97,6 +97,11 @@ impl Write {
         Write { replica: None, dot: None, tide: origin, seen: origin, changes: row.into_changes() }
     }
 
+    /// Whether a client was told that it is saved. One that is saved in a tide has no `dot`.
+    pub fn was_saved(&self) -> bool {
+        self.dot.is_some() || (1..NEVER).contains(&self.tide.latest)
+    }
+
     fn may_be_from(&self, replica: Option<usize>) -> bool {
         self.replica.zip(replica).is_none_or(|(mine, other)| mine == other)
     }
