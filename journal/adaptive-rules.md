@@ -32,5 +32,5 @@ The tide gap's dependence on the number of logs is left out, since that number i
 | Pushing in step (14) has gone. | 19 | [short gaps](short-gaps.md) |
 
 Two rules that remain have become simpler. CPU shortage (20) has one signal where it had two, and warm-ups (12)
-no longer measure whether slow start matters. Fleet throttling is not simpler than what it replaced: it has
-ten constants.
+no longer measure whether slow start matters. Fleet throttling is not simpler than what it replaced: it has over
+ten constants, and has needed several corrections. It is the first rule to design again.

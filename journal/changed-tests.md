@@ -433,3 +433,7 @@ Each of the three then passed seeds 0 to 1,999.
 |---|---|---|
 | `hundred_blocks`, which prepares the stories of cold reads and throttling | The same 200 rows are saved by one write, where there were ten. No assertion is changed. | A fold could come between the writes. With seed 2 the bottom run had 61 rows in place of 201, so most reads needed no fetch, and `the_defences_let_go_when_a_long_shortage_ends` saw too few refusals. |
 | Story: cold reads leave room for tides | The store's limit is lifted before the final check of convergence. Before that, with the limit, every replica must have applied every write within the same 10 s. | That check reads all blocks several times at all replicas at once, which can exceed 250 GETs a second. The store then throttled, and a read was rightly refused. Seeds 2, 14, 125 and 145. |
+
+A reader who did not write these two changes checked them. The first makes the premise certain. The second still
+demands that every replica applies every write under the limit. It no longer demands reads of every row under it.
+The same reader checked that the faster search for deletes in `check/ledger.rs` changes no verdict of the benchmark.
