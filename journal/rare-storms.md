@@ -53,3 +53,15 @@ The seeds from 40000000 on are from a later run of 70,000 storms, on f69ef5d.
   first seal. Losing those writes is a [known limit](../docs/lost-objects.md#limits) when the store loses a seal.
   But the owner would raise no alarm, because it finds a seal behind its last segment. The oracle also takes the
   second seal for the end. Both lack the same fact: a tide that retires a log does not say where the log ended.
+
+## 20,000 storms of each kind, at `a2c8489`
+
+Seeds 50000000 to 50019999 of the seven kinds. Five of the 140,000 failed, and they are not fixed. In the first
+three the store had lost or rolled back objects. The other two gave no wrong answer.
+
+| Storm | What the trace shows |
+|---|---|
+| `loss` 50012554: a lost tide's slot is sealed | A standby began to examine the slot after its first loss, and froze. The tide was put back, and then lost again together with its copy. The standby woke and sealed the slot, although by then a seal in the next slot showed that it had been filled. |
+| `loss` 50003264: `verify` does not name a lost segment | Both of its reads of the next segment were garbled, so it reported that one as corrupt instead. |
+| `restore` 50001420: a replica lacks a row, and `verify` finds nothing | The bucket was rolled back under running processes, which the runbook forbids. The cause within the replica was not traced. |
+| `clocks` 50010814, `keyed` 50014395: a read times out | Not traced. They have the plan of `keyed` 20007634 above: Sydney, 2,000 bytes of memory, and `keep` 0. |
