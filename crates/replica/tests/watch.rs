@@ -99,6 +99,24 @@ async fn a_watch_ends_when_its_replica_is_cut_off_and_not_when_it_is_idle() {
     assert_eq!(watch(&pair.far, bookmark).await.err(), Some(Error::BucketUnreachable));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_watch_that_has_been_quiet_resumes_from_the_text_of_its_last_bookmark() {
+    let pair = Pair::start(Config::default()).await;
+    let mut stream = watch(&pair.far, None).await.unwrap();
+    let mut ids = Vec::new();
+    while ids.len() < 3 {
+        let Some(Event::Progress { bookmark }) = stream.next().await else { panic!("a change") };
+        ids.push(bookmark.to_string());
+    }
+    let (first, last) = (ids[0].parse::<Bookmark>().unwrap(), ids[2].parse::<Bookmark>().unwrap());
+    assert!(last.tide() > first.tide());
+
+    pair.set([1], 1, 1).await;
+    sleep(Duration::from_secs(5)).await;
+    let mut resumed = watch(&pair.near, Some(last)).await.unwrap();
+    assert_eq!(follow(&mut resumed, 1, Duration::ZERO).await.0.len(), 1);
+}
+
 /// Counts the changes until `watch` ends.
 async fn count_until_end(watch: &mut Watch) -> (usize, Option<Bookmark>) {
     let (mut told, mut last) = (0, None);

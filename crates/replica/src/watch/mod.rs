@@ -330,6 +330,10 @@ impl Watch {
     /// is too slow for one large round would resume before it for ever.
     fn complete(&mut self, tide: TideNo) {
         self.told.tide = tide;
+        // The replica on which the client resumes must have this tide, even if it changed no row.
+        if self.told.session.tide.tide < tide {
+            self.told.session.tide = self.replica.shared.lock().header.id();
+        }
         if let Some(event) = self.events.back_mut() {
             *event.bookmark_mut() = self.told;
         }

@@ -76,7 +76,9 @@ async fn roam(world: World, mirror: Arc<Mutex<Mirror>>) {
 async fn listen(replica: Replica, mirror: Arc<Mutex<Mirror>>, referee: Arc<Referee>) {
     let (prefix, resume) = {
         let mirror = mirror.lock();
-        (mirror.prefix.clone(), mirror.bookmark)
+        // A client has only the text of a bookmark.
+        let as_sent = |bookmark: Bookmark| bookmark.to_string().parse().expect("a valid bookmark");
+        (mirror.prefix.clone(), mirror.bookmark.map(as_sent))
     };
     let Ok(mut watch) = replica.watch(prefix, resume, &Call::default()).await else { return };
     while let Some(event) = watch.next().await {
