@@ -24,6 +24,10 @@ struct Cli {
 enum Command {
     /// Start a whole cluster, offer it load, time it, and check its answers.
     Bench(Box<bench::Options>),
+    /// Run one machine's share of a benchmark on several, and write a record of it.
+    BenchShare(Box<bench::shares::ShareOptions>),
+    /// Make the benchmark's report from the records of all shares.
+    BenchMerge(bench::shares::MergeOptions),
     /// Print the benchmark's preloaded rows, as `tidemark import` takes them.
     Rows(bench::Shipments),
     /// Write a trace for `bench --trace`, modelled on the published traffic of a real system.
@@ -41,7 +45,9 @@ enum Command {
 #[tokio::main(worker_threads = 2)]
 async fn main() -> anyhow::Result<()> {
     match Cli::parse().command {
-        Command::Bench(options) => run_bench(&options).await,
+        Command::Bench(options) => until_interrupted(bench::run(&options)).await,
+        Command::BenchShare(options) => until_interrupted(bench::shares::run(&options)).await,
+        Command::BenchMerge(options) => bench::shares::merge(&options),
         Command::Rows(rows) => print_rows(&rows),
         Command::Trace(options) => options.run(),
         Command::Cluster { replicas } => hold_cluster(replicas).await,
@@ -50,10 +56,10 @@ async fn main() -> anyhow::Result<()> {
 }
 
 /// An interrupted run is dropped, which ends its processes and deletes their data.
-async fn run_bench(options: &bench::Options) -> anyhow::Result<()> {
+async fn until_interrupted(run: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     tokio::select! {
-        outcome = bench::run(options) => outcome,
+        outcome = run => outcome,
         _ = tokio::signal::ctrl_c() => bail!("interrupted"),
         _ = terminate.recv() => bail!("terminated"),
     }

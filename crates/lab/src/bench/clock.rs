@@ -1,4 +1,5 @@
-//! The run's one clock. Every time is measured here, so no other machine's clock matters.
+//! The run's one clock. Every time is measured here, so the clocks of the processes under test do
+//! not matter. If the run has several shares, all of their clocks start at the same moment.
 
 use std::time::Duration;
 
@@ -27,7 +28,11 @@ pub struct Clock {
 impl Clock {
     /// A clock that stands at zero for a moment, which lets the load's threads start.
     pub fn starting_soon() -> Clock {
-        Clock { origin: Instant::now() + Duration::from_millis(300) }
+        Clock::starting_at(Instant::now() + Duration::from_millis(300))
+    }
+
+    pub fn starting_at(origin: Instant) -> Clock {
+        Clock { origin }
     }
 
     pub fn now(self) -> Micros {

@@ -20,12 +20,7 @@ pub struct Bucket(PrefixStore<Box<dyn ObjectStore>>);
 impl Bucket {
     /// Reaches the bucket with the variables that the cluster gives to its own commands.
     pub fn of(cluster: &Cluster) -> Result<Self> {
-        let command = cluster.tool("status");
-        let options = command.get_envs().filter_map(|(name, value)| {
-            Some((name.to_str()?.to_lowercase(), value?.to_str()?.to_owned()))
-        });
-        let (store, prefix) =
-            object_store::parse_url_opts(&cluster.bucket_url().parse()?, options)?;
+        let (store, prefix) = cluster.open_bucket()?;
         Ok(Self(PrefixStore::new(store, prefix)))
     }
 

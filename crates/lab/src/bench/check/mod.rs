@@ -35,11 +35,10 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use indicatif::{ProgressBar, ProgressStyle};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use self::audit::{Audit, Verdict};
 use self::digests::Comparison;
-use self::journal::Entry;
 use self::scans::Scans;
 use self::tides::Tides;
 use super::drive::Run;
@@ -48,7 +47,7 @@ use super::preload::Preload;
 const EXAMPLES_KEPT: usize = 20;
 
 /// How many things of one kind went wrong, with the first few described.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Findings {
     pub count: u64,
     pub examples: Vec<String>,
@@ -67,7 +66,7 @@ impl Findings {
 }
 
 /// What checking found.
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Checked {
     pub tides: Arc<Tides>,
     pub verdict: Verdict,
@@ -76,15 +75,22 @@ pub struct Checked {
     pub failures: Vec<String>,
 }
 
+impl Checked {
+    pub fn passed(&self) -> bool {
+        self.failures.is_empty() && self.verdict.wrong.count == 0 && self.verdict.lost_writes == 0
+    }
+}
+
 /// Checks a run whose replicas are still up. It takes the evidence out of `run`, and leaves the
-/// measurements.
+/// measurements. One of several shares checks only its part of the rows.
 pub async fn run(run: &mut Run, preload: Preload, read_back_one_in: u64) -> Result<Checked> {
     let mut wrong = take(&mut run.tally.wrong);
     let tides = Arc::new(check_versions(run, &mut wrong));
     let mut failures = shortfalls(run);
 
-    let (fleet, caught_up) = (&run.load.fleet, &run.observations.caught_up);
-    let digests_compared = match digests::compare(fleet, caught_up, preload.rows()?).await {
+    // One share compares digests for all. Neighbouring replicas are on different machines.
+    let caught_up = if run.fleet.share.is_first() { &run.observations.caught_up[..] } else { &[] };
+    let digests_compared = match digests::compare(&run.fleet, caught_up, preload.rows()?).await {
         Ok(Comparison { replicas, agree }) => {
             if !agree {
                 wrong.add("replicas that show every saved write have different digests".into());
@@ -109,7 +115,12 @@ pub async fn run(run: &mut Run, preload: Preload, read_back_one_in: u64) -> Resu
 /// Works out which tide gathered which segment, and holds the sessions' versions to that.
 fn check_versions(run: &mut Run, wrong: &mut Findings) -> Tides {
     let owners = run.tally.last_saved.iter().map(|(&log, write)| (log, write.replica)).collect();
-    let tides = Tides::resolve(take(&mut run.observations.sightings), &owners, wrong);
+    let mut contradictions = Findings::default();
+    let tides = Tides::resolve(take(&mut run.observations.sightings), &owners, &mut contradictions);
+    // All shares have the same sightings.
+    if run.fleet.share.is_first() {
+        wrong.merge(contradictions);
+    }
     for (dot, tide) in take(&mut run.tally.must_include) {
         if tides.of(dot).earliest > tide {
             let fault =
@@ -121,9 +132,9 @@ fn check_versions(run: &mut Run, wrong: &mut Findings) -> Tides {
 }
 
 /// What fails a run without any answer being wrong.
-fn shortfalls(Run { load, tally, observations, .. }: &Run) -> Vec<String> {
+fn shortfalls(Run { fleet, tally, observations, .. }: &Run) -> Vec<String> {
     let mut failures = Vec::new();
-    let behind = load.fleet.replicas.len() - observations.caught_up.len();
+    let behind = fleet.hosted().filter(|replica| !observations.caught_up.contains(replica)).count();
     if behind > 0 {
         failures.push(format!("{behind} replicas never showed every saved write"));
     }
@@ -134,17 +145,15 @@ fn shortfalls(Run { load, tally, observations, .. }: &Run) -> Vec<String> {
 }
 
 async fn check_rows(
-    Run { load, tally, observations, .. }: &mut Run,
+    Run { fleet, tally, observations, .. }: &mut Run,
     tides: Arc<Tides>,
     preload: Preload,
     read_back_one_in: u64,
 ) -> Result<Verdict> {
-    let mut journal = take(&mut tally.journal);
-    for (row, answer) in observations.answers.drain(..) {
-        journal.push(&row, &Entry::Answered(answer));
-    }
+    let journal = take(&mut tally.journal);
     // Reading back is mostly cold, so those nearest to the bucket come first.
-    let (fleet, mut readers) = (load.fleet.clone(), observations.caught_up.clone());
+    let (fleet, mut readers) = (fleet.clone(), observations.caught_up.clone());
+    readers.retain(|&replica| fleet.share.has(replica));
     readers.sort_by_key(|&replica| fleet.replicas[replica].region);
     let scans = Scans::new(take(&mut tally.scans));
     let audit = Audit { fleet, tides, scans, preload, readers, read_back_one_in };

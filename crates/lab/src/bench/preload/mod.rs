@@ -15,7 +15,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::load::on_thread;
 use super::measure::rounded;
@@ -36,15 +36,15 @@ pub enum Preload {
 }
 
 /// How the rows got there.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Preloaded {
-    pub by: &'static str,
+    pub by: String,
     pub seconds: f64,
 }
 
 impl Preloaded {
-    fn since(started: Instant, by: &'static str) -> Preloaded {
-        Preloaded { by, seconds: rounded(started.elapsed().as_secs_f64()) }
+    fn since(started: Instant, by: &str) -> Preloaded {
+        Preloaded { by: by.into(), seconds: rounded(started.elapsed().as_secs_f64()) }
     }
 }
 

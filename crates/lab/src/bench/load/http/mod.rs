@@ -15,6 +15,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use nix::errno::Errno;
+use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -29,7 +30,7 @@ const PATIENCE: Duration = Duration::from_secs(7);
 const SEND_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What the load speaks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Protocol {
     Http1,
     Http2,
