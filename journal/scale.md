@@ -66,5 +66,6 @@ was, which made a second, tiny fold just after it.
 ## What gives out next
 
 - The gatherer remembers 0.8 to 1.6 million touched rows, which is a few seconds at 300,000 writes a
-  second. It drops a proposal from a replica that is further behind, and the replica proposes again.
+  second. It drops a proposal from a replica that is further behind, and the client must send the write again.
 - Merges into a bottom run of hundreds of millions of rows were not measured at this rate.
+- A tide takes at most 4 MiB whatever the gap. So a gap that is stretched to 200 ms limits gathering to 21 MB a second.

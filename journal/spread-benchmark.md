@@ -2,7 +2,11 @@
 
 `bench` runs everything on one machine. With `--fleet` the replicas can be elsewhere, but all load still leaves
 one machine, and that stopped the [runs in three sites](three-sites.md) at a third of the peak. So the load and
-the checking had to be spread, with no server that runs commands. [How to use it](../docs/benchmark-machines.md).
+the checking had to be spread, with no server that runs commands.
+
+**It is not in the tree yet.** Commit `618d34e` has it, with its instructions in `docs/benchmark-machines.md`, and the
+next commit removes it. One of its fault tests fails because of the engine, as the last section says, and it has had
+no second reader. Restore it by reverting that removal.
 
 ## The design
 
@@ -79,3 +83,6 @@ healthy again, and the load itself fell behind. So that run failed, and is not a
   again, with `not_ready`. On a busy machine that failed 12 of 16 runs in two shares, and 4 of 16 runs of plain `bench`. The test
   `faults_find_their_targets_when_each_share_has_a_compactor` fails whenever it happens. The refusal comes from `decided` in
   `write/keyed.rs`: the copy's proposal was decided, and left no receipt. Why it left none is not known yet.
+  The refusal comes from `decided` in `replica/src/write/keyed.rs`, when a proposal has no receipt. A new gatherer drops
+  every proposal that is older than its term, and the replica then refuses the write. It is safe to send again, but the
+  replica should propose it again by itself.

@@ -24,10 +24,6 @@ struct Cli {
 enum Command {
     /// Start a whole cluster, offer it load, time it, and check its answers.
     Bench(Box<bench::Options>),
-    /// Run one machine's share of a benchmark on several, and write a record of it.
-    BenchShare(Box<bench::shares::ShareOptions>),
-    /// Make the benchmark's report from the records of all shares.
-    BenchMerge(bench::shares::MergeOptions),
     /// Print the benchmark's preloaded rows, as `tidemark import` takes them.
     Rows(bench::Shipments),
     /// Write a trace for `bench --trace`, modelled on the published traffic of a real system.
@@ -45,9 +41,7 @@ enum Command {
 #[tokio::main(worker_threads = 2)]
 async fn main() -> anyhow::Result<()> {
     match Cli::parse().command {
-        Command::Bench(options) => until_interrupted(bench::run(&options)).await,
-        Command::BenchShare(options) => until_interrupted(bench::shares::run(&options)).await,
-        Command::BenchMerge(options) => bench::shares::merge(&options),
+        Command::Bench(options) => run_bench(&options).await,
         Command::Rows(rows) => print_rows(&rows),
         Command::Trace(options) => options.run(),
         Command::Cluster { replicas } => hold_cluster(replicas).await,
@@ -56,10 +50,10 @@ async fn main() -> anyhow::Result<()> {
 }
 
 /// An interrupted run is dropped, which ends its processes and deletes their data.
-async fn until_interrupted(run: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+async fn run_bench(options: &bench::Options) -> anyhow::Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     tokio::select! {
-        outcome = run => outcome,
+        outcome = bench::run(options) => outcome,
         _ = tokio::signal::ctrl_c() => bail!("interrupted"),
         _ = terminate.recv() => bail!("terminated"),
     }

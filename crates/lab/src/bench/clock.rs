@@ -1,5 +1,4 @@
-//! The run's one clock. Every time is measured here, so the clocks of the processes under test do
-//! not matter. If the run has several shares, all of their clocks start at the same moment.
+//! The run's one clock. Every time is measured here, so no other machine's clock matters.
 
 use std::time::Duration;
 
@@ -28,11 +27,7 @@ pub struct Clock {
 impl Clock {
     /// A clock that stands at zero for a moment, which lets the load's threads start.
     pub fn starting_soon() -> Clock {
-        Clock::starting_at(Instant::now() + Duration::from_millis(300))
-    }
-
-    pub fn starting_at(origin: Instant) -> Clock {
-        Clock { origin }
+        Clock { origin: Instant::now() + Duration::from_millis(300) }
     }
 
     pub fn now(self) -> Micros {

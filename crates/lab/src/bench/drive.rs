@@ -10,7 +10,6 @@ use nix::sys::resource::{Resource, getrlimit};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use super::Options;
-use super::check::journal::Entry;
 use super::clock::{Clock, Micros, SECOND, micros};
 use super::faults::{self, Fault, Injected};
 use super::fleet::Fleet;
@@ -19,7 +18,6 @@ use super::load::subscriber::{self, Received};
 use super::load::watch::{self, Observations, SpotCheck};
 use super::load::{Counters, Load, Sampling, Tally, dispatch, on_thread};
 use super::measure::monitor::{self, Sample};
-use super::shares::Peers;
 use super::workload::Forecast;
 use super::workload::extra::{ExtraLoad, Requests};
 use super::workload::standard::Generator;
@@ -36,10 +34,7 @@ const PROBE_AFTER_FAULT: Micros = 4 * SECOND;
 
 /// All that happened while the load ran.
 pub struct Run {
-    pub fleet: Arc<Fleet>,
-    pub sampling: Sampling,
-    pub protocol: Protocol,
-    pub threads: usize,
+    pub load: Arc<Load>,
     /// As planned, or up to the last request of a trace.
     pub measured: Range<Micros>,
     pub tally: Tally,
@@ -60,15 +55,13 @@ pub async fn drive(
     trace: Option<&Trace>,
     fleet: Arc<Fleet>,
     cluster: Option<&Cluster>,
-    peers: Option<&Peers>,
 ) -> Result<Run> {
     let takeovers_before = monitor::replica_takeovers(&fleet).await;
     let protocol = match options.effort.http1 {
         true => Protocol::Http1,
-        false => Protocol::of(fleet.replicas[fleet.share.index].address).await?,
+        false => Protocol::of(fleet.replicas[0].address).await?,
     };
-    let clock = peers.map_or_else(Clock::starting_soon, Peers::clock);
-    let (load, spot_checks) = plan(options, trace, fleet, protocol, clock)?;
+    let (load, spot_checks) = plan(options, trace, fleet, protocol)?;
     let (fault_sender, fault_receiver) = mpsc::unbounded_channel();
     let timetable = timetable(options, trace, &load);
     let probing = probing(options, &timetable);
@@ -102,17 +95,11 @@ pub async fn drive(
     let clients = clients.inspect(move |_| drop(done));
     let monitor = monitor::run(&load, cluster, when_done).map(Ok);
     let faults = faults::run(&load, cluster, fault_receiver);
-    let (mut tally, faults, samples) = tokio::try_join!(clients, faults, monitor)?;
-    if let Some(peers) = peers {
-        peers.exchange_last_writes(&mut tally).await?;
-    }
+    let (tally, faults, samples) = tokio::try_join!(clients, faults, monitor)?;
 
     eprintln!("waiting for every replica to show every saved write");
     let _ = last_saved_sender.send(tally.last_saved.values().map(|write| write.dot).collect());
-    let mut observations = watch.await?;
-    for (row, answer) in observations.answers.drain(..) {
-        tally.journal.push(&row, &Entry::Answered(answer));
-    }
+    let observations = watch.await?;
     let end = load.clock.now();
     drop(stop_subscriber);
     let received = OptionFuture::from(subscriber).await.transpose()?.transpose()?;
@@ -126,10 +113,7 @@ pub async fn drive(
     }
     Ok(Run {
         end,
-        fleet: load.fleet.clone(),
-        sampling: load.sampling,
-        protocol,
-        threads: load.threads,
+        load,
         measured,
         tally,
         observations,
@@ -154,7 +138,6 @@ fn plan(
     trace: Option<&Trace>,
     fleet: Arc<Fleet>,
     protocol: Protocol,
-    clock: Clock,
 ) -> Result<(Arc<Load>, mpsc::UnboundedReceiver<SpotCheck>)> {
     let (measured, forecast) = match trace {
         Some(trace) => {
@@ -170,12 +153,10 @@ fn plan(
             (start..start + seconds * SECOND, Forecast { seconds: seconds as f64, writes, reads })
         }
     };
-    let machines = fleet.share.count;
-    let per_second =
-        (forecast.writes + forecast.reads) / forecast.seconds.max(1.0) / machines as f64;
+    let per_second = (forecast.writes + forecast.reads) / forecast.seconds.max(1.0);
     let enough_threads =
         ((per_second / REQUESTS_PER_THREAD).ceil() as usize).clamp(1, MOST_THREADS);
-    let mut sampling = Sampling::for_traffic(forecast, machines);
+    let mut sampling = Sampling::for_traffic(forecast);
     sampling.rows_one_in = options.effort.check_one_in.unwrap_or(sampling.rows_one_in);
 
     let replicas = fleet.replicas.len();
@@ -186,7 +167,7 @@ fn plan(
     let per_replica = (5 * connections / replicas).min(connections / 4);
     let (spot_checks, to_check) = mpsc::unbounded_channel();
     let load = Load {
-        clock,
+        clock: Clock::starting_soon(),
         failover: (0..replicas).map(|replica| fleet.failover_from(replica)).collect(),
         protocol,
         fleet,
@@ -234,16 +215,15 @@ fn generate<'a>(
     options: &Options,
     extra_loads: &[ExtraLoad],
 ) -> LocalBoxFuture<'a, Result<Tally>> {
-    let (regions, share) = (load.fleet.regions(), load.fleet.share);
+    let regions = load.fleet.regions();
     let start_thread = |thread| {
         let (load, part) = (load.clone(), (thread, load.threads));
         let Options { shipments, traffic, .. } = options;
-        let generator =
-            Generator::new(shipments, traffic, &regions, share, part, load.measured.clone());
+        let generator = Generator::new(shipments, traffic, &regions, part, load.measured.clone());
         let (shipments, extra_loads) = (shipments.clone(), extra_loads.to_vec());
         on_thread("load", async move || {
             let sessions = generator.sessions().collect();
-            let add = |requests, extra: ExtraLoad| extra.add_to(requests, &shipments, share, part);
+            let add = |requests, extra: ExtraLoad| extra.add_to(requests, &shipments, part);
             let requests = extra_loads.into_iter().fold(Box::new(generator) as Requests, add);
             dispatch::generated(load, sessions, requests).await
         })
@@ -267,10 +247,8 @@ fn replay(
     };
     let (senders, threads): (Vec<_>, Vec<_>) = (0..load.threads).map(start_thread).unzip();
     let (clock, end, replicas) = (load.clock, load.measured.end, load.fleet.replicas.len());
-    let share = load.fleet.share;
-    let feed = on_thread("trace", async move || {
-        trace.feed(clock, end, replicas, share, &senders, &faults)
-    });
+    let feed =
+        on_thread("trace", async move || trace.feed(clock, end, replicas, &senders, &faults));
     Box::pin(async move {
         feed.await??;
         Ok(try_join_all(threads).await?.into_iter().fold(Tally::default(), Tally::merge))

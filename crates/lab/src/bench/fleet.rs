@@ -6,11 +6,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
 use super::clock::{Micros, SECOND};
 use super::options::ClusterOptions;
-use crate::cluster::{Cluster, Region, Share, StoreControl};
+use crate::cluster::{Cluster, Region, StoreControl};
 
 /// A replica counts as healthy again this long after its fault ends.
 const CONVALESCENCE: Micros = 10 * SECOND;
@@ -20,10 +19,7 @@ const REPLICAS_PER_CLIENT: usize = 3;
 /// Everything that the benchmark talks to.
 #[derive(Debug)]
 pub struct Fleet {
-    /// Those of all shares.
     pub replicas: Vec<Replica>,
-    /// The part of them that this machine loads and watches.
-    pub share: Share,
     pub compactor_urls: Vec<String>,
     pub store: Option<StoreControl>,
     /// For all but the load itself.
@@ -31,18 +27,13 @@ pub struct Fleet {
 }
 
 impl Fleet {
-    /// Only these replicas.
-    pub fn of(replicas: Vec<Replica>) -> Result<Fleet> {
-        let (share, http) = (Share::default(), http_client()?);
-        Ok(Fleet { replicas, share, compactor_urls: Vec::new(), store: None, http })
-    }
-
     pub fn local(cluster: &Cluster) -> Result<Fleet> {
         let replica = |node| Replica::new(cluster.address(node), node.region());
         Ok(Fleet {
+            replicas: cluster.replicas().map(replica).collect(),
             compactor_urls: cluster.compactors().map(|node| cluster.url(node)).collect(),
             store: cluster.store().ok().cloned(),
-            ..Fleet::of(cluster.replicas().map(replica).collect())?
+            http: http_client()?,
         })
     }
 
@@ -67,12 +58,7 @@ impl Fleet {
         }
         ensure!(!replicas.is_empty(), "{} names no replica", file.display());
         let store = options.store_url.as_deref().map(StoreControl::new).transpose()?;
-        Ok(Fleet { compactor_urls, store, ..Fleet::of(replicas)? })
-    }
-
-    /// The replicas of this machine's share.
-    pub fn hosted(&self) -> impl Iterator<Item = usize> {
-        (0..self.replicas.len()).filter(|&replica| self.share.has(replica))
+        Ok(Fleet { replicas, compactor_urls, store, http: http_client()? })
     }
 
     pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> {
@@ -106,7 +92,7 @@ pub struct Replica {
 }
 
 /// What has happened to a replica.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Record {
     /// Each tide that it showed without being made to by a session token, in rising order.
     pub shown: Vec<Shown>,
@@ -117,7 +103,7 @@ pub struct Record {
 }
 
 /// The time during which a replica's answers had one tide.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct Shown {
     pub tide: u64,
     pub first_answered: Micros,

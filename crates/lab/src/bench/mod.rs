@@ -8,8 +8,6 @@
 //! 3. `check` the answers against the writes in their version vectors.
 //! 4. Write the `report`. A run with one wrong answer or lost write fails, whatever its speed.
 //!    So does one in which a request to a healthy replica failed, unless that is allowed.
-//!
-//! [`shares`] spreads the same steps over several machines.
 
 mod check;
 mod clock;
@@ -21,28 +19,23 @@ mod measure;
 mod options;
 mod preload;
 mod report;
-pub mod shares;
 mod workload;
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
-use serde::{Deserialize, Serialize};
+use anyhow::{Result, ensure};
 
-use self::check::Checked;
-use self::drive::Run;
 use self::fleet::Fleet;
 pub use self::options::Options;
 use self::preload::{Preload, Preloaded};
-use self::report::{Label, Report};
+use self::report::Report;
 pub use self::workload::shipments::Shipments;
 use self::workload::trace::Trace;
 use crate::cluster::Cluster;
 
 /// How the cluster came up.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default)]
 struct Startup {
     preloaded: Option<Preloaded>,
     /// For each replica, from its start with an empty disk until it was ready.
@@ -54,44 +47,39 @@ pub async fn run(options: &Options) -> Result<()> {
     let trace = options.trace.as_deref().map(Trace::survey).transpose()?;
     let mut cluster = None;
     if options.cluster.fleet.is_none() {
-        cluster = Some(Cluster::new(options.config(trace.as_ref()))?);
+        let enough = trace.as_ref().map_or(3, |trace| trace.replicas);
+        let replicas = options.replicas.map_or(enough, usize::from);
+        cluster = Some(Cluster::new(options.cluster.config(replicas))?);
     }
     let outcome = run_on(options, trace.as_ref(), cluster.as_ref()).await;
-    if let Some(cluster) = &cluster {
-        keep_logs(cluster, options, outcome.is_err().then_some(&options.json))?;
+
+    let on_failure = outcome.is_err().then(|| options.json.with_extension("logs"));
+    if let (Some(cluster), Some(dir)) = (&cluster, options.logs.clone().or(on_failure)) {
+        cluster.save_logs(&dir)?;
+        if outcome.is_err() {
+            eprintln!("the processes' logs are in {}", dir.display());
+        }
     }
     outcome
 }
 
-/// `failed` is the output file of a run that has failed, beside which its logs go by default.
-fn keep_logs(cluster: &Cluster, options: &Options, failed: Option<&PathBuf>) -> Result<()> {
-    if let Some(dir) = options.logs.clone().or(failed.map(|file| file.with_extension("logs"))) {
-        cluster.save_logs(&dir)?;
-        if failed.is_some() {
-            eprintln!("the processes' logs are in {}", dir.display());
-        }
-    }
-    Ok(())
-}
-
 async fn run_on(options: &Options, trace: Option<&Trace>, cluster: Option<&Cluster>) -> Result<()> {
     Report::prepare(&options.json)?;
+    let preload = match &options.trace {
+        Some(dir) => Preload::File(dir.join("rows.jsonl")),
+        None => Preload::Generated(options.shipments.clone()),
+    };
     let (fleet, startup) = match cluster {
-        Some(cluster) => start(cluster, &options.preload(), options).await?,
+        Some(cluster) => start(cluster, &preload, options).await?,
         None => (Fleet::remote(&options.cluster)?, Startup::default()),
     };
-    let mut run = drive::drive(options, trace, Arc::new(fleet), cluster, None).await?;
+    let mut run = drive::drive(options, trace, Arc::new(fleet), cluster).await?;
     if let (Some(cluster), Some(_)) = (cluster, &options.cluster.partition) {
         // The measurement is over, and the checker's own reads should not be throttled.
         cluster.store()?.lift_partition().await?;
     }
-    let checked = judge(options, &mut run, cluster).await?;
-    Report::new(Label::new(options), startup, run, checked).publish(&options.json)
-}
 
-/// Checks the answers, and adds the other reasons for which a run fails.
-async fn judge(options: &Options, run: &mut Run, cluster: Option<&Cluster>) -> Result<Checked> {
-    let mut checked = check::run(run, options.preload(), options.effort.read_back_one_in).await?;
+    let mut checked = check::run(&mut run, preload, options.effort.read_back_one_in).await?;
     for (node, status) in cluster.map(Cluster::crashes_so_far).unwrap_or_default() {
         checked.failures.push(format!("{node} crashed with {status}"));
     }
@@ -99,7 +87,12 @@ async fn judge(options: &Options, run: &mut Run, cluster: Option<&Cluster>) -> R
     if failed > 0 && !options.allow_failures {
         checked.failures.push(format!("{failed} requests to healthy replicas failed"));
     }
-    Ok(checked)
+    let report = Report::new(options, startup, run, checked);
+    report.save(&options.json)?;
+    report.wrong_answer_examples.iter().take(5).for_each(|example| eprintln!("WRONG: {example}"));
+    println!("{report}\n{}", report.brief());
+    ensure!(report.passed, "the run failed; see {}", options.json.display());
+    Ok(())
 }
 
 async fn start(cluster: &Cluster, rows: &Preload, options: &Options) -> Result<(Fleet, Startup)> {

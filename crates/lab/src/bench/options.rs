@@ -6,9 +6,7 @@ use std::time::Duration;
 use clap::{Arg, Args};
 
 use super::faults::Fault;
-use super::preload::Preload;
 use super::workload::shipments::Shipments;
-use super::workload::trace::Trace;
 use super::workload::traffic::Traffic;
 use crate::cluster::{ClusterConfig, Extras};
 
@@ -39,8 +37,7 @@ pub struct Options {
     /// their target counted as healthy: cpu=N confines it to N cores, or as cpu=N% to that share of
     /// what it used before; reads=N and writes=N send it N more a second, of any rows, and may
     /// come after the measured time. Targets: replica:I, replica:I-J, replica:all, compactor:I,
-    /// compactor:active, region:R, share:I/N, bucket. The report says how the fleet did during and
-    /// after it.
+    /// compactor:active, region:R, bucket. The report says how the fleet did during and after it.
     #[arg(long, value_name = "KIND:TARGET@AT+FOR")]
     pub(super) fault: Vec<Fault>,
     /// Watch the shipments on this replica, and report how far the stream lags behind the writes.
@@ -162,23 +159,9 @@ pub struct Effort {
     pub read_back_one_in: u64,
 }
 
-pub fn from_environment(flag: Arg) -> Arg {
+fn from_environment(flag: Arg) -> Arg {
     let name = format!("TIDEMARK_{}", flag.get_id().as_str().to_uppercase());
     flag.env(name).hide_env(true)
-}
-
-impl Options {
-    pub(super) fn config(&self, trace: Option<&Trace>) -> ClusterConfig {
-        let enough = trace.map_or(3, |trace| trace.replicas);
-        self.cluster.config(self.replicas.map_or(enough, usize::from))
-    }
-
-    pub(super) fn preload(&self) -> Preload {
-        match &self.trace {
-            Some(dir) => Preload::File(dir.join("rows.jsonl")),
-            None => Preload::Generated(self.shipments.clone()),
-        }
-    }
 }
 
 impl ClusterOptions {

@@ -5,12 +5,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use serde::{Deserialize, Serialize};
-
-use super::Share;
 
 /// The three regions, nearest to the bucket first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, serde::Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Region {
     /// Where the bucket and the compactors are.
@@ -52,7 +49,7 @@ impl std::str::FromStr for Region {
 }
 
 /// One process of a cluster. It prints as its name: `store`, `compactor-0`, `replica-7`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub enum Node {
     /// The local S3 server.
     Store,
@@ -98,7 +95,7 @@ impl Extras {
     }
 }
 
-/// A bucket that somebody else runs. Only a `tidemark store` offers faults and statistics.
+/// A bucket that somebody else runs. It offers no injected faults and no statistics.
 #[derive(Clone, Debug)]
 pub struct ExternalBucket {
     /// Such as `s3://name/prefix` or `az://container/prefix`.
@@ -127,12 +124,6 @@ pub struct ClusterConfig {
     pub partition: Option<String>,
     /// A bucket to use in place of the local store.
     pub external: Option<ExternalBucket>,
-    /// The URL of the `tidemark store` that serves the external bucket, if one does.
-    pub external_store: Option<String>,
-    /// The part of the replicas and compactors that runs on this machine.
-    pub share: Share,
-    /// Whether the nodes listen on all interfaces, with no token. By default they use loopback.
-    pub is_exposed: bool,
     /// A file of rows to import before anything runs.
     pub import: Option<PathBuf>,
     /// For `tidemark init`, such as `--retire-after 5s`.
@@ -160,9 +151,6 @@ impl Default for ClusterConfig {
             latency: "standard".into(),
             partition: None,
             external: None,
-            external_store: None,
-            share: Share::default(),
-            is_exposed: false,
             import: None,
             init: Extras::default(),
             store: Extras::default(),

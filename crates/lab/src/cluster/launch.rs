@@ -1,14 +1,12 @@
 //! Command lines, and the order in which a cluster comes up.
 
 use std::fs::{self, File};
-use std::net::Ipv4Addr;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
-use object_store::ObjectStore;
 
 use super::{Cluster, ClusterConfig, Node};
 
@@ -96,19 +94,6 @@ impl Cluster {
         command
     }
 
-    /// The bucket and the database's prefix in it, reached with the variables that a tool gets.
-    pub fn open_bucket(&self) -> Result<(Box<dyn ObjectStore>, object_store::path::Path)> {
-        let command = self.tool("status");
-        let given = command.get_envs().filter_map(|(name, it)| Some((name.into(), it?.into())));
-        let options = std::env::vars_os().chain(given).filter_map(|(name, value)| {
-            let name = name.to_str()?.to_lowercase();
-            let is_for_a_cloud =
-                ["aws_", "azure_", "google_"].iter().any(|it| name.starts_with(it));
-            is_for_a_cloud.then_some((name, value.into_string().ok()?))
-        });
-        Ok(object_store::parse_url_opts(&self.bucket_url().parse()?, options)?)
-    }
-
     /// Runs [`Cluster::tool`] to its end and returns what it printed, or fails with its complaint.
     pub async fn run_tool(&self, subcommand: &str, args: &[&str]) -> Result<String> {
         let mut command = self.tool(subcommand);
@@ -144,12 +129,7 @@ impl Cluster {
         };
         let niceness = if let Node::Replica(_) = node { self.config.replica_niceness } else { 0 };
         let mut command = self.nice_command(self.binary_of(node), subcommand, niceness);
-        let mut address = self.address(node);
-        if self.config.is_exposed {
-            address.set_ip(Ipv4Addr::UNSPECIFIED.into());
-            command.arg("--insecure");
-        }
-        command.arg("--listen").arg(address.to_string());
+        command.arg("--listen").arg(self.address(node).to_string());
         command.arg("--data").arg(self.data_dir(node));
         if node == Node::Store {
             command.args(["--latency", &self.config.latency]);
@@ -170,14 +150,14 @@ impl Cluster {
     fn point_at_bucket(&self, command: &mut Command, access_key: &str) {
         command.args(["--bucket", self.bucket_url()]);
         match &self.config.external {
-            Some(bucket) if self.store.is_none() => command.envs(bucket.env.iter().cloned()),
-            _ => command
+            Some(bucket) => command.envs(bucket.env.iter().cloned()),
+            None => command
                 .env("AWS_ENDPOINT_URL", self.url(Node::Store))
                 .env("AWS_ACCESS_KEY_ID", access_key)
                 .env("AWS_SECRET_ACCESS_KEY", "unchecked")
                 .env("AWS_REGION", "us-east-1")
                 .env("AWS_ALLOW_HTTP", "true")
-                .env("NO_PROXY", "*"),
+                .env("NO_PROXY", "127.0.0.1"),
         };
     }
 }

@@ -24,7 +24,6 @@ mod faults;
 mod launch;
 mod ports;
 mod process;
-mod share;
 mod store;
 
 use std::collections::BTreeMap;
@@ -44,7 +43,6 @@ pub use config::{ClusterConfig, ExternalBucket, Extras, Node, Region, find_binar
 pub use ports::Port;
 pub use process::Usage;
 use process::{Life, Warden};
-pub use share::Share;
 pub use store::{ClientStats, Gets, Requests, StoreControl, StoreStats};
 
 const LOCAL_BUCKET: &str = "s3://lab/db";
@@ -86,17 +84,13 @@ impl Cluster {
 
         let compactors = (0..config.compactors).map(Node::Compactor);
         let replicas = (0..config.replicas).map(Node::Replica);
-        let hosted = compactors.chain(replicas).filter(|&node| config.share.hosts(node));
         let mut slots = BTreeMap::new();
-        for node in [Node::Store].into_iter().chain(hosted) {
+        for node in [Node::Store].into_iter().chain(compactors).chain(replicas) {
             let port = Port::reserve()?;
             slots.insert(node, Slot { port, extras: Mutex::default(), life: Mutex::default() });
         }
-        let store_url = match config.external {
-            Some(_) => config.external_store.clone(),
-            None => Some(format!("http://{}", slots[&Node::Store].port.address())),
-        };
-        let store = store_url.as_deref().map(StoreControl::new).transpose()?;
+        let store_url = format!("http://{}", slots[&Node::Store].port.address());
+        let store = config.external.is_none().then(|| StoreControl::new(&store_url)).transpose()?;
         let http = reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(2)).build()?;
         Ok(Cluster {
             config,
@@ -110,21 +104,14 @@ impl Cluster {
         })
     }
 
-    /// What it was made from.
-    pub fn config(&self) -> &ClusterConfig {
-        &self.config
-    }
-
-    /// Every replica on this machine, running or not.
+    /// Every replica, running or not.
     pub fn replicas(&self) -> impl Iterator<Item = Node> + use<> {
-        let share = self.config.share;
-        (0..self.config.replicas).map(Node::Replica).filter(move |&node| share.hosts(node))
+        (0..self.config.replicas).map(Node::Replica)
     }
 
-    /// Every compactor on this machine, running or not.
+    /// Every compactor, running or not.
     pub fn compactors(&self) -> impl Iterator<Item = Node> + use<> {
-        let share = self.config.share;
-        (0..self.config.compactors).map(Node::Compactor).filter(move |&node| share.hosts(node))
+        (0..self.config.compactors).map(Node::Compactor)
     }
 
     /// The store, the compactors and the replicas.
@@ -139,10 +126,7 @@ impl Cluster {
 
     /// The node's base URL, with no slash at its end.
     pub fn url(&self, node: Node) -> String {
-        match (node, &self.config.external_store) {
-            (Node::Store, Some(url)) => url.trim_end_matches('/').into(),
-            _ => format!("http://{}", self.address(node)),
-        }
+        format!("http://{}", self.address(node))
     }
 
     /// The database's URL, as `--bucket` takes it.
@@ -253,7 +237,7 @@ impl Cluster {
     pub async fn compactor_that_is(&self, flag: &str) -> Option<Node> {
         let statuses = join_all(self.compactors().map(|node| self.status(node))).await;
         let is_set = |status: &Result<Value>| status.as_ref().is_ok_and(|it| it[flag] == true);
-        self.compactors().nth(statuses.iter().position(is_set)?)
+        statuses.iter().position(is_set).map(Node::Compactor)
     }
 
     fn slot(&self, node: Node) -> &Slot {

@@ -6,7 +6,6 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use anyhow::{Context, Result};
 use nix::sys::signal::{Signal, killpg};
 use nix::unistd::{Pid, SysconfVar, sysconf};
-use serde::{Deserialize, Serialize};
 
 /// Leads a process group, and kills all of it when the harness ends in any way.
 ///
@@ -96,7 +95,7 @@ impl Life {
 }
 
 /// What a process has used.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Usage {
     /// User and system time so far.
     pub cpu_seconds: f64,

@@ -20,7 +20,12 @@ pub struct Bucket(PrefixStore<Box<dyn ObjectStore>>);
 impl Bucket {
     /// Reaches the bucket with the variables that the cluster gives to its own commands.
     pub fn of(cluster: &Cluster) -> Result<Self> {
-        let (store, prefix) = cluster.open_bucket()?;
+        let command = cluster.tool("status");
+        let options = command.get_envs().filter_map(|(name, value)| {
+            Some((name.to_str()?.to_lowercase(), value?.to_str()?.to_owned()))
+        });
+        let (store, prefix) =
+            object_store::parse_url_opts(&cluster.bucket_url().parse()?, options)?;
         Ok(Self(PrefixStore::new(store, prefix)))
     }
 

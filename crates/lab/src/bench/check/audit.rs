@@ -9,7 +9,6 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
-use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::task::spawn_blocking;
 
@@ -33,7 +32,7 @@ const READ_ATTEMPTS: usize = 6;
 const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// What the audit found.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default)]
 pub struct Verdict {
     pub answers_checked: u64,
     pub rows_read_back: u64,
@@ -45,7 +44,7 @@ pub struct Verdict {
 }
 
 impl Verdict {
-    pub fn merge(mut self, other: Verdict) -> Verdict {
+    fn merge(mut self, other: Verdict) -> Verdict {
         self.answers_checked += other.answers_checked;
         self.rows_read_back += other.rows_read_back;
         self.rows_unreadable.merge(other.rows_unreadable);
@@ -86,10 +85,7 @@ impl Audit {
             let add = move || audit.add_preloaded(&path, &mut journal).map(|()| journal);
             journal = spawn_blocking(add).await??;
         }
-        // Another share has the writes to the rows of the other shards.
-        let shards = journal.into_shards().into_iter().enumerate();
-        let shards = shards.filter(|&(index, _)| audit.fleet.share.has(index));
-        let shards: Vec<Shard> = shards.map(|(_, shard)| shard).collect();
+        let shards = journal.into_shards();
         progress.set_length(shards.len() as u64);
         stream::iter(shards.into_iter().enumerate())
             .map(|(index, shard)| tokio::spawn(audit.clone().audit_shard(index, shard)))

@@ -10,7 +10,7 @@ use super::history::{Answer, Dot, Version};
 use super::row::{Change, Row, RowId};
 use crate::bench::clock::Micros;
 
-pub const SHARDS: usize = 128;
+const SHARDS: usize = 128;
 
 /// Shards grow by chunks, because copying one large buffer would stall the load.
 const CHUNK_BYTES: usize = 64 * 1024;
@@ -33,7 +33,6 @@ pub struct Attempt {
     /// What the replica must have reached before it stamped the write.
     pub after: Version,
     pub saved: Option<Dot>,
-    /// On the clock that timed the answers of `replica`. [`Micros::MAX`] if that is another machine's.
     pub answered_at: Micros,
     /// Set for one of the write's rows, so that a write to several is counted once.
     pub first_row: bool,
@@ -46,7 +45,7 @@ pub struct Journal {
 }
 
 /// The entries for some of the rows.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default)]
 pub struct Shard {
     chunks: Vec<Vec<u8>>,
 }
@@ -68,18 +67,9 @@ impl Journal {
     }
 
     pub fn merge(&mut self, other: Journal) {
-        for (index, shard) in other.shards.into_iter().enumerate() {
-            self.add_shard(index, shard);
+        for (mine, theirs) in self.shards.iter_mut().zip(other.shards) {
+            mine.chunks.extend(theirs.chunks);
         }
-    }
-
-    pub fn take_shard(&mut self, index: usize) -> Shard {
-        std::mem::take(&mut self.shards[index])
-    }
-
-    /// Adds the entries that another journal had in its shard of that number.
-    pub fn add_shard(&mut self, index: usize, shard: Shard) {
-        self.shards[index].chunks.extend(shard.chunks);
     }
 
     pub fn entries(&self) -> impl Iterator<Item = (RowId, Entry)> {

@@ -35,10 +35,11 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use indicatif::{ProgressBar, ProgressStyle};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use self::audit::{Audit, Verdict};
 use self::digests::Comparison;
+use self::journal::Entry;
 use self::scans::Scans;
 use self::tides::Tides;
 use super::drive::Run;
@@ -47,7 +48,7 @@ use super::preload::Preload;
 const EXAMPLES_KEPT: usize = 20;
 
 /// How many things of one kind went wrong, with the first few described.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct Findings {
     pub count: u64,
     pub examples: Vec<String>,
@@ -66,7 +67,7 @@ impl Findings {
 }
 
 /// What checking found.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub struct Checked {
     pub tides: Arc<Tides>,
     pub verdict: Verdict,
@@ -75,22 +76,15 @@ pub struct Checked {
     pub failures: Vec<String>,
 }
 
-impl Checked {
-    pub fn passed(&self) -> bool {
-        self.failures.is_empty() && self.verdict.wrong.count == 0 && self.verdict.lost_writes == 0
-    }
-}
-
 /// Checks a run whose replicas are still up. It takes the evidence out of `run`, and leaves the
-/// measurements. One of several shares checks only its part of the rows.
+/// measurements.
 pub async fn run(run: &mut Run, preload: Preload, read_back_one_in: u64) -> Result<Checked> {
     let mut wrong = take(&mut run.tally.wrong);
     let tides = Arc::new(check_versions(run, &mut wrong));
     let mut failures = shortfalls(run);
 
-    // One share compares digests for all. Neighbouring replicas are on different machines.
-    let caught_up = if run.fleet.share.is_first() { &run.observations.caught_up[..] } else { &[] };
-    let digests_compared = match digests::compare(&run.fleet, caught_up, preload.rows()?).await {
+    let (fleet, caught_up) = (&run.load.fleet, &run.observations.caught_up);
+    let digests_compared = match digests::compare(fleet, caught_up, preload.rows()?).await {
         Ok(Comparison { replicas, agree }) => {
             if !agree {
                 wrong.add("replicas that show every saved write have different digests".into());
@@ -115,12 +109,7 @@ pub async fn run(run: &mut Run, preload: Preload, read_back_one_in: u64) -> Resu
 /// Works out which tide gathered which segment, and holds the sessions' versions to that.
 fn check_versions(run: &mut Run, wrong: &mut Findings) -> Tides {
     let owners = run.tally.last_saved.iter().map(|(&log, write)| (log, write.replica)).collect();
-    let mut contradictions = Findings::default();
-    let tides = Tides::resolve(take(&mut run.observations.sightings), &owners, &mut contradictions);
-    // All shares have the same sightings.
-    if run.fleet.share.is_first() {
-        wrong.merge(contradictions);
-    }
+    let tides = Tides::resolve(take(&mut run.observations.sightings), &owners, wrong);
     for (dot, tide) in take(&mut run.tally.must_include) {
         if tides.of(dot).earliest > tide {
             let fault =
@@ -132,9 +121,9 @@ fn check_versions(run: &mut Run, wrong: &mut Findings) -> Tides {
 }
 
 /// What fails a run without any answer being wrong.
-fn shortfalls(Run { fleet, tally, observations, .. }: &Run) -> Vec<String> {
+fn shortfalls(Run { load, tally, observations, .. }: &Run) -> Vec<String> {
     let mut failures = Vec::new();
-    let behind = fleet.hosted().filter(|replica| !observations.caught_up.contains(replica)).count();
+    let behind = load.fleet.replicas.len() - observations.caught_up.len();
     if behind > 0 {
         failures.push(format!("{behind} replicas never showed every saved write"));
     }
@@ -145,15 +134,17 @@ fn shortfalls(Run { fleet, tally, observations, .. }: &Run) -> Vec<String> {
 }
 
 async fn check_rows(
-    Run { fleet, tally, observations, .. }: &mut Run,
+    Run { load, tally, observations, .. }: &mut Run,
     tides: Arc<Tides>,
     preload: Preload,
     read_back_one_in: u64,
 ) -> Result<Verdict> {
-    let journal = take(&mut tally.journal);
+    let mut journal = take(&mut tally.journal);
+    for (row, answer) in observations.answers.drain(..) {
+        journal.push(&row, &Entry::Answered(answer));
+    }
     // Reading back is mostly cold, so those nearest to the bucket come first.
-    let (fleet, mut readers) = (fleet.clone(), observations.caught_up.clone());
-    readers.retain(|&replica| fleet.share.has(replica));
+    let (fleet, mut readers) = (load.fleet.clone(), observations.caught_up.clone());
     readers.sort_by_key(|&replica| fleet.replicas[replica].region);
     let scans = Scans::new(take(&mut tally.scans));
     let audit = Audit { fleet, tides, scans, preload, readers, read_back_one_in };

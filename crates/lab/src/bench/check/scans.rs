@@ -2,13 +2,11 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use serde::{Deserialize, Serialize};
-
 use super::history::{Answer, Version};
 use super::row::{Name, RowId};
 
 /// One page of a scan, from the start of its prefix. Its rows are journalled like any others.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Scan {
     /// The table, and the prefix in place of a key.
     pub start: RowId,

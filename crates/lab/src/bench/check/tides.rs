@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use super::Findings;
 use super::history::{Bounds, Dot, NEVER};
@@ -42,33 +42,23 @@ pub fn sorted_dots<'de, D: serde::Deserializer<'de>>(json: D) -> Result<Vec<Dot>
     Ok(logs.into_iter().map(|(log, seq)| Dot { log, seq }).collect())
 }
 
-/// A [`Vector`] as shares pass it to each other. Its own form is that of the API's JSON.
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Vector")]
-struct StoredVector {
-    tide: u64,
-    next_log: u64,
-    logs: Vec<Dot>,
-}
-
 /// A full vector, as one replica reported it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Sighting {
     pub replica: usize,
-    #[serde(with = "StoredVector")]
     pub vector: Vector,
     /// Whether the replica is known to have added nothing of its own to the tide's vector.
     pub bare: bool,
 }
 
 /// For each log that saved a write, the tides at which it was seen to advance.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default)]
 pub struct Tides {
     logs: BTreeMap<u64, Progress>,
 }
 
 /// Both lists rise in seq and in tide.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default)]
 struct Progress {
     /// The first tide known to reach at least this seq.
     at_least: Vec<Step>,
@@ -76,7 +66,7 @@ struct Progress {
     at_most: Vec<Step>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 struct Step {
     seq: u64,
     tide: u64,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::{CpuLimit, Fault, Harm, Target};
@@ -21,7 +21,7 @@ const DEMAND_PERIOD: Micros = 5 * SECOND;
 const START_MARGIN: Duration = Duration::from_secs(1);
 
 /// A fault that has come and gone.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub struct Injected {
     pub fault: Fault,
     pub nodes: Vec<Node>,
@@ -34,7 +34,7 @@ pub struct Injected {
 }
 
 /// The cores of nodes whose CPU was limited.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize)]
 pub struct CpuUse {
     pub cores_used_before: f64,
     pub cores_allowed: usize,
@@ -43,7 +43,7 @@ pub struct CpuUse {
 }
 
 /// What a replica asked of the store while it started.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct StartCost {
     pub gets: u64,
     pub tides: u64,
@@ -72,30 +72,21 @@ async fn inject(load: &Load, cluster: Option<&Cluster>, fault: Fault) -> Result<
         "faults on other machines can only be declared"
     );
     ensure!((kind, &target) != (Harm::Wipe, &Target::Bucket), "nothing survives that");
-    let has_own_store = cluster.is_some_and(|it| it.config().external.is_none());
-    ensure!(
-        has_own_store || target != Target::Bucket || matches!(kind, Harm::Cut | Harm::Declare),
-        "a store that runs elsewhere can only be cut off, or have its fault declared"
-    );
     let lead = if let Harm::Cpu(_) = kind { DEMAND_PERIOD } else { 0 };
     load.clock.sleep_until(during.start.saturating_sub(lead)).await;
-    let mut nodes = nodes_of(&target, load, cluster).await?;
+    let nodes = nodes_of(&target, load, cluster).await?;
     for (index, replica) in load.fleet.replicas.iter().enumerate() {
         let is_hit = nodes.contains(&Node::Replica(index)) || nodes.contains(&Node::Store);
         if is_hit && kind.makes_unhealthy() {
             replica.falls_ill(&during);
         }
     }
-    // Every share knows every fault, and injects it into its own nodes.
-    nodes.retain(|&node| load.fleet.share.hosts(node));
     eprintln!("{:>5} s fault: {kind} {target}", during.start / SECOND);
 
     let mut injected =
         Injected { fault, nodes, ready_after: None, cpu: None, start: None, trouble: None };
     let outcome = match (cluster, kind) {
-        (Some(cluster), Harm::Cpu(limit)) if !injected.nodes.is_empty() => {
-            injected.limit_cpu(load, cluster, limit).await
-        }
+        (Some(cluster), Harm::Cpu(limit)) => injected.limit_cpu(load, cluster, limit).await,
         (Some(cluster), _) if !kind.is_load() => injected.break_and_mend(load, cluster).await,
         _ => {
             load.clock.sleep_until(during.end).await;
@@ -121,39 +112,20 @@ async fn nodes_of(target: &Target, load: &Load, cluster: Option<&Cluster>) -> Re
                 && compactors > 0 =>
         {
             let mut active = cluster.compactor_that_is("gathering").await;
-            let is_none_elsewhere = cluster.compactors().count() == compactors;
-            if active.is_none() && is_none_elsewhere {
+            if active.is_none() {
                 active = cluster.compactor_that_is("compacting").await;
             }
-            Vec::from_iter(active.or(is_none_elsewhere.then_some(Node::Compactor(0))))
+            vec![active.unwrap_or(Node::Compactor(0))]
         }
         Target::Region(region) => {
             let compactors = (0..compactors).map(Node::Compactor);
             replicas.chain(compactors.filter(|it| it.region() == *region)).collect()
-        }
-        Target::Share(share) => {
-            let compactors = (0..compactors).map(Node::Compactor);
-            replicas.chain(compactors.filter(|&it| share.hosts(it))).collect()
         }
         _ => bail!("this cluster has no {target}"),
     })
 }
 
 impl Injected {
-    /// Adds what came of the same fault in another share.
-    pub fn merge(&mut self, other: Injected) {
-        self.nodes.extend(other.nodes);
-        self.nodes.sort();
-        self.ready_after = self.ready_after.max(other.ready_after);
-        self.cpu = self.cpu.into_iter().chain(other.cpu).reduce(|a, b| CpuUse {
-            cores_used_before: rounded(a.cores_used_before + b.cores_used_before),
-            cores_allowed: a.cores_allowed + b.cores_allowed,
-            cores_used: rounded(a.cores_used + b.cores_used),
-        });
-        self.start = self.start.into_iter().chain(other.start).reduce(StartCost::max);
-        self.trouble = self.trouble.take().or(other.trouble);
-    }
-
     async fn break_and_mend(&mut self, load: &Load, cluster: &Cluster) -> Result<()> {
         let Fault { kind, during, .. } = &self.fault;
         let harm = async |&node: &Node| match kind {
@@ -229,18 +201,13 @@ impl StartCost {
             let tide_gets =
                 added(|it| it.gets_in("tides").requests - it.gets_in("tides").not_found);
             let gets_per_tide = rounded(tide_gets as f64 / tides.max(1) as f64);
-            let (gets, connections) = (added(|it| it.requests.get), added(|it| it.connections));
-            highest = highest.max(StartCost { gets, tides, gets_per_tide, connections });
+            highest = StartCost {
+                gets: highest.gets.max(added(|it| it.requests.get)),
+                tides: highest.tides.max(tides),
+                gets_per_tide: highest.gets_per_tide.max(gets_per_tide),
+                connections: highest.connections.max(added(|it| it.connections)),
+            };
         }
         highest
-    }
-
-    fn max(self, other: StartCost) -> StartCost {
-        StartCost {
-            gets: self.gets.max(other.gets),
-            tides: self.tides.max(other.tides),
-            gets_per_tide: self.gets_per_tide.max(other.gets_per_tide),
-            connections: self.connections.max(other.connections),
-        }
     }
 }

@@ -10,14 +10,13 @@ use std::str::FromStr;
 use anyhow::{Context, Result, bail, ensure};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use serde::{Deserialize, Serialize};
 
 pub use self::inject::{CpuUse, Injected, StartCost, run};
 use super::clock::{Micros, SECOND, micros};
 use super::workload::extra::ExtraLoad;
-use crate::cluster::{Node, Region, Share};
+use crate::cluster::Region;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Harm {
     Kill,
     Wipe,
@@ -33,14 +32,14 @@ pub enum Harm {
     Writes(NonZeroU32),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CpuLimit {
     Cores(u32),
     /// Of what the target used just before, rounded to whole cores.
     Percent(u32),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Target {
     Replicas(RangeInclusive<usize>),
     AllReplicas,
@@ -49,12 +48,10 @@ pub enum Target {
     ActiveCompactor,
     /// Its replicas, and in us-east the compactors too.
     Region(Region),
-    /// The replicas and compactors of one machine, in a run that has several.
-    Share(Share),
     Bucket,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Fault {
     pub kind: Harm,
     pub target: Target,
@@ -82,7 +79,6 @@ impl Target {
             Target::Replicas(_) => bail!("this cluster has no {self}"),
             Target::AllReplicas => all.collect(),
             Target::Region(region) => all.filter(|&index| regions[index] == *region).collect(),
-            Target::Share(share) => all.filter(|&it| share.hosts(Node::Replica(it))).collect(),
             Target::Compactor(_) | Target::ActiveCompactor | Target::Bucket => Vec::new(),
         })
     }
@@ -155,11 +151,8 @@ impl FromStr for Target {
             ("compactor", "active") => Target::ActiveCompactor,
             ("compactor", index) => Target::Compactor(index.parse()?),
             ("region", name) => Target::Region(name.parse()?),
-            ("share", share) => Target::Share(share.parse()?),
             ("bucket", "") => Target::Bucket,
-            _ => {
-                bail!("{text:?} is none of replica:I, compactor:I, region:R, share:I/N and bucket")
-            }
+            _ => bail!("{text:?} is none of replica:I, compactor:I, region:R and bucket"),
         })
     }
 }
@@ -175,7 +168,6 @@ impl fmt::Display for Target {
             Target::Compactor(index) => write!(formatter, "compactor:{index}"),
             Target::ActiveCompactor => write!(formatter, "compactor:active"),
             Target::Region(region) => write!(formatter, "region:{region}"),
-            Target::Share(share) => write!(formatter, "share:{share}"),
             Target::Bucket => write!(formatter, "bucket"),
         }
     }

@@ -18,7 +18,6 @@ use crate::bench::check::row::{Change, RowId};
 use crate::bench::clock::{Micros, SECOND};
 use crate::bench::measure::visibility::SavedWrite;
 use crate::bench::workload::Request;
-use crate::cluster::Share;
 
 /// A write that is not saved in this time is given up, so that a run ends.
 const RESEND_TIMEOUT: Micros = 60 * SECOND;
@@ -126,7 +125,7 @@ impl Client {
         }
 
         let tally = &mut *self.tally.borrow_mut();
-        let row = copies.journal(tally, self.load.fleet.share, session, call, ops, Some(dot));
+        let row = copies.journal(tally, session, call, ops, Some(dot));
         let row = row.context("a malformed or empty write was saved")?;
         let replica = copies.stamped_by(Some(dot)).unwrap_or(call.replica);
         let Call { start, answered, healthy, .. } = *call;
@@ -147,7 +146,7 @@ impl Client {
         tally.unsaved_writes += 1;
         // The rows of an invalid write may have names that cannot be read back.
         if problem.code != "invalid" {
-            copies.journal(tally, self.load.fleet.share, session, call, ops, None);
+            copies.journal(tally, session, call, ops, None);
         }
     }
 }
@@ -166,7 +165,6 @@ impl Copies {
     fn journal(
         &self,
         tally: &mut Tally,
-        share: Share,
         session: &Session,
         call: &Call,
         ops: &str,
@@ -174,18 +172,15 @@ impl Copies {
     ) -> Option<RowId> {
         let rows = Change::parse_all(ops).ok()?;
         let first_row = rows.keys().next()?.clone();
-        let replica = self.stamped_by(saved);
-        let is_on_this_machine = replica.is_some_and(|replica| share.has(replica));
-        let answered_at = if is_on_this_machine { call.answered } else { Micros::MAX };
         let replica_tide = self.candidates.iter().map(|it| it.replica_tide).min();
         for (id, changes) in rows {
             let entry = replica_tide.map_or(Entry::Refused, |replica_tide| {
                 let Version { tide, plus } = session.frontier.clone();
                 let attempt = Attempt {
-                    replica,
+                    replica: self.stamped_by(saved),
                     after: Version { tide: tide.max(replica_tide), plus },
                     saved,
-                    answered_at,
+                    answered_at: call.answered,
                     first_row: id == first_row,
                 };
                 Entry::Wrote(attempt, changes)

@@ -24,7 +24,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use anyhow::{Context, Result};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use super::check::Findings;
@@ -69,7 +69,7 @@ pub struct Counters {
 }
 
 /// How much of the traffic is kept for checking and timing.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct Sampling {
     /// Every answer about one row in this many is checked, and so is one in this many of the rest.
     pub rows_one_in: u64,
@@ -78,10 +78,9 @@ pub struct Sampling {
 }
 
 impl Sampling {
-    /// Each of the `machines` checks a part of the answers.
-    pub fn for_traffic(forecast: Forecast, machines: usize) -> Sampling {
+    pub fn for_traffic(forecast: Forecast) -> Sampling {
         let affordable_reads = (10_000.0 * forecast.seconds).clamp(100_000.0, 4_000_000.0);
-        let excess = forecast.reads / machines as f64 / affordable_reads;
+        let excess = forecast.reads / affordable_reads;
         Sampling {
             rows_one_in: if excess <= 1.0 { 1 } else { (2.0 * excess).ceil() as u64 },
             visible_one_in: (forecast.writes as u64 / 200_000).max(1),
@@ -90,7 +89,7 @@ impl Sampling {
 }
 
 /// The requests that did not succeed. Each copy of a write counts.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Failures {
     pub refused: u64,
     pub unknown: u64,
@@ -110,9 +109,8 @@ impl Failures {
 }
 
 /// All that one thread has seen, or all threads once merged.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub struct Tally {
-    #[serde(skip)]
     pub journal: Journal,
     pub scans: Vec<Scan>,
     pub latencies: Latencies,

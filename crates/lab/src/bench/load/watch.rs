@@ -14,7 +14,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use rand::seq::IteratorRandom;
-use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_local;
 use tokio::time::sleep;
@@ -35,7 +34,7 @@ const PATROL_INTERVAL: Micros = MILLISECOND;
 const CATCH_UP_PATIENCE: Micros = 30 * SECOND;
 
 /// Two replicas pin a tide down, since each can be ahead only in its own log. The third is a spare.
-const SIGHTINGS_PER_TIDE: usize = 3;
+const SIGHTINGS_PER_TIDE: u8 = 3;
 
 /// A write to look for on another replica.
 #[derive(Debug)]
@@ -45,7 +44,7 @@ pub struct SpotCheck {
 }
 
 /// When a spot check found its write.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub struct Spotted {
     pub write: SavedWrite,
     pub replica: usize,
@@ -53,7 +52,7 @@ pub struct Spotted {
 }
 
 /// What the watch saw.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default)]
 pub struct Observations {
     pub sightings: Vec<Sighting>,
     pub spotted: Vec<Spotted>,
@@ -65,18 +64,6 @@ pub struct Observations {
     pub connection_waits: Durations,
     /// The replicas that showed every saved write in the end.
     pub caught_up: Vec<usize>,
-}
-
-impl Observations {
-    pub fn merge(&mut self, other: Observations) {
-        self.sightings.extend(other.sightings);
-        self.spotted.extend(other.spotted);
-        self.answers.extend(other.answers);
-        self.probes += other.probes;
-        self.lag.merge(&other.lag);
-        self.connection_waits.merge(&other.connection_waits);
-        self.caught_up.extend(other.caught_up);
-    }
 }
 
 struct Watch {
@@ -95,7 +82,7 @@ pub fn connections(replicas: usize) -> usize {
 }
 
 /// Watches until it is given each log's last saved write, and then until all replicas show those.
-/// It probes only in the given periods, and only the replicas of its own share.
+/// It probes only in the given periods.
 pub async fn run(
     load: Arc<Load>,
     probing: Vec<Range<Micros>>,
@@ -113,8 +100,7 @@ pub async fn run(
     spawn_local(watch.clone().patrol(probing, spot_checks));
     let last_saved = last_saved.await.unwrap_or_default();
     let catch_up = |replica| watch.catch_up(replica, &last_saved);
-    let caught_up = join_all(watch.load.fleet.hosted().map(catch_up)).await;
-    let caught_up = caught_up.into_iter().flatten().collect();
+    let caught_up = join_all((0..replicas).map(catch_up)).await.into_iter().flatten().collect();
     Observations { caught_up, connection_waits: watch.pool.waits.take(), ..watch.seen.take() }
 }
 
@@ -124,16 +110,15 @@ impl Watch {
         probing: Vec<Range<Micros>>,
         mut spot_checks: mpsc::UnboundedReceiver<SpotCheck>,
     ) {
-        let fleet = &self.load.fleet;
-        let sightings_per_tide = SIGHTINGS_PER_TIDE.div_ceil(fleet.share.count);
-        let mut noticed = vec![0; fleet.replicas.len()];
-        let mut sightings_of_tide = BTreeMap::<u64, usize>::new();
+        let replicas = &self.load.fleet.replicas;
+        let mut noticed = vec![0; replicas.len()];
+        let mut sightings_of_tide = BTreeMap::<u64, u8>::new();
         loop {
             let now = self.load.clock.now();
             let may_probe = probing.iter().any(|period| period.contains(&now));
-            for index in fleet.hosted() {
+            for (index, replica) in replicas.iter().enumerate() {
                 let (tide, last_heard) = {
-                    let record = fleet.replicas[index].record.lock();
+                    let record = replica.record.lock();
                     (record.newest_tide(), record.last_heard)
                 };
                 if may_probe && now >= (last_heard + QUIET).max(self.next_probe[index].get()) {
@@ -142,7 +127,7 @@ impl Watch {
                 }
                 if std::mem::replace(&mut noticed[index], tide) < tide {
                     let sightings = sightings_of_tide.entry(tide).or_default();
-                    if *sightings < sightings_per_tide {
+                    if *sightings < SIGHTINGS_PER_TIDE {
                         *sightings += 1;
                         spawn_local(self.clone().sight(index));
                     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use hdrhistogram::Histogram;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use crate::bench::clock::{Micros, SECOND};
 use crate::bench::workload::Kind;
@@ -13,7 +13,7 @@ use crate::cluster::Region;
 const WINDOW_SECONDS: u64 = 10;
 
 /// What a latency is the latency of.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Measure {
     Visible,
@@ -27,35 +27,10 @@ pub enum Measure {
 }
 
 /// Durations, to within one percent. Percentiles are rounded up.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(into = "StoredDurations", from = "StoredDurations")]
+#[derive(Clone, Debug)]
 pub struct Durations {
     histogram: Histogram<u32>,
     max: Micros,
-}
-
-#[derive(Serialize, Deserialize)]
-struct StoredDurations {
-    counts: Vec<(Micros, u32)>,
-    max: Micros,
-}
-
-impl From<Durations> for StoredDurations {
-    fn from(Durations { histogram, max }: Durations) -> StoredDurations {
-        let counts =
-            histogram.iter_recorded().map(|it| (it.value_iterated_to(), it.count_at_value()));
-        StoredDurations { counts: counts.collect(), max }
-    }
-}
-
-impl From<StoredDurations> for Durations {
-    fn from(StoredDurations { counts, max }: StoredDurations) -> Durations {
-        let mut all = Durations { max, ..Durations::default() };
-        for (duration, count) in counts {
-            all.histogram.record_n(duration, count).expect("the histogram grows as needed");
-        }
-        all
-    }
 }
 
 impl Default for Durations {
@@ -148,7 +123,7 @@ pub struct Window {
 pub type Class = Option<(Region, Kind)>;
 
 /// The latencies of all requests.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default)]
 pub struct Latencies {
     /// In the measured time.
     by_class: BTreeMap<(Measure, Class), Durations>,

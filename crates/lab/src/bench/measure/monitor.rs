@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use tokio::time::timeout;
 
 use crate::bench::clock::{Micros, SECOND};
@@ -24,7 +24,7 @@ const DOLLARS_PER_GET: f64 = 0.0004 / 1e3;
 const DOLLARS_PER_CROSS_REGION_BYTE: f64 = 0.02 / 1e9;
 
 /// A total that keeps rising when its source starts again from zero.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Odometer {
     pub total: u64,
     last: u64,
@@ -38,7 +38,7 @@ impl Odometer {
 }
 
 /// What a compactor says that it has done.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Compaction {
     pub compactions: Odometer,
     pub bytes_folded: Odometer,
@@ -55,7 +55,7 @@ struct CompactorStatus {
 }
 
 /// The store's totals, and the bucket's size.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Bucket {
     /// When they were read. A store that is slow to answer leaves them older than their sample.
     pub at: Micros,
@@ -107,7 +107,7 @@ impl Bucket {
 }
 
 /// Running totals and levels at one moment. Processes on other machines have no usage.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Sample {
     pub at: Micros,
     pub saved: u64,
@@ -121,39 +121,20 @@ pub struct Sample {
     pub lab: Usage,
     /// CPU time of everything on the machine, this benchmark or not.
     pub machine_cpu_seconds: f64,
-    pub machine_cores: usize,
     pub load_average: f64,
-}
-
-impl Sample {
-    /// Adds what another share's clients, processes and machine had done by about the same time.
-    pub fn add_share(&mut self, other: &Sample) {
-        self.saved += other.saved;
-        self.read += other.read;
-        self.failed += other.failed;
-        self.compactors.extend(&other.compactors);
-        self.replicas.extend(&other.replicas);
-        self.lab.cpu_seconds += other.lab.cpu_seconds;
-        self.lab.rss_bytes = self.lab.rss_bytes.max(other.lab.rss_bytes);
-        self.machine_cpu_seconds += other.machine_cpu_seconds;
-        self.machine_cores += other.machine_cores;
-        self.load_average = self.load_average.max(other.load_average);
-    }
 }
 
 /// Takes samples until `done`, and one more. It prints the progress as it goes.
 pub async fn run(load: &Load, cluster: Option<&Cluster>, done: impl Future) -> Vec<Sample> {
     let mut done = std::pin::pin!(done);
     let mut samples: Vec<Sample> = Vec::new();
-    let machine_cores = std::thread::available_parallelism().map_or(0, usize::from);
-    let first = Sample { machine_cores, ..Sample::default() };
     let mut next = 0;
     loop {
         let is_last = tokio::select! {
             () = load.clock.sleep_until(next) => false,
             _ = &mut done => true,
         };
-        samples.push(sample(load, cluster, samples.last().unwrap_or(&first).clone()).await);
+        samples.push(sample(load, cluster, samples.last().cloned().unwrap_or_default()).await);
         if is_last {
             return samples;
         }
@@ -211,9 +192,8 @@ async fn sample(load: &Load, cluster: Option<&Cluster>, previous: Sample) -> Sam
 /// Each replica's count of takeovers. It is read only before and after the load, because reading the
 /// metrics of hundreds of replicas every second would be a load of its own.
 pub async fn replica_takeovers(fleet: &Fleet) -> Vec<u64> {
-    let url = |replica: usize| format!("http://{}", fleet.replicas[replica].address);
-    let count = async |replica| takeovers(fleet, &url(replica)).await.unwrap_or(0);
-    stream::iter(fleet.hosted()).map(count).buffered(16).collect().await
+    let count = async |address| takeovers(fleet, &format!("http://{address}")).await.unwrap_or(0);
+    stream::iter(fleet.addresses()).map(count).buffered(16).collect().await
 }
 
 /// How often the process at `url` has taken over gathering.
@@ -226,7 +206,7 @@ async fn takeovers(fleet: &Fleet, url: &str) -> Option<u64> {
 fn print_progress(load: &Load, recent: &[Sample]) {
     let [first, .., last] = recent else { return };
     let seconds = (last.at - first.at) as f64 / SECOND as f64;
-    let tides = || load.fleet.hosted().map(|it| load.fleet.replicas[it].newest_tide());
+    let tides = || load.fleet.replicas.iter().map(|replica| replica.newest_tide());
     eprintln!(
         "{:>5} s {:>6.0} writes/s {:>6.0} reads/s, {} failed, tides {}-{}, bucket {} in {} \
          objects, {:.1} cores busy{}",

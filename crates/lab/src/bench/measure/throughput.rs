@@ -2,17 +2,15 @@
 
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
-
 use crate::bench::clock::{MILLISECOND, Micros, SECOND};
 
 const SLOT: Micros = 100 * MILLISECOND;
 
 /// The counts for one kind of request, such as writes.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default)]
 pub struct Throughput(Vec<Slot>);
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default)]
 struct Slot {
     /// Requests to healthy replicas that were due in this slot, and how many of them failed.
     offered: u32,

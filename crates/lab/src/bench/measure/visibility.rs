@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use super::latency::Percentiles;
 use crate::bench::check::history::Dot;
@@ -21,7 +21,7 @@ use crate::cluster::Region;
 const CURRENT_WITHIN: Micros = SECOND;
 
 /// A write that was answered as saved.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct SavedWrite {
     pub dot: Dot,
     /// The replica in whose log it is saved, or else the one that answered.

@@ -15,7 +15,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use super::load::on_thread;
 use super::measure::rounded;
@@ -36,15 +36,15 @@ pub enum Preload {
 }
 
 /// How the rows got there.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize)]
 pub struct Preloaded {
-    pub by: String,
+    pub by: &'static str,
     pub seconds: f64,
 }
 
 impl Preloaded {
-    fn since(started: Instant, by: &str) -> Preloaded {
-        Preloaded { by: by.into(), seconds: rounded(started.elapsed().as_secs_f64()) }
+    fn since(started: Instant, by: &'static str) -> Preloaded {
+        Preloaded { by, seconds: rounded(started.elapsed().as_secs_f64()) }
     }
 }
 

@@ -8,7 +8,6 @@ mod faults;
 mod load;
 mod page;
 mod resources;
-mod share;
 mod summary;
 mod timeline;
 mod visible;
@@ -17,13 +16,12 @@ mod watch;
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
-use serde::{Deserialize, Serialize};
+use anyhow::{Context, Result};
+use serde::Serialize;
 
 use self::faults::FaultReport;
 use self::load::LoadReport;
 use self::resources::Resources;
-pub use self::share::ShareReport;
 use self::timeline::Second;
 use self::visible::Visible;
 use self::watch::WatchReport;
@@ -89,31 +87,8 @@ pub struct Report {
     #[serde(flatten)]
     resources: Resources,
     load: LoadReport,
-    /// Only in a report that was merged from the records of several machines.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub shares: Vec<ShareReport>,
     faults: Vec<FaultReport>,
     timeline: Vec<Second>,
-}
-
-/// What the report repeats from the command line.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Label {
-    command: String,
-    rows: Option<u64>,
-    seed: u64,
-    read_back_one_in: u64,
-}
-
-impl Label {
-    pub(super) fn new(options: &Options) -> Label {
-        Label {
-            command: std::env::args().collect::<Vec<_>>().join(" "),
-            rows: options.trace.is_none().then_some(options.shipments.rows),
-            seed: options.shipments.seed,
-            read_back_one_in: options.effort.read_back_one_in,
-        }
-    }
 }
 
 #[derive(Debug, Serialize)]
@@ -139,13 +114,17 @@ struct Checking {
 }
 
 impl Report {
-    pub(super) fn new(label: Label, startup: Startup, mut run: Run, checked: Checked) -> Report {
-        let passed = checked.passed();
+    pub(super) fn new(
+        options: &Options,
+        startup: Startup,
+        mut run: Run,
+        checked: Checked,
+    ) -> Report {
         let Checked { tides, verdict, digests_compared, failures } = checked;
-        let visibility = Visibility::new(&run.fleet, &tides, run.end);
+        let visibility = Visibility::new(&run.load.fleet, &tides, run.end);
         let (visible, spreads) = Visible::new(&run, &visibility);
         for spread in &spreads {
-            let region = run.fleet.replicas[spread.write.replica].region;
+            let region = run.load.fleet.replicas[spread.write.replica].region;
             run.tally.latencies.plot(
                 Measure::Visible,
                 region,
@@ -161,7 +140,7 @@ impl Report {
         let measures = [Measure::Visible, Measure::Saved, Measure::WarmRead, Measure::ColdRead];
         let load = LoadReport::new(&run, &spreads.iter().map(|it| it.everywhere).collect());
         Report {
-            passed,
+            passed: failures.is_empty() && verdict.wrong.count == 0 && verdict.lost_writes == 0,
             is_a_result: !load.was_the_limit,
             failures,
             writes_per_s: rounded(writes_per_s),
@@ -178,8 +157,8 @@ impl Report {
             lost_writes: verdict.lost_writes,
             wrong_answer_examples: verdict.wrong.examples,
             checking: Checking {
-                rows_one_in: run.sampling.rows_one_in,
-                written_rows_one_in: label.read_back_one_in,
+                rows_one_in: run.load.sampling.rows_one_in,
+                written_rows_one_in: options.effort.read_back_one_in,
                 written_rows_read_back: verdict.rows_read_back,
                 digests_compared,
             },
@@ -201,14 +180,13 @@ impl Report {
             replica_ready_ms: ready_by_region(&startup, &run),
             resources: Resources::new(&run.samples, &run.measured, writes_per_s),
             load,
-            shares: Vec::new(),
             faults: run.faults.iter().map(fault_report).collect(),
             timeline: timeline::seconds_of(&run),
             setup: Setup {
-                command: label.command,
-                replicas: run.fleet.replicas.len(),
-                rows: label.rows,
-                seed: label.seed,
+                command: std::env::args().collect::<Vec<_>>().join(" "),
+                replicas: run.load.fleet.replicas.len(),
+                rows: options.trace.is_none().then_some(options.shipments.rows),
+                seed: options.shipments.seed,
                 warm_up_s: seconds(run.measured.start),
                 seconds: length,
                 preloaded: startup.preloaded,
@@ -222,17 +200,8 @@ impl Report {
         std::fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()))
     }
 
-    /// Saves the report and prints its summary. Fails if the run did.
-    pub fn publish(&self, json: &Path) -> Result<()> {
-        self.save(json)?;
-        self.wrong_answer_examples.iter().take(5).for_each(|example| eprintln!("WRONG: {example}"));
-        println!("{self}\n{}", self.brief());
-        ensure!(self.passed, "the run failed; see {}", json.display());
-        Ok(())
-    }
-
     /// Writes the JSON, and the page beside it.
-    fn save(&self, json: &Path) -> Result<()> {
+    pub fn save(&self, json: &Path) -> Result<()> {
         let write = |path: &Path, text: String| {
             std::fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
         };
@@ -250,7 +219,7 @@ fn takeovers(run: &Run) -> u64 {
 
 fn ready_by_region(startup: &Startup, run: &Run) -> BTreeMap<Region, Percentiles> {
     let in_region = |region| {
-        let replicas = run.fleet.replicas.iter().zip(&startup.ready_after);
+        let replicas = run.load.fleet.replicas.iter().zip(&startup.ready_after);
         let there = replicas.filter(|(replica, _)| replica.region == region);
         (region, Percentiles::of(there.map(|(_, &after)| micros(after))))
     };

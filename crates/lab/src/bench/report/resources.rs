@@ -197,7 +197,7 @@ impl Resources {
             lab_rss_mib: peak(&|sample| mib(&sample.lab)),
             cores: interval.cores(),
             machine: Machine {
-                cores: samples[0].machine_cores,
+                cores: std::thread::available_parallelism().map_or(0, usize::from),
                 load_average_at_start: samples[0].load_average,
                 load_average_max: peak(&|sample| sample.load_average),
             },

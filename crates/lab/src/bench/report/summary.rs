@@ -7,7 +7,6 @@ use bytesize::ByteSize;
 
 use super::Report;
 use super::faults::{FaultReport, Period};
-use super::resources::highest;
 use crate::bench::measure::latency::{Measure, Percentiles};
 use crate::cluster::Region;
 
@@ -19,7 +18,6 @@ impl Display for Report {
         self.latency(out)?;
         self.store(out)?;
         self.processes(out)?;
-        self.shares(out)?;
         self.faults(out)?;
         self.verdict(out)
     }
@@ -153,21 +151,6 @@ impl Report {
             cores.machine,
             used.machine.cores,
             used.machine.load_average_max
-        )
-    }
-
-    fn shares(&self, out: &mut Formatter<'_>) -> fmt::Result {
-        let Some(busiest) = self.shares.iter().max_by(|a, b| a.busy().total_cmp(&b.busy())) else {
-            return Ok(());
-        };
-        writeln!(
-            out,
-            "shares   {}; the busiest, {}, used {:.0}% of its cores; each clock is within {:.1} ms \
-             of the first",
-            self.shares.len(),
-            busiest.host,
-            100.0 * busiest.busy(),
-            highest(self.shares.iter().map(|it| it.clock_error_at_most_ms))
         )
     }
 

@@ -49,7 +49,7 @@ impl Visible {
             visible_ms_by_route: visibility.by_route(&spreads),
             visible_ms_from_any_replica: from_any_replica,
             visible_never: spreads.iter().filter(|spread| spread.never).count(),
-            visible_one_in: run.sampling.visible_one_in,
+            visible_one_in: run.load.sampling.visible_one_in,
             visible_spot_checks: visibility.spot_checks(&run.observations.spotted),
             visible_method: METHOD,
             converged_after_s: converged.map(|at| seconds(at.saturating_sub(quiet_since))),

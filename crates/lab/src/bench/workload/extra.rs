@@ -8,7 +8,6 @@ use rand::{RngExt, SeedableRng};
 use super::shipments::{Ops, Shipments};
 use super::{Action, Kind, Request};
 use crate::bench::clock::{Micros, SECOND};
-use crate::cluster::Share;
 
 /// Evenly spaced reads or writes, of rows that are picked evenly from all.
 #[derive(Clone, Debug)]
@@ -25,15 +24,8 @@ pub type Requests = Box<dyn Iterator<Item = (Request, usize)>>;
 
 impl ExtraLoad {
     /// Adds one thread's part of this load to its other requests.
-    pub fn add_to(
-        self,
-        others: Requests,
-        shipments: &Shipments,
-        host: Share,
-        part: (usize, usize),
-    ) -> Requests {
-        let own = self.requests(shipments, part).filter(move |&(_, replica)| host.has(replica));
-        let (mut others, mut own) = (others.peekable(), own.peekable());
+    pub fn add_to(self, others: Requests, shipments: &Shipments, part: (usize, usize)) -> Requests {
+        let (mut others, mut own) = (others.peekable(), self.requests(shipments, part).peekable());
         Box::new(std::iter::from_fn(move || {
             let next_other = others.peek().map_or(Micros::MAX, |(request, _)| request.due);
             own.next_if(|(request, _)| request.due < next_other).or_else(|| others.next())
@@ -74,9 +66,8 @@ mod tests {
             ExtraLoad { writes: true, per_second: 1, during: SECOND..2 * SECOND, ..reads.clone() };
         let mut counts = [0, 0];
         for thread in 0..3 {
-            let add = |others, extra: &ExtraLoad| {
-                extra.clone().add_to(others, &shipments, Share::default(), (thread, 3))
-            };
+            let add =
+                |others, extra: &ExtraLoad| extra.clone().add_to(others, &shipments, (thread, 3));
             let requests: Vec<_> =
                 add(add(Box::new(std::iter::empty()), &reads), &one_write).collect();
             assert!(requests.is_sorted_by_key(|(request, _)| request.due));

@@ -11,7 +11,7 @@ pub mod standard;
 pub mod trace;
 pub mod traffic;
 
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use super::check::row::RowId;
 use super::clock::{Micros, seconds};
@@ -38,7 +38,7 @@ pub enum Action {
 }
 
 /// Requests whose latency is also reported on its own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Kind {
     Ordinary,

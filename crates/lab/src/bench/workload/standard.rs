@@ -1,6 +1,5 @@
 //! The standard workload, and the ways in which real traffic departs from it.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 use rand::distr::weighted::WeightedIndex;
@@ -13,7 +12,7 @@ use super::traffic::{Site, Traffic};
 use super::{Action, Kind, Request};
 use crate::bench::check::row::RowId;
 use crate::bench::clock::{Micros, SECOND, micros};
-use crate::cluster::{Region, Share};
+use crate::cluster::Region;
 
 const WORKING_SET: usize = 2_000;
 const HUBS: u64 = 100;
@@ -28,8 +27,6 @@ pub struct Generator {
     shipments: Shipments,
     traffic: Traffic,
     sites: Vec<Site>,
-    /// The sites that other machines load.
-    remote_sites: Vec<Site>,
     pick_site: WeightedIndex<f64>,
     pick_working: WeightedIndex<f64>,
     pick_hub: WeightedIndex<f64>,
@@ -43,29 +40,23 @@ pub struct Generator {
 }
 
 impl Generator {
-    /// The generator for one of the threads of the machine `host`. If there are teams enough, each
-    /// thread has teams of its own, which takes the fewest connections.
+    /// The generator for one of several threads. If there are teams enough, each thread has teams
+    /// of its own, which takes the fewest connections.
     pub fn new(
         shipments: &Shipments,
         traffic: &Traffic,
         regions: &[Region],
-        host: Share,
         (thread, threads): (usize, usize),
         measured: Range<Micros>,
     ) -> Generator {
+        let mut sites = traffic.sites(regions);
         let weight_of = |sites: &[Site]| sites.iter().map(|site| site.weight).sum::<f64>();
-        let all = traffic.sites(regions);
-        let total = weight_of(&all);
-        let (mut sites, remote_sites): (Vec<_>, _) =
-            all.into_iter().partition(|site| host.has(site.replica));
-        let mut share = weight_of(&sites) / total / threads as f64;
-        let teams: BTreeSet<_> = sites.iter().map(|site| site.team).collect();
-        if teams.len() > 4 * threads {
-            let teams: BTreeSet<_> = teams.into_iter().skip(thread).step_by(threads).collect();
-            sites.retain(|site| teams.contains(&site.team));
+        let mut share = 1.0 / threads as f64;
+        if sites.iter().any(|site| site.team >= 4 * threads) {
+            let total = weight_of(&sites);
+            sites.retain(|site| site.team % threads == thread);
             share = weight_of(&sites) / total;
         }
-        let (thread, threads) = (thread * host.count + host.index, threads * host.count);
         Generator {
             shipments: shipments.clone(),
             traffic: traffic.clone(),
@@ -73,7 +64,6 @@ impl Generator {
             pick_working: zipf(WORKING_SET),
             pick_hub: zipf(HUBS as usize),
             sites,
-            remote_sites,
             share,
             random: SmallRng::seed_from_u64(shipments.hash([u64::MAX, thread as u64])),
             now: 0.0,
@@ -104,15 +94,11 @@ impl Generator {
         self.now as Micros
     }
 
-    /// The replicas from and to which a session fails over: this site, and another that shares its
-    /// working set. A session stays with its thread, so as many go to other machines as come back.
-    fn failover(&mut self, site: usize) -> Option<(usize, usize)> {
+    /// A replica that shares this site's working set, for a session to fail over from.
+    fn teammate(&mut self, site: usize) -> Option<usize> {
         let Site { replica, team, .. } = self.sites[site];
-        let all = self.sites.iter().chain(&self.remote_sites);
-        let others: Vec<_> = all.filter(|it| it.team == team && it.replica != replica).collect();
-        let other = others.choose(&mut self.random)?.replica;
-        let is_remote = self.remote_sites.iter().any(|it| it.replica == other);
-        Some(if is_remote && self.random.random() { (replica, other) } else { (other, replica) })
+        let others = self.sites.iter().filter(|it| it.team == team && it.replica != replica);
+        others.map(|it| it.replica).collect::<Vec<_>>().choose(&mut self.random).copied()
     }
 
     fn any_row(&mut self) -> u64 {
@@ -225,9 +211,8 @@ impl Iterator for Generator {
             (Action::Read(row), kind)
         };
         let fails_over = self.random.random_bool(FAILOVER_SHARE);
-        let failover = fails_over.then(|| self.failover(site)).flatten();
-        let (previous, replica) = failover.unwrap_or((replica, replica));
-        Some((Request { due, replica, action, kind }, previous))
+        let previous = fails_over.then(|| self.teammate(site)).flatten();
+        Some((Request { due, replica, action, kind }, previous.unwrap_or(replica)))
     }
 }
 
@@ -256,23 +241,13 @@ mod tests {
 
     #[test]
     fn the_threads_together_offer_the_stated_mix() {
-        assert_stated_mix(1);
-    }
-
-    #[test]
-    fn the_shares_together_offer_the_stated_mix() {
-        [2, 6].into_iter().for_each(assert_stated_mix);
-    }
-
-    fn assert_stated_mix(count: usize) {
         let flags = Flags::parse_from(["bench", "--rate", "20000", "--focus", "sydney"]);
         let regions = Region::ALL.repeat(21);
-        let generator = |number| {
-            let (host, part) = (Share { index: number / 2, count }, (number % 2, 2));
-            Generator::new(&flags.shipments, &flags.traffic, &regions, host, part, 0..SECOND)
+        let generator = |thread| {
+            Generator::new(&flags.shipments, &flags.traffic, &regions, (thread, 2), 0..SECOND)
         };
         let (mut writes, mut deletes, mut in_sydney, mut failovers) = (0, 0, 0, 0);
-        for (request, previous) in (0..2 * count).flat_map(generator) {
+        for (request, previous) in (0..2).flat_map(generator) {
             in_sydney += usize::from(regions[request.replica] == Region::Sydney);
             failovers += usize::from(previous != request.replica);
             if let Action::Write(ops) = request.action {

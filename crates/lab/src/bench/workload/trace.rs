@@ -1,6 +1,5 @@
 //! Streams a recorded trace, which may be far larger than memory.
 
-use std::collections::HashMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
@@ -16,7 +15,6 @@ use super::{Action, Forecast, Kind, Request};
 use crate::bench::check::row::{Name, RowId};
 use crate::bench::clock::{Clock, MILLISECOND, Micros, SECOND};
 use crate::bench::faults::{Fault, Harm};
-use crate::cluster::Share;
 
 /// How far the reader runs ahead of the clock. It bounds the memory that a trace takes.
 const READ_AHEAD: Micros = SECOND;
@@ -83,17 +81,14 @@ impl Trace {
     }
 
     /// Hands each request to the thread that owns its session, a little before it is due.
-    /// A session belongs to the share that has its first replica.
     pub fn feed(
         &self,
         clock: Clock,
         end: Micros,
         replicas: usize,
-        share: Share,
         threads: &[UnboundedSender<(u64, Request)>],
         faults: &UnboundedSender<Fault>,
     ) -> Result<()> {
-        let mut is_own_session = HashMap::new();
         for event in self.events()? {
             let (event, _) = event?;
             let due = match &event {
@@ -114,9 +109,6 @@ impl Trace {
                         replica < replicas,
                         "the trace names replica {replica}; raise --replicas"
                     );
-                    if !*is_own_session.entry(session).or_insert(share.has(replica)) {
-                        continue;
-                    }
                     let thread = xxh3_64(&session.to_le_bytes()) as usize % threads.len();
                     threads[thread].send((session, request)).is_ok()
                 }

@@ -15,7 +15,6 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use nix::errno::Errno;
-use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -30,7 +29,7 @@ const PATIENCE: Duration = Duration::from_secs(7);
 const SEND_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What the load speaks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Protocol {
     Http1,
     Http2,
