@@ -260,3 +260,14 @@ the second is fixed.
 `scripts/test` runs only a short audit: a `keyed` storm of 30 s, which has writes without keys too, and the
 claims `api`, `keys` and `edges`. Its deadlines are those of the whole audit. With a debug build on two cores
 that other work shared, it passed in 95 s. The whole audit has not been shown to meet them there.
+
+## An audit from the documents alone, at `a2c8489`
+
+A reader who had only the documents and the programs recorded clients while processes failed under load.
+
+- **A quiet watch could not resume.** Its heartbeat carried a newer tide with an older session, and every replica refused that
+  id with 400. No fault was needed. The simulator had missed it, because its watchers passed bookmarks as values and never as
+  text. The session now advances with the tide, and the simulator's watchers use the text.
+- **With no gatherer at work, a replica that has just started answers from the newest tide.** A read without a token can
+  then lack a write that was saved before the start, as it does on every other replica until a tide has it. A token or
+  `pull=strong` waits for it. This was left: waiting for a gatherer at each start would stop reads while the bucket refuses writes.

@@ -82,7 +82,5 @@ healthy again, and the load itself fell behind. So that run failed, and is not a
 - When the gatherer is wiped together with half of four replicas, a healthy replica sometimes refuses a write that is sent
   again, with `not_ready`. On a busy machine that failed 12 of 16 runs in two shares, and 4 of 16 runs of plain `bench`. The test
   `faults_find_their_targets_when_each_share_has_a_compactor` fails whenever it happens. The refusal comes from `decided` in
-  `write/keyed.rs`: the copy's proposal was decided, and left no receipt. Why it left none is not known yet.
-  The refusal comes from `decided` in `replica/src/write/keyed.rs`, when a proposal has no receipt. A new gatherer drops
-  every proposal that is older than its term, and the replica then refuses the write. It is safe to send again, but the
-  replica should propose it again by itself.
+  `write/keyed.rs`: the copy's proposal was decided, and left no receipt. The likely cause is that a new gatherer drops
+  every proposal that is older than its term. The refusal is safe, but the replica should propose again by itself.
