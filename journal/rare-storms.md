@@ -65,3 +65,6 @@ three the store had lost or rolled back objects. The other two gave no wrong ans
 | `loss` 50003264: `verify` does not name a lost segment | Both of its reads of the next segment were garbled, so it reported that one as corrupt instead. |
 | `restore` 50001420: a replica lacks a row, and `verify` finds nothing | The bucket was rolled back under running processes, which the runbook forbids. The cause within the replica was not traced. |
 | `clocks` 50010814, `keyed` 50014395: a read times out | Not traced. They have the plan of `keyed` 20007634 above: Sydney, 2,000 bytes of memory, and `keep` 0. |
+
+After the last fix, 50,000 more ran from seed 60000000. Two failed, in ways that look like those above: `restore` 60001714
+like `restore` 50001420, and `clocks` 60003300 with a read that times out in the same plan.
