@@ -271,3 +271,7 @@ A reader who had only the documents and the programs recorded clients while proc
 - **With no gatherer at work, a replica that has just started answers from the newest tide.** A read without a token can
   then lack a write that was saved before the start, as it does on every other replica until a tide has it. A token or
   `pull=strong` waits for it. This was left: waiting for a gatherer at each start would stop reads while the bucket refuses writes.
+
+Its 22 runs had 594,000 requests and 1,204 faults, and no saved write was lost or counted twice. Three more runs after the fix
+had no stuck watch. In one, the digests agreed 3 s after the load, changed twice more, and one sample caught a replica at the
+previous digest. The checker counts that as late convergence. Rows that expire in the quiet time are the likely cause.
