@@ -175,3 +175,11 @@ with a median of 0.30 s. When memory is short, a large scan may have to begin ag
 Three task-local values followed each read, and the one for admission was set so deep that writes got it
 too. So a write with `if_exists`, or a key whose receipt was not cached, was refused as a cold read. There is
 now one `ReadContext`, which only reads have.
+
+## Still open: the cold start at full size
+
+With 300 replicas and 400 million rows, `cold-start` on `15df965` filled the machine, and visible p99 was 22 s. Runs with
+70 replicas and 4 million rows had refused nothing, so the small runs did not predict it. There were 160,000 timeouts and
+112,000 answers of `not_ready`, which the queues should have prevented. One guess is that they bound the requests that wait
+to begin, but not those that have begun and wait for the bucket. Another is that the load's resends fed the overload. Neither
+has been tested.

@@ -117,3 +117,7 @@ Six switches were not planted: `write_before_cover`, `floor_is_now`, `token_name
 keep, such as an old log beside the new one, a count of attempts, or the wall time of a tide.
 
 The bugs were tried on the simulator and the laws only, and not on the tests with real processes.
+
+## The latest run
+
+A run on the tree with 117 recipes was stopped by a time limit after 116. Each of those was caught by a storm, a law or a story.
