@@ -4,7 +4,7 @@ Version two answered each overload with a rule that measures something and adapt
 caused failures of their own: 429s for 9 s after a blip of 503s, and tides four times slower for three
 minutes. The aim is to have at least four fewer than at `942d316`. Merging names does not count.
 
-[The table](../docs/adaptive-rules.md) states the criterion, and describes the rules that exist now. The
+[The table](../docs/protocol.md#12-adaptive-rules) states the criterion, and describes the rules that exist now. The
 criterion leaves some room for judgement, so the same names are used before and after.
 
 ## The 23 rules at `942d316`
@@ -25,12 +25,13 @@ The tide gap's dependence on the number of logs is left out, since that number i
 
 | Change | Count | Journal |
 |---|--:|---|
-| Grace for a large tide (22) has gone. The sign of life that replaces it measures nothing. | 22 | [takeover](takeover.md) |
+| Grace for a large tide (22) has gone. The heartbeat that replaces it measures nothing. | 22 | [takeover](takeover.md) |
 | The majority's clock (23) has gone, and the store's clock has come. | 22 | [clock](clock.md) |
 | The hold after a relapse (17) and each replica's fetch rate (18) have gone. Fleet throttling has come, and stretched gaps (16) now follow only the CPU. | 21 | [throttling](throttling.md) |
 | The adaptation of fetches in flight (19) has gone. Their limit follows from the distance alone. | 20 | [fetch limits](fetch-limits.md) |
 | Pushing in step (14) has gone. | 19 | [short gaps](short-gaps.md) |
+| Fleet throttling has gone. A smaller fetch rate (18) is back, and stretched gaps (16) count the reports of throttling too. | 19 | [throttling](throttling.md#each-replica-limits-itself-and-the-fleet-votes-on-the-gaps) |
+| The shared start has come, since a cold start of 300 replicas collapsed without it. So the aim of 19 is missed by one. | 20 | [overload](overload.md#the-cold-start-at-full-size) |
 
 Two rules that remain have become simpler. CPU shortage (20) has one signal where it had two, and warm-ups (12)
-no longer measure whether slow start matters. Fleet throttling is not simpler than what it replaced: it has over
-ten constants, and has needed several corrections. It is the first rule to design again.
+no longer measure whether slow start matters.

@@ -25,6 +25,10 @@ Smallest-first order in one queue was not used: it does not help once slow reade
 A quarter of the budget is kept for small reservations instead, reservations of up to 32 KiB are not
 counted, and slow readers are disconnected after 10 s while others are being refused.
 
+Small used to mean at most 1/64 of the budget. With a budget of 2 MiB or less, that is no more than what is not counted, so nothing
+could use the quarter. In the simulator, which has 1 MiB, one slow digest then got a read of 28 rows refused while the
+quarter was empty. Up to 1 MiB is now small too, but no more than half of the quarter. The default of 64 MiB behaves as before.
+
 In the first design an answer larger than the budget took the whole general pool. A busy watch always
 holds a little of that, so such an answer could never have run. It now takes seven eighths.
 
@@ -61,7 +65,7 @@ future that a blocked connection does not poll would keep its place in the limit
 The second line was not looked into. The window allows about 5,000 rows in flight, so the limit on
 fetches and the CPU of that build are the suspects.
 
-With 200 watches woken by one tide, the replica once logged that it had been frozen: their rows were
+With 200 watches woken by one tide, the replica once logged that it had been paused: their rows were
 cached, so none of them ever waited. Each now yields before every read.
 
 A watch ends when the replica has not pulled for 5 s, when no row could be read for 10 s, or when it is
@@ -83,7 +87,7 @@ There were four causes.
    row had left the row cache before its next turn.
 2. **Connections to the store kept their buffers.** `hyper` lets a read buffer grow to about 400 KB, and
    1,000 cold reads open 1,000 connections. No budget counted those buffers. They now have 32 KiB.
-3. **Each read of the copy on disk took a thread,** up to Tokio's 512, and each thread has a heap of its
+3. **Each read of the local snapshot took a thread,** up to Tokio's 512, and each thread has a heap of its
    own. Waking them was the largest part of the serving thread's profile. There are now 16 at most. That
    alone took the peak from 270 to 142 MiB.
 4. **Refusals for lack of CPU took the CPU.** See `overload.md`.
@@ -102,7 +106,7 @@ queue, nothing has changed.
 | From the bucket, 100 clients | not measured | 1,101; 101 MiB |
 | The same, 1,000 clients, HTTP/1.1 | 907; 273 MiB | 1,599; 187 MiB |
 | The same, HTTP/2 | 1,732; 236 MiB | 1,517; 168 MiB |
-| From the copy on disk, 8 clients | 1,831; 113 MiB | 1,691; 126 MiB |
+| From the local snapshot, 8 clients | 1,831; 113 MiB | 1,691; 126 MiB |
 | The same, 1,000 clients, HTTP/1.1 | 1,327; 225 MiB | 1,433; 142 MiB |
 | The same, HTTP/2 | 386; 146 MiB | 1,938; 146 MiB |
 

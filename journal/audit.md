@@ -1,9 +1,9 @@
 # The audit from the outside
 
 The simulator and the lab were written beside the product, and could share its misunderstandings.
-[`audit/`](../audit) was written from the README, the docs, the interface and `--help` alone. It
+[`testing/audit/`](../testing/audit) was written from the README, the docs, the interface and `--help` alone. It
 starts real processes, records all that clients send and get back while they fail, and judges the
-record. To repeat it: `python3 -m audit --binary target/release/tidemark`.
+record. To repeat it: `python3 -m testing.audit --binary target/release/tidemark`.
 
 **Result at `ad8762c`: every check held.** One finding of an earlier run is still **open**: a replica
 once saved again only after 10.4 s, where 10 s are promised.
@@ -11,7 +11,7 @@ once saved again only after 10.4 s, where 10 s are promised.
 ## The last run
 
 The whole audit ran once at `ad8762c`, built with `--profile sim`, on 30 shared cores at a load average
-of 4 to 13. The recorder stalled for at most 0.02 s. The seven storms other than `expiry` had 14,984
+of 4 to 13. The recorder stalled for at most 0.02 s. The seven fault rounds other than `expiry` had 14,984
 saved writes and 47,144 reads. All 384 single checks held, and all 168 doctored records were noticed.
 No check was changed.
 
@@ -19,21 +19,21 @@ The run before, at `3419fd5` and a load average of 44 to 69, failed two checks. 
 
 | Finding | What was done | At `ad8762c` |
 |---|---|---|
-| Two copies of a keyed write were both answered without `replayed` when one replica got SIGTERM: 1 of 1,727 checks, and 4 of 32 such races on a quiet cluster. The write counted once. | [Fixed](keyed-writes.md#which-copy-was-first). | None in 1,822 checks, in 33 races with SIGTERM, or in 186 without. |
+| Two attempts of a keyed write were both answered without `replayed` when one replica got SIGTERM: 1 of 1,727 checks, and 4 of 32 such races on a quiet cluster. The write counted once. | [Fixed](keyed-writes.md#which-attempt-was-first). | None in 1,822 checks, in 33 races with SIGTERM, or in 186 without. |
 | With correct clocks, a register write lost to one that was answered 0.29 s before it was sent: one pair in 106,408 checks. Its replica had joined 4.3 s earlier. | [The likely cause was fixed](clock.md#correct-clocks-were-given-up-too). A new replica may now use a clock that is ahead for 3 to 15 s, not 3 s, and the promises say so. | None in 108,968 checks. The case was so rare that one run cannot confirm the fix. |
 | **Open:** a replica saved again only after 10.4 s, [at `8b08867`](#what-was-found). | Nothing. | All 31 such checks held, as did all 37 at `3419fd5`. The machine was much less busy this time. |
 
-In 20 of the 96 races in which one copy had a timeout of 150 ms, every copy either said `replayed` or was
-not answered as saved. That is expected if the copy that timed out was the first, but it was not traced.
+In 20 of the 96 races in which one attempt had a timeout of 150 ms, every attempt either said `replayed` or was
+not answered as saved. That is expected if the attempt that timed out was the first, but it was not traced.
 
 ## The audit of version two
 
-It adds five kinds of storm to the plain one [below](#the-load-and-the-faults). All have a store with
+It adds five kinds of fault round to the plain one [below](#the-load-and-the-faults). All have a store with
 the `cloud` latency and clients that send keyed writes again: at once, in a race, and late. The whole
 audit ran before at `8b08867`, built with `--profile sim`, on 32 shared cores at a load average of 62 to 86.
-In the seven storms that report it, the recorder stalled for at most 0.05 s.
+In the seven fault rounds that report it, the recorder stalled for at most 0.05 s.
 
-| Storm | What it adds | Saved (keyed) | Reads | Verdict |
+| Fault round | What it adds | Saved (keyed) | Reads | Verdict |
 |---|---|---|---|---|
 | `plain`, seeds 1-3 | | 4,200 | 16,720 | pass |
 | `keyed` | Keys, `--remember 25s`, continuous exports | 2,282 (786) | 6,958 | pass |
@@ -44,9 +44,9 @@ In the seven storms that report it, the recorder stalled for at most 0.05 s.
 
 ### What was found
 
-1. **Two copies can both be answered as the first.** Both waited at a replica that could not read the
+1. **Two attempts can both be answered as the first.** Both waited at a replica that could not read the
    bucket, and its log was sealed meanwhile. Both got the same `saved`, and neither said `replayed`, as
-   the API requires of a repeat. The write counted once. That was 1 of 1,797 repeated writes in the storms.
+   the API requires of a repeat. The write counted once. That was 1 of 1,797 repeated writes in the fault rounds.
    On a quiet cluster it happened to 30 of 30 pairs if the log was sealed, and to none of 10 if the cut
    ended sooner. The system is wrong, and `--only sealed-copies` was added to show it.
    This case has been fixed since.
@@ -54,14 +54,14 @@ In the seven storms that report it, the recorder stalled for at most 0.05 s.
    With `--retire-after 4s` its log had been sealed, so it had to be admitted again. One compactor was
    paused, and the other could not write from 1.2 s before the cut ended. A replica began to gather only
    8.5 s after that, and gave way to a compactor, whose admission of the waiting replica came at 10.4 s.
-   Then the storm killed the store and wiped the replica. The promise makes no exception for this, so
+   Then the fault round killed the store and wiped the replica. The promise makes no exception for this, so
    the check stays as it is. One run cannot say how much of the delay came from the busy machine.
 
 An earlier run, at `8357d4f`, found three more.
 
 | Finding | What was done | At `8b08867` |
 |---|---|---|
-| With correct clocks, a register write beat one that was sent up to 5.12 s after its answer: 5 to 13 pairs in each of five storms. | [Fixed](clock.md#correct-clocks-were-given-up-too). | None in the six storms with correct clocks that check it. |
+| With correct clocks, a register write won over one that was sent up to 5.12 s after its answer: 5 to 13 pairs in each of five fault rounds. | [Fixed](clock.md#correct-clocks-were-given-up-too). | None in the six fault rounds with correct clocks that check it. |
 | `export`, `verify` and `init` gave up on `503 SlowDown`: 21 of 159 exports succeeded. | They wait now. | 82 of 86 succeeded, and the other four ran while the store was dead. `verify` worked. `init` was not tried again. |
 | With `--max-connections 16`, silent sockets kept a valid client out. | The API's page now says that up to 32 such connections are safe for their first second. | Held, as now checked. |
 
@@ -83,7 +83,7 @@ this was the cause is not proven. In the foreground, no process died.
 
 ### What held
 
-All other promises of [the plain storms](#promises-checked-in-the-storms) held, and these too. The
+All other promises of [the plain fault rounds](#promises-checked-in-the-fault-rounds) held, and these too. The
 checkers noticed all 136 doctored records. The `clocks` record was not doctored, since it was not clean.
 
 | Promise | Times |
@@ -91,7 +91,7 @@ checkers noticed all 136 doctored records. The `clocks` record was not doctored,
 | No saved write is lost, also when the store loses new objects of live replicas | 14,634 |
 | A write counts once, with or without a key | 431,745 |
 | A repeat gets the first answer | 1,801 |
-| Another write under a used key is turned away; the same write never is | 309; 4,875 |
+| Another write under a used key is rejected; the same write never is | 309; 4,875 |
 | `no_such_row` is final for a key; a key is good for `--remember` | 605; 219 |
 | An export that succeeds has all that was saved before it, and nothing that later vanishes | 593 |
 | No row expires before its deadline; an extension in time holds | 1,244; 587 |
@@ -108,14 +108,14 @@ put back or initialised again, rows of 67 MiB, damaged backups, web pages, and w
 ## The audit of version one
 
 No saved write was lost and no answer was wrong. The commit audited last is `cc1eb6c`, as
-a release build, and all of its six storms passed at their first run. Before it, `4a72fcb` passed
+a release build, and all of its six fault rounds passed at their first run. Before it, `4a72fcb` passed
 eleven of twelve: in the heaviest load [one deadline was missed](#the-check-that-failed), while the
-recorder itself stood still. The recorder has been mended since, and no check or limit was changed.
-Earlier audits, of `ce3dc33` and `c0229b1`, passed in all of their fifteen storms.
+recorder itself stood still. The recorder has been fixed since, and no check or limit was changed.
+Earlier audits, of `ce3dc33` and `c0229b1`, passed in all of their fifteen fault rounds.
 
 ## The load and the faults
 
-A storm has a store with injected latency, two compactors, seven replicas in three regions, and
+A fault round has a store with injected latency, two compactors, seven replicas in three regions, and
 3,398 imported rows. Three replicas hold all rows, two only hot ones and two decide for themselves;
 two have too little memory and disk for the rows. Its clients are 36 sessions that hop between
 replicas, three token-less probes for each replica, two watches that keep moving, and a loop of
@@ -123,7 +123,7 @@ replicas, three token-less probes for each replica, two watches that keep moving
 row and of several, scans, and all three pull modes.
 
 Every replica and compactor gets one fault after another, so that about half are in trouble at any
-moment: SIGKILL, SIGTERM, a wiped disk, an old disk, a freeze of up to 14 s, a cut from the bucket
+moment: SIGKILL, SIGTERM, a wiped disk, an old disk, a pause of up to 14 s, a cut from the bucket
 (black hole, reset, reads only, writes only), and lost answers, late landings, 503s and 409s. The
 store is killed once. Every third seed has the default settings; the others have `--retire-after 4s
 --snapshot-every 1s --keep 3s`, and half of those the `tail` latency. Odd seeds must converge with
@@ -132,7 +132,7 @@ both compactors dead. At the end all is killed, and one replica on an empty disk
 That load is light, and a far replica pushes in step with the tides only when it is busy. So with
 `--far-rate` each of the two in Sydney gets that many more sessions, which write once a second, mostly
 to cold rows, and read some of it back from other replicas. At 70, each was sent 64 to 68 writes a
-second in all, and at 120, 100 to 110. Between faults, each saved 50 or more in 26 to 49 of a storm's seconds.
+second in all, and at 120, 100 to 110. Between faults, each saved 50 or more in 26 to 49 of a fault round's seconds.
 Those rates were measured at `4a72fcb`.
 
 | Commit | Seeds | Seconds each | `--far-rate` | Saved | Refused | Unknown (appeared) | Reads | Faults | Verdict |
@@ -146,13 +146,13 @@ Those rates were measured at `4a72fcb`.
 
 The runs of each commit overlapped, and shared a 32-core machine with builds or tests, at a load
 average of up to about 16 for `cc1eb6c` and 22 for `4a72fcb`. The recorder stalled for at most 0.03 s in
-the first line and 0.24 s in the second. Before it was mended, that was 0.22 s in the third and 0.5 to
+the first line and 0.24 s in the second. Before it was fixed, that was 0.22 s in the third and 0.5 to
 0.9 s in the others.
 
 Beside them ran `tidemark-lab torture --seconds 100`. It found no broken promise at `cc1eb6c` with seed
 23, in 10,317 saved writes and 21,486 reads, nor at `4a72fcb` with seeds 21 and 22, in 18,673 and 37,197.
 
-## Promises checked in the storms
+## Promises checked in the fault rounds
 
 All held in all eighteen, but for that one deadline. The counts are those of the first line above,
 which is the default command.
@@ -185,7 +185,7 @@ which is the default command.
 | Errors are as documented, with an outcome, and never a 500; reads say `hit` or `miss` | Every answer. | 25,467 |
 | SIGTERM ends a process cleanly, and none dies by itself | Exit statuses. | 10 |
 
-The checker can fail: after each storm that passes, it is given 17 doctored copies of the record (a dropped,
+The checker can fail: after each fault round that passes, it is given 17 doctored copies of the record (a dropped,
 doubled or refused write, a risen row, a step backward, a skipped row and so on). It noticed all.
 
 ## Claims tried once in each run
@@ -195,7 +195,7 @@ All 242 checks held.
 - **Input.** 34 bad writes and 16 bad reads get the documented code, and leave nothing behind. Keys,
   names, values, members, writes and pages work at their exact limits.
 - **Conflicts.** The examples of delete against increment and remove against add. The overruled write
-  is counted and logged. A write that waited through a freeze, or whose client left, never appears.
+  is counted and logged. A write that waited through a pause, or whose client left, never appears.
 - **Security.** Each role against each kind of call; another database's session; no listening beyond
   loopback without tokens. Overload is a 429 with `Retry-After`, and a refusal.
 - **Bounded.** After 22 MB of overwrites the bucket falls below a tenth of that.
@@ -208,7 +208,7 @@ All 242 checks held.
   `status`; a damaged snapshot file is named by `verify` and never served.
 
 By hand, once, at `ce3dc33`: the `curl` and Python examples, `tidemark watch`, the backup through `zstd`, TLS, a
-write from another site's page, and `repair` of a sound database. All did what is written.
+write from another site's page, and `repair` of an intact database. All did what is written.
 
 ## The check that failed
 
@@ -220,11 +220,11 @@ The record puts the delay in the recorder. The four were sent within 80 ms of ea
 cut. Just then no thread of the recorder began or ended a call, to any replica, for 0.65 s, and the
 backlog took about as long again to clear. Two reads of cached rows on other replicas, sent at the same
 moment, took 0.88 and 1.18 s. The median refusal in that cut took 15 ms. The cause is Python's
-garbage collector: a full pass over a record of that size takes 0.60 s, and the storm has seven such
+garbage collector: a full pass over a record of that size takes 0.60 s, and the fault round has seven such
 pauses, which grow with the record. The record cannot show when the replica really answered.
 
 So this is no evidence of a broken promise, but the run stands as failed. The collector is now off
-during a storm, and the limit is as it was; [a second reader checked that change](changed-tests.md#the-audits-recorder).
+during a fault round, and the limit is as it was; [a second reader checked that change](changed-tests.md#the-audits-recorder).
 With it, at `cc1eb6c`, the slowest of the 5,024 such refusals in the same seeds took 0.27 s.
 
 ## What the first audits found
@@ -245,19 +245,19 @@ the second is fixed.
 
 ## Not covered
 
-- Speed, cost and scale. A storm makes 200 to 400 calls a second, and its snapshot is a few small files.
+- Speed, cost and scale. A fault round makes 200 to 400 calls a second, and its snapshot is a few small files.
   That a busy far replica is in step is not checked, only that its answers are right.
-- Changes after `ad8762c`, and a release build of it. The long storms and `--far-rate` were not repeated
-  for version two, and each new kind of storm ran with one seed.
+- Changes after `ad8762c`, and a release build of it. The long fault rounds and `--far-rate` were not repeated
+  for version two, and each new kind of fault round ran with one seed.
 - Any store but the local one, so also `init`'s refusal of an unsafe one; and loss of power, since
   SIGKILL leaves unsynced writes in place.
 - A majority of wrong clocks, and expiry with any. Who wins between register writes that overlap in time,
-  or between concurrent ones in the `clocks` storm, is checked only for being the same everywhere, as is
+  or between concurrent ones in the `clocks` fault round, is checked only for being the same everywhere, as is
   any conflict where the record leaves open who saw whom.
-- A freeze beyond the default 60 s, a full disk, damaged segments and tides, and lost seals.
+- A pause beyond the default 60 s, a full disk, damaged segments and tides, and lost seals.
 - The Rust client, the embedded replica, the console, `deploy/`, and a watcher that is too slow.
 
-`scripts/test` runs only a short audit: a `keyed` storm of 30 s, which has writes without keys too, and the
+`scripts/test` runs only a short audit: a `keyed` fault round of 30 s, which has writes without keys too, and the
 claims `api`, `keys` and `edges`. Its deadlines are those of the whole audit. With a debug build on two cores
 that other work shared, it passed in 95 s. The whole audit has not been shown to meet them there.
 
@@ -270,8 +270,58 @@ A reader who had only the documents and the programs recorded clients while proc
   text. The session now advances with the tide, and the simulator's watchers use the text.
 - **With no gatherer at work, a replica that has just started answers from the newest tide.** A read without a token can
   then lack a write that was saved before the start, as it does on every other replica until a tide has it. A token or
-  `pull=strong` waits for it. This was left: waiting for a gatherer at each start would stop reads while the bucket refuses writes.
+  `pull=strong` waits for it. A replica now [waits for a drain](strong-reads.md#a-replica-that-starts) when it starts.
 
 Its 22 runs had 594,000 requests and 1,204 faults, and no saved write was lost or counted twice. Three more runs after the fix
 had no stuck watch. In one, the digests agreed 3 s after the load, changed twice more, and one sample caught a replica at the
 previous digest. The checker counts that as late convergence. Rows that expire in the quiet time are the likely cause.
+
+## A second audit from the documents alone, at `4c45aa0`
+
+It added plain keys, changes of `remember`, backups with keys, `expire`, joined tokens, the Python client, and what a replica shows after its
+start. A first pass on earlier commits had 23 runs, 1,008 faults and 963,000 requests. The repeat after the last fix had 18 runs, 748 faults and
+694,000 requests, each run with 5 to 7 replicas. Its checker caught all 27 forged records. The repeat found no wrong answer, and no saved
+write was lost or counted twice.
+
+| Finding | Outcome |
+|---|---|
+| A replica that caught up across several takeovers called its answers fresh while it was 23 s behind. | [Fixed](takeover.md#far-readers-after-a-takeover). The simulator now checks a read's age. |
+| A blip of 503s within 20 s of a real shortage refuses cold reads for about 5 s. | Not fixed. The runbook says so. |
+| With no compactor for minutes, a replica in Sydney takes 10 to 20 s to start, and once took 38 s. | Not fixed. The promises say so. |
+| On a bucket limited to 150 writes and 400 reads a second, one takeover took 26 s, and there was no tide for 34 s. | Not fixed, and not traced. Three runs that aimed at it did not reproduce it. |
+
+Two runs first failed the 10 s for convergence, because the audit's own late attempts and expiring rows were still being written. Those
+now stop before the time begins, with the same limit and seeds. A second reader agreed, since the promise holds once writes have stopped.
+
+It did not cover wrong clocks, lost objects, tokens, TLS, HTTP/2, the Rust client or large rows.
+
+## After the redesign
+
+A new checker was written from the documents alone, without the code or the tests. It caught all 13 forgeries that were planted in a record.
+Each run had 6 replicas in three regions and 2 compactors, with `keep` at 1 to 2 s, and lasted 120 or 200 s on `cloud`, `harsh` or no latency.
+
+| Commit | Runs | Outcome |
+|---|--:|---|
+| `cffacdd` | 3 | **All failed.** Replicas [hung after a resync](redesign.md#what-went-wrong). No answer was wrong. |
+| `b13af67` | 9 | All passed, the same three seeds included: 668,000 requests and 605 faults |
+| `93d1c43` | 6 | All passed: 409,000 requests and 377 faults (pauses, cuts, kills, old and empty disks; 49 aimed at the gatherer) |
+
+| Promise | What held at `93d1c43` |
+|---|---|
+| Saved, refused, unknown | 82,871 saved writes count once, and 8,422 refused ones never appear. Of 829 unknown, 356 appear once and the rest never. |
+| One version, one answer | 4.4 million rows or absences match the writes in their version, under the conflict rules. |
+| Sessions, strong reads | 190,116 and 21,497 reads |
+| Exactly once | 20,271 writes with plain or dated keys were sent more than once. |
+| Cut off | No write without a key was saved, and `recent` reads were marked stale. |
+| Expiry | 1,224 timely extensions held, and 1,371 rows expired, none early. |
+| Catching up | After 144 starts, no answer lacked a write that was saved before the start. |
+| Convergence | 3.1 to 5.1 s, with every compactor dead |
+| Watches, scans | 48,808 events, and 136,733 scans by prefix while 30% of writes deleted |
+| Bounded | At most 1.5 MB in 64 objects, after 5 to 20 MB of overwrites |
+
+**Not covered:** wrong clocks, lost objects, crashes of the store, throttling, power loss, large rows, backup and repair, TLS, tokens, HTTP/2 and the
+client libraries. The load was a few hundred requests a second.
+
+The audit in `testing/audit` also ran in full once, at `23c7eb8`. Its round `throttled-1` failed: [no gatherer took over](throttling.md#no-takeover-on-a-throttled-store). That is fixed.
+
+After the last change to the engine (`3b70dde`), three more runs of the new checker found no wrong answer. Replicas converged in 3.1 to 4.2 s.

@@ -94,14 +94,14 @@ three descriptors for each node instead of two, since the harness has two HTTP c
 
 **Sending again.** Writes are keyed, and sent again as the libraries do it. There are two differences, so
 that trouble is measured and not avoided. Every write starts at its own replica, even if that has just
-failed. And each copy has the replica's full five seconds. The journal has one entry for all copies of a
-write, so a counter that counts one twice is wrong. If copies went to several replicas and the write was saved
-in a tide, the checker does not know whose copy it was, and allows for any of them.
+failed. And each attempt has the replica's full five seconds. The journal has one entry for all attempts of a
+write, so a counter that counts one twice is wrong. If attempts went to several replicas and the write was saved
+in a tide, the checker does not know whose attempt it was, and allows for any of them.
 
-Every failure of a copy on a healthy replica fails the run, with one exception: an unknown outcome of a later
-copy, when an earlier one may be stored at an unhealthy replica. That copy waits for the other replica.
+Every failure of an attempt on a healthy replica fails the run, with one exception: an unknown outcome of a later
+attempt, when an earlier one may be stored at an unhealthy replica. That attempt waits for the other replica.
 
-In a run of 12 replicas with two frozen, one killed, one wiped, one cut off and the gatherer killed, there were
+In a run of 12 replicas with two paused, one killed, one wiped, one cut off and the gatherer killed, there were
 3,573 resends. Every write was saved, and none of 131,988 answers was wrong.
 
 ## Preloading

@@ -17,11 +17,11 @@ was replaced before it had finished. Eight writes of 4 MB in one segment did the
 | **A vector that becomes a copy-on-write B-tree past 32 items** | Chosen. A small row is one leaf, a clone shares the nodes, and the stored bytes are the same. |
 
 Only the last was built. It is [one type](../crates/crdt/src/sorted/tree.rs) for fields, members,
-removes and guards, tested against a `BTreeMap`.
+removes and causal contexts, tested against a `BTreeMap`.
 
 Two loops were quadratic in any collection. Each remove visited every add of its member; a member
 with more than 32 adds now gets a second index, by tide. Each register write visited every candidate
-to drop the losers; with many candidates that now waits for `trim`, since losers change no read.
+to drop the losers; with many candidates that now waits for `drop_stable_metadata`, since losers change no read.
 
 A row of five registers and a counter, with and without a set of three (release build, best of 40):
 
@@ -45,12 +45,12 @@ are divided then too, and a full segment's floor is the `seen` of the first writ
 tide would be wrong as a floor: later segments hold writes that have not seen it.
 
 A segment is still encoded on the serving thread. That is now bounded by one write of 4 MiB, and the
-bulk thread has a lower priority, which a push must not have.
+background thread has a lower priority, which a push must not have.
 
 ## Large tides
 
-A tide of more than 1 MiB, decoded, is [staged](../crates/replica/src/pull/staging.rs) on the bulk
-thread, against copies of the cached rows. Evicting those rows would have been simpler. But the tides
+A tide of more than 1 MiB, decoded, is [staged](../crates/replica/src/pull/staging.rs) in short steps
+([at first on the background thread](overload.md#scans-that-the-queue-did-not-see)), against copies of the cached rows. Evicting those rows would have been simpler. But the tides
 after a takeover are large, and every replica would then lose its hot rows at the same moment.
 
 ## What else was checked
@@ -63,10 +63,10 @@ after a takeover are large, and every replica would then lose its hot rows at th
 | Bringing a fetched row up to date | A change of any size was joined under the lock. | A row that meets a split change is streamed instead. |
 | Remembering a range of deleted rows | Every block of every later tide was decoded under the lock. | Only the blocks within the range. |
 | A batch of 1,000 cold rows of 3,000 fields | A read of a tiny row waited 1.2 s. | The read yields by bytes: 0.4 s. |
-| JSON of a large answer or event | On the serving thread. | On the bulk thread. Beside a read of 33 MB, a tiny read waited 0.07 s at most. |
+| JSON of a large answer or event | On the serving thread. | On the background thread. Beside a read of 33 MB, a tiny read waited 0.07 s at most. |
 | Disk cache | Evicting a page visited every block. | Each page lists its blocks. |
-| Admitting and sweeping joins | Each join searched all logs. | A set of nonces. |
-| Query strings, JSON input, `Batch::new`, batch reads, the row cache's trimming, the clients' event streams, the sweeper's listings, import's sort and merge, export's printing | Read, and found to be linear or n log n. | |
+| Admitting and sweeping join requests | Each join request searched all logs. | A set of nonces. |
+| Query strings, JSON input, `Batch::new`, batch reads, the row cache's eviction, the clients' event streams, the sweeper's listings, import's sort and merge, export's printing | Read, and found to be linear or n log n. | |
 
 These costs remain. Each is a product of two sizes, or a pass that no turn divides:
 
@@ -74,7 +74,7 @@ These costs remain. Each is a product of two sizes, or a pass that no turn divid
   visits each layer for each part. Both grow while no compactor runs.
 - A scan or a watch visits all own writes that wait within its prefix, whatever its `limit`. The
   memory for own writes bounds that at about 100,000 operations by default.
-- Each slice of a merge copies the list of files.
+- Each subcompaction of a merge copies the list of files.
 - A split row's reader decodes the first part of every layer in one step. Beside reads of a set of
   300,000 members that lay in recent tides, a tiny read waited 0.3 to 0.4 s, and once 1.4 s while the
   machine was also compiling.

@@ -29,9 +29,9 @@ replay a replica exactly, with a disk that is full or corrupt, and a cache with 
 its own would have put that path out of its reach. Ours writes pages through the same seam as the
 bucket, and trusts nothing that it reads back.
 
-**Barren stretches.** A table used as a queue has a front of tombstones, which a tiered tree clears
+**Empty ranges.** A table used as a queue has a front of tombstones, which a tiered tree clears
 only at its next bottom merge. Merging a key range out of turn would break the rule that a run
-covers one span of tides. So the replica remembers the stretch as empty instead, and each tide cuts
+covers one span of tides. So the replica remembers the range as empty instead, and each tide cuts
 the keys that it touches out of it.
 
 ## Fewer GETs for a cold read

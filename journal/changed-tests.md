@@ -7,12 +7,12 @@ below was held against [the promises](../docs/promises.md) and [the API](../docs
 | Test | Was the test wrong? | As strict as it should be? |
 |---|---|---|
 | The watcher's hang-ups, `a2405c3` and `86df613` | Yes | Yes |
-| The damaged join, `36227ad` | Yes | Yes |
+| The damaged join request, `36227ad` | Yes | Yes |
 | The failover client, `802d838` | Yes | Yes |
-| A write whose client has hung up | Yes | Yes, and it now also shows that it reached the check |
+| A write whose client has disconnected | Yes | Yes, and it now also shows that it reached the check |
 | The simulator's digest | Yes | **No.** It has been tightened. |
-| The simulator's time for tidying | Yes | **No.** It has been tightened. |
-| The simulator's thaw | Yes | Yes |
+| The simulator's time for cleaning up | Yes | **No.** It has been tightened. |
+| The simulator's end of a pause | Yes | Yes |
 | The silent log, `b2c6c32` | Yes, but it also showed a fault in the system | **No.** It has been tightened. |
 | The page of large rows, `b2c6c32` | Yes | **No.** It has been tightened. |
 | The damaged tide, `b2c6c32` | Yes | Yes, and it now runs at the default gap again too |
@@ -25,26 +25,26 @@ below was held against [the promises](../docs/promises.md) and [the API](../docs
 | Admin: a log is retired at a bad segment | The segment is cut to the size of a seal, and the next does not acknowledge it. The assertions are the same. | Only such an object still retires a log. |
 | Admin: a log with a corrupt and a lost segment | Two tests. One demands that only the bad segments are lost. The other has a gap long enough to retire the log, and demands its true end as before. | `repair` keeps the writes behind a corrupt segment. |
 | Admin, live: strong reads work after a repair | The write behind the bad segment must appear, and the log need not be retired at once. | The same. |
-| Story: repair gets past a bad segment | The write behind the bad segment must appear. It is then deleted, since the checker's history does not have it. | The same. |
+| Scenario: repair gets past a bad segment | The write behind the bad segment must appear. It is then deleted, since the checker's history does not have it. | The same. |
 | Operator: a damaged file | `export --skip-corrupt` must fail, and print the same rows. | An incomplete export is an error. |
 | API: a compactor deletes due rows; `deadline.rs` | A string in `_expires` must be refused, where it had to be ignored. 1.5, -1 and 1e400 are no deadlines. | Such values are `invalid`. |
-| Keyed storms: `any_deadline` | A deadline is at least 10^9. Before the first tide it was near 0. | The same. Both are long past, and the dice are drawn as before. |
+| Keyed random runs: `any_deadline` | A deadline is at least 10^9. Before the first tide it was near 0. | The same. Both are long past, and the random numbers are drawn as before. |
 
-## Stories on real processes
+## Scenarios on real processes
 
-**The watcher** hung up after at most 100 events, and so demanded that a resume get ahead within any
+**The watcher** disconnected after at most 100 events, and so demanded that a resume get ahead within any
 100. The promise is that a resume misses nothing. It now counts only from the first event with a new
-id. An id also changes with the session inside it, so the watcher still hangs up in mid-batch, which
-is where a change could be lost. Its copy must still equal the table within 10 s, with no reset in
-calm weather. The failure did show a real weakness: a client that never takes a whole batch never
+id. An id also changes with the session inside it, so the watcher still disconnects in mid-batch, which
+is where a change could be lost. Its copy must still equal the table within 10 s, with no reset while
+there are no faults. The failure did show a real weakness: a client that never takes a whole batch never
 gets ahead. That breaks no promise, and the API's page now says it.
 
-The second commit has it hang up after at most 20 events, because the story's demand for more than
+The second commit has it disconnect after at most 20 events, because the scenario's demand for more than
 three resumes was not met. That changes the workload, but towards more faults, and the demand stayed.
 
-**The damaged join** belonged to a replica that was already admitted. Its owner deletes such a join,
-so `verify` was rightly silent about an object that was gone. The story now freezes joiner and
-gatherer before the admission. `verify` must still name all three objects, and the bad join is now
+**The damaged join request** belonged to a replica that was already admitted. Its owner deletes such a join request,
+so `verify` was rightly silent about an object that was gone. The scenario now pauses joiner and
+gatherer before the admission. `verify` must still name all three objects, and the bad join request is now
 one that a gatherer has to read, which is harder.
 
 **The failover client** sent a write down an idle connection to the process that it had just killed.
@@ -52,7 +52,7 @@ No server was there to answer, and a broken connection is *unknown* by definitio
 afresh, as soon as before and with the same deadlines, and an unknown outcome still fails it. Every
 other session still reuses its connections.
 
-**A write whose client has hung up.** The test waits until the abandoned connections are gone, by
+**A write whose client has disconnected.** The test waits until the abandoned connections are gone, by
 waiting for the count that it saw at the start, since the harness keeps a connection of its own. That
 wait is not the assertion. Connections are accepted in order and each look at the count is a new one,
 so no look can overtake the abandoned writes. A later write is then saved in the same log, and a
@@ -67,16 +67,16 @@ dozens. Convergence is judged as strictly as before, by a read of every row at t
 within the same 5 s. But the digest then got two minutes even for a single file, which would have
 hidden one that hung for a minute. It now has the original 5 s, and a second for each file.
 
-**Tidying** had a flat minute. Nothing promises a time, and with a block per round trip a merge's
+**Cleaning up** had a flat minute. Nothing promises a time, and with a block per round trip a merge's
 time does follow the number of files. But the 2 s for each file were granted outright, so a compactor
 that stood still for that long would have passed. They were also granted to the sweeping afterwards,
 which deletes in bulk. Now sweeping has its original limit. Merging goes beyond that limit only while
 the manifest's files change at least every 15 s, and for no longer than before.
 
-**The thaw.** A freeze that lay in wait went off after everything was supposed to be healed, and
+**The end of a pause.** A pause that was waiting for its trigger went off after everything was supposed to be healed, and
 nothing ever ended it. Convergence is promised once faults stop, so this was a fault outside the
-storm. Only a freeze that has not begun is called off. In a storm the same freezes happen as before,
-since each has gone off or been given up before its own thaw.
+random run. Only a pause that has not begun is called off. In a random run the same pauses happen as before,
+since each has gone off or been given up before its own resumption.
 
 With the tighter limits, seeds 0 to 6,999 all passed at their first run, so no weakness was found
 behind the looser ones.
@@ -105,19 +105,19 @@ The test of a request for gigabytes, which had got the same wait by sharing a fu
 In the trace of seed 1, Sydney is cut off at 5.000 s and tide 55 is stored at 5.124 s. A request that
 Sydney had already sent reads it whole at 5.137 s, and the last read by anyone is at 5.148 s. It is
 damaged at 5.400 s, and the next request to name it is the sweep's DELETE. Fixing the gap at 50 ms
-kept the story exactly as it was, but left the default untried. It now runs at both gaps, with the
+kept the scenario exactly as it was, but left the default untried. It now runs at both gaps, with the
 same seeds and limits, and damages the first tide that is stored after such requests have landed.
 
 ## The audit's recorder
 
 In seed 19 of [the audit](audit.md#the-check-that-failed), four refusals by a cut-off replica were timed
 at 1.00 to 1.06 s, against a limit of 1 s. The change turns Python's garbage collector off in the
-process that runs a storm.
+process that runs a fault round.
 
-**The test was wrong: it charged its own pause to the replica.** Seven times in that storm, no thread
+**The test was wrong: it charged its own pause to the replica.** Seven times in that fault round, no thread
 of the recorder began or ended a call, to any replica, for 0.1 s or more:
 
-| Seconds into the storm | 16 | 27 | 37 | 50 | 60 | 73 | 86 |
+| Seconds into the fault round | 16 | 27 | 37 | 50 | 60 | 73 | 86 |
 |---|---|---|---|---|---|---|---|
 | Entries recorded by then | 6,701 | 11,939 | 15,570 | 21,225 | 25,007 | 30,048 | 35,730 |
 | Pause, in seconds | 0.10 | 0.19 | 0.25 | 0.33 | 0.42 | 0.42 | 0.65 |
@@ -130,9 +130,9 @@ because it ended after the cut. The record cannot show when the replica really a
 
 **It is as strict.** No limit, wait, workload or seed has changed, and no time is taken off a call. The
 old record, judged again by the changed audit, still fails four times. The line is in the right place,
-since each storm records in a process of its own. The load is no lighter: the same seeds made 69,279
+since each fault round records in a process of its own. The load is no lighter: the same seeds made 69,279
 writes instead of 67,725. What is gone is the burst of calls after each pause, which nobody had designed.
-The price is memory, about 0.7 GB for such a storm, as the collector stays off while it is judged.
+The price is memory, about 0.7 GB for such a fault round, as the collector stays off while it is judged.
 
 The seeds were then run once, at `cc1eb6c`, and passed. The longest pause of this kind was 0.03 s, and
 the slowest refusal took 0.27 s. The machine was also less busy, so the verdict rests on the old record,
@@ -162,21 +162,21 @@ can be judged only by its journal. Of version one's planted bugs, all 49 were ru
 | Test | Change | Verdict |
 |---|---|---|
 | Schedule: a probe that was held up | Deleted with the old estimator. | **Weakened, and the system fails the old test.** Such a probe makes the next one 10 ms earlier, where 4 ms were allowed. That can cost a round trip, and breaks no promise. [Restored since](#two-tests-of-the-probe-schedule). |
-| The planted bugs | `retire_unsealed` no longer compiled, so none could run. `--check` only matches text, and passed. | Mended. |
-| Story: a clock a year ahead, and a takeover | None, but a replica now ignores such a clock. The story no longer caught `no_clock_in_manifest`. | Restored by a second story, with a clock 50 s ahead. It catches the bug. |
-| Oracle: a write has seen only tides from before its stamp was due | Skipped for keyed writes. | Restored, with the deadline of the last copy. 600 `keyed` and 200 `keyed-mixed` storms pass. |
+| The planted bugs | `retire_unsealed` no longer compiled, so none could run. `--check` only matches text, and passed. | Fixed. |
+| Scenario: a clock a year ahead, and a takeover | None, but a replica now ignores such a clock. The scenario no longer caught `no_clock_in_manifest`. | Restored by a second scenario, with a clock 50 s ahead. It catches the bug. |
+| Oracle: a write has seen only tides from before its stamp was due | Skipped for keyed writes. | Restored, with the deadline of the last attempt. 600 `keyed` and 200 `keyed-mixed` runs pass. |
 | Torture: a healed replica saves within 10 s | A keyed write counted, although another replica may have saved it. | Restored: only writes without a key count. One keyed torture of 45 s passes. |
-| Audit: errors are as documented | 410, 422 and `replayed` were accepted without a key, and 409 for a read. | Restored, with a forgery. The check holds in a plain and a keyed storm. |
+| Audit: errors are as documented | 410, 422 and `replayed` were accepted without a key, and 409 for a read. | Restored, with a forgery. The check holds in a plain and a keyed fault round. |
 | Python: a change that cannot be read is a reset | Replaced, since a deep value can now be read. The reset was left untested. | Restored, with a server that sends broken JSON. |
 | Benchmark: length of the summary | 1,800 to 2,000 characters, and a `RESULT` line. | Restored to 1,800 without that line. The longest has 1,546. |
 | Schedule: requests of a near reader | 103% to 120% of the entries. | Tightened to 113%. The rest is [one HEAD in eight slots](probe-estimator.md). |
-| Story: cold reads under throttling (new) | Allows 5% of GETs to be throttled. | Looser than [the target of 3%](fetch-limits.md), which the system misses: its six runs have 2.7 to 4.0%. Left as it is. |
+| Scenario: cold reads under throttling (new) | Allows 5% of GETs to be throttled. | Looser than [the target of 3%](fetch-limits.md), which the system misses: its six runs have 2.7 to 4.0%. Left as it is. |
 | Oracle: `invalid` for a keyed write (new) | Always accepted, since a replica that is far behind takes a key to be from the future. | Looser than needed. Left: every key must still get a final answer once faults end. |
 
-That keyed storm of the audit failed another check. Twice, copies of one write on *two* replicas both got
+That keyed fault round of the audit failed another check. Twice, attempts of one write on *two* replicas both got
 the same answer in log 0 without `replayed`. Each write counted once. [The audit](audit.md#what-was-found)
-had seen this for two copies on one replica. The check was left alone. After
-[the fix](keyed-writes.md#which-copy-was-first), the same seed was run once and passed.
+had seen this for two attempts on one replica. The check was left alone. After
+[the fix](keyed-writes.md#which-attempt-was-first), the same seed was run once and passed.
 
 ### Justified by a documented change
 
@@ -191,11 +191,11 @@ Those marked * follow a limit that was written into the documents after a test h
 | Oracle: an empty segment, a restored manifest, `Healed` | Accepted. | Only after an injected loss. An emptied segment must be reported, and the cluster must converge. |
 | Two tests of `repair` | Expect `Truncate`, where nothing could be done. | A new remedy, in the runbook. The first also demands a complete export. The second only plans it. |
 | Client failover, in Rust and Python | Saved once, in place of `unknown`. | P7, and stricter. `unknown` has its own test. |
-| Checkers of the benchmark, torture and audit | A write in log 0 has no place in its replica's log, and may be seen there before a version shows it. Each copy is judged. | P7. Writes without a key are judged as before among themselves, and still probe cut-off replicas. |
+| Checkers of the benchmark, torture and audit | A write in log 0 has no place in its replica's log, and may be seen there before a version shows it. Each attempt is judged. | P7. Writes without a key are judged as before among themselves, and still probe cut-off replicas. |
 | Keyed torture | Waits out `remember`, and allows 410. | Receipts must stay that long, and 410 is allowed only for a call of that age. |
 | Benchmark's last reads; the simulator's probes after a rollback | Wait out 429 for a limited time. | 429 is documented. Every row must still be read, and be right. |
-| Cadence | Guard 9 to 5 ms, near gap 105 to 115 ms. | They follow tuned constants, and their ranges are as narrow. |
-| Recipes `joins_never_swept` and `sweep_any_epoch` | Each now disables two defences. | The system has gained the second. They fail 47 and 8 storms of 150, and did 38 and 5. |
+| Push schedule | Margin 9 to 5 ms, near gap 105 to 115 ms. | They follow tuned constants, and their ranges are as narrow. |
+| Recipes `joins_never_swept` and `sweep_any_epoch` | Each now disables two defences. | The system has gained the second. They fail 47 and 8 random runs of 150, and did 38 and 5. |
 | Format fixtures; the budget's overdraft | Format 2 replaces format 1. The overdraft is gone. | Version one's manifest must be refused with advice. The memory of answers has new tests. |
 
 ### As strict as before
@@ -210,7 +210,7 @@ Those marked * follow a limit that was written into the documents after a test h
 | Conformance and policies | `for_database` | The same rules and keys. |
 | The races' `fetch_limiter` | Ported to the new limiter. | The same turns and schedules, and the limit cannot rise. |
 | A watch leaves a cut-off replica (new) | Waits 1 s before the write. | The deadline is the same, and the Python test does not wait. |
-| Other schedule tests; other recipes | Ported. | The limits on waits are equal or tighter. `restamp` fails 8 storms and `if_exists_then_stamp` 7. |
+| Other schedule tests; other recipes | Ported. | The limits on waits are equal or tighter. `restamp` fails 8 random runs and `if_exists_then_stamp` 7. |
 
 ## Silent sockets and the data folder
 
@@ -224,11 +224,11 @@ Those marked * follow a limit that was written into the documents after a test h
 
 | Test | Change | Reason |
 |---|---|---|
-| Oracle: a log that is sealed at a hole | It was a violation if a later segment attested the slot when the seal *landed*. Now it is one if that was so at any time when the sealer was told that the slot is free. | In one storm a seal lost its slot to the segment, the segment was lost, and the seal's hedged request then landed, 8 ms after the next segment. Its sender had never seen the hole. `seal_holes` is the planted bug for this check. |
+| Oracle: a log that is sealed at a hole | It was a violation if a later segment attested the slot when the seal *landed*. Now it is one if that was so at any time when the sealer was told that the slot is free. | In one random run a seal lost its slot to the segment, the segment was lost, and the seal's hedged request then landed, 8 ms after the next segment. Its sender had never seen the hole. `seal_holes` is the planted bug for this check. |
 | Oracle: what `verify` must name | Not a segment that no tide lists, that no segment acknowledges, and whose log's seal is gone. The evidence must be there before and after `verify` runs. | The tide that retires a log does not say where it ended, and the owner then deletes the seal. Nothing in the bucket shows that such a segment existed. A tide has its writes. |
 | Oracle: which seals of the tides may be lost | Any that leads to a tide, unless its own copy was lost. Before, the next tide's copy had to be there. | The evidence is now the seal's copy. A seal whose copy was never stored may be drawn, and must be overcome. |
-| `a_late_tide_in_the_slot_of_a_lost_seal_is_not_continued` | A follower must halt, where `examine_free_slot` had to fail. The seal has a copy. | The check has moved to a task of the follower. |
-| Storms | One more fault of the bucket, and an outage of LIST and DELETE during convergence. | New. Every seed draws another storm than before. |
+| `a_late_tide_in_the_slot_of_a_lost_seal_is_not_continued` | A tide reader must halt, where `examine_free_slot` had to fail. The seal has a copy. | The check has moved to a task of the tide reader. |
+| Random runs | One more fault of the bucket, and an outage of LIST and DELETE during convergence. | New. Every seed draws another random run than before. |
 | `a_bad_tide_is_never_skipped` | Each kind of damage has a cluster of its own. Every check is the same. | The tide is now put back during the first round, and the compactor folds it. Nobody read it in the second round, so there was no alarm. |
 | Recipe `ignore_copies` | Replaced by `ignore_later_tides`. | Its line is gone. |
 
@@ -240,7 +240,7 @@ The rules are in [the journal of keyed writes](keyed-writes.md#who-has-seen-a-pr
 |---|---|---|
 | Oracle: what a write has seen | No longer the earlier proposals of its log. `if_exists` is judged on that past, once. Equal timestamps are ordered by dot. | The oracle shared the system's mistake, and contradicted the promises. A proposal and a later write of its log are now concurrent, and may tie. |
 | Oracle: new checks | At most one answer lacks `replayed`. A strong write, and a recorded `no_such_row`, have seen all that was saved before. That row was really missing. | New rules. |
-| Storms with keys: the workload | A tenth of the writes have `pull=strong`, and a tenth `pull=none`. This shifts every such storm. | New rules. Storms without keys draw as before. |
+| Random runs with keys: the workload | A tenth of the writes have `pull=strong`, and a tenth `pull=none`. This shifts every such random run. | New rules. Random runs without keys draw as before. |
 | The laws of the join | Half of the histories have proposals. There are 6,000 cases in place of 3,000, so as many as before have none. | New rules. |
 | The torture's checker | No longer allows that a write has seen a keyed one which a version with that write lacks. | The exception described the mistake. |
 | The gatherer's test of its memory | A proposal is dropped for want of memory, and no longer after 64 tides. | The limit was the defect. |
@@ -252,10 +252,10 @@ The rules are in [the journal of keyed writes](keyed-writes.md#who-has-seen-a-pr
 
 | Test | Change | Reason |
 |---|---|---|
-| `clocks` storms, and their test's name | Any machines are wrong, or the store, or both, by 4 s to 100 years and changing. In half, rows expire. Before the final check of order, the store and one replica are corrected. That check is left out only if both were wrong and a timestamp is still ahead of the database's clock. | They made only a minority wrong, which hid the loss of rows. With a correct store and a wrong minority, the same is demanded as before, and the oracle now checks more. |
+| `clocks` runs, and their test's name | Any machines are wrong, or the store, or both, by 4 s to 100 years and changing. In half, rows expire. Before the final check of order, the store and one replica are corrected. That check is left out only if both were wrong and a timestamp is still ahead of the database's clock. | They made only a minority wrong, which hid the loss of rows. With a correct store and a wrong minority, the same is demanded as before, and the oracle now checks more. |
 | Oracle: a row that must be gone before the bucket is compact | Due by the tides' clock and by the true time. | After a jump, a row that is not truly due must stay. |
-| Unit tests of `MajorityClock` and `StampClock` | Removed with their rules. | `store/date.rs` has new ones, and there are eight new stories about clocks. |
-| Recipes `trust_wall_clock` and `clock_goes_back` | Ported. The first is now tried on `clocks` storms, with nine new ones. | The code has changed. |
+| Unit tests of `MajorityClock` and `StampClock` | Removed with their rules. | `store/date.rs` has new ones, and there are eight new scenarios about clocks. |
+| Recipes `trust_wall_clock` and `clock_goes_back` | Ported. The first is now tried on `clocks` runs, with nine new ones. | The code has changed. |
 | Format fixtures | The header has no `clock_is_ahead`. | The field is gone. |
 
 ## HTTP/2 and keyed load
@@ -265,7 +265,7 @@ The rules are in [the journal of keyed writes](keyed-writes.md#who-has-seen-a-pr
 | The Rust client's lost answer, unknown write, and token that is never reached | They set `Options::http1`. | Their hand-written servers speak HTTP/1.1, and the client's default is now HTTP/2. |
 | The benchmark's tests | Their flags are the same, but their writes now have keys, are sent again, and go over HTTP/2. | Those are the new defaults. |
 | The load's `many_requests_share_few_connections` | It sends whole requests instead of single bytes. | The pool now encodes them. |
-| A write whose client has hung up | The API tests' connection calls `shutdown` when it is dropped. The assertions and timing are the same. | It saved an abandoned write in 3 of 72 runs beside other tests, and in 1 of 78 with the program of `942d316`, but in none of 48 alone. The likely cause is that a process which another test is starting has copies of all sockets until its `exec`, so closing one sends no FIN yet. That was inferred and not observed. With `shutdown`, none of 73 runs beside other tests failed. |
+| A write whose client has disconnected | The API tests' connection calls `shutdown` when it is dropped. The assertions and timing are the same. | It saved an abandoned write in 3 of 72 runs beside other tests, and in 1 of 78 with the program of `942d316`, but in none of 48 alone. The likely cause is that a process which another test is starting has copies of all sockets until its `exec`, so closing one sends no FIN yet. That was inferred and not observed. With `shutdown`, none of 73 runs beside other tests failed. |
 
 ## A second reading of the changes since `942d316`
 
@@ -279,7 +279,7 @@ above: repair, export and `_expires`; the probe schedule; silent sockets; LIST; 
 |---|---|---|
 | Oracle: a log that is sealed at a hole | Yes. Any request may land late, and a sealer cannot act on what is stored after its last look. | A sealer that never looked at the slot was excused too. It is again judged by what the bucket shows when its seal lands. |
 | Oracle: what `verify` must name | Yes, for a segment whose only evidence is a seal that its owner deletes. | The evidence had to be there after `verify` for every kind of object. A lost tide was thus excused whenever the newest tide's copy was on its way. That now applies to segments only. |
-| `clocks` storms: the final order, after seed 901999 | Yes. It looked for a timestamp that is ahead before each replica had shown its own. The cases of `942d316` are never left out. | A lead of 1 ms was enough to leave the check out. A lead of up to 60 s is now waited for, and the order is then checked. |
+| `clocks` runs: the final order, after seed 901999 | Yes. It looked for a timestamp that is ahead before each replica had shown its own. The cases of `942d316` are never left out. | A lead of 1 ms was enough to leave the check out. A lead of up to 60 s is now waited for, and the order is then checked. |
 
 With these, each run once on `0afad4f`: `clocks` 0..1200 and `keyed-mixed` 0..600 pass. Of `loss` 0..2000,
 seed 1542 fails, and does so without them too. A lost segment's only evidence is the next segment, and both of
@@ -294,7 +294,7 @@ check was left as it is.
 - **The order of registers after the store and a machine were both ahead.** One timestamp from that time is
   enough, even that of a refused write, and even if the database's clock has not jumped. The promises now mention it.
 - **`a_late_tide_in_the_slot_of_a_lost_seal_is_not_continued` is weaker.** It showed that nobody takes over after
-  the false tide. It now shows that a follower halts within a second, if LIST works. A takeover no longer waits
+  the false tide. It now shows that a tide reader halts within a second, if LIST works. A takeover no longer waits
   for that check, because it may need only GET and PUT. The page on lost objects lists the fork as a limit.
 
 ### Sound
@@ -305,35 +305,35 @@ check was left as it is.
 | Schedule: a probe that was held up | The limit is that of `d10981a`, 4 ms, and the schedule is told less. |
 | Schedule: an uneven log | It dates from `87b8aae`. Its limit, path and seed are those from before `3da52c5`. |
 | Audit: silent sockets | It dates from `6868889`, whose case is one of the eight now tried. The check of eviction follows the API's page exactly. The second of protection is now promised only without tokens, where a unit test covers it. |
-| The repair tests, and the story | The behaviour was changed on purpose. They demand more rows than before, and the retiring of a log and its true end are still tested. |
+| The repair tests, and the scenario | The behaviour was changed on purpose. They demand more rows than before, and the retiring of a log and its true end are still tested. |
 | `export --skip-corrupt`; `_expires`; `any_deadline` | Changed on purpose. The draws are the same, and only deadlines before 2001 move. |
 | The keyed oracle; the laws; the torture's checker | Stricter. The second check of `if_exists` went with the rule that a later write sees a proposal, and a failed `if_exists` is now checked as well. |
 | Oracle: a row that must be gone | Right. It differs only while the database's clock is ahead, when the row must stay. |
 | `a_bad_tide_is_never_skipped` | Both kinds of damage meet the same checks, and recovery is now checked after each. |
 | The gatherer's memory; `slots.rs`; the store's lock; fixtures; the recipes | Ported, or replaced with their rules. |
-| A write whose client has hung up, with `shutdown` | The assertions are the same, and the promise is about a hang-up that reaches the server. The cause of the failures is still only inferred. |
+| A write whose client has disconnected, with `shutdown` | The assertions are the same, and the promise is about a hang-up that reaches the server. The cause of the failures is still only inferred. |
 | The Rust client's three tests with `Options::http1` | As strict for HTTP/1.1. They do not try the default, HTTP/2. |
 
 ### Changes that were not listed
 
 | Test | Change | Verdict |
 |---|---|---|
-| The two unit tests of `grace.rs`; recipe `waits_never_grow` | Removed or rewritten with their rule. | Sound. Five stories in `takeovers.rs` and four recipes replace them. |
+| The two unit tests of `grace.rs`; recipe `waits_never_grow` | Removed or rewritten with their rule. | Sound. Five scenarios in `takeovers.rs` and four recipes replace them. |
 | The index of a set's adds | Log 0 is no longer drawn. | Sound. It is the gatherer's, and the proposed adds use it. |
-| The benchmark's checker | A write whose copies went to several replicas may be from any. | Needed for resends. Other writes are judged as before. |
+| The benchmark's checker | A write whose attempts went to several replicas may be from any. | Needed for resends. Other writes are judged as before. |
 
 ## Lost seals and a lost manifest
 
 | Test | Change | Reason |
 |---|---|---|
 | Oracle: a log's seal that may stay | Also one that is stored again after it was lost, if its owner listed the log while it was lost. | The owner found nothing to delete. A late copy after the owner's delete was already allowed. `loss` 10002058 and 10006833. |
-| Oracle: what `verify` must name | While the manifest is lost, only that. If more is lost too, the manifest is then put back, and `verify` must name the rest. | Without a manifest, `verify` cannot know what is needed. A segment that was lost behind a free slot became needed only after the storm had drawn the next loss. `loss` 10015199. |
+| Oracle: what `verify` must name | While the manifest is lost, only that. If more is lost too, the manifest is then put back, and `verify` must name the rest. | Without a manifest, `verify` cannot know what is needed. A segment that was lost behind a free slot became needed only after the random run had drawn the next loss. `loss` 10015199. |
 
 ## Short tide gaps, and windows that shrink
 
 | Test | Change | Reason |
 |---|---|---|
-| Four tests of pushing in step, and one of the waits in a tide | Deleted. One new test covers the beat. | The rule has gone. |
+| Four tests of pushing in step, and one of the waits in a tide | Deleted. One new test covers the tick. | The rule has gone. |
 | A tide that is rebuilt byte for byte | Has an awaited home, where it had waits. | It needs some extension to rebuild. |
 | Pool: a burst leaves only the spares behind | Still allows three times the connections that a quiet class keeps, which are now 15 and were 4. Demands that 12 requests find a connection, where it demanded 2. | A quiet process now stays ready for the load. |
 | Pool: warm-ups are a small share | 8%, where it was 3%. | The budget was raised. |
@@ -351,27 +351,27 @@ check was left as it is.
 |---|---|---|
 | The three tests of the model fleet in `limiter/tests.rs` | Removed with `rate.rs`. `gather/throttling/tests.rs` has a model of the new rule, with the same limit of 3% throttled. Its tides follow the gap, it leaves out the first 8 s and not 2 s, and it demands 3,000 fetches a second and not 2,200. | The rule has moved to the gatherer, and waits out a blip on purpose. |
 | `a_lasting_limit_of_the_store_is_tested_more_and_more_rarely` | Removed. | It demanded the hold of three minutes, which was the defect. |
-| `cold_reads_leave_room_for_tides_when_the_store_throttles` | Its keys now come from a function that other stories share. No limit, timing or seed has changed. | |
-| `cold_reads_leave_room_for_tides_when_the_store_throttles` | Its rows are now made by two functions that other stories share. No limit, timing or seed has changed. | |
+| `cold_reads_leave_room_for_tides_when_the_store_throttles` | Its keys now come from a function that other scenarios share. No limit, timing or seed has changed. | |
+| `cold_reads_leave_room_for_tides_when_the_store_throttles` | Its rows are now made by two functions that other scenarios share. No limit, timing or seed has changed. | |
 
-## One guard against a storm of connections
+## One defence against a storm of connections
 
 | Test | Change | Reason |
 |---|---|---|
 | `a_slow_store_gets_few_connections_until_it_recovers`, `a_queue_that_built_up_during_an_outage_clears` | They run with the limit for a process without the pool, and allow 256 fetches in flight in place of 16. The limits on time are the same. The first is renamed. | The adaptation down to 16 has gone. With the pool, `store/http` has the tests of a slow store. |
 | `races/tests/fetch_limiter.rs` | Passes its limit of 24 to each fetch, and no longer to the limiter. | The signature has changed. |
 
-## The last failing storms
+## The last failing random runs
 
 | Test | Change | Reason |
 |---|---|---|
 | The time in which the bucket must become compact | The 2 s for each file now go by the number of files once the waiting tides are folded, and not by the number at the start. The time still runs from the start, and that fold must come within the basic limit. | With no compactor until then, the manifest did not yet have the files that the time is meant for. The limit is longer if the fold adds files, and shorter if merges have removed some. `loss` 10007004. |
-| Story: a late copy confirms a missing row while it waits for its home | 50 seeds, where it had 6. | Seed 24 failed before an awaited home's answer caused a tide. |
+| Scenario: a late attempt confirms a missing row while it waits for its home | 50 seeds, where it had 6. | Seed 24 failed before an awaited home's answer caused a tide. |
 
 ## A third reading
 
 A reader who wrote none of them compared every test, oracle and checker of `f62e712` with its successor at
-`1e3e45c`. This covers the sections from "Lost seals and a lost manifest" to "The last failing storms".
+`1e3e45c`. This covers the sections from "Lost seals and a lost manifest" to "The last failing random runs".
 
 ### Weaker, and the system fails the old limit
 
@@ -394,13 +394,13 @@ that it ends within 10 s of a shortage.
 | Check | Was the old one wrong? | What was tightened |
 |---|---|---|
 | Oracle: a log's seal that may stay | Yes | Any listing by the owner while the seal was lost excused it for ever. Now only the last listing counts. |
-| Oracle: what `verify` must name without a manifest | Yes | Putting the manifest back also spared `repair` the two losses together. It is now lost again before the repair, and a new story takes that path. |
-| Story: a new replica does not wait for the deletion of an earlier join (not listed) | Yes. A replica with a copy on disk waits up to 1 s for a listing. | It had also lost two of its three kinds of outage, and its final checks. They are back, and so is the restart with a copy, which gets that second more. |
-| The two tests of the CPU probe (removed, not listed) | Their subject has gone. | Their successors lacked the busy machine and the freeze of 60 s, and gave relief 3 s. Those cases are back, and refusals must end in 1.5 s. The old rule took two probes. If requests keep arriving throughout a stall of 8 s or more, a few are now refused. |
+| Oracle: what `verify` must name without a manifest | Yes | Putting the manifest back also spared `repair` the two losses together. It is now lost again before the repair, and a new scenario takes that path. |
+| Scenario: a new replica does not wait for the deletion of an earlier join request (not listed) | Yes. A replica with a local snapshot waits up to 1 s for a listing. | It had also lost two of its three kinds of outage, and its final checks. They are back, and so is the restart with a local snapshot, which gets that second more. |
+| The two tests of the CPU probe (removed, not listed) | Their subject has gone. | Their successors lacked the busy machine and the pause of 60 s, and gave relief 3 s. Those cases are back, and refusals must end in 1.5 s. The old rule took two probes. If requests keep arriving throughout a stall of 8 s or more, a few are now refused. |
 
 With the tighter oracles, `loss` 0..3000 was run once. Seed 1583 fails, and does so without them too. A file is lost just
 before a manifest drops it, that manifest's copy is not stored, and the manifest is lost. The newest copy names the lost
-file, so `repair` refuses. The storm means to draw one loss at a time, and here drew two. The check was left as it is.
+file, so `repair` refuses. The random run means to draw one loss at a time, and here drew two. The check was left as it is.
 
 ### Sound
 
@@ -412,28 +412,193 @@ file, so `repair` refuses. The storm means to draw one loss at a time, and here 
 | Pool: warm-ups by the round trip; the widest connection (not listed) | The same assertions. That connection is now one that was just used, and a new test covers one that was not. |
 | The queue for answer memory | The old assertion was the defect. A new request still cannot overtake, and the waiting one must still be served. |
 | `lost_answers` (moved, not listed) | Stricter. Every old case runs over both versions of HTTP, and the replica must have answered. The test of a token that is never reached still uses HTTP/1.1 only. |
-| Tides in columns; the rebuilt tide; the races' limiter; the cold reads' story | Ported with the same assertions. Hostile input now reaches the columns too. |
-| A late copy confirms a missing row | Stricter: more seeds. |
+| Tides in columns; the rebuilt tide; the races' limiter; the cold reads' scenario | Ported with the same assertions. Hostile input now reaches the columns too. |
+| A late attempt confirms a missing row | Stricter: more seeds. |
 | The benchmark's kept store (not listed) | Its folder has a new name. |
 
-### Two stories that did not establish their premises
+### Two scenarios that did not establish their premises
 
 Neither showed a defect. The reader made these two changes, as well as the tightenings above.
 
-| Story | Failed, of 2,000 seeds | Cause, in the two traces that were read | Change |
+| Scenario | Failed, of 2,000 seeds | Cause, in the two traces that were read | Change |
 |---|--:|---|---|
-| A copy behind a seal is not told that it was first | 28 | A tide retired the log before the other copy was decided. With no receipt, the copy was rightly refused. | The log is sealed once the other copy is answered. The assertions are the same. A second story keeps the race, and allows a refusal only in that order of tides. Both fail if such a copy is told that it was first. |
-| An owner whose last segment was lost while it was frozen | 12 | A hedged PUT stored the segment again 40 ms after its loss, so nothing was lost. | `lose_first_of` waits 200 ms before the loss. The assertions are the same. |
+| An attempt behind a seal is not told that it was first | 28 | A tide retired the log before the other attempt was decided. With no receipt, the attempt was rightly refused. | The log is sealed once the other attempt is answered. The assertions are the same. A second scenario keeps the race, and allows a refusal only in that order of tides. Both fail if such an attempt is told that it was first. |
+| An owner whose last segment was lost while it was paused | 12 | A hedged PUT stored the segment again 40 ms after its loss, so nothing was lost. | `lose_first_of` waits 200 ms before the loss. The assertions are the same. |
 
 Each of the three then passed seeds 0 to 1,999.
 
-## The stories of a throttling store
+## The scenarios of a throttling store
 
 | Test | Change | Reason |
 |---|---|---|
-| `hundred_blocks`, which prepares the stories of cold reads and throttling | The same 200 rows are saved by one write, where there were ten. No assertion is changed. | A fold could come between the writes. With seed 2 the bottom run had 61 rows in place of 201, so most reads needed no fetch, and `the_defences_let_go_when_a_long_shortage_ends` saw too few refusals. |
-| Story: cold reads leave room for tides | The store's limit is lifted before the final check of convergence. Before that, with the limit, every replica must have applied every write within the same 10 s. | That check reads all blocks several times at all replicas at once, which can exceed 250 GETs a second. The store then throttled, and a read was rightly refused. Seeds 2, 14, 125 and 145. |
+| `hundred_blocks`, which prepares the scenarios of cold reads and throttling | The same 200 rows are saved by one write, where there were ten. No assertion is changed. | A fold could come between the writes. With seed 2 the bottom run had 61 rows in place of 201, so most reads needed no fetch, and `backpressure_is_released_when_a_long_shortage_ends` saw too few refusals. |
+| Scenario: cold reads leave room for tides | The store's limit is lifted before the final check of convergence. Before that, with the limit, every replica must have applied every write within the same 10 s. | That check reads all blocks several times at all replicas at once, which can exceed 250 GETs a second. The store then throttled, and a read was rightly refused. Seeds 2, 14, 125 and 145. |
 
 A reader who did not write these two changes checked them. The first makes the premise certain. The second still
 demands that every replica applies every write under the limit. It no longer demands reads of every row under it.
 The same reader checked that the faster search for deletes in `check/ledger.rs` changes no verdict of the benchmark.
+
+## When any string became a key
+
+| Test | Change | Reason |
+|---|---|---|
+| Every test, the torture and the audit, where they make a dated key | The key starts with `tidemark:`. | Without the prefix it would be a plain key. |
+| API: a repeat gets the first answer | Its second key is `order-17` in place of a UUIDv7. | Both are plain keys now. |
+| API: a key must carry a time; `write_key.rs`; the audit's malformed keys | The keys that must be refused have the prefix. `order-17` and a UUIDv4 must be accepted. | The same. |
+| Audit: an old key is rejected | Only the dated key is sent again after `remember`. In the random runs, a plain key may never get `key_expired`. | A UUIDv7 is a plain key. |
+| Formats: the fixtures of the manifest and the tides | Written again. | Headers and the descriptions of SSTs have new fields. |
+| The random runs `keyed` and `keyed-mixed` | In half of them, some keys are plain. In three of ten, `remember` changes. A `keyed` run with plain keys may go on until they count again. So a seed draws another random run than before. The least counts that the scenarios demand are the same, and two are new. | To cover plain keys. |
+| The oracle: a keyed write counts once | A *plain* key may count again, if an attempt reached that replica after `remember`, and its receipt had expired. | P7 says so. |
+| The oracle: `key_expired` | It is judged by each tide's `remember`, where it used the manifest's. | `remember` can change. |
+| The simulator's demand for a compact snapshot | Its time limit starts once the last plain receipt has expired. The uptime must get there at 95% of real time, plus 10 s. With no plain key, nothing changes. | Such a receipt must stay for over a minute. |
+
+## The scenarios of a harmed disk
+
+| Test | Change | Reason |
+|---|---|---|
+| `a_replica_gets_over`, which tells the three scenarios of a damaged, full or old disk | The replicas have the product's 64 MiB for answers, where the simulator's plan has 1 MiB. No assertion, seed or timing is changed. | The strong read after the damage waited 1 s for memory beside the other clients' reads, and was rightly refused. That happened with 4 of 200 seeds, and after an unrelated change with 7, one of which is among the scenario's six. With 64 MiB, 400 seeds pass. |
+
+## When the tides began to say where a log ended
+
+| Test | Change | Reason |
+|---|---|---|
+| The oracle | Stricter. `verify` must name the last segments of a retired log too, a tide that retires a log may take none of its segments, and a log's end is read from the tides. | It used to guess the end, and guessed wrongly in `loss` 40001146. |
+| `verify` names a lost segment of a log that was retired by the tide that took it | Only its name. | Two tides now do that. |
+
+## When session tokens could be joined
+
+| Test | Change | Reason |
+|---|---|---|
+| API: a session token must be this database's own | Two more tokens must be refused: one joined with another database's, and one that ends with a dot. | They are new inputs. No earlier assertion is changed. |
+
+## When a client's first key got a home
+
+| Test | Change | Reason |
+|---|---|---|
+| Both clients: a paused replica costs no write | It no longer demands that the first write is saved in log 0. The second must still take the fast path. | That was the defect. A new test demands the fast path for a first write. |
+| Both clients: `lose_one_answer` | The proxy closes one connection before it passes the write on. No assertion is changed. | The client now asks `/readyz` first, and the proxy would have lost that answer in place of the write's. |
+
+## Each replica limits its own fetches again
+
+The model of the gatherer's decision, `gather/throttling/tests.rs`, has gone with its rule. `store/throttling/tests.rs` has the model
+of `942d316` again: 10 GETs a second for tides, the same distances, and requests that arrive at random. It adds the fleet's vote. The scenarios of throttling were not changed.
+
+| Test | Change | Reason |
+|---|---|---|
+| `a_fleet_shares_what_tides_leave_of_a_partition`, `a_fleet_that_backed_off_too_far_recovers_without_swinging`, `the_limit_goes_when_the_store_has_room_again` | Restored, with the workloads and limits of `942d316`. The first also demands a steady majority for longer gaps, and the last that nothing is refused after 10 s. | The system meets them again. The first has little margin from 2 to 8 s, and the constants were chosen with it. |
+| One replica makes all cold reads; repeated blips; an outage; 503s for one region; a new gatherer | Ported to that model, or to `gather/pressure.rs`. The first demands 2,200 fetches a second, and not 3,000. | Tides take 3,000 GETs a second in this model, and took 1,875 in the other. |
+| `a_few_503s_for_all_slow_the_fleet…` | Its first half is reversed: 2% of random 503s must not slow the fleet. | It demanded the defect. |
+| `fetches_are_not_limited_if_longer_gaps_make_room_for_them` | Removed. | A replica now limits its fetches before the gaps are stretched. That limit ends within 9 s if the gaps make room. |
+| Scenario: gatherers that die during a long upload | 48 seeds, where it had 2. | Five of them failed before [two corrections](takeover.md#heartbeats-that-were-missed-or-waited-for-too-long). |
+| The gap stretches within a second | Ported. It compares gaps, where it compared levels. | The rule now counts the reports too. |
+
+## When the cold start stopped collapsing
+
+| Test | Change | Reason |
+|---|---|---|
+| Every benchmark and test on a local cluster | The store closes one connection for each new one from 13/16 of its descriptors on. It closed all idle ones from 3/4 on. | At its limit it could not open its own files. |
+
+## A second reading of the changes since any string became a key
+
+A reader who wrote none of them compared the tests, the oracle, the planted bugs, the audit and the benchmark with `cd17eb4`.
+The new and restored tests that are named here are that reader's own work, and nobody else has checked them.
+
+### Not as strict
+
+| Change | Finding | What was done |
+|---|---|---|
+| The scenarios of a harmed disk got 64 MiB | The test was right. The read of 100 KB waited behind a digest while the quarter that is kept for small answers was empty. With a budget of 1 MiB nothing could use that quarter, although `docs/api.md` promises it. | **Restored to 1 MiB, and [the system is fixed](answer-memory.md).** The scenario of a damaged disk failed 19 of 400 seeds. Now all three pass 400. |
+| Each region got its own port of the store | The test was harsh, but not wrong. `tidemark store` is usually run with one address, and clients behind one NAT gateway or proxy also share their ports. With one port `cold-start` still collapsed. | **The benchmark has one port again,** and [the engine was changed](overload.md#the-search-for-a-free-port). The second reader did not run `cold-start` after that. |
+| Throttling: one replica makes all cold reads | 2,200 in place of 3,000 is fair: it is 88% of what the tides leave, where 3,000 was 83%. But in the new model the tides do not follow the vote, and the demand that the gaps stay stretched was dropped. With the former workload the new rule throttles 4.7% and serves 2,956 fetches a second. The bounds were 3% and 3,000. With 200 fetches a second at every replica, it throttles 3.06% from 5 to 11 s, where 3% is allowed. | The former workloads are back, in a model whose tides follow the vote. **The rule is not fixed, and two bounds are still looser than at `cd17eb4`.** One busy replica is held to 5% and 2,900, with no demand on the gaps. From 5 to 11 s, 3.1% is allowed. The other bounds are the former ones. |
+| `fetches_are_not_limited_if_longer_gaps_make_room_for_them` was removed | It was misleading. Replicas then refused all cold reads while they got 503s, which its model left out. In its workload that was 8 to 15% of the time, and 10% of the GETs were throttled. But nothing tested the claim that took its place. | A new test has that workload. It allows 10% throttled and 15% refused, and no refusal from 9 s after a 503. The new rule has 8.9% and 13%. |
+| The limit goes when the store has room again | It has the 10 s of `942d316`, where `cd17eb4` demanded 9 s. | It demands 9 s, and passes. |
+| Both clients: `lose_one_answer` | The reason is right. But if a client no longer asked `/readyz`, the proxy would drop the write itself, and the Python test would pass with no answer lost. | Both tests demand `replayed`. |
+| The planted bug `until_from_seen` | It no longer compiled, so no planted bug could be tried. `--check` does not notice that. | Fixed. |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| The three throttling tests of `942d316` | Their workloads and bounds are the same as there. The model now has its own copy of the token bucket, with the same burst. The scenarios cover the real one. |
+| 2% of random 503s must not slow the fleet | The old test did demand a defect, which the journal listed as a known limit. The half about one region is kept in `gather/pressure.rs`. |
+| Blips, and an outage | The ported tests allow a limit until 1 s afterwards, and the old ones allowed none. But replicas then refused cold reads for 0.6 s afterwards outside the model. The scenario of blips is unchanged. |
+| A new gatherer every second | A gatherer no longer has to remember how long the 503s have lasted. The scenario of a limit on writes is unchanged. |
+| The oracle, for plain keys | A dated key still never counts twice. A plain key must pass two independent conditions, and one uses the times at which tides were stored, not what they claim. `key_expired` has the same boundary as before. Four checks are new. |
+| The oracle, for the end of a log | Stricter, except that it now excuses writes behind a lost seal if the log is sealed again. Those must still raise an alarm, and a new scenario demands it. |
+| The keyed random runs, the demand for a compact snapshot, the dated keys in all tests, the audit | As described above. A UUIDv4 was not in fact among the keys that must be accepted, and now is. |
+| A paused replica costs no write; joined tokens; 48 seeds for takeovers | As described above. |
+| The local store closes one connection at a time | That fixes a defect of the store. It also spares the replicas many new connections, so builds must be compared on the same store. |
+
+### Changes that were not listed
+
+| Change | Verdict |
+|---|---|
+| The load does not return to a replica that left a write's first attempt unanswered, and has `--leave-after` | Both libraries do the same, and they also spare later writes that wait. The time still runs from when the write was due. The abandoned attempt is still checked as one that may count, and is a failure unless it or an earlier attempt met a fault. |
+| The load asks `/readyz` before its first key | As the libraries do. The write's time includes it. |
+| The load and the store handle events in batches | Requests are timed from when they were due, so this can only lengthen a measured wait. **But it does flatter the replicas on a full machine:** they took 3% less CPU, and in one pair the warm read's p99 fell from 16.6 to 5.9 ms. [That gain](replica-cpu.md) is the benchmark's and not the database's. Builds must be compared with the same `tidemark-lab` and store. |
+| The checker in several shares | With one share it checks what it did before. With several, a write that was answered on another machine is no longer held to the time of its answer. |
+| Every metric in an alert is exported | Its compactors have `--expire`, because a new alert names a metric of theirs. |
+| A receipt is kept for as long as its key is accepted; a restored backup turns keys away; the manifest's key window | Ported to the horizon in the header, with the same boundaries. The oracle now counts the receipts in each manifest. |
+| The recipes `silent_early_end`, `damage_is_backlog`, `age_by_wall`, `look_then_stamp`, `home_for_ever` and `merge_snapshot` | They follow the code. These six and the 21 new ones were tried, and all 27 are caught. |
+
+## When replaced files were kept for at least 5 s
+
+| Test | Change | Reason |
+|---|---|---|
+| Scenarios: a compactor is killed, or paused, at every one of its requests | The requests of its first 11 s are tried, where those of 6 s were. The paused one resumes after 14 s, and not 9 s. No assertion is changed. | Both must cover the sweeping of files, which now comes 5 s later. They demand that, and failed without the first change. |
+| `once_all_rows_are_deleted_the_bucket_is_almost_empty` | It waits 18 s, where it waited 15 s. No assertion is changed. | Its `keep` is 2 s, so files stay exactly 3 s longer. |
+
+## When small answers got room in a small budget
+
+| Test | Change | Reason |
+|---|---|---|
+| `large_bodies_share_a_budget_and_leave_small_ones_alone`, `an_answer_that_is_not_read_loses_its_memory_and_only_its_stream` | The read that must get 429 while the budget is spent asks for 180 KB, where it asked for 60 KB. No assertion is changed. | With a budget of 1 MiB, an answer of up to 128 KiB is now small, and is served. |
+
+## When a cold read took one turn again
+
+| Test | Change | Reason |
+|---|---|---|
+| `a_round_starts_only_a_few_cold_reads` | Replaced by `the_long_steps_of_a_watch_cost_no_cold_read`. | It tested the weight of a cold read, which [has gone](overload.md#the-cold-start-at-full-size). |
+
+### The second reader on the last three sections
+
+| Change | Verdict |
+|---|---|
+| A compactor at every one of its requests | As strict. It tries more requests than before, and they still include the sweep. |
+| `once_all_rows_are_deleted_the_bucket_is_almost_empty` | The limit grew by exactly the 3 s for which files are now kept longer, and the runbook states that minimum. |
+| Scenarios and random runs with a `keep` of zero (not listed) | They are unchanged, but a file is now rarely swept under a running read. The new scenario of paused reads forces that for a read, a scan and a digest. |
+| The two reads that must get 429 | As strict: they still show that the budget is spent, and that it comes back. This reader wrote the change that made them fail, and is not independent here. |
+| `a_round_starts_only_a_few_cold_reads` | It tested only the rule that has gone. Its replacement tests something else, so no test now bounds the cold reads of one round. |
+
+## Prefixes in filters, and deletes that are not decoded
+
+| Test | Change | Reason |
+|---|---|---|
+| The fixtures of a tide, an upper file and two manifests | Regenerated from the same samples. | [The format has changed](scans.md#a-second-pass). The manifests hold the sizes of the files' filters. |
+| All fixtures | Regenerated from the same samples, as `v3-`. The old manifest stays, and must be refused. | [The format's number is now 3](scans.md#the-change-needed-a-new-format-number). |
+
+## The operator's tests use the lab's cluster
+
+| Test | Change | Reason |
+|---|---|---|
+| `tests/operator.rs` | `lab::cluster` starts the processes. The bucket is `lab` and the processes have the lab's names, such as `replica-0` for `old-r`, also in the assertions. No limit is changed. | The file had a launcher of its own. |
+| The two of them that run `verify` on an undamaged database | They expect the word "intact", where they expected "sound". | The command's wording has changed. |
+| `requests_and_bytes_are_priced` | It increments counters, where it passed Prometheus text. The amounts are the same. | Dollars are now counted from the counters. |
+
+## A second reader: the tests from `40a9124` to `ccfa5a6`
+
+Someone who wrote none of these changes compared the tests before and after, leaving out names, comments and strings.
+The items in the table were read in full. The restored test and the two recipes are that reader's own work.
+
+| Change | Verdict |
+|---|---|
+| The number of tests | 847 Rust test functions became 879, and 50 Python ones stayed 50. Four moved to other files. None is ignored. |
+| The simulator, races, acceptance, the audit and the Python client's tests | No limit, timing, workload or seed in them has changed. |
+| The fixtures of format 3 | As strict. Each of the 14 differs from the last one of format 2 only in its version byte and one checksum. A manifest of format 2 must now be refused. |
+| `tests/operator.rs` | As strict. The two assertions that have gone belonged to its launcher. A process must now also end within 60 s of SIGTERM. |
+| `TestDb::publish`, and the tide reader's `gather_and_fold` (not listed) | As strict. The first stores the same bytes as before, past the new assertion. The second now stores a valid manifest. |
+| The Python client's tests on the shared launcher (not listed) | As strict. The launcher's own requests may take 10 s, where they had 5 s. No test is about those. |
+| The web tests on the shared launcher (not listed) | Their assertions are the same, but nothing ran `tidemark dev` with a token file any more. **A new test in `tests/api/dev.rs` does.** The audit still runs `dev` with three replicas. No test reads the process ids that it prints any more. |
+| The recipe `cache_survives_gap` | Weaker. It had come to keep the cached empty ranges as well as the rows, which is a larger bug. **It keeps only the rows again,** and 9 of 150 random runs catch it. |
+| The recipe `no_takeover_check` | Unchanged, but it always left out the seal's copy too, so 8 unrelated scenarios failed. **It now skips only the check,** and exactly the scenario for that fails. |
+| The other 139 recipes | They plant the same bugs. Only three were run: `ack_any_order`, `no_receipt_check` and `look_then_stamp`, which 38, 124 and 74 of 150 random runs catch. |

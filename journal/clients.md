@@ -16,11 +16,11 @@ fork are the usual way to run Python.
 ## "Refused and will never appear"
 
 The shell ended a write as unknown, and advised running it again with its key. If the replica was still
-down, the second run said that the write would never appear, although the first copy had been saved. A
-replica's `refused` concerns one copy, and the libraries had passed it on as a verdict on the write.
+down, the second run said that the write would never appear, although the first attempt had been saved. A
+replica's `refused` concerns one attempt, and the libraries had passed it on as a verdict on the write.
 
-A call that is given a key now starts in the state "a copy may have been stored", which also removed a
+A call that is given a key now starts in the state "an attempt may have been stored", which also removed a
 flag. Only an answer that comes from a receipt can then make it refused. `invalid` does not: it may be
-about the session token, which an earlier copy did not have. The price is that a wrong request with a
+about the session token, which an earlier attempt did not have. The price is that a wrong request with a
 given key is reported as unknown, so Python's errors gained `is_transient`, as Rust's had. A third kind of
-error, "this copy was refused", would have asked every caller to treat it exactly like unknown.
+error, "this attempt was refused", would have asked every caller to treat it exactly like unknown.

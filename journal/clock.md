@@ -1,6 +1,6 @@
 # Wrong wall clocks
 
-The database's clock was first decided by a vote of the machines. It now needs
+**Partly superseded.** The database's clock was first decided by a vote of the machines. It now needs
 [two witnesses](#two-witnesses-and-no-vote), the store and one machine. The sections before that one
 describe the vote, and why it failed.
 
@@ -28,7 +28,7 @@ The database's clock as a replica sees it is a little *behind* real time, so it 
 
 The clock has to run between reports, because an idle replica reports only every 10 s. It runs 1% slow
 on the gatherer's timer, and reports move it forward. At full rate, the fastest timer among all
-gatherers would carry it ahead for good, since it never falls.
+gatherers would carry it ahead permanently, since it never falls.
 
 With one replica ten years ahead, the later of two writes now wins 20 times in 20.
 
@@ -39,8 +39,8 @@ and concurrent writes are ordered to within the time that a tide takes to arrive
 no compactor is such a majority.
 
 At first that was not so. The clock stands still between two terms, and once it is ahead no report
-moves it on. Replicas that had lived through the gap stayed ahead of newer ones for good, and in 8 of 500
-simulated storms a write lost to one from 1.5 s earlier. A replica whose estimate has led the tides'
+moves it on. Replicas that had lived through the gap stayed ahead of newer ones permanently, and in 8 of 500
+random runs a write lost to one from 1.5 s earlier. A replica whose estimate has led the tides'
 clock for 3 s now follows it back, which left 2 in 600. Those came from the tolerance, which was 3 s:
 a replica within it uses its own clock, so it also bounds how well writes are ordered. With 1 s, 3 in 2,500 still failed.
 
@@ -50,11 +50,11 @@ Those three were not about the tolerance. In the one failure that was traced lat
 outvoted three live ones and the compactor: a log that has not reported to this gatherer counts as a
 vote against moving the clock, and each restart leaves one. So the time lost between terms was not
 made up until they were retired. Earlier writes had been stamped by wall clocks, which would put the
-highest timestamp ahead of the database's clock, and leave the order of writes to chance. Two stories
+highest timestamp ahead of the database's clock, and leave the order of writes to chance. Two scenarios
 show the lag itself: one takeover lost 1.9 s, and a fleet that was down for 30 s was still 32 s behind
 half a minute later. Two changes remove it:
 
-- **A new gatherer goes on from the clock as its follower has kept it running**, and not from the
+- **A new gatherer goes on from the clock as its tide reader has kept it running**, and not from the
   number in the last tide. Only a process that has just started still loses time.
 - **A log that stays silent for a third of `retire-after` abstains**, if at least two voters remain.
   That is two of its heartbeats. The price is that two machines whose clocks are both ahead can move
@@ -65,7 +65,7 @@ Counting one vote for each replica's name was rejected, because nothing makes na
 ## Correct clocks were given up too
 
 The audit from outside then found wrong answers with *no* wrong clock: under kills and pauses, a write
-lost to one that had been answered 5 s before it was sent. Version one passed the same storms. The
+lost to one that had been answered 5 s before it was sent. Version one passed the same random runs. The
 simulator had missed it, because it checked the order only after the faults had ended.
 
 A replica cannot tell "my clock is ahead" from "this tide is old" by one comparison. Both rules above
@@ -74,11 +74,11 @@ estimate too. A new replica has no estimate yet, so at first it keeps a wall clo
 minute ahead of the tides. The price is that a clock which really is 1 to 60 s ahead disturbs the order
 for that long after its replica starts.
 
-That alone made 6 of 600 simulated storms fail: replicas with correct clocks now used them, and one
+That alone made 6 of 600 random runs fail: replicas with correct clocks now used them, and one
 with a wrong clock used the database's, which lagged. The lag itself had to go. Every replica now
 reports as soon as it sees a new term, and silent logs abstain at once from a step of under a minute.
 
-Two of 2,000 storms of the kind `clocks` still failed. In both, the wrong machines were the majority of
+Two of 2,000 random runs of the kind `clocks` still failed. In both, the wrong machines were the majority of
 the live ones for a moment, so the database's clock went ten years ahead and then lost seconds between
 terms. A wrong replica still agreed with its own estimate, and stamped up to 4 s ahead of the others.
 Following the tides back after a longer wait would again give up correct clocks whenever tides arrive
@@ -102,15 +102,15 @@ machines that were ten years ahead ran for 3 s, and every row that was due next 
 of ten machines, 55 s ahead, were the first to report after a takeover, and a row went 43 s early.
 Voters come and go, and they share their NTP servers, so no count of them is safe.
 
-Four storms of the kind `clocks` still failed. They were traced on the old code, with each vote and
-each timestamp printed. Each cause is now a story that fails on the old code.
+Four random runs of the kind `clocks` still failed. They were traced on the old code, with each vote and
+each timestamp printed. Each cause is now a scenario that fails on the old code.
 
 | Seed | Cause |
 |---|---|
 | 2111 | Three of five votes were ten years ahead, although only one machine of four was wrong. The clock jumped, and then lost 13 s between terms. The wrong machine restarted, and as a new replica was allowed to stamp 11 s ahead of it. Two later writes, 1.5 s apart, both got that timestamp plus one. |
 | 2711 | A new gatherer began about 6 s behind. One slow machine and the last report of a dead log were half of the votes, so the clock stayed behind until that log was retired. The slow machine stamped by it, and a correct one by its wall clock. |
 | 7001216 | A takeover lost 3 s. The gatherer and one replica were slow, which was two votes of four, so the time was never made up. The result was the same. |
-| 201572 | Not the clock. A replica was frozen for 6.5 s while it fetched the first tide of a term. The freeze went into its only upper bound on the gatherer's delay, so it asked for each tide 6.5 s late, which confirmed that bound. It saw its own admission only after its new log had been sealed. A reader now waits at most 500 ms longer than the lower bound. |
+| 201572 | Not the clock. A replica was paused for 6.5 s while it fetched the first tide of a term. The pause went into its only upper bound on the gatherer's delay, so it asked for each tide 6.5 s late, which confirmed that bound. It saw its own admission only after its new log had been sealed. A reader now waits at most 500 ms longer than the lower bound. |
 
 ## Two witnesses, and no vote
 
@@ -138,7 +138,7 @@ The first objection to the store's clock, that it may be one machine, is met by 
 | Taking the date of every answer | A proxy dates its own errors. Only a success, a 304 and a 404 count. |
 | Failing each answer that has no date | It would turn stored writes into unknown ones. A process is refused at its first GET. If dates stop later, the bounds only widen. |
 
-**What is left.** If the store and a machine are ahead at once, the clock jumps for good. A timestamp
+**What is left.** If the store and a machine are ahead at once, the clock jumps permanently. A timestamp
 from that time stays the highest, so concurrent register writes may then be ordered by chance. A later
 fault of the store alone then deletes rows early too. While the store is behind, correct wall clocks
 look ahead and are given up. No request has been sent to a real cloud.
@@ -146,16 +146,16 @@ look ahead and are given up. No request has been sent to a real cloud.
 ## The simulator
 
 The oracle used to judge expiry by the tides' clock, and so could not see that clock being wrong. It
-now knows the true time and every error that was injected (`oracle/clocks.rs`). In every kind of storm
+now knows the true time and every error that was injected (`oracle/clocks.rs`). In every kind of random run
 it checks each tide's clock, each delete of the reaper and each timestamp. The last is the order of
-registers in the middle of a storm, which was checked only afterwards.
+registers in the middle of a random run, which was checked only afterwards.
 
-In `clocks` storms, any share of the machines jump, together or apart, by 4 s to 100 years. In a quarter
+In `clocks` runs, any share of the machines jump, together or apart, by 4 s to 100 years. In a quarter
 the store jumps instead, and in a quarter both do. In half, rows expire.
 
-Seed 901999 failed the first version of these storms, with both sides ahead. A replica had stamped a
+Seed 901999 failed the first version of these random runs, with both sides ahead. A replica had stamped a
 write ten years ahead, which was then refused. No tide showed that timestamp, but the replica's next
-write went above it. That is the limit above, so the storm now has every replica write before it
+write went above it. That is the limit above, so the random run now has every replica write before it
 looks for such a timestamp. It also checks the order after the clock itself has jumped.
 Since then a replica's hybrid clock starts afresh with each log. A stamped write is refused only when its
 log ends, and all that was stored reaches the next log through the tides, so nothing else is forgotten.
@@ -165,4 +165,4 @@ machine that was ahead let in keys whose receipts never expired. It is now compa
 the tides' clock could step. And the reaper planned a retry by the due time, which can be years ahead and
 fall again. It now uses its own timer.
 
-Each of the ten recipes in `planted/clocks.bugs` is caught: nine by storms, and `note_tide_clock` by a story.
+Each of the ten recipes in `planted/clocks.bugs` is caught: nine by random runs, and `note_tide_clock` by a scenario.

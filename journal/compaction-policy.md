@@ -10,24 +10,24 @@ replica's 64 MB, and leaves dead rows in the bucket.
 
 ## The policy
 
-`crates/compactor/src/tree/plan.rs` is a pure function of the runs and two ages.
+`crates/lsm/src/plan.rs` is a pure function of the runs and two ages.
 
 - An upper run is merged with all newer ones once they come to **1.5 times** its size.
 - The bottom run is merged once the others come to **a third** of it. A tombstone counts as an
   average bottom row, so deleting everything triggers a merge although tombstones are tiny.
 - Sizes miss some garbage: a small `unset` can kill a large value. So each second without writes
   also earns 4 MiB of merging, and each busy second a thirty-second of that. A small database is
-  bare a moment after the tidemark passes its last write, and 16 GB an hour later.
-- Nothing is merged for the sake of trimming until the tidemark has passed all of the run in
+  value-only a moment after the tidemark passes its last write, and 16 GB an hour later.
+- Nothing is merged for the sake of dropping stable metadata until the tidemark has passed all of the run in
   question. A stuck tidemark therefore causes no work.
 
-A merge goes across the keys in slices, and each slice leaves a complete snapshot. It needs little
+A merge goes across the keys in subcompactions, and each leaves a complete snapshot. It needs little
 extra space, survives a crash, and lets smaller merges go first. Files that no other input has a key
 in are carried over, unless they are under a quarter of the usual 32 MiB.
 
 ## Measurements
 
-`cargo run --release -p tidemark-compactor --example upkeep -- tree --rows N` runs the real tree on a
+`cargo run --release -p tidemark-experiments --example upkeep -- tree --rows N` runs the real tree on a
 store in memory, with writes shaped like the benchmark's. `model` in place of `tree` runs the real
 planner on sizes fitted to those runs, for 12,000 folds. Amplification is the bytes of files written
 over the bytes of tides folded, in whole cycles of the bottom run. An upper ratio of 0.1 is like a

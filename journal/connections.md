@@ -16,7 +16,7 @@ requests apart. That did not help with either problem.
 
 ## The design
 
-`crates/bucket/src/store/http` is a pool on hyper's connections, behind `object_store`'s `HttpService`.
+`crates/bucket/src/client/pool` is a pool on hyper's connections, behind `object_store`'s `HttpService`.
 
 | Decision | Reason |
 |---|---|
@@ -62,7 +62,7 @@ segment PUT waited at any time. Those replicas sent 0.4 warm-ups a second each.
 Other runs with the pool, on `cloud`:
 
 - Three replicas that started in Sydney used 31, 39 and 35 connections.
-- With the gatherer of 30 replicas killed, and later frozen, visible was 1.8 s at worst.
+- With the gatherer of 30 replicas killed, and later paused, visible was 1.8 s at worst.
 - An idle fleet sent no warm-up, and its first write from Sydney was saved in 266 ms.
 
 On `standard`, where connections are free, the two were alike: visible p99 868 ms for both, saved p99

@@ -2,12 +2,12 @@
 
 ## The problem
 
-The block cache and the local copy each planned their own size, and nothing added them up. An
-assertion in the simulated disk failed within the first three storms. Reading the code showed five
+The block cache and the local snapshot each planned their own size, and nothing added them up. An
+assertion in the simulated disk failed within the first three random runs. Reading the code showed five
 causes:
 
-- When a replica changed from a cache to a copy, the cache's pages stayed.
-- The copy was weighed only after a fold or a merge had written its files.
+- When a replica changed from a cache to a local snapshot, the cache's pages stayed.
+- The local snapshot was weighed only after a fold or a merge had written its files.
 - Replaced files that a reader still used were not counted, and stayed until the next fold.
 - Evicting a page cancelled its write if that was still running, and with it the delete of an earlier
   page, which then stayed until a restart.
@@ -17,9 +17,9 @@ causes:
 ## The choice
 
 Larger margins would have made it rarer, but no margin covers a fold on a small disk. So every write
-passes through [one quota](../crates/replica/src/disk.rs), which refuses what does not fit. Both users
-already survive a full disk: the cache misses, and the copy is given up for a while. The five causes
-are fixed too, so that refusals are rare. A copy whose merge is refused while readers still hold
+passes through [one quota](../crates/replica/src/cache/quota.rs), which refuses what does not fit. Both users
+already survive a full disk: the cache misses, and the local snapshot is given up for a while. The five causes
+are fixed too, so that refusals are rare. A local snapshot whose merge is refused while readers still hold
 replaced files waits for them.
 
 Writes and deletes take turns, and one that is cancelled still runs to its end before the next. A

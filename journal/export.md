@@ -25,7 +25,7 @@ manifest, fetches the files that it lacks, newest run first, and frees those no 
 round has only the compactor's output of the round before to fetch, so the rounds shrink for as long
 as the export downloads faster than the compactor writes. After 100 rounds it gives up and says so.
 
-The tides are read to a free slot, which a later manifest must confirm. They are folded into tables
+The tides are read to a free slot, which a later manifest must confirm. They are folded into SSTs
 on disk 256 at a time, so that hours of them after a dead compactor do not fill the memory.
 
 `verify` uses the same chase, and so ends having checked every file of one manifest.
@@ -39,7 +39,7 @@ gatherer dead an export left saved writes out, and exited with 0.
 |---|---|
 | Wait for a drain, as a strong read does | It needs a live gatherer and the right to write. A backup is most wanted when nothing runs. |
 | Become the gatherer | It needs the right to write, and disturbs a healthy database. |
-| After the tides, probe each log until a 404 | Under load, segments have seen tides later than the one in hand, and a 404 may be a swept slot. Each case needs a retry, which can lose the same race again. |
+| After the tides, probe each log until a 404 | Under load, segments have seen tides later than the current one, and a 404 may be a swept slot. Each case needs a retry, which can lose the same race again. |
 | **List the logs first, then read the tides, the listed segments, and the tides again** | Chosen. The listing fixes the work, so it ends. The first pass over the tides has all that a listed segment has seen. The second includes every slot that was swept meanwhile. |
 
 The second pass must read the tides, and not only the manifest:
@@ -60,7 +60,7 @@ lacked 267 of 1,124. After the change, none of the seven exports lacked any, and
 ## Knowing that a backup is whole
 
 JSON Lines that are cut at the end of a line are still JSON Lines, and such a backup restored as a
-sound database. A trailer alone does not help, since its absence looks like plain input. So
+intact database. A trailer alone does not help, since its absence looks like plain input. So
 `export --to` writes a header that promises a trailer. A cut inside the header leaves a prefix of
 its first bytes, which is refused too. A cut to zero bytes looks like the export of an empty
 database, so `import` now refuses empty input; importing nothing never did anything. A checksum in a
@@ -86,7 +86,7 @@ torn write would show in the sum over the export.
 |---|---|---|---|
 | `export` from us-east, its reader stalled for 25 s | 84 | Every row; sum 0 over 1.3 million changed rows | 222 |
 | `export` from Sydney | 59 | Every row; sum 0 over 7.1 million changed rows | 313 |
-| `verify` from us-east, and from Sydney | 8.0, 15.2 | Sound | 53, 256 |
+| `verify` from us-east, and from Sydney | 8.0, 15.2 | Intact | 53, 256 |
 
 The tests go further at a small size: with nothing kept at all, each export must equal exactly the
 writes that its version vector includes.

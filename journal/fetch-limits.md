@@ -1,5 +1,8 @@
 # Limits on the GETs of cold reads
 
+**Partly superseded.** [A smaller rule](throttling.md#each-replica-limits-itself-and-the-fleet-votes-on-the-gaps) now sets the rate, and the limit in flight
+[no longer adapts](#one-defence-against-a-storm-of-connections).
+
 ## The problem
 
 Cold reads share the store with tides and segments, and can harm them in two ways: by opening
@@ -10,9 +13,9 @@ The first limiter knew only about connections. It called an answer slow at 1.25 
 answers, so it fell to 16 and stayed there: 35% of 2,000 cold reads a second were served in Sydney. It
 also served the newest fetch first, and a watch needs its oldest first.
 
-The next two sections describe version two. [The gatherer](throttling.md#one-decision-for-the-gaps-and-the-cold-reads)
+The next two sections describe version two. [A smaller rule](throttling.md#each-replica-limits-itself-and-the-fleet-votes-on-the-gaps)
 now sets the rate, and `rate.rs` has gone. The admission of whole reads and the limits on background fetches
-remain. The limit in flight [no longer adapts](#one-guard-against-a-storm-of-connections).
+remain. The limit in flight [no longer adapts](#one-defence-against-a-storm-of-connections).
 
 ## Fetches in flight
 
@@ -38,7 +41,7 @@ by 1% and 0.3 GETs each second, faster the longer nothing is throttled.
 - **A read is admitted whole**, when it first needs the bucket. Its further GETs become a debt that
   later reads wait out. Refusing GET by GET would spend most of the allowance on reads that fail.
 - **One read may wait, and the others are refused.** At first all were refused, and the simulator
-  found a lone digest turned away 10 s after a storm of 503s had ended.
+  found a lone digest rejected 10 s after a storm of 503s had ended.
 - **The limit is suspended after 9 s without a cut**, and the next throttled read restores it. At first
   it lasted 20 s, and in the simulator a batch then timed out after the 10 s allowed for convergence.
   With 7 s, lucky replicas ran free often enough to take the throttled share to 3.0%.
@@ -48,8 +51,8 @@ by 1% and 0.3 GETs each second, faster the longer nothing is throttled.
   cold reads got half of what there was. The model showed the same once it began with a dip in capacity.
   Growth with the fourth power of the quiet time overshot in step instead (7% throttled). The present
   values were the best of 120 sets in the model.
-- **Indexes, filters and copies** are never refused. They go 12 at a time, with half of the rate. A
-  rationed copy goes one file at a time, because the simulator found a batch that kept a replica on a
+- **Indexes, filters and local snapshots** are never refused. They go 12 at a time, with half of the rate. A
+  rationed local snapshot goes one file at a time, because the simulator found a batch that kept a replica on a
   swept snapshot for 12 s.
 
 A watch's prefetches try again when they are refused. At first they gave up, and after a few seconds
@@ -76,7 +79,7 @@ replica's one thread needed more than half a core:
   step the replica also refused 0.5% of the fleet's writes. The likely cause is that fetches already
   in flight are not shed, so a burst of them can delay the thread enough to shed writes.
 
-## One guard against a storm of connections
+## One defence against a storm of connections
 
 The limit in flight was made to adapt because a slow store caused cold reads to open thousands of
 connections. The connection pool has since got a budget for requests of every kind, with its own test of

@@ -14,7 +14,7 @@ every change, so both were built and measured.
 stands between a writer and its readers, and there is nothing to take over.
 
 **Gathering.** One process follows every log, and up to twenty times a second stores all that is new as
-one sorted object, a tide. A replica follows only the tides. The code is in `crates/compactor/src/gather`,
+one sorted object, a tide. A replica follows only the tides. The code is in `crates/gatherer/src`,
 and most of it is there to make that one process easy to lose:
 
 - *It has no state beyond one header.* Each tide says how far every log has been read, who has been
@@ -38,7 +38,7 @@ means: hedged requests, and a timed `Tail` for each log. It lists only to discov
 since a LIST costs twelve GETs and a second round trip.
 
 It is transport only, which flatters it. A write counts as visible once its segment is decoded.
-Gathering's side is the whole of Tidemark at `e71e45a` under `tidemark-lab bench`: HTTP, joins,
+Gathering's side is the whole of Tidemark at `e71e45a` under `tidemark-lab bench`: HTTP, join requests,
 compaction and sweeping of a million rows, and visibility found by asking each replica every 10 ms.
 
 Each replica takes 100 writes a second and no reads. A run is 10 s of warm-up and 30 s measured. At
@@ -105,7 +105,7 @@ transport.
   A write has to arrive along 29 paths, and one early probe from Sydney costs a round trip. Probing
   10 ms later gave 429 ms, and 25 ms later 442. The table uses 20 ms. Stopping at the first result
   would have shown gathering winning on latency too, which is false.
-- *That the collapse was only a stampede at the start*, when every tail is learning its log's rhythm.
+- *That the collapse was only a stampede at the start*, when every tail is learning its log's timing.
   The logs were made to begin at different times in the warm-up, and 60 replicas collapsed as before.
 
 ## To repeat it

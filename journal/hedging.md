@@ -1,6 +1,6 @@
 # Hedging slow requests
 
-This is the design of version one. [The estimator's entry](probe-estimator.md#hedges) says what has changed.
+**Partly superseded.** This is the design of version one. [The estimator's entry](probe-estimator.md#hedges) says what has changed.
 
 ## The problem
 
@@ -11,23 +11,23 @@ The store's p99 becomes the fleet's median.
 
 ## The design
 
-`crates/bucket/src/store/hedge.rs` gives a request a twin once it is clearly slower than its kind
+`crates/bucket/src/client/hedge.rs` sends a second, hedged request once it is clearly slower than its kind
 usually are. The first answer wins. At first that meant 1.3 times the median and 10 ms more, and
 [now](#hedging-sooner) it follows how much the times scatter.
 
-- *It is safe*, because a slot is only ever tried with the same bytes. A twin that collides with its
+- *It is safe*, because a slot is only ever tried with the same bytes. A hedge that collides with its
   original reads the slot and finds its own bytes there.
-- *Twins come out of a budget*, of 4% of requests. A store that is slow for everyone is not helped by
+- *Hedges come out of a budget*, of 4% of requests. A store that is slow for everyone is not helped by
   twice the load, and the loser of each race takes its connection with it. A quiet process, which
   earns little, may have one every 500 ms anyway.
 - *Only the wait for a GET's first byte is hedged*, so a large body is never fetched twice.
-- *A silent twin is replaced* after 700 ms, outside the budget if the whole store is silent. Before
+- *A silent hedge is replaced* after 700 ms, outside the budget if the whole store is silent. Before
   that, 0.8 s of lost GETs left a replica deaf for 5 s.
 
 ## Measurements
 
 `--latency tail` adds 500 ms to 1% of requests, and answers 0.1% with 503. The switch is in commit
-`d00bf24`, and was removed afterwards. It turns off the twins for slow requests, and leaves retries.
+`d00bf24`, and was removed afterwards. It turns off the hedges for slow requests, and leaves retries.
 
 ```sh
 tidemark-lab bench --replicas 45 --rows 1000000 --rate 4500 --seconds 40 --warm-up 10s \
@@ -36,7 +36,7 @@ tidemark-lab bench --replicas 45 --rows 1000000 --rate 4500 --seconds 40 --warm-
 ```
 
 Three runs of each, with seeds 1 to 3, in turn on an otherwise idle 8-core virtual machine. The push
-gap was 100 ms everywhere, and the free twin every 500 ms came later. Times are in ms. No run had a
+gap was 100 ms everywhere, and the free hedge every 500 ms came later. Times are in ms. No run had a
 wrong answer, a lost write or a failed request.
 
 | | Hedged | Not hedged | Without a tail |
@@ -71,6 +71,6 @@ The last pair ran on a machine that was slowing down: its warm reads went from a
 ## Its limit
 
 A hedged request still takes two round trips. In us-east that saves 400 of the 500 ms, and in Sydney
-under 200. The second trip cannot be avoided except by sending the twin before anything is known to
+under 200. The second trip cannot be avoided except by sending the hedge before anything is known to
 be wrong. Blind probing does that by accident, and reached a p99 of 770 to 848 ms for 44% more money
 ([probing](probing.md)).

@@ -33,11 +33,11 @@ paced runs split it up:
 One thread is the default. It is cheaper when busy, has 10 MiB less resident, and has a hundred
 times the capacity that is needed. At 300 requests a second the two could not be told apart.
 
-## A client that has hung up
+## A client that has disconnected
 
 `hyper` drops a request's future when it sees the connection close, and that looked sufficient. It
 is not: when the request and the FIN are both in the socket already, the handler can run first. The
-test freezes a replica for a moment, sends writes and closes their connections. With the check taken
+test pauses a replica for a moment, sends writes and closes their connections. With the check taken
 out, writes on fresh connections and pipelined writes were saved; only those on pooled connections
 were dropped.
 
@@ -65,7 +65,7 @@ answers of 12 MB and waited two seconds before reading them.
 
 | Bytes are counted | Peak resident | Large writes saved | Small requests |
 |---|---|---|---|
-| as they arrive, and a spent budget turns every request away | 189 MiB | 0 of 5,775 | turned away too |
+| as they arrive, and a spent budget turns every request away | 189 MiB | 0 of 5,775 | rejected too |
 | by announced length, and bodies of up to 16 KiB not at all | 217 MiB | 12 of 4,283 | not subject to it |
 
 The first was meant to make an attacker send megabytes in order to hold megabytes. But a crowd of
@@ -92,11 +92,11 @@ and gives back what it has read. HTTP/1.1 therefore makes no further system call
 it looks for a reset, and gives the handler no way to ask. And as with a FIN, the reset may still be in the
 socket. So the server uses `h2` directly, with one task for a connection and all its requests. Just before
 a write is stamped, it has `h2` decode every byte that the kernel holds, and then asks for that stream's
-reset. The test sends 300 writes to a frozen replica and then cancels them. Without this check, cancelled
+reset. The test sends 300 writes to a paused replica and then cancels them. Without this check, cancelled
 writes were saved. The price is one `ioctl` for a write, and that a connection uses one thread at a time.
 
 **Many cancellations.** By default `h2` closes a connection on which 20 requests were cancelled before the
-server took them, as happens in every freeze. The limit is now 65,536. One connection sent 20,000 reads,
+server took them, as happens in every pause. The limit is now 65,536. One connection sent 20,000 reads,
 each with its reset, and then had a write saved.
 
 **Memory.** `h2` decodes all that it can read before it hands over a request, and one byte can stand for a

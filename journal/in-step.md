@@ -1,6 +1,6 @@
 # Pushing in step with the tides
 
-[Shorter tide gaps](short-gaps.md) have replaced this design.
+**Superseded** by [shorter tide gaps](short-gaps.md).
 
 ## The problem
 
@@ -11,17 +11,17 @@ left to tune. With a tide gap of 80 ms, for a write from Sydney to Sydney, in ms
 |---|---|---|
 | Waiting for the next push | | 0 to 70 |
 | From the push until the gatherer has it | 190 | 201 |
-| Waiting for the next beat | | 0 to 80 |
-| From the beat until the last replica in Sydney has applied the tide | 190 | 203, and the spread of 2 to 9 |
+| Waiting for the next tick | | 0 to 80 |
+| From the tick until the last replica in Sydney has applied the tide | 190 | 203, and the spread of 2 to 9 |
 
-The two waits are a quarter of the p99 of 553 ms. [Shortening either](cadence.md) costs money that
+The two waits are a quarter of the p99 of 553 ms. [Shortening either](gaps.md) costs money that
 the budget does not have. But they are independent only because nobody had tied them together.
 
 ## The design
 
 A far replica pushes once for each tide, at the moment that gets its segment to the gatherer just
-before the beat. The second wait shrinks to a guard of about 13 ms. The code is
-`crates/replica/src/write/cadence.rs`.
+before the tick. The second wait shrinks to a margin of about 13 ms. The code is
+`crates/replica/src/write/push_schedule.rs`.
 
 The replica has to learn that moment without a common clock. Two ways were considered:
 
@@ -29,13 +29,13 @@ The replica has to learn that moment without a common clock. Two ways were consi
   no new bytes, but it learns only by missing, and one miss in a hundred is exactly the p99. It was
   not built.
 - *From the gatherer.* Each tide says, in one byte for each log, how long that log's segment lay
-  waiting for the beat. That is how much later it could have gone. This was built. The bytes follow
+  waiting for the tick. That is how much later it could have gone. This was built. The bytes follow
   the header inside its envelope, where older versions do not look, so the format is still number 1.
 
 The replica keeps its last 32 such moments, takes the third earliest, and aims 9 ms before that. A
-noisy path therefore widens the guard by itself. Moments a whole gap apart are equally good, so a
+noisy path therefore widens the margin by itself. Moments a whole gap apart are equally good, so a
 segment that needed a second probe, and came one round trip late, hardly disturbs the estimate. The
-beat moves at most 1 ms later or 6 ms earlier with each push, because the gatherer's probes are timed
+tick moves at most 1 ms later or 6 ms earlier with each push, because the gatherer's probes are timed
 by it and only a late segment is missed.
 
 It applies only while a log is steady. A write after a pause is still pushed at once.

@@ -2,44 +2,48 @@
 
 ## The problem
 
-When a replica died or froze with a write in hand, its client got `unknown`. The application then had
+When a replica died or was paused with a write in progress, its client got `unknown`. The application then had
 to choose between losing the write and doubling it. One lost answer and one retry turned `incr 500` into
 1,000, and a retried `set` moved a shipment back from delivered.
+
+This page is about keys that carry their time. [Plain keys](plain-keys.md) came later.
 
 ## Two simpler designs, and why they are wrong
 
 Both were modelled first, and both fail in only about one history in a hundred.
 
-- **Let the gatherer keep the first copy.** Each replica shows its own saved writes before any tide has
-  them. So two replicas show two copies with different timestamps, and later writes build on each.
-  When one copy is dropped, a write that had seen it loses to the copy that it had not seen.
-- **A fast first attempt, and a slow retry.** Only the first copy is shown early. But a retry can be
-  gathered before it, with a later timestamp, and then beats writes that had seen the first.
+- **Let the gatherer keep the first attempt.** Each replica shows its own saved writes before any tide has
+  them. So two replicas show two attempts with different timestamps, and later writes build on each.
+  When one attempt is dropped, a write that had seen it loses to the attempt that it had not seen.
+- **A fast first attempt, and a slow retry.** Only the first attempt is shown early. But a retry can be
+  gathered before it, with a later timestamp, and then wins over writes that had seen the first.
 
 So nothing may be shown that can still be dropped, and nothing that was shown may be dropped.
 
 ## What was built
 
-A copy is either a **proposal**, which nobody sees until a tide has accepted it, or it takes the **fast
+An attempt is either a **proposal**, which nobody sees until a tide has accepted it, or it takes the **fast
 path** at the one replica that its key names, where it can never be dropped. The two are kept apart in
 time: the fast path ends 3 s after the key was born, by the clock in the tides, and a proposal is made
 only once the home's floor has passed a tide with that clock, or the home is retired.
-[`write/keyed.rs`](../crates/replica/src/write/keyed.rs) has the steps.
+[`write/keyed`](../crates/replica/src/write/keyed/mod.rs) has the steps.
 
 These points were not in the model:
 
 - **An idle home is asked before it is sealed.** It pushes only every 10 s, so "its floor has stood
   still" would have sealed a healthy replica at every resend. The tide now names the home, which answers
   with a segment. One that is silent for 2 s is sealed.
-- **The floor must pass the fence, not only reach it.** `repair` can rebuild a tide without its true
+- **The floor must pass the cutoff, not only reach it.** `repair` can rebuild a tide without its true
   clock, so two replicas may disagree about the clock of that one tide.
 - **A tide lists the proposals that it and the tide before it dropped.** The gatherer's decision depends
   on its memory, so `repair` could not rebuild a tide from the segments without that list. If the
   chain must be truncated, accepted proposals are lost with their receipts, and `repair` says how many.
 - **A backup has no receipts,** so a resend to the restored database would count twice. Its header now
-  has the clock, and the imported database turns away every key that was born by then.
-- **`key_expired` always means that this copy was not stored.** A client whose own clock is wrong can
-  then make a new key for its only copy.
+  has the clock, and the imported database rejects every key that was born by then. That missed a dated key
+  from a client whose clock is ahead, which counted again. Moving the clock past such a key would turn every
+  client's keys away for up to `remember`, so the backup has those few receipts instead.
+- **`key_expired` always means that this attempt was not stored.** A client whose own clock is wrong can
+  then make a new key for its only attempt.
 - **A load balancer makes homes wrong,** and a wrong home costs 3 s. Each time that the home behind a URL
   changes, a client wants twice as many agreeing answers before it names one again.
 - **Leaving a replica.** Waiting for `/readyz` to fail would have used 3 s of the 7 s allowed. Since a
@@ -86,29 +90,29 @@ replicas outside the bucket's region, 8.2 bytes are $0.033 for a million writes,
 We have not yet found out where the extra bytes go. The suspect is the client's nonce, which a tide
 stores again for every few writes.
 
-The Python client wrote to real processes while replicas were killed, frozen and cut off. In all 11 runs
+The Python client wrote to real processes while replicas were killed, paused and cut off. In all 11 runs
 every write ended saved, and counted once.
 
 | The slowest write of each run | Home sealed after 2.5 s | After 2 s |
 |---|--:|--:|
-| 3 idle replicas, one frozen | 6.5 s | 1.6 s |
+| 3 idle replicas, one paused | 6.5 s | 1.6 s |
 | 3 idle replicas, one cut off | 5.9 s | 4.7 s |
-| 30 replicas; one killed, one frozen, one cut off | **7.8 s** | 1.6 s |
+| 30 replicas; one killed, one paused, one cut off | **7.8 s** | 1.6 s |
 | The same, and the gatherer killed | 1.6 s | 4.9 s |
-| 3 idle replicas, one frozen, and the gatherer killed | 1.6 s | 5.4 s |
+| 3 idle replicas, one paused, and the gatherer killed | 1.6 s | 5.4 s |
 | 3 replicas, one killed | 0.7 s | |
 
 A run in which no write had to wait for a dead home ends within 1.6 s. The first column had a load
 average of 100 to 130, and the second of 35 to 55. The 7.8 s missed the target of
-7 s, and made us shorten the wait. In the simulator, a story holds a frozen home to 7 s, and to 10 s if
+7 s, and made us shorten the wait. In the simulator, a scenario holds a paused home to 7 s, and to 10 s if
 the gatherer dies too.
 
 ## Planted bugs
 
-The storms of the kind `keyed` send each write up to eleven times, to any replica and up to 12 s late.
-`crates/sim/planted/run` put these bugs into the code, and each was caught.
+The random runs of the kind `keyed` send each write up to eleven times, to any replica and up to 12 s late.
+`testing/sim/planted/run` put these bugs into the code, and each was caught.
 
-| Bug | Storms that fail, of 150 | The first broken promise |
+| Bug | Random runs that fail, of 150 | The first broken promise |
 |---|--:|---|
 | `first_gathered_wins` | 139 | Answer |
 | `slow_retry` | 95 | Once |
@@ -122,33 +126,33 @@ The storms of the kind `keyed` send each write up to eleven times, to any replic
 | `clock_goes_back` | 84 | Tides |
 
 The oracle sees the bucket, so it stops the two rival designs at their first wrong step: a write that is
-shown before it is certain, or two copies that are both stored as certain. That is why they fail here far
+shown before it is certain, or two attempts that are both stored as certain. That is why they fail here far
 more often than in the model, which judges them only by what a client can see. The first recipes for
 them and for `look_then_stamp` tripped over unrelated checks, and were written again. `fence_by_clock`
-is caught by only two storms.
+is caught by only two random runs.
 
 ## The torture
 
-`torture --keyed` records all the copies of a write as one call, so its checks demand that it counts
+`torture --keyed` records all the attempts of a write as one call, so its checks demand that it counts
 once. Its first runs failed twice, and each time the new test was wrong. It demanded an empty bucket
 while receipts still had to be kept, and now waits for `remember` first. And it did not know the answer
 `key_expired`, which four clients rightly got after they had waited 20 s through a total outage and on a
-frozen replica. It now allows that answer only to a call that is as old as `remember`.
+paused replica. It now allows that answer only to a call that is as old as `remember`.
 
-## Which copy was first
+## Which attempt was first
 
 The audit from outside got two answers without `replayed` for one key, three times over. Each time the
 write counted once. A replica took its proposal to be the first unless a tide had listed it as dropped.
 
 | How the list failed | The patch |
 |---|---|
-| The deciding tide was swept before the replica read it | Say `replayed` for all copies in skipped tides |
+| The deciding tide was swept before the replica read it | Say `replayed` for all attempts in skipped tides |
 | The replica was shutting down, and had let go of its log | Remember the logs in which it has proposed |
 | The log was sealed before the proposal was stored, so no tide ever listed it | None |
 
-The absence of bad news was the wrong evidence. Now a proposal's receipt names its dot, and a copy is
+The absence of a reported drop was the wrong evidence. Now a proposal's receipt names its dot, and an attempt is
 first only if it stamped that dot, or took the fast path itself. One call stamps each dot, so two cannot
-be first. Both patches and their state are gone. Naming only the log is not enough, since two copies can
+be first. Both patches and their state are gone. Naming only the log is not enough, since two attempts can
 be proposed at one replica.
 
 The dot did not fit beside the answer in the receipt's 128-bit counter. It is the counter's name, which
@@ -163,17 +167,17 @@ keyed delete on its own replica, which no read could show. A client changed the 
 and yet a stub of the row outlived the delete. Likewise a remove took out an add that nobody had seen.
 
 The same rule made `if_exists` wait for every undecided proposal that could empty its row. With 20 keyed
-removes a second there always was one, and a story's `if_exists` waited 4.4 s, until the removes ended.
+removes a second there always was one, and a scenario's `if_exists` waited 4.4 s, until the removes ended.
 
 Now later writes see a proposal only through its tide, as reads do, and `if_exists` never waits.
 
 - A proposal's tombstone names log 0, in which no write is stamped.
-- An add needs its log for its own guard, and a mark that removes do not see it through that log. The mark
+- An add needs its log for its own causal context, and a mark that removes do not see it through that log. The mark
   is a third variant where there was an `Option`, so it costs no byte.
 - A remove cannot see an add of its own proposal either, so that add is left out of the tide.
 - A tombstone no longer tells a replica that the delete was its own. To report overruled writes, it takes
-  its own proposal to delete that row in that tide for the one that counted. If another copy of that
-  delete counted instead, the writes before its own copy are not reported. This affects no read.
+  its own proposal to delete that row in that tide for the one that counted. If another attempt of that
+  delete counted instead, the writes before its own attempt are not reported. This affects no read.
 
 ## A missing row is confirmed
 
@@ -192,13 +196,13 @@ These are medians of seven misses, in a debug build with standard latency, at a 
 The last is close to the 1.25 s after which a client tries another replica. That costs time, and the answer
 is the same.
 
-At first a late copy waited for its home, and only then confirmed the miss. The storm `keyed` 9201985 had one
+At first a late attempt waited for its home, and only then confirmed the miss. The random run `keyed` 9201985 had one
 replica, in Sydney, which also gathered and had no cache. The two waits took it more than the call's 5 s, and each
-copy began again, so the key was never answered. The waits now overlap.
+attempt began again, so the key was never answered. The waits now overlap.
 
 A row that is too large to hold is searched without the lock, and a miss was believed although the row might have
 been created meanwhile. That was harmless while a refused write was never stamped, but a keyed one records its miss.
-The oracle's new check failed in the storms `keyed` 10003935, 10008940 and 10014666, each with a replica of 2,000
+The oracle's new check failed in the random runs `keyed` 10003935, 10008940 and 10014666, each with a replica of 2,000
 bytes of memory. The replica now looks, at the stamp, at what has changed in the row since the search, and searches
 again if that has a visible element. Searching again after *any* change would let steady removes starve the write.
 
@@ -216,9 +220,58 @@ We expected that to be all, but four of five keyed writes in Sydney still failed
 tides at once. That is 80 a second from 300 ms away, and the gatherer wrote 100, so the replica fell behind until
 it refused writes. Its window is now at least one second of tides. At gaps of 42 ms and more nothing changes.
 
+## A dropped proposal is made again
+
+A new gatherer does not know what the earlier tides touched, so it drops every proposal that has not seen the last
+of them. The replica then found no receipt, and answered `not_ready` although it was healthy. Now the attempt starts
+again, for as long as its call has time.
+
+This gives one request a second stamp, which an ordinary write never gets: it could bring back a row that its client
+deleted after giving up. But the dropped proposal left nothing behind, and the second stamp passes the same checks as
+the first: the client has not disconnected, the call's time has not run out, and the process has not been paused since the
+call arrived. So it is the stamp that a resent attempt would get, and an attempt that waits for its home already got one as late.
+Only the last proposal can be named in the receipt, so `replayed` needs no change.
+
+An attempt also stops waiting for its own proposal as soon as another attempt's receipt is there. A scenario in which each tide takes
+2 s to fetch had run out of time with 7 of 200 seeds, waiting for a tide that could only drop that proposal. Now 1,000 seeds pass.
+
+## The first write after a silence
+
+In the `idle` scenario a write with a library's key took 731 to 895 ms to save. We suspected the key's clock, but the
+silence was only half of the cause. These were each client's *first* writes. A client learned its home from the answer to
+a write, so its first key had none. That made it a proposal, which waits for an idle gatherer's probe and then for the
+replica's, each every 330 ms.
+
+| Option | Why not |
+|---|---|
+| Probe an idle fleet more often | It costs money all day, and a proposal would still be a round trip slower. |
+| Put the home in the answers to reads | A client that begins with a write gains nothing, and every read carries the bytes. |
+| Refuse a first key at once, naming the home | A new error, and a lost answer would leave a write `unknown` that was never stored. |
+
+`/readyz` now answers with `home` and `clock`, and a client asks it once, before the first key that it makes. It waits at most
+250 ms for that. Behind a load balancer the home may be wrong, as it could already be for a second write, and that write then takes 3 s.
+
+With 6 replicas, a debug build and a busy machine, the one write in each region (us-east, London, Sydney) was saved in 168, 157 and
+319 ms with a library's key, and in 207, 156 and 325 ms without a key.
+
+## The slowest write under faults
+
+The benchmark waited 7 s for a paused replica, so it could not show a target of 7 s. With `--leave-after 1250ms` it leaves a replica
+as the libraries do. Its first runs had a slowest write of 6.6 to 6.8 s in every scenario. That was the benchmark's own doing: in
+its second round it went back to the paused replica for 2.5 s, which no library does. The engine needed no change.
+
+One run each, with a debug build on a busy machine. Every write was saved, and counted once.
+
+| Scenario | Slowest write | With the gatherer killed too |
+|---|--:|--:|
+| `idle-down`: 3 idle replicas, paused, cut off and killed in turn | 5.4 s | 5.0 s |
+| `tenth-down`: 30 replicas, 30,000 rows, 900 writes a second | 4.4 s | 4.9 s |
+
+A scenario holds all three faults to 7 s, and to 10 s with the gatherer killed, in an idle fleet and a busy one. It passed 100 seeds of each.
+
 ## Planted bugs for these corrections
 
-| Bug | Storms that fail, of 150 | The first broken promise |
+| Bug | Random runs that fail, of 150 | The first broken promise |
 |---|--:|---|
 | `only_adds_move`, `only_deletes_move`, `sees_only_tides`, `keeps_removed_add` | 36, 13, 35, 12 | Answer |
 | `proposal_always_first`, `receipt_names_log`, `home_repeats_first` | 103, 93, 109 | Once |

@@ -60,7 +60,7 @@ elements on disk before it cuts them into parts. That runs on one thread.
 
 **Parts were fetched one request after another.** That is right for a merge, but a read from Sydney
 then paid a round trip for each doubling of the readahead and three for each continuation. The
-simulator's `slow` storms, whose files are small, found it: in a run of seeds 0 to 599, which was cut
+simulator's `slow` runs, whose files are small, found it: in a run of seeds 0 to 599, which was cut
 off before its end, nine failed with a read that timed out. A reader that wants the whole row now
 fetches all its parts concurrently, and a run of the same seeds had no such failure.
 
@@ -78,7 +78,7 @@ rows, with a compactor, a replica that holds a cache and one that holds all.
 | | 1,080,000 random members of 1 KiB | 7,000,000 members of 8 bytes |
 |---|---|---|
 | The row as JSON | 1,057 MiB | 73 MiB |
-| Peak memory: compactor, writing replica, replica with a copy | 304, 144, 208 MiB | 141, 81, 168 MiB |
+| Peak memory: compactor, writing replica, replica with a local snapshot | 304, 144, 208 MiB | 141, 81, 168 MiB |
 | Refusing a read of it | 2 ms | 2 ms |
 | A scan of 501 rows that names it | 3 ms | 4 ms |
 | A write with `if_exists` | 5 to 16 ms | 15 to 29 ms |
@@ -92,8 +92,8 @@ twelve files that it downloads at once.
 
 ## Limits
 
-- A merge that takes in any change to a row rewrites that whole row, in one slice. Memory is bounded,
-  but the slice occupies one job for as long as it takes, and starts again if it fails. Cutting slices
+- A merge that takes in any change to a row rewrites that whole row, in one subcompaction. Memory is bounded,
+  but the subcompaction occupies one job for as long as it takes, and starts again if it fails. Cutting subcompactions
   inside a row would need element keys in the ranges of runs.
 - Parts are not cached, so that one row cannot displace the blocks of all others. A row that is too
   large for the row cache is fetched for every read.

@@ -1,5 +1,7 @@
 # The collapse at 300 replicas
 
+**Partly superseded.** Load is now shed [by the time in the replica's own queues](#shedding-load-by-the-time-in-the-replicas-own-queues), and not by scheduling delay.
+
 ## What happened
 
 Everything worked at 30 replicas and at 120. At 300, on one machine, visible p99 was 20 s, a third of
@@ -26,7 +28,7 @@ a real store would be handed the same storm of TLS handshakes at its worst momen
 | The benchmark's clients | closed busy connections to open others | keep them |
 
 The cut in hedges went too far at first. The simulator found that a quiet process then never earned
-a twin, and waited 4 s for each lost request, so there is now always one every 500 ms.
+a hedge, and waited 4 s for each lost request, so there is now always one every 500 ms.
 
 ## Fewer tides for a large fleet
 
@@ -176,10 +178,173 @@ Three task-local values followed each read, and the one for admission was set so
 too. So a write with `if_exists`, or a key whose receipt was not cached, was refused as a cold read. There is
 now one `ReadContext`, which only reads have.
 
-## Still open: the cold start at full size
+## The cold start at full size
 
 With 300 replicas and 400 million rows, `cold-start` on `15df965` filled the machine, and visible p99 was 22 s. Runs with
-70 replicas and 4 million rows had refused nothing, so the small runs did not predict it. There were 160,000 timeouts and
-112,000 answers of `not_ready`, which the queues should have prevented. One guess is that they bound the requests that wait
-to begin, but not those that have begun and wait for the bucket. Another is that the load's resends fed the overload. Neither
-has been tested.
+70 replicas and 4 million rows had refused nothing. We guessed that the load's resends fed the overload. The profile showed the
+storm of connections from the top of this page again.
+
+- **Each replica loads about 550 indexes,** 12 at a time, and is ready long before it has them. Until then a cold read is two
+  GETs, one after the other. So the fleet wants about twice the GETs that the machine can serve.
+- **Every waiting GET opened a connection.** The store had 4,600 to 7,400 new ones a second, and 18 to 29% of all CPU went to the kernel's
+  search for a free port. In the first 8 s another 23% went to clearing new pages, much of that for indexes.
+- **The store ran out of descriptors.** It closed all connections that had been idle for 1 s, and the replicas opened them again.
+  In one experiment it could not open its own log, and took no write for the rest of the run. That run counted 8,947 saved writes
+  as lost, because no tide could be stored after them.
+- **Pulling waited behind cold reads.** A round started 16 of them, and most of their work comes later and needs no turn.
+
+What changed:
+
+| Change | Why |
+|---|---|
+| For 30 s after its start, a replica keeps to its share of 54,000 fetches a second | It is the only change that bounded the connections. Fleets of up to 8 are not affected. |
+| A request waits for a connection that is reading a range of up to 1 MiB | That one is free in a round trip, and a new one needs two |
+| The prefetch of an index waits for a turn. A cold read took 8 of a round's 16 turns, which was undone: see below. | Rounds stay short |
+| An index is allocated at its exact size | Growing vectors kept their spare room. The gain was not measured by itself. |
+| The local store closes one connection for each new one, and keeps an eighth of its descriptors for files | It no longer fails at its limit |
+| A connection may take any local port | [See below](#the-search-for-a-free-port). The runs in the next table had several ports of the store instead. |
+
+Single runs of 20 to 30 s at full size. Each group ran on one machine, and the third machine was the slowest. All runs after
+the first group have the new store.
+
+| Ports | Fetches a second for a replica | Waits for ranges | Turns | Report, refusal (ms) | Visible p99, ms | Failed |
+|--:|---|---|--:|---|--:|--:|
+| 3 | any | no | 1 | 250, 750 | 21,495 | 743,000 |
+| 1 | any | yes | 1 | 250, 750 | 6,848 | 77,000 |
+| 3 | any | yes | 1 | 250, 750 | the store failed | |
+| 3 | 120, always | yes | 1 | 100, 750 | 1,753 | 25,000 |
+| | | | | | | |
+| 3 | any | yes | 8 | 250, 750 | 9,961 | 219,000 |
+| 1 | any | yes | 8 | 250, 750 | 14,942 | 275,000 |
+| 3 | any | yes | 16 | 100, 2,000 | 5,603 | 9,200 |
+| 3 | 180, always | yes | 8 | 100, 2,000 | 1,826 | 55 |
+| | | | | | | |
+| 1 | 180 | yes | 8 | 250, 750 | 14,745 | 357,000 |
+| 1 | 180 | no | 1 | 250, 750 | 8,519 | 140,000 |
+| 1 | 180 | yes | 8 | never, 2,000 | 18,743, not a result | 541,000 |
+| 2 | 180 | yes | 8 | 250, 750 | 4,259 | 82,000 |
+| 2 | 207 | yes | 16 | 250, 750 | 3,211 | 55,000 |
+| | | | | | | |
+| **3** | **180** | **yes** | **8** | **250, 750** | 4,554 with a busy host, and 2,293 | 142,000 and 17,000 |
+| 3 | 180 | yes | 8 | 120, 750 | 2,310 | 19,000 |
+
+So the share and the ports are both needed: **on one port, the engine's changes alone do not prevent the collapse.** The two rules about
+waiting and turns were not shown to help by themselves, since the scatter between runs is larger. At the peak on `cloud` the engine's three
+rules did no harm: 778 ms with them, and 847 ms without them on a busier host.
+
+The target of 1,500 ms with no failure is not met. In the run of 2,293 ms only reads failed, 98% of them with a 429, and nearly all in the first 11 s.
+
+A share that always applied would be simpler. But one replica of 300 could then never read more than 180 cold rows a second.
+The first version still had that fault for 30 s after any start, and whenever the gaps were stretched. In a healthy fleet of 100
+with 10 million rows, one replica in Sydney was restarted and given 1,500 cold reads a second. 57% of them timed out.
+
+So a replica now shares the rate only with the logs that were admitted after the snapshot that it started from. In the same run no
+read failed, and their p99 was 289 ms. A shortage of CPU prolongs the 30 s, but does not limit a replica that is past them.
+The runs in the table above are from before this change.
+
+A limit that follows latency was not tried: new connections and a full machine both look slow.
+
+The 8 turns of a cold read were undone. They let only 3 cold reads begin for each step of a watch, and one step reads up to 64 rows.
+So the watch did not slow down, and the reads were refused. In the scenario `watch` with 10 million rows and 1,500 cold reads a second on
+the watched replica, five of six runs refused 6 to 33% of those reads. With one turn, five runs refused none, and the watch's p99 was
+3.2 to 4.5 s behind, against 3.1 to 3.3 s.
+
+In those runs the one busy replica also stretched the gaps of all six, and the visible p99 was 840 ms and not 570. That now takes two replicas.
+
+Waiting for a connection has a price. In `cold-reads` the p99 was 721 and 721 ms with that rule, and 639 and 635 without it. It was
+kept because of the first two rows of the table, which are the only evidence for it.
+
+With HTTP/1.1 the load runs out of its 20,000 descriptors in a cold start, because each waiting read holds a connection. That run is not a result.
+
+**`return`** has 2.8 million resends, and the load backs off as the libraries do. The scenario wipes neighbouring replicas, so 24 of the 30
+clients lose all three of theirs, and each of their writes goes round them for up to 20 s. With the first of these changes two runs had
+a visible p99 of 1,044 and 999 ms, and no failure on a healthy replica. With a share for every starting replica, 1,262 reads failed on
+healthy ones. Since only replicas that start together share the rate, one run had no failure. The load was the limit in both of those.
+
+### The search for a free port
+
+Giving each region its own port of the store (`efb708e`) made the benchmark easier, and left the defect in the engine. A second
+reader rejected it, and it has been removed.
+
+The cost of connecting does not grow gradually. Linux gives `connect` the even ports first, and searches all 14,116 of them before
+it takes an odd one. A socket that sets `IP_LOCAL_PORT_RANGE` is given both kinds alike. In a loop that only connects to one address:
+
+| Connections already open | CPU for one more | With the option |
+|--:|--:|--:|
+| 12,000 to 14,000 | 41 µs | 49 µs |
+| 14,000 to 16,000 | 1,195 µs | 50 µs |
+| 16,000 to 18,000 | 2,368 µs | 43 µs |
+
+So the pool now sets it. That needs Linux 6.8, and a TCP connector of our own, since `hyper_util`'s takes no such option. It moves the
+limit to the 28,232 ports that there are. [The performance page](../docs/performance.md#the-latest-runs) has the runs with one port.
+
+## Scans that the queue did not see
+
+With 300 replicas on one machine, [`jobs`](workloads.md) had a visible p99 of 46 s. A replica that is short of CPU should have
+refused reads and gone on pulling. We sampled single replicas every 2 s: their metrics, and the kernel's times for each thread.
+
+- **Reads waited outside the queue.** Once the last pull was a second old, each new read took its turn at once, and then waited
+  for a tide. One replica had 1,584 requests in flight, a queue of 0.17 s, and no refusal. It also stopped reporting a shortage.
+  When a tide came, or three quarters of their time had passed, all those reads ran without a turn. So pulling fell further
+  behind, and after 3 s writes were refused as `not_ready`. That was the feedback loop.
+- **Large tides waited for the background thread.** The tides of `jobs` are staged, above all when the gap is stretched. That thread has a lower
+  priority, and also makes the key lists. It ran for 5 to 35 ms in 2 s, and waited for a core for 500 to 2,000. Meanwhile no tide was requested.
+- **A turn was a request, whatever its cost.** A round of 16 scans could take several hundred milliseconds, but counted as 100.
+- **A read that had been let in could wait until it timed out.**
+
+| Change | Instead of |
+|---|---|
+| A read that has waited for a tide queues again, and may be refused then | Running at once |
+| A tide is staged on the thread that pulls, 1 MiB at a time | The background thread |
+| A scan, a digest, a page of a row, or a read of four or more cold rows takes 4 of a round's 16 turns | One turn |
+| While requests wait, background work gets a step for every 16 that begin | A step in each round, which would cost scans what it [once cost cold reads](#the-cold-start-at-full-size) |
+| A request gets 429 once it has queued for half of the time that it had left | A timeout |
+
+### What was measured
+
+These runs have **36 replicas, not 300**, no link-time optimisation, and a machine that was busy with other work. The trace is that of 300
+replicas. 27 replicas keep their own requests. The other 9 take all remaining writes, so tides have their full size, at a gap of 70 ms.
+After 5 s the 27 are confined to three cores for 20 s, where they had used 5 to 7. The figures are of those 20 s, and of single runs.
+
+| | Build | Visible p99, ms | Writes served | Reads served | Failures other than 429 | p99 of a 429, ms |
+|---|---|--:|--:|--:|--:|--:|
+| `jobs` | Before | 11,403 | 97% | 52% | 53,421 | 5,145 |
+| | **4 turns** | 2,540 | all | 41% | 0 | 2,769 |
+| | 4 turns, on cores that other work used too | 6,980 | 99.3% | 32% | 1,388 | 4,719 |
+| | 16 turns | 2,572 | all | 40% | 0 | 2,753 |
+| `social` | Before | 1,933 | all | 91% | 0 | 143 |
+| | **4 turns** | 1,630 | all | 70% | 0 | 154 |
+| | 16 turns | 1,745 | all | 48% | 0 | 2,654 |
+
+**The price is reads.** `social` did not collapse at this share, and now serves fewer. The likely cause is that small rounds
+share fewer system calls and find colder caches. That was not profiled. The 429s that take over 2 s are of reads that had been queued.
+
+**There is a floor.** On two cores, `jobs` had a visible p99 of 6.6 s with one cold read in a round, and 99.98% of writes were served. The kernel gave some
+replicas 0.09 core and others 0.055. The first stayed 0.2 to 0.4 s behind. The others served almost no read, and were still about a second
+behind: tides, writes and refusals took all that they had. No admission can help there. The benchmark also learns what a replica shows
+only from reads that succeed, so its visible time includes their wait.
+
+At full size the machine was shared, and the 300 replicas got 14 cores, or 0.046 each. That is below the floor, and they **still collapsed**:
+the p99 was 32 s, against 59 s before with 13.6 cores. The load fell behind in both runs, so neither is a result.
+
+On a quiet machine, without link-time optimisation, the 300 replicas got 0.078 core each. **`jobs` still missed by far:** the p99 was
+20.6 s, and 73% of writes and 20% of reads were served. The load fell 2.5 s behind, so that is not a result either. The two
+replicas that were sampled stayed within 2.2 s of the tides, and got from 0.04 to 0.16 core. Why the slowest fell so far behind was not found.
+
+**The peak may have been hurt.** On that machine and build, with 20 million rows and a warm-up of only 15 s, it had a p99 of 1,303 ms, and 514 reads
+got 429. The earlier code was not run there. Side by side on a full machine, with 60 replicas at 0.037 core each, the new code had 3,506 ms
+and 15,356 failed reads, and the earlier code 2,802 and 9,748.
+
+**Tried and not kept:**
+
+- Only moving the staging to a thread of ordinary priority. At full size it still collapsed, with a p99 of 43 s against 59, on a machine where the replicas got about half of the cores.
+- One cold read of any kind in a round. It failed the test that a watch's long steps cost no cold read.
+- Refusing a read at once if the replica is both behind and short of CPU. On two cores the p99 was 8.5 s, and it is one more rule.
+- Steps of 8 MiB for a tide, with that rule. The p99 was 4.1 s, but 9,500 writes were refused and not 190.
+
+**Only the first two changes were kept.** The runs above have all five. The third and fourth cost `social` a fifth of its reads, and the
+standard workload did worse with them on a full machine. The fifth refused work that there was room for: after a pause of 3 s, between 299 and 1,985 of
+2,000 queued scans got 429, all of which had been served before. The first two remove the feedback loop, and add no rule.
+
+**Not looked at:** a gatherer still stores a very large tide on its background thread. Key lists took a tenth of the CPU of replicas that
+served hardly any scan.

@@ -2,62 +2,62 @@
 
 ## The problem
 
-100,000 storms had passed. That says either that the code is right, or that the checks cannot see
+100,000 random runs had passed. That says either that the code is right, or that the checks cannot see
 what is wrong with it. The protocol and the data types were modelled before they were written, each
 rule with a switch that breaks it. So we put 49 such bugs into the real code, one at a time, and ran
-the laws, storms and stories of the test command. `crates/sim/planted/run` repeats it in about six
+the laws, random runs and scenarios of the test command. `testing/sim/planted/run` repeats it in about six
 minutes on six busy cores, and its recipes say what each bug is.
 
-**Seven of the 49 escaped every one of those checks.** With seven new stories, all 49 are caught. No
-real bug came to light: the new stories passed at once with no bug on.
+**Seven of the 49 escaped every one of those checks.** With seven new scenarios, all 49 are caught. No
+real bug came to light: the new scenarios passed at once with no bug on.
 
 ## What escaped, and why
 
 | Bugs | Why | What catches them now |
 |---|---|---|
-| `sweep_seals`, `keep_first_seal` | They harm an owner who wakes after its log was retired and swept, and then answers "saved". No client waited more than 5 s, so by then the answer was nearly always "unknown", which is never wrong. Even the ten-minute pause missed them. | An owner sleeps with a segment in hand, and its client waits for minutes. |
+| `sweep_seals`, `keep_first_seal` | They harm an owner who resumes after its log was retired and swept, and then answers "saved". No client waited more than 5 s, so by then the answer was nearly always "unknown", which is never wrong. Even the ten-minute pause missed them. | An owner is paused with a segment still to send, and its client waits for minutes. |
 | `seal_is_refused`, `retired_not_covered`, `behind_is_refused` | The same impatience, and the answer to a PUT must go missing as well. | Two segments are stored unheard, then swept and falsely sealed, in a live log and in a retired one. |
-| `no_takeover_check` | The standby must sleep on its seal while the *old* gatherer comes back and fills that slot. None of the 150 storms lined that up. | Exactly that story. |
+| `no_takeover_check` | The standby must be paused before its seal while the *old* gatherer comes back and fills that slot. None of the 150 random runs lined that up. | Exactly that scenario. |
 | `drain_trusts_old_probe` | A 404 has to be on its way during a whole write and the start of a strong read, and a hedge usually replaces one that slow. | Every answer about one log is held up for a second, hedges too. |
 
-The oracle needed no change: once a story got there, it named the right promise each time. What was
-lacking was a way there. `join_once` and `no_clock_in_manifest` failed only two storms each and no
-story. Any change to the code reshuffles the storms, so each was given a story too.
+The oracle needed no change: once a scenario got there, it named the right promise each time. What was
+lacking was a way there. `join_once` and `no_clock_in_manifest` failed only two random runs each and no
+scenario. Any change to the code reshuffles the random runs, so each was given a scenario too.
 
-The storms are as they were. Their clients still give up within 5 s, so a long run of them says
-little about what a replica answers after a long freeze. That rests on the stories.
+The random runs are as they were. Their clients still give up within 5 s, so a long run of them says
+little about what a replica answers after a long pause. That rests on the scenarios.
 
 ## Results
 
-At `c0229b1`, with the new stories. The first storm is given with the promise that it breaks. The
-laws run for bugs in `crates/crdt`. The stories run only if no law and at most five storms fail, so
+At `c0229b1`, with the new scenarios. The first random run is given with the promise that it breaks. The
+laws run for bugs in `crates/crdt`. The scenarios run only if no law and at most five random runs fail, so
 a blank does not mean that they pass. One failing test is named, the first by the alphabet.
 
-| Bug | Storms that fail, of 150 | The first | Law or story |
+| Bug | Random runs that fail, of 150 | The first | Law or scenario |
 |---|--:|---|---|
 | `ack_any_order` | 36 | seed 0, Saved |  |
 | `exists_is_saved` | 44 | seed 1, Saved |  |
 | `gone_is_refused` | 22 | seed 4, Refused |  |
-| `seal_is_refused` | 0 |  | `sleepers::a_false_seal_in_a_live_log_refuses_no_write` |
-| `retired_not_covered` | 0 |  | `sleepers::a_false_seal_in_a_retired_log_refuses_no_write` |
-| `behind_is_refused` | 0 |  | `sleepers::a_false_seal_in_a_live_log_refuses_no_write` |
-| `restamp` | 5 | seed 56, Stamp | `sleepers::an_owner_who_wakes_with_a_segment_in_hand_is_stopped_by_the_true_seal` |
+| `seal_is_refused` | 0 |  | `paused_processes::a_false_seal_in_a_live_log_refuses_no_write` |
+| `retired_not_covered` | 0 |  | `paused_processes::a_false_seal_in_a_retired_log_refuses_no_write` |
+| `behind_is_refused` | 0 |  | `paused_processes::a_false_seal_in_a_live_log_refuses_no_write` |
+| `restamp` | 5 | seed 56, Stamp | `paused_processes::an_owner_that_resumes_with_an_unsent_segment_is_stopped_by_the_true_seal` |
 | `early_release` | 12 | seed 0, Manifest |  |
-| `join_once` | 1 | seed 40, Available | `sleepers::a_joiner_who_sleeps_through_the_whole_life_of_its_log_asks_again` |
+| `join_once` | 1 | seed 40, Available | `paused_processes::a_joining_replica_that_is_paused_for_the_whole_life_of_its_log_asks_again` |
 | `skip_gaps` | 101 | seed 1, Answer |  |
 | `retire_unsealed` | 82 | seed 0, Saved |  |
 | `new_log_no_floor` | 39 | seed 0, Tidemark |  |
-| `no_takeover_check` | 0 |  | `sleepers::a_standby_who_wakes_and_seals_a_swept_slot_does_not_gather` |
+| `no_takeover_check` | 0 |  | `paused_processes::a_standby_that_resumes_and_seals_a_swept_slot_does_not_gather` |
 | `term_is_counter` | 6 | seed 23, Answer |  |
 | `strong_no_drain` | 6 | seed 31, Strong |  |
-| `drain_trusts_old_probe` | 0 |  | `gathering::a_strong_read_waits_for_a_log_of_which_the_gatherer_has_only_old_news` |
+| `drain_trusts_old_probe` | 0 |  | `gathering::a_strong_read_waits_for_a_log_of_which_the_gatherer_has_only_stale_reads` |
 | `reader_trusts_404` | 24 | seed 3, Convergence |  |
 | `adopt_any_manifest` | 19 | seed 2, NoCrash |  |
 | `no_cas` | 144 | seed 0, Manifest |  |
 | `claim_by_compare` | 1 | seed 62, Manifest | `compactors::three_compactors_race` |
 | `sweep_before_publish` | 150 | seed 0, Manifest |  |
-| `sweep_seals` | 1 | seed 134, Saved | `sleepers::an_owner_who_wakes_with_a_segment_in_hand_is_stopped_by_the_true_seal` |
-| `keep_first_seal` | 0 |  | `sleepers::an_owner_who_wakes_with_a_segment_in_hand_is_stopped_by_the_true_seal` |
+| `sweep_seals` | 1 | seed 134, Saved | `paused_processes::an_owner_that_resumes_with_an_unsent_segment_is_stopped_by_the_true_seal` |
+| `keep_first_seal` | 0 |  | `paused_processes::an_owner_that_resumes_with_an_unsent_segment_is_stopped_by_the_true_seal` |
 | `sweep_tide_seals` | 150 | seed 0, Manifest |  |
 | `sweep_any_epoch` | 5 | seed 3, Manifest | `compactors::three_compactors_race` |
 | `joins_never_swept` | 38 | seed 0, Bounded |  |
@@ -85,12 +85,12 @@ a blank does not mean that they pass. One failing test is named, the first by th
 | `if_exists_saved_only` | 22 | seed 6, IfExists |  |
 | `if_exists_then_stamp` | 8 | seed 6, IfExists |  |
 
-`mark_of_now` is the weakest catch. No story aims at it: at three commits it failed one or two
-storms, and one or more stories about something else, not always the same. `adopt_any_manifest`
-mostly ends in an overflow check, when the replica goes back in time; four storms break `Tidemark`.
+`mark_of_now` is the weakest catch. No scenario aims at it: at three commits it failed one or two
+random runs, and one or more scenarios about something else, not always the same. `adopt_any_manifest`
+mostly ends in an overflow check, when the replica goes back in time; four random runs break `Tidemark`.
 
 All 36 bugs that were added for lost objects, clocks, slowness, keyed writes and expiry were run again
-at `3419fd5`. One escaped, and now has [a story](expiry.md). `joins_stay` is caught only by a story about
+at `3419fd5`. One escaped, and now has [a scenario](expiry.md). `joins_stay` is caught only by a scenario about
 throttling, which is weak. `--check` only matches text: one recipe had stopped compiling unnoticed.
 
 ## How they are planted
@@ -100,8 +100,8 @@ at 15 to 50 s apiece. Switches in the product's own source, behind a feature, wo
 delicate lines and could reach a release. Recipes only insert text, so they all fit in one tree, and
 a run with none on shows that they do nothing while off.
 
-**A wrong catch.** `skip_gaps` first failed 103 storms, the first by tripping an assertion about the
-probing schedule that the recipe had upset. That proved nothing about gaps. With the recipe mended,
+**A wrong catch.** `skip_gaps` first failed 103 random runs, the first by tripping an assertion about the
+probing schedule that the recipe had upset. That proved nothing about gaps. With the recipe fixed,
 it is caught by a wrong answer.
 
 ## Where the code differs from the models
@@ -120,4 +120,6 @@ The bugs were tried on the simulator and the laws only, and not on the tests wit
 
 ## The latest run
 
-A run on the tree with 117 recipes was stopped by a time limit after 116. Each of those was caught by a storm, a law or a story.
+A run on the tree with 117 recipes was stopped by a time limit after 116. Each of those was caught by a random run, a law or a scenario.
+
+At `3b70dde`, after [the redesign](redesign.md), all 142 were caught, and no check failed with no bug switched on.

@@ -74,11 +74,11 @@ tidemark-lab bench --replicas 12 --latency cloud --rows 20000 --rate 600 --reads
 
 ## One entry for each round trip
 
-In 147,000 storms, 70 failed because the fleet had not recovered 10 s after the last fault. In most of
+In 147,000 random runs, 70 failed because the fleet had not recovered 10 s after the last fault. In most of
 their traces one replica, usually a far one, was reading a backlog of tides one at a time.
 
 A reader that catches up asks for up to 96 slots at once, and those past the end of the log miss. If it was
-then frozen or cut off, each of those slots kept its miss. With no estimate, any miss of the first slot
+then paused or cut off, each of those slots kept its miss. With no estimate, any miss of the first slot
 meant that the log had stopped, which narrows the window to one. So each of those slots took a round
 trip of its own: up to half a minute from Sydney. The wider window for replays had made this four times
 as long.

@@ -1,6 +1,6 @@
 # When to ask for the next object
 
-This is the design of version one. [One estimator](probe-estimator.md) has replaced it.
+**Superseded** by [one estimator](probe-estimator.md). This is the design of version one.
 
 ## The problem
 
@@ -14,9 +14,9 @@ tides. A write is visible when the *last* replica shows it, so one replica's mis
 The code is in `crates/bucket/src/log`. `schedule.rs` does no I/O, and is tested on a millisecond
 grid.
 
-**The owner keeps a beat, and says so.** Each entry carries a pulse: when it was sent by the owner's
+**The owner keeps a schedule, and announces it.** Each entry carries its send timing: when it was sent by the owner's
 clock, the gap until the next, whether there will be a next, and how uneven the owner's PUTs have
-been of late (the spread).
+been of late (the jitter).
 
 **The reader learns one number.** A probe finds an entry if it leaves at least some *offset* after
 the entry did. That number holds the difference between the two clocks and the delays of both paths,
@@ -40,7 +40,7 @@ but the slowest of a hundred cannot.
 ## Measurements
 
 The other side of each choice is a switch in commit `d00bf24`, removed since. *Blind* probing asks
-once a gap for every slot that may have been filled within a round trip, whatever the pulse says.
+once a gap for every slot that may have been filled within a round trip, whatever the send timing says.
 
 ```sh
 tidemark-lab bench --replicas 45 --rows 1000000 --rate 4500 --seconds 40 --warm-up 10s \

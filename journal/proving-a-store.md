@@ -25,7 +25,7 @@ overlap least. Each s3s-fs figure is from 200 races, and each SeaweedFS one from
 | 8 | 64 KiB | 88% / 100% | 54% / 77% | 4.6 s |
 
 More racers catch little more, and cost SeaweedFS far more than their share. The likely reason is
-that waiters for its lock on a key grow slow enough to be hedged, and their twins join the queue.
+that waiters for its lock on a key grow slow enough to be hedged, and their hedges join the queue.
 
 ## The choice
 

@@ -12,13 +12,13 @@ Otherwise it may have been a seal, and the writes behind it may have been refuse
 
 Replacing it with a seal retires the log, but done alone that has two holes:
 
-1. The owner is only frozen. It wakes, fills its next slot, and reports "saved" behind the seal. So
+1. The owner is only paused. It resumes, fills its next slot, and reports "saved" behind the seal. So
    the *end* of the log is sealed first.
-2. A gatherer read the segment before it was damaged, and froze. The owner sees the new seal and
-   reports "refused". The gatherer wakes, and the write appears. So the repair first sees tides go
+2. A gatherer read the segment before it was damaged, and was paused. The owner sees the new seal and
+   reports "refused". The gatherer resumes, and the write appears. So the repair first sees tides go
    by without the segment, or else seals the gatherer's term.
 
-The second guard is in part a matter of timing: a gatherer that stores tides for seconds while it
+The second safeguard is in part a matter of timing: a gatherer that stores tides for seconds while it
 holds a segment back would get past it.
 
 ## A tide
@@ -31,8 +31,8 @@ does not guess: see "Tides that cannot be had again".
 
 The first version tried each order of the logs until the rows had the checksum recorded in the
 header, and took that as proof. A test found different bytes with the same checksum. Each part of a
-table ends in its own CRC, and the CRC of data followed by its CRC is the same whatever the data.
-The outer checksum catches damage as well as any, but between two valid tables it tells only the
+SST ends in its own CRC, and the CRC of data followed by its CRC is the same whatever the data.
+The outer checksum catches damage as well as any, but between two valid SSTs it tells only the
 sizes of their parts. The repair now picks the order closest to the surviving bytes.
 
 ## A seal in the tide log
@@ -71,6 +71,9 @@ deletion. And one object of an earlier database made `repair` give up. Both now 
 databases under this prefix have a copy of their manifest? Refusing `init` for any object at all was
 rejected, because a process that outlives its emptied bucket writes a few more.
 
+That still let `init` succeed where every copy was lost too. It now also refuses a prefix with a snapshot file or a
+seal of the tide log. A database with any data has one of those, and a process that outlives its bucket seldom stores one.
+
 **What cannot be named.** The newest tide, when only its copy is left, looks the same as a gatherer that
 died between its two PUTs. `verify` says nothing, since that state follows ordinary crashes, and the
 next gatherer fills the slot from the copy.
@@ -84,7 +87,7 @@ again. Three things make that safe.
 1. A tide's number gets a new meaning, which format 2 can detect, since a tide is known by its term
    too. A process that is still beyond the hole would go on in the old chain until it next reads a
    conflicting manifest, so the repair watches for 6 s and refuses if any tide is written. That cannot
-   see a frozen process, and the plan says so.
+   see a paused process, and the plan says so.
 2. A write with `seen` 86 would count as having seen a delete in the new tide 70. So its `seen` is
    lowered to the last common tide. Lowering can only make a delete win; raising could undo one.
 3. The lost tides may have admitted logs. The next gatherer would give their ids to other replicas,
@@ -123,6 +126,6 @@ for a lost file that nobody reads, except `verify`.
 ## Fuzzing
 
 Random edits under recomputed checksums (20,000 in each test run) found nothing. The coverage-guided
-fuzzer in `fuzz/` found a panic within a minute: a segment with an empty key decoded, and then failed
+fuzzer in `testing/fuzz/` found a panic within a minute: a segment with an empty key decoded, and then failed
 an assertion in the gatherer, as it would have in each successor. Such a segment is now corrupt. A
 second run of 3 million inputs, starting from the first one's crashes, found nothing more.

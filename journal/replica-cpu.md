@@ -1,10 +1,11 @@
 # A replica's CPU at the peak
 
-The target is 0.045 core for a replica, and it was at 0.058 before HTTP/2 and the 50 ms tides. This work
-took off 3 to 5%, so **the target is not met**.
+The target is 0.045 core for a replica, and it was at 0.058 before HTTP/2 and the 50 ms tides. Two passes
+took off a few percent each, so **the target is not met**.
 
 All runs had 100 keyed writes and 200 reads a second for each replica, on an 8-core virtual machine, with
-builds that had no link-time optimisation. Their tides were small, so tides cost less than at the full peak.
+builds that had no link-time optimisation. In the first pass tides were small, so they cost less than at the
+full peak. [The second](#with-tides-of-the-full-size) had tides of the full size.
 
 ## Where the time goes
 
@@ -62,15 +63,96 @@ But Linux did that only after the file had been written in very large writes, as
 linker's own output, after `cp`, or after a read from disk. Asking for it with `madvise` needs unsafe code.
 A system with transparent huge pages set to `always` was not tried.
 
+That call, `MADV_COLLAPSE`, was tried later. It worked however the file had been written, and saved 3.1 and 3.7%
+with both kinds of replica in one fleet. That does not pay for unsafe code, linker flags and a kernel option.
+
 ## Not tried
 
-- **A filter of 16 bits for tides.** One in 256 of the filters that a cold read asks is wrong, and a block is
-  then decompressed for nothing. Blocks of tides, needed or not, were 2.7% of the profile.
-- **Signing requests without `object_store`**, which derives the key and parses the URL anew for each.
+- **Signing requests without `object_store`**, which derives the key and parses the URL anew for each. All of
+  signing is 3.5%, and a signer of our own would have to follow each of its options for S3.
 - **Writing JSON straight from a row.** Building the `RowValue`, weighing it and dropping it take about 3%.
 - **Profile-guided optimisation**, which suits a flat profile, but needs a stored profile that follows the code.
 
 ## The load and the store
 
-Neither was changed. In the load, 38% is system calls and much of the rest is `h2`. Parsing answers takes
+In the load, 38% is system calls and much of the rest is `h2`. Parsing answers takes
 5%, and the rows that are checked 7%, when every row is checked.
+
+## Waking the load and the store less often
+
+Switching tasks and waking other processes were 22 to 29% of the load, and 27% of the store. Each answer woke a
+thread of the load, and the replica paid for that too: it interrupted another core, or lost its own. Now a
+thread of either, while its events are dense, [sleeps for the rest of the millisecond](../crates/batching/src/lib.rs)
+and then handles all that have come.
+
+These runs alternated on two 8-core virtual machines, with 42 replicas, 6 million rows and 13,400 requests a second on
+`cloud`. The load had two threads and the store one, so that each thread was about as busy as at the peak. The
+figures are milliseconds a second, before and after.
+
+| | Load | Store | A replica | Its wait for a core | Warm read, p50 and p99, ms |
+|---|--:|--:|--:|--:|--:|
+| HTTP/2 | 886, 807 | 473, 415 | 89, 86 | 84, 67 | 1.4 and 3.8, 1.9 and 4.3 |
+| | 859, 710 | 451, 354 | 87, 74 | 85, 39 | 1.3 and 3.8, 1.7 and 3.9 |
+| HTTP/1.1 | 645, 596 | 396, 353 | 68, 67 | 49, 28 | 1.1 and 5.5, 1.7 and 5.2 |
+| | 754, 680 | 445, 414 | 83, 78 | 239, 67 | 2.0 and 16.6, 1.8 and 5.9 |
+
+The machines' speed drifted, most in the second pairs. The first pairs are the better estimate: 8% of the load, 11%
+of the store and 3% of a replica. The visible median did not move. No check uses fewer answers, but the time of
+an answer is noted up to a millisecond later.
+
+## With tides of the full size
+
+Six more replicas took writes of 10 rows each, so that tides had 30,000 rows a second, or of 100 rows each for
+300,000. The measured replicas kept their usual share of requests. There were at most 42 logs and fewer receipts
+than at the peak, so headers and downloads were smaller. One run differs from the next by a fifth, so both builds
+ran in one fleet, on half of the measured replicas each. The halves themselves differ by about 1% at 30,000
+rows a second, and by up to 2% at 300,000.
+
+A replica wakes about 480 times a second, for 330 requests and 75 answers of the store. It makes one read and
+one write for each, and one `epoll_wait` for each wake-up. A write adds one system call, or two with HTTP/2, to
+ask whether its client has gone. So there is little to remove there. Three quarters of the time is outside the
+kernel, at about 120 µs for each wake-up, and no function of Tidemark has more than 3%.
+
+### What was changed
+
+- **A summary of each tide's keys.** A replica decodes every key of a tide anyway. It now also puts them into a
+  [small filter of its own](../crates/replica/src/cache/key_summary.rs), which a cold read asks before the stored
+  one. That reads one word where the stored filter reads four places, and spares 99 in 100 of the blocks that were
+  decoded for nothing. It saved 0.6, 0.9, 1.9 and 2.3%. A stored filter of 16 bits was written and not measured: it adds over a
+  byte to each write for every replica to download, which costs far more than the CPU that it could save.
+- **A header's owners** are [decoded only when asked for](../crates/bucket/src/format/owners.rs). They were 1.1% with 42
+  logs, and grow with the logs.
+- **A large tide** had the keys of its first megabyte decoded twice, once to learn that it is large. And each cached
+  row was copied and joined at once, where a small tide lets small deltas wait. At 300,000 rows a second, with three
+  replicas on each side, fixing both took a replica from 167 to 159 ms a second, and from 168 to 158.
+
+All three together, with 20 million rows on `cloud`, in milliseconds a second before and after:
+
+| Rows a second | Replicas on each side | HTTP/1.1 | HTTP/2 | Mean |
+|--:|--:|---|---|--:|
+| 30,000 | 15 | 96.4, 93.0 | 103.0, 99.1 | |
+| | | 100.2, 96.5 | 99.4, 96.1 | |
+| | 15, sides exchanged | 98.0, 96.6 | 101.5, 100.2 | |
+| | | 100.4, 99.4 | 95.9, 94.0 | **−2.5%** |
+| 300,000 | 3 | 171.6, 164.9 | 175.7, 168.2 | **−4%** |
+
+These machines and builds are slow: a replica at the peak takes 0.1 core here, and 0.062 in the runs at full size. So
+only the ratios carry over. Ten times the writes cost a replica 1.7 times the CPU, on a machine that was too full for
+its latencies to mean anything. Whether that meets the target of 0.12 core needs a run with the release build.
+HTTP/2 cost a replica about 2% more than HTTP/1.1 in these runs, and the load 13% more.
+
+### What did not help
+
+| Tried | A replica's CPU |
+|---|---|
+| Waking at most every 2 ms | 3% more, since many of the sleeps end with nothing to do |
+| Waking at most every 4 ms | 6% less, which is not worth up to 4 ms on every read and every tide |
+| The allocator never returns memory | The same |
+| The allocator without huge pages | 5% more |
+| The system's allocator, with huge pages | 7% more |
+| Decoding keys with copies of a fixed length, and strings without a branch | No faster: 0.35 and 0.37 ms for the keys of 15,000 writes |
+| [A list of hashes in each tide](tide-format.md#no-list-of-hashes) | Up to 12 ms a second less at 300,000 writes, for tides that are half as large again |
+
+Replicas without randomised addresses (`setarch -R`) took 6.6% less, probably because the copies on one machine then
+share the processor's branch predictions. That says how much of the cost is cold code. It would do nothing for a
+replica with a machine of its own, so it is not used.

@@ -3,14 +3,14 @@
 ## The problem
 
 A write is reported saved once its segment is in the bucket, and the compactor deletes segments.
-Put those together with a process that can freeze at any instruction, and this happens:
+Put those together with a process that can pause at any instruction, and this happens:
 
-1. Replica R has pushed segments 1 to 41, and freezes.
+1. Replica R has pushed segments 1 to 41, and pauses.
 2. The gatherer gives up on R, so that the tidemark can move. Its segments are folded and deleted.
-3. R wakes and pushes segment 42. The PUT succeeds. R tells its client "saved".
+3. R resumes and pushes segment 42. The PUT succeeds. R tells its client "saved".
 4. Nobody will ever read that log again.
 
-No timeout closes this: R can freeze between checking its watch and sending the PUT.
+No timeout closes this: R can pause between checking its watch and sending the PUT.
 
 ## Options
 
@@ -23,19 +23,19 @@ No timeout closes this: R can freeze between checking its watch and sending the 
 
 Slots are filled with create-if-absent. Whoever wants a log to end puts a seal in its first free
 slot, and the store decides the race. Tides are a sealed log too, so the same twenty lines
-(`bucket::log::fill`) fence off a frozen gatherer.
+(`bucket::log::put_slot`) fence off a paused gatherer.
 
 ## What follows from "create-if-absent succeeds on a deleted key"
 
 - **The seal outlives the log.** Only its owner deletes it, after it has failed every waiting write
   and seen the tide that retired it (`delete_seals`). A server that never returns leaves 22 bytes.
-- **A seal can be false.** A frozen sealer can wake and seal a slot that was filled, absorbed and
+- **A seal can be false.** A paused sealer can resume and seal a slot that was filled, absorbed and
   swept. An owner whose PUT lost its answer then retries, finds a seal, and must not say "refused":
   the write is in the snapshot. It says so only if a manifest read afterwards does not cover the
   slot, or the log is retired and this is its last seal (`is_true_seal`). The first version called
   every write in flight unknown once its log was retired. That was safe, but a failover test showed
   it leaving clients in doubt about writes whose fate was plain to see.
-- **A 404 is ambiguous**, and the follower checks it against the manifest, but only once 1.3 s have
+- **A 404 is ambiguous**, and the tide reader checks it against the manifest, but only once 1.3 s have
   passed with no tide. Checking every 404 would double the requests of an idle fleet, and a wrong
   guess only makes a replica late.
 
@@ -45,8 +45,8 @@ slot, and the store decides the race. Tides are a sealed log too, so the same tw
 the write is answered at once. That takes the worst out of a lost answer, and turns most false
 seals into non-events.
 
-**One attempt is "create, and on a conflict read".** Hedged twins collide with each other. If the
-race were between bare PUTs, the twin's "already exists" would win and cancel the original, whose
+**One attempt is "create, and on a conflict read".** Hedged requests collide with each other. If the
+race were between bare PUTs, the hedge's "already exists" would win and cancel the original, whose
 success was about to arrive.
 
 **Checksums are salted with the key**, and a block's with its offset too. Good bytes in the wrong

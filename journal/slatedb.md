@@ -8,7 +8,7 @@ SlateDB writer with servers forwarding to it would be a much simpler answer to t
 
 ## How they were compared
 
-`comparisons/slatedb` is a crate of its own, outside the workspace and its tests. It starts
+`experiments/slatedb` is a crate of its own, outside the workspace and its tests. It starts
 `tidemark store` at standard latency, one SlateDB 0.18 writer, and readers dealt out over us-east,
 London and Sydney, each a process. The load is an open loop. *Saved* is from when a write was due
 until it is durable, and *visible* until the last reader has it.
@@ -93,16 +93,40 @@ Polling every 10 ms gave 5,813 ms.
 With one writing region, and readers that may be seconds behind, SlateDB is the simpler and cheaper
 choice. It was not built to keep distant readers current, and nothing here measures what it was built
 for, such as reads and scans at the writer. It also has a lower-level reader of its write-ahead log,
-on which a faster follower might be built. That was not tried.
+on which a faster reader might be built. That was not tried.
+
+## Again, with `c3fb001`
+
+The same commands, seeds and order, on another 8-core virtual machine (AMD EPYC). Tidemark's writes now have keys, as its benchmark's
+default is. Both programs were built without LTO. This host was busy. It took 1 to 20% of the CPU in the runs with 30 readers or replicas,
+and 5, 14 and 13% in Tidemark's. In the runs with 3 it took up to 8%, and 1 to 2% in Tidemark's. Tidemark failed no write.
+
+| Writes a second, and readers | | Saved p99 | Visible p99 | Visible p50 | Requests/s | $ per million writes |
+|---|---|---|---|---|---|---|
+| 30,000 and 3 | SlateDB in us-east, flush 250 ms | 354, 346, 376 | 6,336, 6,062, 6,181 | 4,239 | 69 | 0.006 |
+| | SlateDB in us-east, flush 100 ms | 189, 189, 188 | 7,401, 7,283, 6,963 | 4,833 | 127 | 0.008 |
+| | SlateDB in Sydney, flush 250 ms | 634, 643, 633 | 6,651, 6,916, 6,331 | 4,340 | 61 | 0.009 |
+| | Tidemark | us-east 210, 207, 208; Sydney 406, 393, 401 | 557, 508, 516 | 432 | 245 | 0.016 |
+| 3,000 and 30 | SlateDB in us-east, flush 250 ms | 337, 347, 339 | 4,017, 4,108, 4,055 | 2,996 | 634 | 0.12 |
+| | SlateDB in us-east, flush 100 ms | 195, 201, 186 | 4,472, 4,503, 4,359 | 3,092 | 952 | 0.18 |
+| | SlateDB in Sydney, flush 250 ms | 646, 629, 610 | 3,667, 3,659, 3,414 | 2,610 | 591 | 0.12 |
+| | Tidemark | us-east 201, 224, 209; Sydney 387, 416, 397 | 676, 823, 578 | 471 | 1,436 | 0.73 |
+
+A write is visible everywhere 5 to 14 times sooner in Tidemark, by the medians. SlateDB is 2 to 3 times cheaper with 3 processes, and 4
+to 6 times with 30. Saving beside the bucket is no longer a tie: SlateDB at 100 ms is 15 to 20 ms quicker.
+
+Tidemark's visible times are worse than in the first comparison. With 3 replicas that is so by 40 to 100 ms although the host was
+nearly quiet, and SlateDB's times there are about a tenth longer too. The first build was not run again, so it is not known how much is
+due to the machine, the keys, the missing LTO or the engine.
 
 ## To repeat it
 
 ```sh
 cargo build --release -p tidemark -p tidemark-lab
-cargo build --release --manifest-path comparisons/slatedb/Cargo.toml
+cargo build --release --manifest-path experiments/slatedb/Cargo.toml
 n=3 rate=30000    # and then n=30 rate=3000
 slatedb() {
-    comparisons/slatedb/target/release/compare-slatedb --tidemark target/release/tidemark \
+    experiments/slatedb/target/release/compare-slatedb --tidemark target/release/tidemark \
         --readers $n --rate $rate --seed $seed "$@"
 }
 for seed in 101 102 103; do

@@ -9,14 +9,14 @@ any of them may come back damaged.
 
 ## The format
 
-Tides and snapshot files hold the same kind of table (`crates/bucket/src/table`), so one merge reads
+Tides and snapshot files hold the same kind of SST (`crates/bucket/src/sst`), so one merge reads
 both, and a replica never applies a tide row by row. Only the [inside of a block](tide-format.md) differs.
 
 ```text
 block  block  block  …  index  filter  part  part  …
 ```
 
-- **No footer.** A table's description (first and last key, counts, the sizes of its sections) lies in
+- **No footer.** An SST's description (first and last key, counts, the sizes of its sections) lies in
   the manifest, or at the front of the tide. A footer would cost a round trip for each file before
   the index could be asked for. It also lets merges be planned from the manifest alone.
 - **Each section has its own checksum**, so that any can be fetched alone. The checksum is salted with
@@ -31,14 +31,14 @@ block  block  block  …  index  filter  part  part  …
 - **Parts** hold the rows of more than 128 KiB. See [large-rows.md](large-rows.md).
 - **Rows carry their field names.** There is no schema or dictionary to keep in step across files,
   and compression takes the repetition out.
-- **A table counts its rows that still hold metadata.** Where that is 0, a merge copies rows without
+- **An SST counts its rows that still hold metadata.** Where that is 0, a merge copies rows without
   decoding them, or carries the whole file over.
 
 ## Block size and compression
 
-500,000 bare shipment rows like the benchmark's, 239 bytes each as key and encoded row. One run, on
+500,000 value-only shipment rows like the benchmark's, 239 bytes each as key and encoded row. One run, on
 one core of a 32-core machine at load 16:
-`cargo run --release -p tidemark-compactor --example upkeep -- blocks`.
+`cargo run --release -p tidemark-experiments --example upkeep -- blocks`.
 
 | Block | zstd level | Stored bytes a row | Index in memory, 400 M rows | Write a row | Decode a block |
 |---|---|---|---|---|---|

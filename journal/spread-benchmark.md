@@ -4,9 +4,7 @@
 one machine, and that stopped the [runs in three sites](three-sites.md) at a third of the peak. So the load and
 the checking had to be spread, with no server that runs commands.
 
-**It is not in the tree yet.** Commit `618d34e` has it, with its instructions in `docs/benchmark-machines.md`, and the
-next commit removes it. One of its fault tests fails because of the engine, as the last section says, and it has had
-no second reader. Restore it by reverting that removal.
+[How to run it](../docs/benchmark-machines.md).
 
 ## The design
 
@@ -74,13 +72,27 @@ second run, the restarted replicas opened 12,800 connections, against about 2,30
 ephemeral ports. No answer was wrong and no write was lost. But 168 requests got a 429 after their replicas counted as
 healthy again, and the load itself fell behind. So that run failed, and is not a result.
 
+**It was out of the tree for a while.** When the gatherer was wiped together with half of four replicas, a healthy replica
+sometimes refused a write that was sent again. That failed `faults_find_their_targets_when_each_share_has_a_compactor`
+in 12 of 16 runs. The engine was at fault: a replica now proposes such a write again by itself. The test is unchanged.
+
+## Many shares, for an hour
+
+A second reading, before [the runs with 24 shares](three-sites.md), found what would not have lasted. These figures are
+arithmetic, for 24 shares and 52,000 tides:
+
+- **Every share fetched every tide's full vector, and then got those of all others.** That is 6 GB in each share.
+  Now three neighbouring shares take each tide in turn, which is 0.75 GB for any number of shares.
+- **A share asked for the objects of all others at once.** While they waited, the shares would have sent 4,400 requests
+  a second, and large objects would all have shared one 30 s timeout. Now it asks six at a time, and allows 5 minutes.
+- **The report looked up every replica for each spot check,** and needed one.
+
+Two things were added. The report has the visible time outside the faults, and a share prints when the load starts, so
+that a fault in the network can be timed.
+
 ## Open
 
-- A machine cannot really be lost, since its clients' writes would be unknown to the checker. `kill:share:I/N` kills
-  its replicas and compactors and leaves its load running.
-- It has not been run with more than six shares, with real delay between the machines, or for longer than 80 s.
-- When the gatherer is wiped together with half of four replicas, a healthy replica sometimes refuses a write that is sent
-  again, with `not_ready`. On a busy machine that failed 12 of 16 runs in two shares, and 4 of 16 runs of plain `bench`. The test
-  `faults_find_their_targets_when_each_share_has_a_compactor` fails whenever it happens. The refusal comes from `decided` in
-  `write/keyed.rs`: the copy's proposal was decided, and left no receipt. The likely cause is that a new gatherer drops
-  every proposal that is older than its term. The refusal is safe, but the replica should propose again by itself.
+- A machine with replicas cannot really be lost, since its clients' writes would be unknown to the checker.
+  `wipe:share:I/N` kills its replicas, empties their disks and leaves its load running.
+- A share needs about 20 s to read back 3,000 cold rows from far away, so a long run can afford only a small sample.
+- The report has no request counts or dollars when the bucket is spread over several stores.

@@ -25,7 +25,7 @@ at the same moment, and a replica should not hold memory for nothing. So:
 - **Filters trickle in**, at 1 MB a second, and after the move to the new snapshot, so that they take
   the old ones' memory. Until a filter has come, a cold read makes one more GET beside its others.
   Indexes, and the first 512 KiB of filters, still come at once.
-- **Blocks of replaced tables are freed.** The block cache filled its 41 MiB within a minute, nearly
+- **Blocks of replaced SSTs are freed.** The block cache filled its 41 MiB within a minute, nearly
   all with blocks of tides and young runs that no read would ever want again.
 
 ## Warm reads

@@ -34,7 +34,7 @@ is plainly appended to, and blobs are synced every 2 MiB.
 - The index changes only after the sync, so no reader sees what a power cut could take back. A 412
   waits for the sync too, since the write that it lost to may be in the same batch.
 - A start syncs the newest log file. After SIGKILL its last frame can be whole but only cached.
-- A bad frame at the very end is a torn write and is dropped. A bad frame with a sound one behind it
+- A bad frame at the very end is a torn write and is dropped. A bad frame with an intact one behind it
   is damage, and the store refuses to start. Damage to the very last frame cannot be told from a tear.
 - The cleaner takes only the oldest file, so it can forget that file's deletes without tracking what
   they hide. The price is that long-lived objects are copied on every lap of the log, and that the
@@ -43,7 +43,7 @@ is plainly appended to, and blobs are synced every 2 MiB.
 
 ## Evidence
 
-The same load checks both kinds of crash (`crates/store/tests/store/ledger.rs`). 32 writers overwrite
+The same load checks both kinds of crash (`crates/devstore/tests/store/workload.rs`). 32 writers overwrite
 and delete 1,280 keys, with objects of up to 3 MB, and race a GET against each change. Whatever was
 acknowledged *or shown to a reader* must be there afterwards. The cleaner runs throughout.
 

@@ -3,11 +3,11 @@
 ## The problem
 
 At peak the fleet stores 3,000 segments a second, and all must go again. A wrong delete loses saved
-writes, and the sweeper cannot be fenced: it may freeze with a delete in hand, and the request may
+writes, and the sweeper cannot be fenced: it may pause with a delete still to send, and the request may
 land an hour later, under another compactor. These are the interleavings that shape the rules.
 
-1. A replica freezes. Its log is sealed and retired, and the sweeper deletes everything in it. The
-   replica wakes, finds its next slot free, and reports a write as saved in a log that nobody reads.
+1. A replica pauses. Its log is sealed and retired, and the sweeper deletes everything in it. The
+   replica resumes, finds its next slot free, and reports a write as saved in a log that nobody reads.
 2. A compactor stores a file and pauses before it publishes. A sweeper finds that no manifest names
    the file, and that it is old, and deletes it. The compactor publishes.
 3. A swap of the manifest times out. The compactor takes it for failed and deletes the new files,
@@ -27,7 +27,7 @@ however late the delete lands. Time can then delay a delete, but never justify o
 | File of an earlier epoch | this epoch's manifest does not name it (2) | after `keep`, or with no wait if it was never published |
 | File of this epoch | neither the manifest nor the tree has it | after `keep`, or with no wait if it was never published |
 | File of a later epoch | never | |
-| Join, handover | always, since its sender repeats it | once the manifest lists it, or after 4 s |
+| Join request, handover | always, since its sender repeats it | once the manifest lists it, or after 4 s |
 
 A listing tells a seal by its size, and anything that small counts as one.
 
@@ -57,8 +57,8 @@ even kept: a failed delete, a crash and a late PUT are all repaired by the next 
   before the next manifest, and an epoch can last for months. So the tree keeps a live set of the
   names it holds. A name enters before its PUT and never returns once it leaves, which makes
   "listed, and afterwards not held" proof of garbage.
-- "Joins that a manifest covers" misses a replica that joins and leaves between two manifests. Its
-  join would stay, and each new gatherer would admit it again.
+- "Join requests that a manifest covers" misses a replica that joins and leaves between two manifests. Its
+  join request would stay, and each new gatherer would admit it again.
 
 ## Counting `keep` across restarts
 
@@ -98,7 +98,7 @@ is read whole and sorted. A remote store that is seen to list out of order gets 
 ## A bucket that is put back
 
 The rules assume that history only moves forward. If an operator puts an older copy back, a compactor
-that was frozen holds a manifest by which the copy's live objects are garbage. So the sweeper reads the
+that was paused holds a manifest by which the copy's live objects are garbage. So the sweeper reads the
 manifest before each bulk delete, which is one conditional GET for up to 1,000 keys.
 
 That the manifest descends from the known one is not enough. Another compactor may have worked on the
@@ -107,7 +107,7 @@ generation counts only once this epoch has itself published it. The test fails w
 
 ## A compactor that cannot fold
 
-Publishing is the sign of life, so a compactor that could publish but not store files kept its
+Publishing is the heartbeat, so a compactor that could publish but not store files kept its
 standbys waiting for ever. It now gives the epoch up after three manifests, and at least 10 s, that
 cover no new tide. Time is counted in published manifests, so an outage of the bucket does not count.
 Nor does a fold that is slow and has not failed, since a successor would only begin it again.

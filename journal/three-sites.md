@@ -1,7 +1,8 @@
 # Three sites, with the delay in the network
 
 On one machine the store itself waits out each round trip, and a connection is free. These runs put
-real TCP on the long paths. They found two bugs that loopback had hidden.
+real TCP on the long paths. They found two bugs that loopback had hidden. The first runs carried a third of the peak.
+[The whole peak](#the-whole-peak) came later.
 
 ## The setting
 
@@ -66,7 +67,7 @@ arrival. Once the queue was 5 s long, each got its turn just before its deadline
 and the limit on fetches rises only when one completes. Now the newest goes first. The table above
 is the same test with that fix.
 
-**A new connection taught the wrong rhythm.** Visible p99 was 800 to 1,030 ms where loopback gave
+**A new connection taught the wrong delay.** Visible p99 was 800 to 1,030 ms where loopback gave
 549, and all of the excess was in Sydney. A probe that must first open a connection reaches the store
 300 ms late, finds a tide that it should have missed, and makes its reader 300 ms early. Every probe
 then missed, and the misses still in flight kept resetting the count that should have restarted the
@@ -79,7 +80,7 @@ needed, so tides and segments were given pools of their own. That did not move t
 stayed, so that a tide never lands on a connection whose window is still narrow, but that benefit
 has not been measured by itself. [A pool of our own](connections.md) has since replaced them.
 
-**BBR seems to have been the rest.** With the rhythm mended, a few replicas still got tides 120 ms
+**BBR seems to have been the rest.** With the estimate of the delay fixed, a few replicas still got tides 120 ms
 late, with no miss. The machines used BBR, which paces each connection by what it has lately carried.
 With CUBIC, 180 replicas went from 565 / 803 to 477 / 688 ms, in one run of each. The sender here is
 the store, whose choice that is.
@@ -87,3 +88,62 @@ the store, whose choice that is.
 **Still there.** A new gatherer's first tides are slow to store, most likely while it opens its
 connections. The spread that it announces then sits at its limit of 120 ms for 400 tides, and every
 write waits that much longer for about 20 s after a start or a takeover.
+
+## The whole peak
+
+The load and the checking were [spread over the machines](spread-benchmark.md), and packets were 1,500 bytes. The
+results are on [the performance page](../docs/performance.md#on-separate-machines). This section is about the
+store that they needed, since most of what went wrong was there. One machine sent 1.5 to 2.4 Gbit/s in a few streams,
+but only about 600 Mbit/s to hundreds of connections, and the fleet downloads 3 Gbit/s.
+
+### A store of many machines
+
+| Option | Outcome |
+|---|---|
+| A SeaweedFS cluster | [Collapsed at 90 replicas](seaweedfs-cluster.md) |
+| Several stores, each key in one | Not built. All replicas want the same tide at once, so its store would send it 300 times. |
+| One store behind caches | Not built. Cold reads are spread over 15 GiB, and would all have reached that store. |
+| **Several stores, behind nginx fronts that cache tides** | Built: [`scripts/front`](../scripts/front). Listings and bulk deletes go to all stores. |
+
+Snapshot files have stores of their own, so that a merge does not delay a tide. The fronts used CUBIC, and did not
+shrink the windows of idle connections.
+
+**A front needs room for replicas that catch up.** With 9 fronts at under half of their capacity, the peak ran with no
+failure. But when 17 wiped replicas returned, their front dropped up to 42,000 packets in 5 s. The 17 healthy replicas on
+that front fell 17 s behind. After a 30 s cut, Sydney needed 72 s to be current. With 24 fronts and 30 million rows the two took 3.5 and about 10 s.
+
+**The cache let a slow tide through, and that ruined the hour.** A request that waits for nginx's cache looks again only
+after 500 ms, so the wait had been limited to 8 ms. Once a tide took longer, every replica's request went to its store.
+That made the store slower, and the next tide larger. In minute 35 this lasted 35 s. In minute 37 it did not end, and
+`tidemark store`, which does not limit the memory of answers in flight, grew from 243 MiB to 7.6 GB and was killed. Both
+began while 58 more machines were being set up for other runs, which is the likely trigger.
+
+The store was restarted after 7 minutes, and the first large tides overloaded another. Then the fronts were limited to a few
+fetches at once, with the rest waiting. A minute later the fleet was at the full rate, with no replica or compactor restarted.
+
+**The first limit was too low.** With two layers of fronts and 2 connections for each worker, probes that only find
+nothing had to wait too. The median went to 860 ms, and Sydney did not recover from a cut within 70 s. With 8 in the inner layer
+and no limit in the outer, it was current in 7 s. The value 8 has not been run in a single layer.
+
+**At 1,000 replicas the stores of the files were overloaded.** Two of five stalled, most likely on new files, whose index and filter
+every replica fetches. Cold reads timed out, and replicas opened connections until some machines had no free port.
+Letting the fronts cache parts of files did not help, and is not in the scripts: one store was still overloaded. With a tenth of the reads the files' stores held, and
+two of the eight inner fronts were overloaded instead. The machines behind those two had thousands of failures each, and most others about 20.
+
+### What the engine should learn from this
+
+- **A replica does not notice that a link is full.** It goes on with its hedges, its second GETs and its catching up, which
+  keeps the link full. A store that answers 503 is handled; one that only drops packets is not.
+- **Slow fetches still use up a machine's ports,** with 24 replicas and 16,384 ports.
+- **The gatherer shares its machine's link with the compactor.** At the peak its machine resent 400 to 1,500 packets about every 10 s,
+  which is how often a fold is uploaded. The visible time has bumps of about 100 ms at a similar interval. That they are
+  connected is a guess. BBR on that machine did not help at 300,000 writes a second: 1,073 ms against 1,044.
+- **The typical second meets the target, and the hour does not.** The p99 of a typical second was about 680 ms. A write waits
+  for the last of 100 replicas in Sydney, and there one lost packet costs 300 ms.
+
+### What the benchmark should learn
+
+- Judging a hot row takes many minutes once it has thousands of writes with no known outcome. Two shares of the hour
+  held up all the others, which had to be released by hand, and one had not finished after 20 minutes.
+- Without NTP, the machines' clocks drifted apart by up to 55 ms in the hour. The run reported that as a failure.
+- Nobody watched the hour's stores, so a crash went unnoticed for 7 minutes.

@@ -12,7 +12,7 @@ match, and one Huffman code has to serve them, the keys and the values together.
 
 ## The design
 
-A tide's block is [in columns](../crates/bucket/src/table/columns/mod.rs), each with its own zstd frame.
+A tide's block is [in columns](../crates/bucket/src/sst/columns/mod.rs), each with its own zstd frame.
 
 - The numbers that say who wrote an element are taken out of it, and are stored once for each write to a
   row. Each of their bytes has a column.
@@ -32,7 +32,7 @@ and for the tombstones of rows that it has written.
 
 ## Measurements
 
-`cargo run --release -p tidemark-compactor --example upkeep -- tides` makes one tide of each workload, with
+`cargo run --release -p tidemark-experiments --example upkeep -- tides` makes one tide of each workload, with
 a library's key on every write. Bytes for each write, before and after:
 
 | Workload | Writes | Logs | Header | Rows | Receipts | All |
@@ -97,18 +97,39 @@ recently written row decompresses a whole block. At 1,500 standard writes, on a 
 **Receipts stay in the tide.** Four of their 5.9 bytes are the request's checksum, which cannot be
 compressed, and 1.5 are the keys. A shorter checksum would let more reused keys pass as repeats. A second
 object would save all 5.9, but adds a PUT to every tide, and an object that can be lost or late. It was
-not built.
+not built. Those figures are too high: the trial gave each receipt a checksum of four bytes, where a library's key
+has one of two. Corrected, a receipt takes 3.9 bytes.
 
 **Nonces stay in the header.** They are 8 of its 14 bytes for each log. A successor needs them so that
-it does not admit a join twice, and leaving them out would take a new rule for when a join is surely gone.
+it does not admit a join request twice, and leaving them out would take a new rule for when a join request is surely gone.
 
 **The filter keeps 8 bits a key.** Sixteen would spare a cold read a few decodings of keys, and add more than
-a byte to every write.
+a byte to every write. A replica [makes a second filter](replica-cpu.md#with-tides-of-the-full-size) for itself instead.
 
-**No list of hashes.** An earlier trial listed a 4-byte hash for each row and used 8 KiB blocks, so that a
+### No list of hashes
+
+An earlier trial listed a 4-byte hash for each row and used 8 KiB blocks, so that a
 replica could skip most blocks. It halved a replica's CPU at 300,000 writes a second, and made tides 29%
 larger. With columns it would cost more, since small blocks lose most of their gain. So a replica that has
 cached one row of a block still decompresses that block.
+
+That was then measured with columns, on one standard tide with 300 logs. The other design has the hashes, and
+puts the rows with several writes in blocks of their own. The replica has cached the 100 hubs and 8 other rows of
+the tide, as in the standard workload, or 64 other rows. Times are for finding and putting together those rows,
+the best of 200 on an 8-core virtual machine.
+
+| Writes | Design | Bytes a write | 8 rows, µs | 64 rows, µs |
+|--:|---|--:|--:|--:|
+| 2,100 | **As it is** | 23.1 | 246 | 271 |
+| | Hashes, blocks of 32 KiB | 27.2 | 243 | 258 |
+| | Hashes, blocks of 8 KiB | 33.7 | 240 | 347 |
+| 15,000 | **As it is** | 19.4 | 960 | 1,372 |
+| | Hashes, blocks of 32 KiB | 23.0 | 691 | 1,305 |
+| | Hashes, blocks of 8 KiB | 29.3 | 355 | 1,201 |
+
+The two sizes ran on different machines. At the peak the hashes save nothing. At 300,000 writes a second they
+save at best 0.012 core, and add 3 MB a second to each replica's downloads. Between regions that is $5 a day for
+each replica, which would pay for several whole cores.
 
 ## What did not work
 

@@ -85,7 +85,7 @@ replicas began to scan 50 rows from the front, ten times a second for a minute.
 | `--hold all` | 0 | 0 | 1.5 / 2.5 | 72 |
 | `--hold hot`, nothing deleted | 0 | 10 | 1.3 / 2.1 | 23 |
 | `--hold hot`, each scan for itself | 440 | 181 | 1.6 / 2.7 | 358 |
-| `--hold hot`, with the wader (two runs) | 2, 3 | about 137 | 1.7 / 2.6 | 81 |
+| `--hold hot`, with one task that skips tombstones (two runs) | 2, 3 | about 137 | 1.7 / 2.6 | 81 |
 
 A replica remembers stretches that hold no row, and later scans step over them. But the scans that
 came before the stretch was known each fetched all of it, and together they all timed out. Letting

@@ -10,8 +10,8 @@ older would misread. Processes never talk to each other, so only the bucket can 
 | Option | Verdict |
 |---|---|
 | The compactor switches features on when all live logs understand them | No step to forget, but the operator loses the way back at a moment that they did not choose. |
-| Every process registers itself, standbys too | Exact, but it needs a lease for each process, and a frozen one would still be missed. |
-| **A command that checks what the bucket already shows, and swaps the manifest** | Chosen. Joins, tide headers and the manifest say what their authors understand. |
+| Every process registers itself, standbys too | Exact, but it needs a lease for each process, and a paused one would still be missed. |
+| **A command that checks what the bucket already shows, and swaps the manifest** | Chosen. Join requests, tide headers and the manifest say what their authors understand. |
 
 The check cannot be complete, so safety does not rest on it. Each object names the features that its
 reader needs, and a process that lacks one stops.

@@ -5,8 +5,9 @@ alone may be slow on anything else. So `tidemark-lab trace NAME DIR` writes four
 `bench --trace` replays and checks. `scripts/scenarios NAME` does both.
 
 The target for each is a visible p99 of 1,000 ms and no failure, with 300 replicas at the peak's rates, on
-`cloud`, starting cold. **That size has not been run.** Of the smaller runs below, only `cache` met the
-target in all. `results` never met it.
+`cloud`, starting cold. **At that size none met it:** [Performance](../docs/performance.md#the-latest-runs) has those runs.
+Of the smaller runs below, only `cache` met the
+target in all. `social` and `jobs` meet it while the machine has cores to spare, and `results` never met it.
 
 ## The workloads
 
@@ -26,97 +27,96 @@ far more reads cold than in the standard workload.
 
 ## Measurements
 
-Each is a single run of 60 s on an 8-core virtual machine, at `fbd3a63`, built without link-time
-optimisation. It has 2 million rows, `cloud`, keyed writes, `--hold hot --memory 256MiB --disk 64MiB`, and no
-warm-up. Times are in ms. No run had a wrong answer or a lost write. "Later" is the worst second's
-visible p99 after the first three seconds.
+Each is a single run of 60 s on an 8-core virtual machine, built without link-time optimisation. It has
+2 million rows, `cloud`, keyed writes, `--hold hot --memory 256MiB --disk 64MiB`, and no warm-up. Times are
+in ms. No run had a wrong answer or a lost write. "Later" is the worst second's visible p99 after the first three seconds.
 
-With 30 replicas, each at its share of 100 writes and 200 reads a second:
+"Before" is commit `fbd3a63`, without the [key lists](scans.md) and the [larger tides](scale.md). The machine was probably
+slower for the newer runs: the standard workload and `cache`, which have no scans, took 30 and 43% more CPU. So the cores cannot be compared
+between the two. [The entry on scans](scans.md) has comparisons within one run.
 
-| | Visible p50 / p99 | Later | Failed | Cold reads | Warm read p99 | A replica's cores | $ per million writes |
+With 30 replicas, each at its share of 100 writes and 200 reads a second, and no failure:
+
+| | Visible p50 / p99 | Later | Cold reads | Warm read p99 | A replica's cores | $ per million writes | Before: p99, cores |
 |---|---|---|---|---|---|---|---|
-| Standard | 465 / 573 | 586 | 0 | 19% | 3.4 | 0.074 | 1.00 |
-| `social` | 475 / 606 | 647 | 0 | 52% | 38 | 0.167 | 1.48 |
-| `cache` | 467 / 578 | 598 | 0 | 15% | 2.7 | 0.065 | 1.07 |
-| `results` | 473 / **1,163** | 602 | 0 | 87% | 3.8 | 0.121 | 2.61 |
-| `jobs` | 485 / 733 | 709 | 0 | 10% | 27 | 0.169 | 1.00 |
+| Standard | 473 / 582 | 594 | 19% | 7.4 | 0.096 | 1.00 | 573, 0.074 |
+| `social` | 504 / 684 | 758 | 52% | 88 | 0.154 | 1.45 | 606, 0.167 |
+| `cache` | 465 / 582 | 594 | 15% | 4.0 | 0.093 | 1.07 | 578, 0.065 |
+| `results` | 485 / **1,171** | 647 | 87% | 21 | 0.140 | 2.62 | **1,163**, 0.121 |
+| `jobs` | 477 / 713 | 721 | 10% | 32 | 0.171 | 1.01 | 733, 0.169 |
 
-With 48 replicas at their share, three of the four fill the machine:
+With 48 replicas at their share, three of the four fill the machine. Two were run again:
 
-| | Visible p50 / p99 | Failed | Cores busy, of 8 |
-|---|---|---|---|
-| `social` | 852 / **1,434** | **6,967 reads** got 429 | 8.0 |
-| `cache` | 471 / 631 | 0 | 4.4 |
-| `results` | 528 / **1,393** | 0 | 7.6 |
-| `jobs` | 766 / **1,237** | **381 reads** got 429 | 7.8 |
+| | Visible p50 / p99 | Failed reads | Cores busy, of 8 | Before: p99, failed reads |
+|---|---|---|---|---|
+| `social` | 877 / **1,450** | **2,648** | 7.7 | **1,434, 6,967** |
+| `cache` | | | | 631, 0 |
+| `results` | | | | **1,393**, 0 |
+| `jobs` | 852 / **1,516** | **3,025** | 8.0 | **1,237, 381** |
 
 Those runs have a tenth or a sixth of the peak's tides. With all 30,000 writes a second on 12 replicas, a
-replica gets tides of the full size and its 200 reads, but also 25 times its share of the writes:
+replica gets tides of the full size and its 200 reads, but also 25 times its share of the writes. Nothing failed:
 
-| | Visible p50 / p99 | Failed | A replica downloads | Cores busy, of 8 |
-|---|---|---|---|---|
-| `social` | 524 / **1,163** | 0 | 4.2 MiB/s | 7.0 |
-| `cache` | 471 / 958 | 0 | 1.9 MiB/s | 4.1 |
-| `results` | 672 / **5,669** | **1 read** | 31.8 MiB/s | 7.2 |
-| `jobs` | 934 / **2,425** | **100,610 writes and 8,331 reads** got 429; every write was saved later | 6.2 MiB/s | 7.5 |
+| | Visible p50 / p99 | Later | A replica downloads | Cores busy, of 8 | Before: p99, failures |
+|---|---|---|---|---|---|
+| `social` | 510 / **1,012** | 1,188 | 4.3 MiB/s | 7.0 | **1,163**, 0 |
+| `cache` | 481 / 942 | 766 | 1.9 MiB/s | 5.6 | 958, 0 |
+| `results` | 975 / **3,162** | 3,408 | 27.7 MiB/s | 7.2 | **5,669, 1 read** |
+| `jobs` | 709 / **2,179** | 2,195 | 7.9 MiB/s | 7.4 | **2,425, 100,610 writes and 8,331 reads** |
 
 ## What limits them
 
-### A scan searches every tide since the snapshot
+### Scans cost CPU
 
-Filters help only reads of one row. A scan opens a cursor on each tide, and at a gap of 50 ms there are a
-few hundred. It must decode one block of each, unless the block cache has it. With large tides the
-blocks no longer fit in that cache, which has 16% of `--memory` and counts a block at its decompressed size.
+A scan used to search a block of every tide since the snapshot. Now it [skips most of them](scans.md), which
+saves 8 to 30% of a replica's CPU in `social` and `jobs`. It still needs a block of every run of the snapshot, which
+is usually a GET. So 300 such replicas do not fit on 32 cores.
 
-To measure this apart from writing, nine replicas took 30,000 writes a second for 45 s, and three others took
-only 200 reads a second each. The cores are those of one reader, under the profiler, from about 17 s on.
-
-| | Reader's cores | Warm read p99 | Failed reads |
-|---|---|---|---|
-| `social` | 0.46 | 46 | 0 |
-| `social`, leaving out tides | 0.33 | 32 | 0 |
-| `jobs` | 0.62 | 893 | 227 |
-| `jobs`, leaving out tides | 0.70 | 455 | 0 |
-| `jobs`, `--memory 1GiB` | 0.29 | 11 | 0 |
-
-The target for a replica is 0.045 core. In `jobs` the top of the profile is zstd, `columns::decode` and
-checksums. In `social` it is comparing keys and allocating.
-
-**Tried and not kept:** leaving a tide out of the scan if its block has no key in the range, before any
+**Tried first and not kept:** leaving a tide out of the scan if its block has no key in the range, before any
 cursor is opened. With 30 replicas it saved 8% of their CPU in `social`, and 6% in `jobs`. But it still
 reads a block of each tide, and when that block is not cached and does have a key, it is decoded twice.
 
-A real fix must make the work of a scan independent of the number of tides. One way is for a replica that
-is scanned to merge its recent tides' keys into a few sorted lists. That has not been built.
-
 ### The first two seconds in Sydney
 
-In `results` with 30 replicas, writes that were due in the first two seconds took 1,393 and 979 ms to be saved at p99,
-and later ones about 365. Two seconds are 3% of the run, so they decide its p99. The slow saves are in Sydney.
+In `results` with 30 replicas, the writes of the first second are visible after 1.2 s at the median, and later ones
+after 0.47 s. Two seconds are 3% of the run, so they decide its p99.
 
 The first guess was the many cold reads. It was wrong: with no reads the visible p99 was still 1,147. On
-`standard`, where a connection costs nothing, it was 778, and only the first second's saves were slow. So
-the likely cause is new [connections](connections.md) with small windows, for segments and tides that are
-several times the usual size. It was not traced further.
+`standard`, where a connection costs nothing, it was 778. So the likely cause is [connections](connections.md) with
+small windows. Tides of 100 KB then need three or four round trips from Sydney, and not one.
 
-### A stretched tide gap limits the bytes that can be gathered
+The first saves in Sydney take 1.4 s too, although segments are small. A client learns the home for its
+[keys](keyed-writes.md) from its first answer. Until then its writes are proposals, which are answered only when their tide
+has arrived. That is from reading the code.
 
-In `results` at 30,000 writes a second, the worst second's visible p99 was 1,286 from the fifth second to the 45th.
-Then the machine ran out of CPU, PUTs fell by half, and visible time grew to over 5 s on *every* route,
-although the saved p99 was back near 600. So the backlog was at the gatherer.
+**Tried and not kept:** keeping more connections for tides open in a quiet process, in case the slow downloads had used them all.
+Two runs of each, with 100,000 rows:
 
-The code explains it, but no experiment has confirmed it. When replicas are short of CPU the gap stretches to 200 ms,
-while a tide still takes at most `LARGEST_TIDE`, 4 MiB. That is 21 MB a second, and this load writes over 30. Stretching
-saves the cost of each tide, and not of each byte, so the limit on a tide's size should grow with the gap.
+| Ready for so many requests a second | Visible p99 of the first second |
+|---|---|
+| 60, the default | 1,327, 1,376 |
+| 150 | 1,499, 1,409 |
+| 300 | 1,647, 1,450 |
+
+Only received bytes widen a window, and a quiet fleet has no large tides to receive. Fetching a tide in many ranges at
+once would avoid the wait, at many times the GETs. It was not built.
+
+### A stretched tide gap limited the bytes that could be gathered
+
+When replicas are short of CPU the gap stretches to 200 ms, and a tide took at most 4 MiB. That is 21 MB a second,
+and `results` writes over 30. Once the machine ran out of CPU, visible time grew to over 5 s on *every* route.
+
+Now the limit [grows with the gap](scale.md). In the newer run the gap was about 120 ms from the 35th second to the 45th,
+and the worst of those seconds had a p99 of 1,630. But such tides have several megabytes, and are slow to reach Sydney.
 
 ### Large values reach every replica
 
-`results` makes each replica download 32 MiB a second. For 300 replicas that is 10 GB a second from the
+`results` makes each replica download about 30 MiB a second. For 300 replicas that is 9 GB a second from the
 bucket. And with `--memory 256MiB` only about 3 s of those tides fit in memory, so reads of recent rows fetch
 blocks of tides from the bucket again: 3,800 GETs a second for 2,400 reads. Keeping large values out of the tides
 would be another design.
 
-## The checker was the first thing to give out
+## The checker was the first bottleneck
 
 `cache` deletes one row hundreds of times a second. For each answer the checker compared every pending write
 with every pending delete, and had not finished a run of 48 replicas after a minute. Now it leaves out

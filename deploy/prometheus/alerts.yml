@@ -66,6 +66,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot delete what the snapshot has absorbed."
 
+      - alert: TidemarkExpiryOverdue
+        expr: max by (database) (tidemark_expiry_overdue_seconds) > 7200
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Rows of {{ $labels.database }} are {{ $value | humanizeDuration }} past their deadline."
+
       - alert: TidemarkGapsStretched
         expr: max by (database) (tidemark_gap_doublings * tidemark_gathering) > 0
         for: 15m

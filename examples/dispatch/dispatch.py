@@ -66,7 +66,7 @@ def main(urls: list[str]) -> None:
         book(us_east)
         print(f"us-east  booked {len(SHIPMENTS)} shipments, each on hold for customs")
 
-        # The token travels with the paperwork, and makes London wait until it has the bookings.
+        # The token is passed on with the work, and makes London wait until it has the bookings.
         scan(london.session(us_east.session_token))
         print(f"london   {SCANNERS} scanners counted them at once, and customs cleared them")
 

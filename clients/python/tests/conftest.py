@@ -14,7 +14,7 @@ from tidemark import AsyncClient, AsyncWatch, Client
 
 
 class Blocking:
-    """Makes an asynchronous object look like its blocking twin, by running each step to its end."""
+    """Makes an asynchronous object look like a blocking one, by running each step to its end."""
 
     def __init__(self, inner: Any, runner: asyncio.Runner) -> None:
         self._inner = inner
@@ -24,24 +24,24 @@ class Blocking:
         member = getattr(self._inner, name)
         if not callable(member):
             return member
-        return lambda *args, **kwargs: self._settle(member(*args, **kwargs))
+        return lambda *args, **kwargs: self._resolve(member(*args, **kwargs))
 
     def __enter__(self) -> Any:
-        return self._settle(self._inner.__aenter__())
+        return self._resolve(self._inner.__aenter__())
 
     def __exit__(self, *exception: object) -> Any:
-        return self._settle(self._inner.__aexit__(*exception))
+        return self._resolve(self._inner.__aexit__(*exception))
 
     def __iter__(self) -> "Blocking":
         return self
 
     def __next__(self) -> Any:
         try:
-            return self._settle(anext(self._inner))
+            return self._resolve(anext(self._inner))
         except StopAsyncIteration:
             raise StopIteration from None
 
-    def _settle(self, value: Any) -> Any:
+    def _resolve(self, value: Any) -> Any:
         if inspect.isawaitable(value):
             value = self._runner.get_loop().run_until_complete(value)
         if isinstance(value, AbstractAsyncContextManager | AsyncIterator | AsyncWatch):

@@ -1,12 +1,24 @@
 """Every call, with nothing going wrong."""
 
 import asyncio
+import time
+from datetime import timedelta
 
 import pytest
 import trustme
 from cluster import Cluster
 
-from tidemark import AsyncClient, Client, NoSuchRow, ReadFailed, Row, RowId, WriteRefused
+from tidemark import (
+    AsyncClient,
+    Client,
+    KeyExpired,
+    NoSuchRow,
+    ReadFailed,
+    Row,
+    RowId,
+    WriteRefused,
+    WriteUnknown,
+)
 
 S1 = RowId("shipments", "S1")
 
@@ -43,9 +55,37 @@ def test_every_operation_reads_back(cluster: Cluster, connect: type[Client]) -> 
     assert db.get(S1).value is None
 
 
+def test_any_text_is_an_idempotency_key(cluster: Cluster, connect: type[Client]) -> None:
+    db, scan = connect(cluster.start(1)), [S1.incr("scans")]
+    keys = ["a", " a", "a ", '"a"', "1042.3", "scans@3", " " + "é" * 127]
+    first = [db.write(scan, idempotency_key=key) for key in keys]
+    again = [db.write(scan, idempotency_key=key) for key in keys]
+    assert first == again
+    assert [saved.replayed for saved in first + again] == [False] * 7 + [True] * 7
+    for key in "", "a\r\nb: c", "x" * 256:
+        with pytest.raises(ValueError, match="idempotency key"):
+            db.write(scan, idempotency_key=key)
+
+    with pytest.raises(KeyExpired, match="do not send") as late:
+        db.write(scan, idempotency_key="tidemark:1000000000.long-ago")
+    assert not isinstance(late.value, WriteRefused | WriteUnknown)
+    assert db.get(S1).value == Row("shipments", "S1", {}, {"scans": 7}, {})
+
+
+def test_expire_counts_from_the_first_attempt(cluster: Cluster, connect: type[Client]) -> None:
+    db, began = connect(cluster.start(1)), time.time()
+    db.write([S1.expire(timedelta(days=1))], idempotency_key="hold")
+    row = db.get(S1).value
+    assert row is not None
+    assert abs(row.registers["_expires"] - 86_400 - began) < 60
+    time.sleep(1)
+    assert db.write([S1.expire(86_399.5)], idempotency_key="hold").replayed
+    assert db.get(S1).value == row
+
+
 def test_an_integer_of_any_length_can_be_read(cluster: Cluster, connect: type[Client]) -> None:
     db = connect(cluster.start(1), retry_for=0)
-    cluster.set_raw(S1, "serial", "-1" + "0" * 5000)
+    cluster.set_raw(S1.table, S1.key, "serial", "-1" + "0" * 5000)
     [row] = db.scan("shipments")
     assert row.registers["serial"] == -(10**5000)
 
@@ -64,7 +104,9 @@ def test_a_scan_walks_over_pages_and_awkward_keys(cluster: Cluster, connect: typ
         db.page("..")
 
 
-def test_a_token_carries_the_session_abroad(cluster: Cluster, connect: type[Client]) -> None:
+def test_a_token_carries_the_session_to_another_region(
+    cluster: Cluster, connect: type[Client]
+) -> None:
     here, there = map(connect, cluster.start(2))
     for count in range(1, 4):
         here.write([S1.incr("scans")])

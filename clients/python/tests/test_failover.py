@@ -58,7 +58,7 @@ def test_a_write_whose_answer_is_lost_is_sent_again_and_counts_once(
     for index, instead in enumerate([b"", bad_gateway, cut_short]):
         row = RowId("shipments", f"S{index}")
         db = connect([lose_one_answer(first, instead), second])
-        db.write([row.incr("scans")])
+        assert db.write([row.incr("scans")]).replayed, "the proxy did not pass the write on"
         assert scans(db, row) == 1
 
 
@@ -69,7 +69,7 @@ def test_an_unknown_write_carries_the_key_with_which_to_send_it_again(
     with pytest.raises(WriteUnknown) as unknown:
         connect(lose_one_answer(first, b""), retry_for=0).write([S1.incr("scans")])
     db, key = connect(second), unknown.value.idempotency_key
-    # These copies are not stored, which says nothing of the first.
+    # These attempts are not stored, which says nothing of the first.
     nobody = connect(f"http://{cluster.free_address()}", retry_for=0)
     for client, is_transient in [(nobody, True), (db.session("malformed"), False)]:
         with pytest.raises(WriteUnknown) as again:
@@ -81,12 +81,20 @@ def test_an_unknown_write_carries_the_key_with_which_to_send_it_again(
     assert scans(db) == 1
 
 
-def test_a_frozen_replica_costs_no_write(cluster: Cluster, connect: type[Client]) -> None:
+def test_a_first_write_does_not_wait_for_the_gatherer(
+    cluster: Cluster, connect: type[Client]
+) -> None:
+    urls = cluster.start(1)
+    # A busy machine can make a client give up asking for its home.
+    assert any(connect(urls).write([S1.incr("scans")]).log != 0 for _ in range(10))
+
+
+def test_a_paused_replica_costs_no_write(cluster: Cluster, connect: type[Client]) -> None:
     db = connect(cluster.start(2))
-    # From its second write on, a client names the replica as the home of its keys.
-    assert db.write([S1.incr("scans")]).log == 0
+    # By its second write at the latest, a client names the replica as the home of its keys.
+    db.write([S1.incr("scans")])
     assert db.write([S1.incr("scans", 10)]).log != 0
-    cluster.freeze(0)
+    cluster.pause(0)
     db.write([S1.incr("scans", 100)])
     assert scans(db) == 111
 
@@ -150,11 +158,13 @@ def test_all_sessions_leave_a_replica_that_is_behind_because_it_is_cut_off(
 
 
 def lose_one_answer(replica: str, instead: bytes) -> str:
-    """A proxy that passes one request on, waits for its answer, says `instead`, and hangs up."""
+    """A proxy that passes one request on, waits for its answer, says `instead`, and disconnects."""
     listener = socket.create_server(("127.0.0.1", 0))
     address = ("127.0.0.1", urlsplit(replica).port)
 
     def serve() -> None:
+        # The client's first request is not its write, but the request for its key's home.
+        listener.accept()[0].close()
         with listener, listener.accept()[0] as client, socket.create_connection(address) as server:
             while server not in select.select([client, server], [], [])[0]:
                 server.sendall(client.recv(65536))

@@ -48,13 +48,13 @@ def test_a_watch_misses_nothing_when_its_replica_dies(
             list(watch)
 
 
-def test_a_watch_leaves_a_frozen_replica(cluster: Cluster, connect: type[Client]) -> None:
+def test_a_watch_leaves_a_paused_replica(cluster: Cluster, connect: type[Client]) -> None:
     urls = cluster.start(2)
     writer = connect(urls[1])
     with connect(urls).watch("shipments") as watch:
         book(writer, "S1")
         expect(watch, "S1")
-        cluster.freeze(0)
+        cluster.pause(0)
         book(writer, "S2")
         expect(watch, "S2")
 
@@ -98,7 +98,7 @@ def test_a_deeply_nested_value_is_watched_and_read(cluster: Cluster, connect: ty
     db = connect(cluster.start(1))
     with db.watch("shipments") as watch:
         deep = '[{"a":' * 7_000 + '["]", 1.5, {}, null]' + "}]" * 7_000
-        cluster.set_raw(RowId("shipments", "S1"), "route", deep)
+        cluster.set_raw("shipments", "S1", "route", deep)
         watched = expect(watch, "S1").row
     book(db, "S2")
     scanned, neighbour = db.scan("shipments")

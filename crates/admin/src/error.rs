@@ -9,15 +9,15 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 /// Why a command could not finish.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// The bucket did not give what was asked of it.
+    /// The bucket failed a request.
     #[error(transparent)]
     Bucket(#[from] tidemark_bucket::Error),
     /// A line of an import is not a row.
     #[error("line {line}: {why}. Nothing was imported; correct the line and import again")]
     BadLine {
-        /// Its number, from 1.
+        /// The line's number, from 1.
         line: u64,
-        /// What is wrong with it.
+        /// What is wrong with the line.
         why: String,
     },
     /// The input of an import is a backup that is not whole.
@@ -34,7 +34,7 @@ pub enum Error {
     Unknown(String),
     /// The database changes faster than it can be read from here.
     #[error("{0}")]
-    Outrun(&'static str),
+    TooSlow(&'static str),
     /// The input cannot be read.
     #[error("cannot read the input: {0}")]
     Input(io::Error),
@@ -44,9 +44,9 @@ pub enum Error {
     /// Temporary data cannot be written or read back.
     #[error("cannot keep temporary data in {}: {why}. Choose another `--temp`", folder.display())]
     Temp {
-        /// Where it was to go.
+        /// The folder for temporary data.
         folder: PathBuf,
-        /// What happened.
+        /// The underlying error.
         why: io::Error,
     },
 }

@@ -1,8 +1,8 @@
 //! Reading every file of a snapshot, while the compactor goes on replacing them.
 //!
-//! A file never changes under its name, so the work done on one holds for every manifest that
-//! names it. A [`Chase`] therefore needs no manifest to stay readable for long. Each round works
-//! through the files of the newest manifest that it has not met before, and so each round is
+//! A file never changes under its name, so the work done on one holds for every manifest that names
+//! it. A [`FileProgress`] therefore needs no manifest to stay readable for long. Each round works
+//! through the files of the newest manifest that it has not seen before, and so each round is
 //! shorter than the last, until one is over before anything is swept.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,23 +14,24 @@ use tidemark_bucket::{Bucket, Error as BucketError, FileName};
 
 use crate::{Error, Progress, Result};
 
-const ROUNDS: usize = 100;
+const MAX_ROUNDS: usize = 100;
 
-/// What has come of each file so far.
-pub(crate) struct Chase<T> {
+/// The results for the files that are done so far.
+pub(crate) struct FileProgress<T> {
     pub done: BTreeMap<FileName, T>,
-    /// Not found. If a later manifest still names one of these, it is really missing.
+    /// The files that were not found. If a later manifest still names one of these, it is really
+    /// missing.
     gone: BTreeSet<FileName>,
-    /// What to call each round when telling of its progress.
+    /// The name under which each round reports its progress.
     stage: &'static str,
-    at_once: usize,
+    concurrency: usize,
     rounds: usize,
 }
 
-impl<T: Send + 'static> Chase<T> {
-    /// Will work on `at_once` files at a time.
-    pub fn new(stage: &'static str, at_once: usize) -> Self {
-        Self { done: BTreeMap::new(), gone: BTreeSet::new(), stage, at_once, rounds: 0 }
+impl<T: Send + 'static> FileProgress<T> {
+    /// Will work on `concurrency` files at a time.
+    pub fn new(stage: &'static str, concurrency: usize) -> Self {
+        Self { done: BTreeMap::new(), gone: BTreeSet::new(), stage, concurrency, rounds: 0 }
     }
 
     /// Does `work` on the new files of `manifest`, which was read after the last round ended, and
@@ -45,9 +46,9 @@ impl<T: Send + 'static> Chase<T> {
         work: impl Fn(File, bool) -> F,
     ) -> Result<bool> {
         self.rounds += 1;
-        if self.rounds > ROUNDS {
-            return Err(Error::Outrun(
-                "the snapshot is rewritten faster than it can be read; run this nearer",
+        if self.rounds > MAX_ROUNDS {
+            return Err(Error::TooSlow(
+                "the snapshot is rewritten faster than it can be read; run this near the bucket",
             ));
         }
         let named: BTreeSet<_> = manifest.files().map(|file| file.name).collect();
@@ -64,7 +65,7 @@ impl<T: Send + 'static> Chase<T> {
             let work = work(file, missing.contains(&name));
             bucket.env().spawn(async move { (name, size, work.await) })
         };
-        let mut results = futures::stream::iter(new).map(start).buffer_unordered(self.at_once);
+        let mut results = futures::stream::iter(new).map(start).buffer_unordered(self.concurrency);
         while let Some((name, size, result)) = results.next().await {
             progress.advance(size);
             match result {
@@ -80,7 +81,7 @@ impl<T: Send + 'static> Chase<T> {
 /// A file's bytes, as far as there are any.
 pub(crate) struct Download {
     pub bytes: Bytes,
-    /// Says how they fail their checksums, if they do.
+    /// Says how the bytes fail their checksums, if they do.
     pub checked: Result<(), BucketError>,
 }
 

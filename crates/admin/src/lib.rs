@@ -2,15 +2,18 @@
 //!
 //! - [`import`] loads rows in bulk into a new database, and [`export`] writes them out again.
 //!   `backup` is the file format by which an import knows that it has all of an export.
-//! - [`verify`] looks for damage, and [`repair`] gets a database moving again past it.
-//! - [`status`] says who is doing what, and [`upgrade`] switches new format features on.
+//! - [`verify`] looks for damage, and [`repair`] lets a stalled database continue.
+//! - [`status`] says who is doing what, [`configure`] changes a setting, and [`upgrade`] switches
+//!   new format features on.
 //!
-//! All but `import` must work while the database is busy, and a reader pins nothing: any object
-//! may be swept between learning its name and asking for it. So they share one habit. A 404 means
-//! nothing until a manifest read *after* it has said whether the object should still be there.
-//! `walk` applies that to the tides, and `files` to the snapshot.
+//! All but `import` must work while the database is busy, and a reader pins nothing: any object may
+//! be swept between learning its name and asking for it. So they all follow one rule. A 404 means
+//! nothing until a manifest read *after* it has said whether the object should still be there
+//! (rules R2 and R7 in `docs/protocol.md`). `walk` applies that to the tides, and `files` to the
+//! snapshot.
 
 mod backup;
+pub mod configure;
 mod error;
 pub mod export;
 mod files;
@@ -29,7 +32,7 @@ pub use progress::Progress;
 pub use salvage::LostRange;
 
 /// Runs `work`, which blocks or computes for long, on a thread of its own.
-async fn compute<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     let done = tokio::task::spawn_blocking(work).await;
     done.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
 }

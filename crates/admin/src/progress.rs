@@ -1,10 +1,10 @@
-//! Telling a person how far a long command has come.
+//! Progress reports from long commands.
 
-/// Hears from a command as it works, from any thread. `()` ignores it all.
+/// Receives a command's progress, from any thread. `()` ignores it.
 pub trait Progress: Send + Sync + 'static {
-    /// A stage begins, with `total` bytes to get through if that is known.
+    /// A stage begins, with `total` bytes to process if that is known.
     fn begin(&self, stage: &'static str, total: Option<u64>);
-    /// The stage has got through `bytes` more.
+    /// The stage has processed `bytes` more.
     fn advance(&self, bytes: u64);
 }
 

@@ -1,4 +1,4 @@
-//! What is left of a damaged snapshot file.
+//! Reading the intact rows of a damaged snapshot file.
 //!
 //! Each block has a checksum of its own, so while the index can be read, damage costs only the keys
 //! of the blocks that it hit. A damaged part of a large row costs that row.
@@ -7,8 +7,8 @@ use std::fmt;
 use std::ops::Range;
 
 use tidemark_bucket::format::File;
-use tidemark_bucket::table::KeyRange;
-use tidemark_crdt::{ElementRange, Row};
+use tidemark_bucket::sst::KeyRange;
+use tidemark_crdt::{ElementRange, Row, RowKey};
 
 /// Keys whose rows cannot be known, because a part of their history is damaged.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -16,9 +16,12 @@ pub struct LostRange(pub KeyRange);
 
 impl fmt::Display for LostRange {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if RowKey::is_receipt(&self.0.from) {
+            return f.write_str("some idempotency keys, whose writes must not be sent again");
+        }
         let show =
             |key: &[u8]| format!("{:?}", String::from_utf8_lossy(key).replacen('\0', "/", 1));
-        write!(f, "from {}", show(&self.0.from))?;
+        write!(f, "any rows from {}", show(&self.0.from))?;
         match self.0.until.as_deref() {
             None => Ok(()),
             // The lowest key after `last`, if that is a whole key: a table, a 0 and a row's key.
@@ -38,10 +41,10 @@ pub(crate) fn salvage(
     if file.meta.continuation.is_some() {
         return vec![KeyRange::of_key(&file.meta.first)];
     }
-    let table = file.table();
+    let sst = file.sst();
     let part = |at: Range<u64>| bytes.get(at.start as usize..at.end as usize);
     let end = [&file.meta.last[..], &[0]].concat();
-    let Some(Ok(index)) = part(table.index_range()).map(|part| table.decode_index(part)) else {
+    let Some(Ok(index)) = part(sst.index_range()).map(|part| sst.decode_index(part)) else {
         return vec![KeyRange { from: file.meta.first.clone(), until: Some(end) }];
     };
     let mut lost: Vec<KeyRange> = Vec::new();
@@ -50,15 +53,15 @@ pub(crate) fn salvage(
         _ => lost.push(keys),
     };
     for block in 0..index.blocks() {
-        let (from, next) = (index.divider(block), block + 1);
-        let stored = part(table.blocks_range(&index, block..next)).unwrap_or_default();
-        let Ok(good) = table.decode_blocks(&index, block..next, stored) else {
-            let until = if next < index.blocks() { index.divider(next) } else { end.clone() };
+        let (from, next) = (index.separator(block), block + 1);
+        let stored = part(sst.blocks_range(&index, block..next)).unwrap_or_default();
+        let Ok(good) = sst.decode_blocks(&index, block..next, stored) else {
+            let until = if next < index.blocks() { index.separator(next) } else { end.clone() };
             lose(KeyRange { from, until: Some(until) });
             continue;
         };
         for (key, value) in good[0].entries() {
-            match table.row_in(bytes, &value, &ElementRange::ALL) {
+            match sst.row_in(bytes, &value, &ElementRange::ALL) {
                 Ok(row) => keep(key, &value, row),
                 Err(_) => lose(KeyRange::of_key(key)),
             }

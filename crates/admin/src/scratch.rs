@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use crate::{Error, Result};
 
 /// File systems give back whole pages only.
-const PAGE: u64 = 4096;
+const PAGE_SIZE: u64 = 4096;
 
 pub(crate) struct Scratch {
     folder: PathBuf,
@@ -32,7 +32,7 @@ impl Scratch {
     /// Stores `bytes`, and says where.
     pub fn append(&self, bytes: &[u8]) -> Result<Range<u64>> {
         let size = bytes.len() as u64;
-        let start = self.end.fetch_add(size.next_multiple_of(PAGE), Relaxed);
+        let start = self.end.fetch_add(size.next_multiple_of(PAGE_SIZE), Relaxed);
         self.file.write_all_at(bytes, start).map_err(|why| self.failure(why))?;
         Ok(start..start + size)
     }
@@ -50,7 +50,7 @@ impl Scratch {
         {
             use rustix::fs::{FallocateFlags, fallocate};
             let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-            let size = (range.end - range.start).next_multiple_of(PAGE);
+            let size = (range.end - range.start).next_multiple_of(PAGE_SIZE);
             fallocate(&self.file, hole, range.start, size).ok();
         }
     }

@@ -6,8 +6,8 @@
 
 use std::fmt;
 
-use tidemark_bucket::format::{Features, Join, Manifest};
-use tidemark_bucket::{Bucket, Error as BucketError, Folder, Key};
+use tidemark_bucket::format::{Features, JoinRequest, Manifest};
+use tidemark_bucket::{Bucket, Error as BucketError, ObjectKey, Prefix};
 use tidemark_crdt::LogId;
 
 use crate::status::is_gathering;
@@ -24,7 +24,7 @@ pub struct Upgrade {
     pub before: Features,
     /// What this program understands.
     pub known: Features,
-    /// The live processes that lack some of those.
+    /// The live processes that lack some of the `known` features.
     pub outdated: Vec<Outdated>,
     /// Whether this call has switched on all that this program understands.
     pub applied: bool,
@@ -33,24 +33,24 @@ pub struct Upgrade {
 /// A process that must be upgraded first.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Outdated {
-    /// What it is doing.
+    /// What the process is doing.
     pub job: Job,
-    /// Its name.
+    /// The process's name.
     pub name: String,
-    /// The features that it does not understand.
+    /// The features that the process does not understand.
     pub lacks: Features,
 }
 
 /// How a process shows in the bucket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Job {
-    /// It owns this live log.
+    /// The process owns this live log.
     Replica(LogId),
-    /// It has asked for a log.
+    /// The process has asked for a log.
     Joining,
-    /// It writes the tides.
+    /// The process writes the tides.
     Gatherer,
-    /// It holds the manifest's epoch.
+    /// The process holds the manifest's epoch.
     Compactor,
 }
 
@@ -72,7 +72,7 @@ pub async fn upgrade(bucket: &Bucket, known: Features, act: bool) -> Result<Upgr
     let mut processes = writers(bucket).await?;
     for _ in 0..MAX_ATTEMPTS {
         let old = bucket.manifest().await?;
-        // A swap that reported no success may have landed.
+        // A swap that reported no success may have taken effect.
         if old.value.features.contains(known) {
             return Ok(Upgrade { applied: act, ..upgrade });
         }
@@ -101,18 +101,20 @@ pub async fn upgrade(bucket: &Bucket, known: Features, act: bool) -> Result<Upgr
             return Ok(Upgrade { applied: true, ..upgrade });
         }
     }
-    Err(Error::Outrun("the manifest changes faster than it can be swapped; run this nearer"))
+    Err(Error::TooSlow(
+        "the manifest changes faster than it can be swapped; run this near the bucket",
+    ))
 }
 
 /// The replicas and the gatherer, each with its name and the features that it understands.
 async fn writers(bucket: &Bucket) -> Result<Vec<(Job, String, Features)>> {
     // Read before the tides, so that a replica which is admitted meanwhile shows in one of them.
     let mut joins = Vec::new();
-    for object in bucket.list(Folder::Joins, usize::MAX).await? {
-        if let Key::Join(nonce) = object.key
+    for object in bucket.list(Prefix::Joins, usize::MAX).await? {
+        if let ObjectKey::Join(nonce) = object.key
             && let Some(bytes) = bucket.get(object.key).await?
         {
-            joins.push((nonce, Join::decode(nonce, &bytes)?.0));
+            joins.push((nonce, JoinRequest::decode(nonce, &bytes)?.0));
         }
     }
     let walk = Walk::to_end(bucket, &mut ()).await?;

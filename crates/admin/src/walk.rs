@@ -4,56 +4,56 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures::StreamExt;
-use tidemark_bucket::format::{Header, Manifest, Slot, Tide, TideId};
+use tidemark_bucket::format::{Manifest, Slot, Tide, TideHeader, TideId};
 use tidemark_bucket::log::slots_from;
-use tidemark_bucket::{Bucket, Error as BucketError, Key, Nonce};
+use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey};
 
 use crate::verify::{Damage, Problem};
 use crate::{Error, Result};
 
-/// Each attempt starts from a newer manifest, so it takes bad luck for even a few to fail.
-const ATTEMPTS: usize = 50;
+/// Each attempt starts from a newer manifest, so even a few failures are unlikely.
+const MAX_ATTEMPTS: usize = 50;
 
-/// Is shown the tides of a [`Walk`].
+/// Receives the tides of a [`Walk`].
 pub(crate) trait Visitor {
-    /// The tides shown so far are to be forgotten: the walk starts again after a newer manifest.
+    /// Discards the tides visited so far: the walk starts again after a newer manifest.
     fn restart(&mut self) {}
 
     /// `tide` is the one after `before`.
-    async fn visit(&mut self, before: &Header, tide: &Tide) -> Result<()>;
+    async fn visit(&mut self, before: &TideHeader, tide: &Tide) -> Result<()>;
 }
 
 impl Visitor for () {
-    async fn visit(&mut self, _: &Header, _: &Tide) -> Result<()> {
+    async fn visit(&mut self, _: &TideHeader, _: &Tide) -> Result<()> {
         Ok(())
     }
 }
 
 /// A walk that ended at a slot which really was free or damaged, and had not just been swept.
 pub(crate) struct Walk {
-    /// Where it began.
+    /// The manifest at which the walk began.
     pub manifest: Arc<Manifest>,
-    /// That of the last tide read. Without `damage`, there was no newer when the walk began.
-    pub head: Arc<Header>,
-    /// The terms that it went through, ending with that of [`Self::end`].
+    /// The header of the last tide read. Without `damage`, there was no newer when the walk began.
+    pub head: Arc<TideHeader>,
+    /// The terms that the walk went through, ending with that of [`Self::end`].
     pub terms: Vec<Nonce>,
-    /// What is wrong with the slot at which it ended, unless that is free.
+    /// What is wrong with the slot at which the walk ended, unless that is free.
     pub damage: Option<Damage>,
 }
 
 /// How a tide that some replica had applied relates to the tides of a [`Walk`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Ancestry {
-    /// It is one of them, or older.
+    /// The tide is one of the walk's, or older.
     Shared,
-    /// It lies beyond their end, in the same term.
+    /// The tide lies beyond the end of the walk, in the same term.
     Later,
-    /// It is in another chain.
+    /// The tide is in another chain.
     Foreign,
 }
 
 impl Walk {
-    /// Shows `visitor` every tide after a manifest.
+    /// Passes every tide after a manifest to `visitor`.
     pub async fn to_end(bucket: &Bucket, visitor: &mut impl Visitor) -> Result<Self> {
         let mut walk = Self::at(bucket.manifest().await?.value);
         walk.resume(bucket, visitor).await?;
@@ -65,11 +65,11 @@ impl Walk {
         Self { manifest, terms: vec![head.term], head, damage: None }
     }
 
-    /// Shows `visitor` the tides that have been stored since the walk ended.
+    /// Passes to `visitor` the tides that have been stored since the walk ended.
     pub async fn resume(&mut self, bucket: &Bucket, visitor: &mut impl Visitor) -> Result<()> {
         self.damage = None;
-        for _ in 0..ATTEMPTS {
-            self.go_on(bucket, visitor).await?;
+        for _ in 0..MAX_ATTEMPTS {
+            self.read_to_end(bucket, visitor).await?;
             let manifest = bucket.manifest().await?.value;
             if manifest.header.tide <= self.head.tide {
                 return Ok(());
@@ -77,20 +77,22 @@ impl Walk {
             *self = Self::at(manifest);
             visitor.restart();
         }
-        Err(Error::Outrun("tides are absorbed faster than they can be read; run this nearer"))
+        Err(Error::TooSlow(
+            "tides are absorbed faster than they can be read; run this near the bucket",
+        ))
     }
 
-    /// The slot at which it ended.
-    pub fn end(&self) -> Key {
-        Key::Tide(self.term(), self.head.tide + 1)
+    /// The slot at which the walk ended.
+    pub fn end(&self) -> ObjectKey {
+        ObjectKey::Tide(self.term(), self.head.tide + 1)
     }
 
-    /// The term of that slot.
+    /// The term of [`Self::end`].
     pub fn term(&self) -> Nonce {
         *self.terms.last().expect("a walk begins in a term")
     }
 
-    /// What is wrong with that slot, unless it is free.
+    /// What is wrong with the slot [`Self::end`], unless it is free.
     pub fn problem(&self) -> Option<Problem> {
         self.damage.clone().map(|damage| Problem::new(self.end(), damage))
     }
@@ -104,7 +106,7 @@ impl Walk {
         }
     }
 
-    async fn go_on(&mut self, bucket: &Bucket, visitor: &mut impl Visitor) -> Result<()> {
+    async fn read_to_end(&mut self, bucket: &Bucket, visitor: &mut impl Visitor) -> Result<()> {
         let first = TideId { term: self.term(), tide: self.head.tide + 1 };
         let mut reading = pin!(slots_from(bucket, first, self.terms.clone()));
         while let Some(slot) = reading.next().await {

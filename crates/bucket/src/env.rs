@@ -1,4 +1,4 @@
-//! The world outside the bucket: wall clock, randomness and threads.
+//! Dependency injection for deterministic simulation: the wall clock, randomness and threads.
 //!
 //! Elapsed time comes from `tokio::time`, which a simulator can pause and advance.
 
@@ -14,15 +14,16 @@ use tokio::sync::oneshot;
 
 /// What a process needs from its machine.
 pub trait Host: Send + Sync + 'static {
-    /// Milliseconds since 1970. It may be wrong, and it may jump.
+    /// The wall clock, in milliseconds since 1970. The clock may be wrong, and may jump.
     fn wall_clock_ms(&self) -> u64;
     /// 64 random bits.
     fn random(&self) -> u64;
     /// Runs `task` on the threads that the caller is on.
     fn spawn(&self, task: BoxFuture<'static, ()>);
-    /// Runs `task` where heavy computing delays nobody.
-    fn spawn_bulk(&self, task: BoxFuture<'static, ()>);
-    /// Runs `task` where heavy computing delays nobody, and no bulk work delays the task.
+    /// Runs `task` on low-priority background threads, where heavy computation delays no request.
+    fn spawn_background(&self, task: BoxFuture<'static, ()>);
+    /// Runs `task` on separate threads at normal priority, where heavy computation delays no
+    /// request, and no background work delays the task.
     fn spawn_urgent(&self, task: BoxFuture<'static, ()>) {
         self.spawn(task);
     }
@@ -38,11 +39,15 @@ impl Env {
         Self(host)
     }
 
-    /// The real machine, which starts `bulk_threads` threads when it is first given bulk work, and
-    /// as many for urgent work. With none, all work shares the caller's threads, which suits a test
-    /// that pauses time.
-    pub fn system(bulk_threads: usize) -> Self {
-        Self(Arc::new(System { bulk_threads, bulk: OnceLock::new(), urgent: OnceLock::new() }))
+    /// The real machine. It starts `background_threads` threads when it is first given background
+    /// work, and as many for urgent work. With 0, all work shares the caller's threads, which suits
+    /// a test that pauses time.
+    pub fn system(background_threads: usize) -> Self {
+        Self(Arc::new(System {
+            background_threads,
+            background: OnceLock::new(),
+            urgent: OnceLock::new(),
+        }))
     }
 
     /// See [`Host::wall_clock_ms`].
@@ -70,13 +75,13 @@ impl Env {
         task
     }
 
-    /// See [`Host::spawn_bulk`].
-    pub fn spawn_bulk<T: Send + 'static>(
+    /// See [`Host::spawn_background`].
+    pub fn spawn_background<T: Send + 'static>(
         &self,
         work: impl Future<Output = T> + Send + 'static,
     ) -> Task<T> {
         let (task, future) = Task::new(work);
-        self.0.spawn_bulk(future);
+        self.0.spawn_background(future);
         task
     }
 
@@ -112,7 +117,7 @@ impl<T> Future for Task<T> {
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<T> {
         match self.result.poll_unpin(context) {
             Poll::Ready(Ok(done)) => Poll::Ready(done),
-            // A task vanishes only when its whole process is going down.
+            // A task ends without a result only when its whole process is shutting down.
             Poll::Ready(Err(_)) | Poll::Pending => Poll::Pending,
         }
     }
@@ -125,15 +130,15 @@ impl<T> Drop for Task<T> {
 }
 
 struct System {
-    bulk_threads: usize,
-    bulk: OnceLock<Runtime>,
+    background_threads: usize,
+    background: OnceLock<Runtime>,
     urgent: OnceLock<Runtime>,
 }
 
 impl System {
     fn start_threads(&self, name: &str, on_start: fn()) -> Runtime {
         Builder::new_multi_thread()
-            .worker_threads(self.bulk_threads)
+            .worker_threads(self.background_threads)
             .thread_name(name)
             .on_thread_start(on_start)
             .enable_all()
@@ -142,7 +147,7 @@ impl System {
     }
 }
 
-#[allow(clippy::disallowed_methods, reason = "this is where the real world comes in")]
+#[allow(clippy::disallowed_methods, reason = "the one place that may use the real machine")]
 impl Host for System {
     fn wall_clock_ms(&self) -> u64 {
         SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64)
@@ -156,15 +161,17 @@ impl Host for System {
         tokio::spawn(task);
     }
 
-    fn spawn_bulk(&self, task: BoxFuture<'static, ()>) {
-        if self.bulk_threads == 0 {
+    fn spawn_background(&self, task: BoxFuture<'static, ()>) {
+        if self.background_threads == 0 {
             return self.spawn(task);
         }
-        self.bulk.get_or_init(|| self.start_threads("tidemark-bulk", give_way)).spawn(task);
+        self.background
+            .get_or_init(|| self.start_threads("tidemark-bulk", lower_priority))
+            .spawn(task);
     }
 
     fn spawn_urgent(&self, task: BoxFuture<'static, ()>) {
-        if self.bulk_threads == 0 {
+        if self.background_threads == 0 {
             return self.spawn(task);
         }
         self.urgent.get_or_init(|| self.start_threads("tidemark-urgent", || ())).spawn(task);
@@ -173,14 +180,14 @@ impl Host for System {
 
 impl Drop for System {
     fn drop(&mut self) {
-        for runtime in [self.bulk.take(), self.urgent.take()].into_iter().flatten() {
+        for runtime in [self.background.take(), self.urgent.take()].into_iter().flatten() {
             runtime.shutdown_background();
         }
     }
 }
 
 /// Lowers the calling thread's priority, where priorities belong to threads.
-fn give_way() {
+fn lower_priority() {
     #[cfg(target_os = "linux")]
     rustix::process::nice(5).ok();
 }

@@ -1,113 +1,165 @@
-//! Creating a database, on a store that has been shown fit for one.
+//! Creates a database, after a self-test of the store's conditional writes.
+
+use std::iter::once;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 
 use crate::format::{Manifest, Settings};
-use crate::{Bucket, Error, Key, Nonce};
+use crate::log::may_be_seal;
+use crate::{Bucket, Error, Listed, Nonce, ObjectKey, Prefix};
 
-/// Many small races, since a larger one catches little more, and a store that locks each key can
-/// take seconds over it. s3s-fs, which checks and then writes, fails a third of these on one core.
+/// The concurrent requests in one race. Many small races are best: a larger one detects little
+/// more, and takes seconds on a store that locks each key. s3s-fs, which checks and then writes,
+/// fails a third of these races on one core.
 const RACERS: usize = 3;
 const RACES: usize = 48;
-/// Races run side by side, so that a distant bucket is tested in seconds.
-const RACES_AT_ONCE: usize = 8;
+/// Races run concurrently, so that a distant bucket is tested in seconds.
+const RACE_CONCURRENCY: usize = 8;
 
 /// Why no database was created.
 #[derive(Debug, thiserror::Error)]
 pub enum InitError {
-    /// One is there.
+    /// A database exists already.
     #[error("there is already a database here; use it as it is, or choose another prefix")]
     Exists,
-    /// One is there, and lacks only its manifest.
+    /// A database exists, and only its manifest is missing.
     #[error(
         "there is a database here that has lost its manifest; run `tidemark repair` to put that \
          back, or choose another prefix"
     )]
     LostManifest,
+    /// The data of a database exists, but neither its manifest nor any copy of that.
+    #[error(
+        "there is a database here that has lost its manifest and every copy of it; put the manifest \
+         back if the bucket keeps old versions, or choose another prefix, or give the data up by \
+         deleting everything under this one"
+    )]
+    LostManifestAndCopies,
     /// The store would lose data.
     #[error(
         "this store is not safe for Tidemark: {0}. Use one with atomic conditional writes, such as \
-         Amazon S3, SeaweedFS or `tidemark store`"
+         Amazon S3 or SeaweedFS"
     )]
-    Unfit(String),
-    /// The store could not be asked.
+    UnsafeStore(String),
+    /// A request to the store failed.
     #[error(transparent)]
     Bucket(#[from] Error),
 }
 
-/// Proves that the store honours conditional writes, then creates an empty database.
+/// Tests that the store honours conditional writes, then creates an empty database.
 pub async fn init(bucket: &Bucket, settings: Settings) -> Result<(), InitError> {
-    let has_manifest = async || bucket.get(Key::Manifest).await.map(|bytes| bytes.is_some());
+    init_with_gateways(bucket, &[], settings).await
+}
+
+/// Like [`init`], but the test's requests are spread over `bucket` and `gateways`, which are other
+/// endpoints of the same store.
+pub async fn init_with_gateways(
+    bucket: &Bucket,
+    gateways: &[Bucket],
+    settings: Settings,
+) -> Result<(), InitError> {
+    let has_manifest = async || bucket.get(ObjectKey::Manifest).await.map(|bytes| bytes.is_some());
     if has_manifest().await? {
         return Err(InitError::Exists);
     }
-    if !bucket.databases_with_manifest_copy().await?.is_empty() {
-        // Another `init` may have created the database since the first look.
-        let is_new = has_manifest().await?;
-        return Err(if is_new { InitError::Exists } else { InitError::LostManifest });
+    if let Some(error) = find_orphaned_database(bucket).await? {
+        // Another `init` may have created the database since the first GET.
+        return Err(if has_manifest().await? { InitError::Exists } else { error });
     }
-    let keys: Vec<_> = (0..=RACES).map(|_| Key::Scratch(bucket.env().random())).collect();
-    let proof = prove(bucket, &keys).await;
-    let tidied = bucket.delete(&keys).await;
-    proof?;
-    tidied?;
+    let keys: Vec<_> = (0..=RACES).map(|_| ObjectKey::Scratch(bucket.env().random())).collect();
+    let gateways: Vec<_> = once(bucket).chain(gateways).collect();
+    let tested = test_store(&gateways, &keys).await;
+    // Gateways that fail the test may each have objects of their own.
+    let cleaned_up = try_join_all(gateways.iter().map(|gateway| gateway.delete(&keys))).await;
+    tested?;
+    cleaned_up?;
 
     let nonce = || Nonce(bucket.env().random());
     let manifest = Manifest::new(nonce(), nonce(), settings);
     let bytes = manifest.encode();
-    // "Already exists" may be an earlier attempt of our own.
-    if bucket.create(Key::Manifest, bytes.clone()).await?
-        || bucket.get(Key::Manifest).await? == Some(bytes)
+    // "Already exists" may be caused by an earlier attempt of this same request.
+    if bucket.create(ObjectKey::Manifest, bytes.clone()).await?
+        || bucket.get(ObjectKey::Manifest).await? == Some(bytes)
     {
         return Ok(bucket.store_manifest_copy(&manifest).await?);
     }
     Err(InitError::Exists)
 }
 
-async fn prove(bucket: &Bucket, keys: &[Key]) -> Result<(), InitError> {
-    take_turns(bucket, keys[0]).await?;
-    for keys in keys[1..].chunks(RACES_AT_ONCE) {
-        try_join_all(keys.iter().map(|&key| race(bucket, key))).await?;
+/// Looks for a database that has lost its manifest.
+///
+/// A process that outlives its emptied bucket stores a few more segments and tides, so those do not
+/// count. A database with any data has snapshot files, or the seal with which its first term began.
+async fn find_orphaned_database(bucket: &Bucket) -> Result<Option<InitError>, Error> {
+    if !bucket.databases_with_manifest_copy().await?.is_empty() {
+        return Ok(Some(InitError::LostManifest));
+    }
+    for id in bucket.stored_databases().await? {
+        let database = bucket.for_database(id);
+        let is_seal = |object: &Listed| may_be_seal(object.size);
+        if !database.list(Prefix::Snapshots, 1).await?.is_empty()
+            || database.list(Prefix::Tides, usize::MAX).await?.iter().any(is_seal)
+        {
+            return Ok(Some(InitError::LostManifestAndCopies));
+        }
+    }
+    Ok(None)
+}
+
+async fn test_store(gateways: &[&Bucket], keys: &[ObjectKey]) -> Result<(), InitError> {
+    test_sequentially(gateways[0], gateways[gateways.len() - 1], keys[0]).await?;
+    let racers: Vec<_> =
+        gateways.iter().copied().cycle().take(RACERS.max(gateways.len())).collect();
+    for keys in keys[1..].chunks(RACE_CONCURRENCY) {
+        try_join_all(keys.iter().map(|&key| race(&racers, key))).await?;
     }
     Ok(())
 }
 
-/// Conditions, one request at a time.
-async fn take_turns(bucket: &Bucket, key: Key) -> Result<(), InitError> {
-    let unfit = |why: &str| Err(InitError::Unfit(why.into()));
+/// Tests conditional writes, one request at a time. Each write is checked through the other
+/// gateway.
+async fn test_sequentially(
+    bucket: &Bucket,
+    other: &Bucket,
+    key: ObjectKey,
+) -> Result<(), InitError> {
+    let unfit = |why: &str| Err(InitError::UnsafeStore(why.into()));
     bucket.create(key, "first".into()).await?;
-    if bucket.create(key, "second".into()).await? {
+    if other.create(key, "second".into()).await? {
         return unfit("it ignores `If-None-Match`, and overwrote an object that exists");
     }
-    let Some(first) = bucket.get_versioned(key).await?.filter(|got| got.value == "first") else {
+    let Some(first) = other.get_versioned(key).await?.filter(|got| got.value == "first") else {
         return unfit("it does not read back what was just written");
     };
     bucket.swap(key, "third".into(), &first.revision).await?;
-    if bucket.get(key).await?.is_none_or(|got| got != "third") {
+    if other.get(key).await?.is_none_or(|got| got != "third") {
         return unfit("it rejects a correct `If-Match`");
     }
-    if bucket.swap(key, "fourth".into(), &first.revision).await?.is_some() {
+    if other.swap(key, "fourth".into(), &first.revision).await?.is_some() {
         return unfit("it ignores `If-Match`, and overwrote an object that had changed");
     }
     Ok(())
 }
 
-/// Conditions, with many requests for one key at once.
-async fn race(bucket: &Bucket, key: Key) -> Result<(), InitError> {
-    let judge = |what: &str, winners: usize| match winners {
+/// Tests that conditional writes are atomic, with concurrent requests for one key.
+async fn race(racers: &[&Bucket], key: ObjectKey) -> Result<(), InitError> {
+    let check_winners = |what: &str, winners: usize| match winners {
         0 | 1 => Ok(()),
-        _ => Err(InitError::Unfit(format!(
-            "its conditional writes are not atomic: {winners} of {RACERS} requests that raced to \
-             {what} one object were all told that they had won"
+        _ => Err(InitError::UnsafeStore(format!(
+            "its conditional writes are not atomic: {winners} of {} requests that raced to \
+             {what} one object were all told that they had won",
+            racers.len()
         ))),
     };
     let body = |what: &str, racer: usize| Bytes::from(format!("{what} {racer}"));
+    let numbered = || racers.iter().enumerate();
 
-    let creates = (0..RACERS).map(|racer| bucket.create(key, body("create", racer)));
-    judge("create", try_join_all(creates).await?.into_iter().filter(|&won| won).count())?;
+    let creates = numbered().map(|(number, racer)| racer.create(key, body("create", number)));
+    check_winners("create", try_join_all(creates).await?.into_iter().filter(|&won| won).count())?;
 
-    let Some(created) = bucket.get_versioned(key).await? else { return Ok(()) };
-    let swaps = (0..RACERS).map(|racer| bucket.swap(key, body("swap", racer), &created.revision));
-    judge("replace", try_join_all(swaps).await?.into_iter().flatten().count())
+    let Some(created) = racers[0].get_versioned(key).await? else { return Ok(()) };
+    let swaps =
+        numbered().map(|(number, racer)| racer.swap(key, body("swap", number), &created.revision));
+    check_winners("replace", try_join_all(swaps).await?.into_iter().flatten().count())
 }

@@ -1,8 +1,9 @@
 //! The names of objects.
 //!
-//! A [`Key`] names an object within its database. The name in the store also has the database's
-//! id, after the top folder. Where requests are spread over several prefixes, the prefix comes
-//! before the term or epoch, so that a store's split of its key space outlasts both.
+//! An [`ObjectKey`] names an object within its database. The name in the store also has the
+//! database's id, after the top folder. Where requests are spread over several prefixes, the shard
+//! number comes before the term or epoch, so that the store's partitions stay useful when those
+//! change.
 
 use std::fmt;
 
@@ -12,7 +13,7 @@ use tidemark_crdt::{LogId, Position, TideNo};
 /// S3 serves 5,500 reads a second from one prefix, and every replica reads every tide.
 const TIDE_PREFIX_SHARDS: u64 = 4;
 
-/// A random name, used once: for a database, a gatherer's term, a join or a file.
+/// A random id, used once: for a database, a gatherer's term, a join request or a file.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Nonce(#[serde(with = "postcard::fixint::le")] pub u64);
 
@@ -40,21 +41,22 @@ impl fmt::Debug for Nonce {
 pub struct FileName {
     /// The epoch of the compactor that wrote it.
     pub epoch: u64,
-    /// Random.
+    /// A random id, so that no file is ever overwritten.
     pub id: Nonce,
 }
 
 /// Names an object within its database.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Key {
+pub enum ObjectKey {
     /// The manifest.
     Manifest,
     /// A replica's request for a log.
     Join(Nonce),
-    /// A compactor's request that the replica gathering in this term step down. It lies among the
-    /// joins, which a gatherer lists anyway.
+    /// A compactor's request that the replica gathering in this term step down. It is stored among
+    /// the join requests, which a gatherer lists anyway.
     Handover(Nonce),
-    /// One of [`Key::MAILBOXES`] objects that each name a join, for a gatherer that cannot list them.
+    /// One of [`ObjectKey::MAILBOXES`] objects that each name a join request, for a gatherer whose
+    /// LIST fails.
     Mailbox(u64),
     /// A slot in a replica's log.
     Segment(Position),
@@ -67,11 +69,12 @@ pub enum Key {
     TideCopy(TideNo, Nonce),
     /// A second copy of the manifest of this generation.
     ManifestCopy(u64),
-    /// Overwritten by a gatherer while it uploads this tide. It holds the milliseconds since the
-    /// previous tide was stored, and lies among the copies, which the sweeper lists anyway.
-    SignOfLife(TideNo, Nonce),
-    /// How many living gatherers were replaced while the tides had this `caught_up`. It lies among
-    /// the copies too.
+    /// A heartbeat, which a gatherer overwrites while it uploads this tide. It holds the
+    /// milliseconds since the previous tide was stored. It is stored among the copies, which the
+    /// sweeper lists anyway.
+    Heartbeat(TideNo, Nonce),
+    /// How many live gatherers were replaced while the tides had this `caught_up`. It is also
+    /// stored among the copies.
     FalseTakeovers(TideNo),
     /// A snapshot file.
     File(FileName),
@@ -79,8 +82,8 @@ pub enum Key {
     Scratch(u64),
 }
 
-impl Key {
-    /// The number of [mailboxes](Key::Mailbox).
+impl ObjectKey {
+    /// The number of [mailboxes](ObjectKey::Mailbox).
     pub const MAILBOXES: u64 = 16;
 
     /// The inverse of `to_string`.
@@ -100,7 +103,7 @@ impl Key {
                 ["tide", tide, term] => Self::TideCopy(tide.parse().ok()?, Nonce::parse(term)?),
                 ["seal", tide, term] => Self::SealCopy(tide.parse().ok()?, Nonce::parse(term)?),
                 ["manifest", generation] => Self::ManifestCopy(generation.parse().ok()?),
-                ["alive", tide, term] => Self::SignOfLife(tide.parse().ok()?, Nonce::parse(term)?),
+                ["alive", tide, term] => Self::Heartbeat(tide.parse().ok()?, Nonce::parse(term)?),
                 ["false", "takeovers", caught_up] => Self::FalseTakeovers(caught_up.parse().ok()?),
                 _ => return None,
             },
@@ -135,13 +138,14 @@ impl Key {
         !matches!(self, Self::Manifest | Self::Scratch(_))
     }
 
-    /// Starts each checksum in the object, so that good bytes in the wrong place fail it too.
+    /// The initial value of each checksum in the object, so that intact bytes under the wrong key
+    /// fail.
     pub(crate) fn salt(self) -> u32 {
         crc32fast::hash(self.to_string().as_bytes())
     }
 }
 
-impl fmt::Display for Key {
+impl fmt::Display for ObjectKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match *self {
             Self::Manifest => write!(f, "manifest"),
@@ -155,7 +159,7 @@ impl fmt::Display for Key {
             Self::TideCopy(tide, term) => write!(f, "copies/tide-{tide:012}-{term}"),
             Self::SealCopy(tide, term) => write!(f, "copies/seal-{tide:012}-{term}"),
             Self::ManifestCopy(generation) => write!(f, "copies/manifest-{generation:012}"),
-            Self::SignOfLife(tide, term) => write!(f, "copies/alive-{tide:012}-{term}"),
+            Self::Heartbeat(tide, term) => write!(f, "copies/alive-{tide:012}-{term}"),
             Self::FalseTakeovers(caught_up) => write!(f, "copies/false-takeovers-{caught_up:012}"),
             Self::File(FileName { epoch, id }) => {
                 write!(f, "snapshots/{:02x}/{epoch}/{id}", id.0 >> 56)
@@ -167,8 +171,8 @@ impl fmt::Display for Key {
 
 /// A part of the bucket that can be listed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Folder {
-    /// Joins, mailboxes and handovers.
+pub enum Prefix {
+    /// Join requests, mailboxes and handover requests.
     Joins,
     /// Every replica's log.
     Logs,
@@ -180,11 +184,11 @@ pub enum Folder {
     Copies,
     /// Snapshot files.
     Snapshots,
-    /// See [`Key::Scratch`].
+    /// See [`ObjectKey::Scratch`].
     Scratch,
 }
 
-impl Folder {
+impl Prefix {
     /// The folders that together hold every object of a database but its manifest.
     pub const OF_DATABASE: [Self; 5] =
         [Self::Snapshots, Self::Tides, Self::Logs, Self::Joins, Self::Copies];

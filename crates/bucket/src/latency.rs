@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// The last few durations of one kind.
+/// A sliding window of latency samples.
 #[derive(Clone, Debug)]
 pub struct LatencyWindow {
     capacity: usize,
@@ -28,7 +28,7 @@ impl LatencyWindow {
         self.sorted.insert(self.sorted.partition_point(|&other| other < sample), sample);
     }
 
-    /// Whether it has as many samples as it keeps.
+    /// Whether the window holds `capacity` samples.
     pub fn is_full(&self) -> bool {
         self.sorted.len() == self.capacity
     }
@@ -39,7 +39,7 @@ impl LatencyWindow {
         Some(self.sorted[(last as f64 * share) as usize])
     }
 
-    /// How much that quantile exceeds the median.
+    /// How much the quantile `share` exceeds the median.
     pub fn jitter(&self, share: f64) -> Duration {
         let pair = self.quantile(share).zip(self.quantile(0.5));
         pair.map_or(Duration::ZERO, |(high, median)| high - median)

@@ -1,8 +1,8 @@
 //! The bucket: the only place where Tidemark's processes meet.
 //!
 //! ```text
-//! manifest                          the snapshot, and the only object that ever changes
-//! joins/<db>/<nonce>                a replica asking for a log
+//! manifest                          the snapshot's list of files; changed by compare-and-swap
+//! joins/<db>/<nonce>                a replica's request for a log
 //! logs/<db>/<log>/<seq>             a replica's segments, ending in a seal
 //! tides/<db>/<shard>/<term>/<n>     a gatherer's tides, ending in a seal
 //! copies/<db>/…                     second copies of the manifest and of recent tides
@@ -11,13 +11,18 @@
 //!
 //! From the bottom up:
 //!
-//! - [`Env`] is the clock, the dice and the scheduler, and [`Bucket`] the one seam to the object
-//!   store. Everything else gets them from outside, so a simulator can run it unchanged.
-//! - [`format`] has the stored objects. Each has a magic number, a version and a checksum.
-//! - [`table`] has the sorted, compressed rows inside tides and snapshot files, and merges them.
-//! - [`log`] has the sealed log, which carries both segments and tides: filling its slots, and
-//!   following it with probes timed to arrive just after each object does.
+//! - [`Env`] is the wall clock, the random number generator and the scheduler, and [`Bucket`] is
+//!   the only interface to the object store. All other code is given these two, so a simulator can
+//!   run it unchanged.
+//! - [`mod@format`] has the stored objects. Each has a magic number, a version and a checksum.
+//! - [`sst`] has the sorted, compressed rows inside tides and snapshot files, and merges them.
+//! - [`log`] has the sealed log, which carries both segments and tides. It fills the slots, and
+//!   reads them with probes that are timed to arrive just after each object does.
+//! - [`timing`] has the timers and limits that depend on each other.
 
+mod alarm;
+mod backoff;
+mod client;
 mod clock;
 mod env;
 mod error;
@@ -26,14 +31,17 @@ mod init;
 mod key;
 mod latency;
 pub mod log;
-mod store;
-pub mod table;
+pub mod prices;
+pub mod sst;
+pub mod timing;
 
+pub use alarm::Alarm;
+pub use backoff::Backoff;
+pub use client::{Bucket, Listed, Listing, Revision, Versioned};
+pub use client::{InvalidClock, StoreClock, check_clock, while_clock_is_valid};
 pub use clock::RunningClock;
 pub use env::{Env, Host, Task};
 pub use error::{Error, Result};
-pub use init::{InitError, init};
-pub use key::{FileName, Folder, Key, Nonce};
+pub use init::{InitError, init, init_with_gateways};
+pub use key::{FileName, Nonce, ObjectKey, Prefix};
 pub use latency::LatencyWindow;
-pub use store::{Bucket, Listed, Listing, Revision, Versioned};
-pub use store::{InvalidClock, StoreClock, check_clock, while_clock_is_valid};

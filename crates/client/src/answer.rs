@@ -1,4 +1,4 @@
-//! What replicas answer.
+//! The responses of replicas.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,15 +9,15 @@ use tidemark_crdt::Json;
 /// A row. Registers, counters and sets have separate names, so types cannot conflict.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Row {
-    /// Its table.
+    /// The row's table.
     pub table: String,
-    /// Its key.
+    /// The row's key.
     pub key: String,
-    /// Its registers. [`Row::register`] reads one as a Rust value.
+    /// The row's registers. [`Row::register`] reads one as a Rust value.
     pub registers: BTreeMap<String, Json>,
-    /// Its counters.
+    /// The row's counters.
     pub counters: BTreeMap<String, i128>,
-    /// Its sets, none of which is empty.
+    /// The row's sets, none of which is empty.
     pub sets: BTreeMap<String, BTreeSet<String>>,
 }
 
@@ -31,13 +31,18 @@ impl Row {
 /// Where in the bucket a write was saved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Saved {
-    /// The log of the replica that took it, or 0 if the gatherer had to accept it first.
+    /// The log of the replica that accepted the write, or 0 if the gatherer had to accept the write
+    /// first.
     pub log: u32,
     /// The segment of that log.
     pub seq: u64,
+    /// Whether an earlier attempt with the same key had been saved. This call may have made that
+    /// attempt itself, and lost the answer.
+    #[serde(skip)]
+    pub replayed: bool,
 }
 
-/// Says exactly which writes a read reflects.
+/// A version vector, which says exactly which writes a read reflects.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Version {
     /// The last tide that the replica had applied.
@@ -59,9 +64,9 @@ impl Version {
 /// What a read found, and how current that is.
 #[derive(Clone, Debug)]
 pub struct Answer<T> {
-    /// What it found.
+    /// What the read found.
     pub value: T,
-    /// The writes that it reflects.
+    /// The writes that the read reflects.
     pub version: Version,
     /// Whether the replica could not reach the bucket, and answered from what it had.
     pub stale: bool,

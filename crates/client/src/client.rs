@@ -9,32 +9,20 @@ use reqwest::{Method, RequestBuilder};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::fleet::{Attempt, Fleet, Pace, check_token};
+use crate::fleet::{Attempt, ExpectedLatency, Fleet, check_token};
 use crate::watch::Content;
-use crate::{Answer, Digest, Error, Fields, Options, Page, Row, RowId, Version, Watch};
+use crate::{Answer, Digest, Error, Fields, Options, Page, Pull, Row, RowId, Version, Watch};
 
 const DIGEST: &str = "/v1/digest";
 
 /// One session with a database, on whichever of its replicas answers.
 ///
-/// Cloning is cheap. The clone has seen all that this session has, and goes its own way from there.
+/// Cloning is cheap. The clone has seen all that this session has, and is an independent session
+/// from then on.
 #[derive(Clone, Debug)]
 pub struct Client {
     pub(crate) fleet: Arc<Fleet>,
     pub(crate) session: Option<String>,
-}
-
-/// How current a read must be. Each is at least as current as the session.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Pull {
-    /// Pulled from the bucket within a second, or else marked [`Answer::stale`].
-    #[default]
-    Recent,
-    /// With every write that was saved anywhere before the read began, or else an error.
-    Strong,
-    /// Whatever the replica has.
-    None,
 }
 
 /// Which rows of a table to list.
@@ -46,7 +34,7 @@ pub struct Scan {
     pub after: Option<String>,
     /// Rows in a page: 100 by default, and 1,000 at most.
     pub limit: Option<usize>,
-    /// How current they must be.
+    /// How current the rows must be.
     #[serde(skip)]
     pub pull: Pull,
 }
@@ -66,7 +54,7 @@ impl Client {
         Ok(Self { fleet: Arc::new(fleet), session: None })
     }
 
-    /// Stands for all that this session has seen. Put it in a cookie or a message, and
+    /// A token for all that this session has seen. Put it in a cookie or a message, and
     /// [`Self::resume`] it in another process or region.
     pub fn session_token(&self) -> Option<&str> {
         self.session.as_deref()
@@ -79,7 +67,8 @@ impl Client {
 
     /// One row, or `None` if it does not exist.
     pub async fn get(&mut self, row: &RowId, pull: Pull) -> Result<Answer<Option<Row>>, Error> {
-        // In a body and not in the path, where URL parsers would take the key `..` for a step up.
+        // In a body and not in the path, where URL parsers would take the key `..` for the parent
+        // directory.
         let answer = self.read(std::slice::from_ref(row), pull).await?;
         Ok(answer.map(|rows| rows.into_iter().next().flatten()))
     }
@@ -95,7 +84,7 @@ impl Client {
             rows: T,
         }
         let body = json_body(&Rows { rows });
-        let answer: Answer<Rows<_>> = self.ask(Method::POST, "/v1/read", pull, body).await?;
+        let answer: Answer<Rows<_>> = self.send_read(Method::POST, "/v1/read", pull, body).await?;
         Ok(answer.map(|found| found.rows))
     }
 
@@ -109,7 +98,7 @@ impl Client {
         pull: Pull,
     ) -> Result<Answer<Fields>, Error> {
         let query = (("key", &row.key), ("after", after.unwrap_or("")), ("limit", limit));
-        self.ask(Method::GET, &table_path(&row.table, "fields")?, pull, |request| {
+        self.send_read(Method::GET, &table_path(&row.table, "fields")?, pull, |request| {
             request.query(&query)
         })
         .await
@@ -117,8 +106,10 @@ impl Client {
 
     /// One page of a table's rows, at one version.
     pub async fn page(&mut self, table: &str, scan: &Scan) -> Result<Answer<Page>, Error> {
-        self.ask(Method::GET, &table_path(table, "rows")?, scan.pull, |request| request.query(scan))
-            .await
+        self.send_read(Method::GET, &table_path(table, "rows")?, scan.pull, |request| {
+            request.query(scan)
+        })
+        .await
     }
 
     /// Every row that `scan` selects, in key order, fetched a page at a time. A later page is never
@@ -134,7 +125,8 @@ impl Client {
             let Some(scan) = scan else { return Ok(None) };
             let Page { rows, too_large, next } = client.page(table, &scan).await?.value;
             let rows = in_key_order(rows, too_large);
-            // The session now carries whatever a strong first page saw to all the others.
+            // The session includes all that a strong first page saw, so the later pages need not be
+            // strong.
             let pull = if scan.pull == Pull::Strong { Pull::Recent } else { scan.pull };
             let rest = next.map(|after| Scan { after: Some(after), pull, ..scan });
             Ok::<_, Error>(Some((stream::iter(rows), (client, rest))))
@@ -144,7 +136,7 @@ impl Client {
 
     /// A hash of every row. It reads the whole database, and needs an `admin` token.
     pub async fn digest(&mut self, pull: Pull) -> Result<Answer<Digest>, Error> {
-        self.ask(Method::GET, DIGEST, pull, |request| request).await
+        self.send_read(Method::GET, DIGEST, pull, |request| request).await
     }
 
     /// The state of the replica that answers.
@@ -153,7 +145,7 @@ impl Client {
             let response = Attempt::send(attempt, attempt.request(Method::GET, "/v1/status", None));
             response.await?.json().await.map_err(|error| attempt.broken(&error))
         };
-        Ok(self.fleet.persist(Pace::Quick, attempt).await?.0)
+        Ok(self.fleet.retry(ExpectedLatency::Quick, attempt).await?.0)
     }
 
     /// Changes to the rows whose keys start with `prefix`, from the moment this returns.
@@ -182,13 +174,13 @@ impl Client {
         Watch::open(self, table, prefix, Content::Keys, bookmark).await
     }
 
-    /// Makes a read, whose answer has a `T`'s fields beside those that every read has.
-    async fn ask<T: DeserializeOwned>(
+    /// Makes a read, whose answer has a `T`'s fields in addition to those that every read has.
+    async fn send_read<T: DeserializeOwned>(
         &mut self,
         method: Method,
         path: &str,
         pull: Pull,
-        fill: impl Fn(RequestBuilder) -> RequestBuilder,
+        build: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Answer<T>, Error> {
         #[derive(Deserialize)]
         struct Common {
@@ -204,17 +196,21 @@ impl Client {
         check_token(self.session_token())?;
         let attempt = |attempt| {
             let request = Attempt::request(attempt, method.clone(), path, self.session_token());
-            let request = fill(request).query(&[("pull", pull)]);
+            let request = build(request).query(&[("pull", pull)]);
             async move {
                 let body = attempt.send(request).await?.bytes().await;
                 let body = body.map_err(|error| attempt.broken(&error))?;
                 decode(&body).map_err(|error| attempt.broken(&error))
             }
         };
-        let pace = if pull == Pull::Strong || path == DIGEST { Pace::Slow } else { Pace::Quick };
-        let (mut answer, mut replica) = self.fleet.persist(pace, attempt).await?;
-        while self.fleet.note_freshness(replica, answer.1.stale) && pull == Pull::Recent {
-            match self.fleet.persist(pace, attempt).await {
+        let expected = if pull == Pull::Strong || path == DIGEST {
+            ExpectedLatency::Slow
+        } else {
+            ExpectedLatency::Quick
+        };
+        let (mut answer, mut replica) = self.fleet.retry(expected, attempt).await?;
+        while self.fleet.record_freshness(replica, answer.1.stale) && pull == Pull::Recent {
+            match self.fleet.retry(expected, attempt).await {
                 Ok((other, from)) if from != replica => (answer, replica) = (other, from),
                 // No other replica answers, and a stale answer is better than none.
                 _ => break,

@@ -10,7 +10,7 @@ pub(crate) struct Message {
     pub id: Option<String>,
 }
 
-/// Cuts one connection's bytes into messages. A message that is cut short is never given out, so
+/// Splits one connection's bytes into messages. An incomplete message is never returned, and
 /// neither is its id.
 #[derive(Debug, Default)]
 pub(crate) struct Decoder {
@@ -53,7 +53,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn messages_come_out_whole_however_the_bytes_are_cut() {
+    fn messages_are_decoded_wherever_the_chunks_end() {
         let stream = ": hello\r\nid: 1\r\n\r\nevent: change\nid:2\ndata: \"é\"\n\nid: 3\ndata: cut";
         for size in 1..stream.len() {
             let mut decoder = Decoder::default();

@@ -1,4 +1,4 @@
-//! The list of replicas: which one to ask, and whether to ask again.
+//! Failover and retries: which replica to ask, and exponential backoff with jitter between rounds.
 
 mod attempt;
 mod connections;
@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use reqwest::Url;
-use tokio::time::{Instant, sleep};
+use tokio::sync::OnceCell;
+use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use self::attempt::{Attempt, Failure};
 use self::connections::Connections;
@@ -16,10 +17,12 @@ use crate::keys::Keys;
 use crate::{Error, Options};
 
 const READY_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
-/// Far longer than any session token or bookmark, and far shorter than a replica's limit on headers.
-const MAX_TOKEN_LENGTH: usize = 1024;
-const FIRST_PAUSE: Duration = Duration::from_millis(50);
-const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// Asking for the first key's home saves about this much time, so it may not take longer.
+const HOME_CHECK_TIMEOUT: Duration = Duration::from_millis(250);
+/// Room for a token from each of 300 replicas, joined, and well below a replica's limit on headers.
+const MAX_TOKEN_LENGTH: usize = 16 * 1024;
+const MIN_BACKOFF: Duration = Duration::from_millis(50);
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
 
 /// What all the sessions of one client share.
 #[derive(Debug)]
@@ -28,12 +31,13 @@ pub(crate) struct Fleet {
     replicas: Vec<String>,
     health: Arc<Health>,
     pub keys: Keys,
+    has_asked_for_home: OnceCell<()>,
     options: Options,
 }
 
 /// How soon a healthy replica answers a request.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Pace {
+pub(crate) enum ExpectedLatency {
     /// Within about a second. If it does not, another replica is tried before the full timeout.
     Quick,
     /// It may need the full timeout.
@@ -49,7 +53,14 @@ impl Fleet {
             replicas.iter().map(|url| base_url(url)).collect::<Result<_, _>>()?;
         let (health, keys) = (Arc::new(Health::new(replicas.len())), Keys::new(replicas.len()));
         let connections = Connections::new(&replicas, &options)?;
-        Ok(Self { connections, replicas, health, keys, options })
+        Ok(Self {
+            connections,
+            replicas,
+            health,
+            keys,
+            has_asked_for_home: OnceCell::new(),
+            options,
+        })
     }
 
     /// The replica at which calls start.
@@ -57,42 +68,43 @@ impl Fleet {
         self.health.order()[0]
     }
 
-    /// Goes round the replicas until an attempt succeeds, or until another would be useless. Returns
-    /// the result and the replica that gave it.
-    pub async fn persist<'a, T, F: Future<Output = Result<T, Failure>>>(
+    /// Tries the replicas in turn until an attempt succeeds, or until another would be useless.
+    /// Returns the result and the replica that gave it.
+    pub async fn retry<'a, T, F: Future<Output = Result<T, Failure>>>(
         &'a self,
-        pace: Pace,
+        expected: ExpectedLatency,
         attempt: impl Fn(Attempt<'a>) -> F,
     ) -> Result<(T, usize), Error> {
-        self.persist_with(None, pace, attempt, |_, _| {}).await
+        self.retry_with(None, expected, attempt, |_, _| {}).await
     }
 
-    /// As [`Self::persist`], starting at the replica `first` if there is one. `on_failure` sees each
-    /// failure before it is judged.
-    pub async fn persist_with<'a, T, F: Future<Output = Result<T, Failure>>>(
+    /// As [`Self::retry`], starting at the replica `first` if there is one. `on_failure` sees each
+    /// failure before the decision to retry, and may change it.
+    pub async fn retry_with<'a, T, F: Future<Output = Result<T, Failure>>>(
         &'a self,
         first: Option<usize>,
-        pace: Pace,
+        expected: ExpectedLatency,
         attempt: impl Fn(Attempt<'a>) -> F,
         on_failure: impl Fn(usize, &mut Failure),
     ) -> Result<(T, usize), Error> {
-        self.probe_nearer_replica();
+        self.check_nearer_replica();
         let (count, began) = (self.replicas.len(), Instant::now());
-        let left = || self.options.retry_for.saturating_sub(began.elapsed());
+        let time_left = || self.options.retry_for.saturating_sub(began.elapsed());
         let from = |first| (first..first + count).map(|replica| replica % count).collect();
         let mut order: Vec<_> = first.map_or_else(|| self.health.order(), from);
-        let (mut round, mut made, mut pause) = (0, 0, FIRST_PAUSE);
+        let (mut round, mut tried, mut backoff) = (0, 0, MIN_BACKOFF);
         loop {
-            let (replica, full) = (order[made], self.options.timeout);
-            let timeout = match pace == Pace::Quick && count > 1 && !left().is_zero() {
-                true => full.min(self.health.short_timeout(replica) * (1 << round.min(8))),
-                false => full,
-            };
+            let (replica, full) = (order[tried], self.options.timeout);
+            let timeout =
+                match expected == ExpectedLatency::Quick && count > 1 && !time_left().is_zero() {
+                    true => full.min(self.health.short_timeout(replica) * (1 << round.min(8))),
+                    false => full,
+                };
             let (this, sent) = (Attempt { fleet: self, replica, timeout }, Instant::now());
-            let mut failure = match this.within_time(attempt(this)).await {
+            let mut failure = match this.with_timeout(attempt(this)).await {
                 Ok(value) => {
-                    if pace == Pace::Quick {
-                        self.health.note_latency(replica, sent.elapsed());
+                    if expected == ExpectedLatency::Quick {
+                        self.health.record_latency(replica, sent.elapsed());
                     }
                     return Ok((value, replica));
                 }
@@ -106,47 +118,64 @@ impl Fleet {
                 return Err(failure.error);
             }
             if let Some(condition) = this.condition_after(&failure.error).await {
-                self.leave(replica, condition);
+                self.demote(replica, condition);
             }
 
-            made += 1;
+            tried += 1;
             let was_cut_short = timeout < full && sent.elapsed() >= timeout;
-            if left().is_zero() && (round > 0 || made == count) && !was_cut_short {
+            if time_left().is_zero() && (round > 0 || tried == count) && !was_cut_short {
                 return Err(failure.error);
             }
-            if made == order.len() {
-                // At random, so that the clients of a failed replica do not all return together.
-                let jittered = pause.mul_f64(rand::random_range(0.5..1.0));
-                sleep(jittered.max(failure.retry_after).min(left())).await;
-                (round, made, pause) = (round + 1, 0, LONGEST_PAUSE.min(pause * 2));
-                self.probe_nearer_replica();
-                order = self.health.order_without_silent();
+            if tried == order.len() {
+                // With jitter, so that the clients of a failed replica do not all return together.
+                let jittered = backoff.mul_f64(rand::random_range(0.5..1.0));
+                sleep(jittered.max(failure.retry_after).min(time_left())).await;
+                (round, tried, backoff) = (round + 1, 0, MAX_BACKOFF.min(backoff * 2));
+                self.check_nearer_replica();
+                order = self.health.order_without_unresponsive();
             }
         }
     }
 
-    /// Notes whether an answer of `replica` was `stale`. Says whether another may do better.
-    pub fn note_freshness(&self, replica: usize, stale: bool) -> bool {
-        match stale {
-            true => self.leave(replica, Condition::Unfit),
-            false => self.health.set(replica, Condition::Working),
-        }
-        stale && self.health.is_any_working()
+    /// Asks the current replica for its home and clock, once. A write whose key has no home waits
+    /// for the gatherer, which is slow when the fleet has been idle.
+    pub async fn prepare_first_key(&self) {
+        let ask = async || {
+            let replica = self.current();
+            let url = format!("{}/readyz", self.replicas[replica]);
+            let request = self.connections.shared().get(url).timeout(READY_CHECK_TIMEOUT);
+            // A late request goes on in its task, since the write needs the connection that it
+            // opens.
+            let hints = tokio::spawn(async { request.send().await?.json().await });
+            if let Ok(Ok(Ok(hints))) = timeout(HOME_CHECK_TIMEOUT, hints).await {
+                self.keys.record_hints(replica, hints);
+            }
+        };
+        self.has_asked_for_home.get_or_init(ask).await;
     }
 
-    /// Has every session prefer the other replicas, until this one is ready again.
-    fn leave(&self, replica: usize, condition: Condition) {
+    /// Records whether an answer of `replica` was `stale`. Returns whether to try another replica.
+    pub fn record_freshness(&self, replica: usize, stale: bool) -> bool {
+        match stale {
+            true => self.demote(replica, Condition::Degraded),
+            false => self.health.set(replica, Condition::Healthy),
+        }
+        stale && self.health.is_any_healthy()
+    }
+
+    /// Makes every session prefer the other replicas, until this one is ready again.
+    fn demote(&self, replica: usize, condition: Condition) {
         self.health.set(replica, condition);
         self.keys.forget_home(replica);
     }
 
-    /// Asks in the background whether a replica that was left is ready again.
-    fn probe_nearer_replica(&self) {
-        let Some(replica) = self.health.take_probe() else { return };
+    /// Asks in the background whether a demoted replica is ready again.
+    fn check_nearer_replica(&self) {
+        let Some(replica) = self.health.next_health_check() else { return };
         let (is_ready, health) = (self.is_ready(replica), self.health.clone());
         tokio::spawn(async move {
             if is_ready.await {
-                health.set(replica, Condition::Working);
+                health.set(replica, Condition::Healthy);
             }
         });
     }

@@ -1,25 +1,25 @@
-//! Which replicas seem to work, and so the order in which to try them. No I/O.
+//! Health tracking: which replicas seem to work, and so the order in which to try them. No I/O.
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// A replica that was left is asked whether it is ready at first this often, and at last this often.
-const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(8);
+/// The interval between health checks of a demoted replica doubles from the minimum to the maximum.
+const MIN_HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(4);
 /// A write from the far side of the world takes well under this.
 const MIN_SHORT_TIMEOUT: Duration = Duration::from_millis(1250);
 
-/// Better ones sort first.
+/// A replica's health. Better conditions sort first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Condition {
     #[default]
-    Working,
-    /// It answers, but is stale or not ready.
-    Unfit,
-    /// It does not answer.
-    Silent,
+    Healthy,
+    /// The replica answers, but is stale or not ready.
+    Degraded,
+    /// The replica does not answer.
+    Unresponsive,
 }
 
 #[derive(Debug)]
@@ -28,9 +28,10 @@ pub(crate) struct Health(Mutex<Vec<Replica>>);
 #[derive(Clone, Debug, Default)]
 struct Replica {
     condition: Condition,
-    /// While it is not working: when it was last probed, and how long to wait from then.
-    probe: Option<(Instant, Duration)>,
-    /// About how long its slower successful requests have taken lately.
+    /// While the replica is not healthy: the time of the last health check, and the wait until the
+    /// next.
+    last_check: Option<(Instant, Duration)>,
+    /// A moving average of the latency of successful requests, weighted towards the slow ones.
     latency: Duration,
 }
 
@@ -51,45 +52,49 @@ impl Health {
         order
     }
 
-    /// As [`Self::order`], without the silent ones unless all are.
-    pub fn order_without_silent(&self) -> Vec<usize> {
+    /// As [`Self::order`], without the unresponsive ones unless all are.
+    pub fn order_without_unresponsive(&self) -> Vec<usize> {
         let mut order = self.order();
-        let is_silent = |&replica: &usize| self.replicas()[replica].condition == Condition::Silent;
-        if !is_silent(&order[0]) {
-            order.truncate(order.iter().skip(1).take_while(|it| !is_silent(it)).count() + 1);
+        let is_unresponsive =
+            |&replica: &usize| self.replicas()[replica].condition == Condition::Unresponsive;
+        if !is_unresponsive(&order[0]) {
+            order.truncate(order.iter().skip(1).take_while(|it| !is_unresponsive(it)).count() + 1);
         }
         order
     }
 
-    pub fn is_any_working(&self) -> bool {
-        self.replicas().iter().any(|replica| replica.condition == Condition::Working)
+    pub fn is_any_healthy(&self) -> bool {
+        self.replicas().iter().any(|replica| replica.condition == Condition::Healthy)
     }
 
     pub fn set(&self, replica: usize, condition: Condition) {
         let replica = &mut self.replicas()[replica];
-        let probe = replica.probe.unwrap_or((Instant::now(), MIN_PROBE_INTERVAL));
-        replica.probe = (condition != Condition::Working).then_some(probe);
+        let last_check = replica.last_check.unwrap_or((Instant::now(), MIN_HEALTH_CHECK_INTERVAL));
+        replica.last_check = (condition != Condition::Healthy).then_some(last_check);
         replica.condition = condition;
     }
 
-    /// A replica that is nearer than the first working one, and due to be probed. Notes that it is.
-    pub fn take_probe(&self) -> Option<usize> {
+    /// A replica that is nearer than the first healthy one and due for a health check. Schedules
+    /// its next check.
+    pub fn next_health_check(&self) -> Option<usize> {
         let mut replicas = self.replicas();
-        let nearer = replicas.iter_mut().map_while(|replica| replica.probe.as_mut());
-        let (replica, probe) = nearer.enumerate().find(|(_, (at, wait))| at.elapsed() >= *wait)?;
-        *probe = (Instant::now(), MAX_PROBE_INTERVAL.min(2 * probe.1));
+        let nearer = replicas.iter_mut().map_while(|replica| replica.last_check.as_mut());
+        let (replica, last_check) =
+            nearer.enumerate().find(|(_, (at, wait))| at.elapsed() >= *wait)?;
+        *last_check = (Instant::now(), MAX_HEALTH_CHECK_INTERVAL.min(2 * last_check.1));
         Some(replica)
     }
 
-    /// Notes that a request succeeded after `elapsed`. The estimate rises quickly and falls slowly.
-    pub fn note_latency(&self, replica: usize, elapsed: Duration) {
+    /// Records that a request succeeded after `elapsed`. The estimate rises quickly and falls
+    /// slowly.
+    pub fn record_latency(&self, replica: usize, elapsed: Duration) {
         let latency = &mut self.replicas()[replica].latency;
         let weight = if elapsed > *latency { 4 } else { 32 };
         *latency = (*latency * (weight - 1) + elapsed) / weight;
     }
 
-    /// How long to give `replica` before another is tried. It grows when the replica is slow, so
-    /// that an overloaded fleet is not sent every request twice.
+    /// How long to give `replica` before another is tried. The timeout grows when the replica is
+    /// slow, so that an overloaded fleet is not sent every request twice.
     pub fn short_timeout(&self, replica: usize) -> Duration {
         MIN_SHORT_TIMEOUT.max(3 * self.replicas()[replica].latency)
     }

@@ -1,8 +1,9 @@
 //! Making idempotency keys. No I/O.
 //!
-//! A key is `BORN.NAME@HOME`. `BORN` follows the database's clock, and `HOME` is the log of the
-//! replica that gets the first copy. Both are learned from the answers to earlier writes. A key with
-//! no home, or with a wrong one, is just as safe, and its write takes longer.
+//! A key is `tidemark:BORN.NAME@HOME`. `BORN` follows the database's clock, and `HOME` is the log
+//! of the replica that gets the first attempt. Both are learned from `/readyz` or from earlier
+//! writes. A key with no home, or with a wrong one, is just as safe, and its write takes longer.
+//! See rule K4 in `docs/protocol.md`.
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, SystemTime};
@@ -26,14 +27,15 @@ pub(crate) struct Keys(Mutex<State>);
 #[derive(Debug)]
 struct State {
     nonce: u64,
-    made: u64,
-    /// The database's clock, and when it showed that.
+    counter: u64,
+    /// The database's clock, and when that reading arrived.
     clock: Option<(Duration, Instant)>,
     homes: Vec<Home>,
 }
 
-/// What is known of the log behind one URL. Behind a load balancer it keeps changing, and naming a
-/// wrong home costs seconds. So each change makes the client wait for more answers that agree.
+/// What is known of the log behind one URL. Behind a load balancer the log keeps changing, and
+/// naming a wrong home costs seconds. So each change makes the client wait for more answers that
+/// agree.
 #[derive(Clone, Copy, Debug, Default)]
 struct Home {
     log: Option<u32>,
@@ -61,30 +63,31 @@ impl Home {
 impl Keys {
     pub fn new(replicas: usize) -> Self {
         let (nonce, homes) = (rand::random::<u64>() >> 16, vec![Home::default(); replicas]);
-        Self(Mutex::new(State { nonce, made: 0, clock: None, homes }))
+        Self(Mutex::new(State { nonce, counter: 0, clock: None, homes }))
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// A new key, whose first copy will go to `replica`.
+    /// A new key, whose first attempt will go to `replica`.
     pub fn make(&self, replica: usize) -> String {
         let mut state = self.state();
-        state.made += 1;
+        state.counter += 1;
         let now = match state.clock {
             Some((clock, at)) => clock.saturating_add(at.elapsed()),
             None => SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
         };
-        let key = format!("{}.{:012x}{:x}", now.as_secs(), state.nonce, state.made);
+        let key = format!("tidemark:{}.{:012x}{:x}", now.as_secs(), state.nonce, state.counter);
         match state.homes[replica].trusted() {
             Some(home) => format!("{key}@{home}"),
             None => key,
         }
     }
 
-    /// Takes in an answer from `replica`. One that has no log yet may not know the time either.
-    pub fn learn(&self, replica: usize, hints: Hints) {
+    /// Records the hints in an answer from `replica`. A replica that has no log yet may not know
+    /// the time either.
+    pub fn record_hints(&self, replica: usize, hints: Hints) {
         let clock = hints.clock.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
         if let (Some(clock), Some(home)) = (clock, hints.home) {
             let mut state = self.state();
@@ -93,7 +96,7 @@ impl Keys {
         }
     }
 
-    /// Notes that `replica` has failed, and will probably come back with another log.
+    /// Records that `replica` has failed, and will probably come back with another log.
     pub fn forget_home(&self, replica: usize) {
         self.state().homes[replica].log = None;
     }
@@ -107,7 +110,7 @@ mod tests {
     fn a_url_that_leads_to_many_replicas_stops_being_a_home() {
         let keys = Keys::new(1);
         let names_home_after = |home| {
-            keys.learn(0, Hints { clock: Some(1_800_000_000.5), home: Some(home) });
+            keys.record_hints(0, Hints { clock: Some(1_800_000_000.5), home: Some(home) });
             keys.make(0).contains('@')
         };
         assert!(!keys.make(0).contains('@'));

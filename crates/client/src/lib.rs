@@ -13,15 +13,17 @@
 //! # Ok(()) }
 //! ```
 //!
-//! The client takes three duties off its caller:
+//! The client does three things for its caller:
 //!
 //! - **The session.** A [`Client`] sends the token of its last answer with its next request, so it
 //!   reads its own writes and never goes back in time. A session is a sequence, which is why calls
-//!   take `&mut self`. A clone is a session of its own, on the same connections.
-//! - **Failover.** It uses the nearest replica that works. It leaves one that is frozen or stale
-//!   after a second or two, and returns when that is ready again.
-//! - **Exactly once.** Every write has an idempotency key, and is sent again until it has an answer.
-//!   If none comes, [`WriteError::Unknown`] has the key, with which it is safe to go on trying.
+//!   take `&mut self`. A clone is a session of its own, on the same connections. These are the
+//!   session guarantees (rule R4 in `docs/protocol.md`).
+//! - **Failover.** It uses the nearest replica that works. It leaves one that is unresponsive or
+//!   stale after a second or two, and returns when that is ready again.
+//! - **Exactly once.** Every write has an idempotency key, and is sent again until it has an
+//!   answer. If none comes, [`WriteError::Unknown`] has the key, with which it is safe to go on
+//!   trying.
 //!
 //! To do without HTTP altogether, embed `tidemark-replica` instead.
 
@@ -37,11 +39,12 @@ mod options;
 mod watch;
 mod write;
 
+pub use tidemark_api::{Code, Pull};
 pub use tidemark_crdt::Json;
 
 pub use self::answer::{Answer, Digest, Fields, Page, Row, Saved, Version};
-pub use self::client::{Client, Pull, Scan};
-pub use self::error::{Code, Error, WriteError};
+pub use self::client::{Client, Scan};
+pub use self::error::{Error, WriteError};
 pub use self::op::{Op, RowId};
 pub use self::options::Options;
 pub use self::watch::{Change, Event, KeyChange, TooLarge, Watch};

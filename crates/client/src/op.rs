@@ -1,7 +1,10 @@
 //! Naming rows, and saying what to do to them.
 
+use std::time::Duration;
+
 use serde::Serialize;
-use tidemark_crdt::{Json, JsonOp, OpKind};
+use tidemark_api::{JsonOp, OpKind};
+use tidemark_crdt::Json;
 
 /// Names a row, and makes the operations that change it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
@@ -35,7 +38,7 @@ impl RowId {
         Op(JsonOp { value: Some(value), ..self.op(OpKind::Set, Some(field)) })
     }
 
-    /// Takes a register's value away.
+    /// Removes a register's value.
     pub fn unset(&self, field: &str) -> Op {
         Op(self.op(OpKind::Unset, Some(field)))
     }
@@ -60,8 +63,15 @@ impl RowId {
         Op(self.op(OpKind::Delete, None))
     }
 
+    /// Has the row deleted some time after `after`, in whole seconds, has passed since this write.
+    pub fn expire(&self, after: Duration) -> Op {
+        let after_s = after.as_secs().saturating_add(u64::from(after.subsec_nanos() > 0));
+        Op(JsonOp { after_s: Some(after_s), ..self.op(OpKind::Expire, None) })
+    }
+
     fn op(&self, op: OpKind, field: Option<&str>) -> JsonOp {
         let (table, key) = (self.table.as_str().into(), self.key.as_str().into());
-        JsonOp { op, table, key, field: field.map(Into::into), value: None, by: None, member: None }
+        let field = field.map(Into::into);
+        JsonOp { op, table, key, field, value: None, by: None, member: None, after_s: None }
     }
 }

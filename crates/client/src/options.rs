@@ -10,14 +10,14 @@ pub struct Options {
     pub token: Option<String>,
     /// Certificates, as PEM, to trust in place of the system's.
     pub ca_pem: Option<Vec<u8>>,
-    /// The longest that one replica gets for one request. Five seconds by default. If there are other
-    /// replicas, it gets less at first.
+    /// The longest that one replica gets for one request. Five seconds by default. If there are
+    /// other replicas, it gets less at first.
     pub timeout: Duration,
-    /// How long to keep going round the replicas. Each is tried once however short this is.
-    /// Fifteen seconds by default, which outlasts a replica's recovery.
+    /// How long to keep retrying. Each is tried once however short this is. Fifteen seconds by
+    /// default, which outlasts a replica's recovery.
     pub retry_for: Duration,
-    /// Speak HTTP/1.1, with a connection for each call in flight. By default all calls to a replica
-    /// share one HTTP/2 connection. Set this for an `http://` proxy that does not speak HTTP/2.
+    /// Use HTTP/1.1, with a connection for each call in flight. By default all calls to a replica
+    /// share one HTTP/2 connection. Set this for an `http://` proxy that does not support HTTP/2.
     pub http1: bool,
 }
 

@@ -1,4 +1,4 @@
-//! Live changes, from whichever replica is alive.
+//! A change feed that fails over between replicas.
 
 use std::io;
 use std::sync::Arc;
@@ -11,15 +11,15 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::client::table_path;
 use crate::events::{Decoder, Message};
-use crate::fleet::{Attempt, Fleet, Pace, check_token};
+use crate::fleet::{Attempt, ExpectedLatency, Fleet, check_token};
 use crate::{Client, Error, Row, Version};
 
-/// A replica says something every five seconds. One that has missed two turns is frozen or gone.
-const SILENCE: Duration = Duration::from_secs(12);
+/// A replica sends a heartbeat every five seconds. A replica that has missed two is paused or dead.
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(12);
 /// Keeps a replica that accepts a watch and drops it at once from being asked in a tight loop.
-const RECONNECT_GAP: Duration = Duration::from_millis(250);
+const MIN_RECONNECT_INTERVAL: Duration = Duration::from_millis(250);
 
-/// What a [`Watch`] has to tell.
+/// An event of a [`Watch`].
 #[derive(Clone, Debug)]
 #[allow(clippy::large_enum_variant, reason = "nearly every event is the large one")]
 pub enum Event {
@@ -28,7 +28,7 @@ pub enum Event {
     /// A row of more than 64 MiB was written to. Read it with
     /// [`Client::fields`](crate::Client::fields).
     TooLarge(TooLarge),
-    /// A row was written to. [`Client::watch_keys`] tells this in place of the two above.
+    /// A row was written to. [`Client::watch_keys`] returns this in place of the two above.
     Key(KeyChange),
     /// Changes were missed. Read the rows again with [`Pull::Strong`](crate::Pull::Strong); the
     /// watch goes on from here.
@@ -38,22 +38,22 @@ pub enum Event {
 /// A row, as it is after a change.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Change {
-    /// Its table.
+    /// The row's table.
     pub table: String,
-    /// Its key.
+    /// The row's key.
     pub key: String,
-    /// What it is now, or `None` if it is gone.
+    /// The row as it is now, or `None` if it no longer exists.
     pub row: Option<Row>,
-    /// The version at which it is that.
+    /// The version at which the row was read.
     pub version: Version,
 }
 
 /// Names a row that has changed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct KeyChange {
-    /// Its table.
+    /// The row's table.
     pub table: String,
-    /// Its key.
+    /// The row's key.
     pub key: String,
     /// A version that includes the change.
     pub version: Version,
@@ -62,24 +62,24 @@ pub struct KeyChange {
 /// Names a row that has changed, and is too large to be sent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TooLarge {
-    /// Its table.
+    /// The row's table.
     pub table: String,
-    /// Its key.
+    /// The row's key.
     pub key: String,
-    /// The version at which it is too large.
+    /// The version at which the row is too large.
     pub version: Version,
 }
 
 /// A stream of changes that moves to another replica when its own fails, and misses nothing.
 #[derive(Debug)]
 pub struct Watch {
-    subject: Arc<Subject>,
+    subscription: Arc<Subscription>,
     bookmark: Option<String>,
     connection: Option<Connection>,
     /// Where the next search for a replica starts: after the one that last had the watch.
     next_replica: usize,
     /// The search for a replica, if one is under way. It is a task of its own, or a caller who
-    /// keeps cancelling `next` would start it over each time, and never get past a frozen replica.
+    /// keeps cancelling `next` would restart it each time, and never get past a paused replica.
     connecting: JoinSet<Result<(Connection, Option<String>), Error>>,
     next_connect: Instant,
 }
@@ -93,7 +93,7 @@ pub(crate) enum Content {
 
 /// What is watched, and where.
 #[derive(Debug)]
-struct Subject {
+struct Subscription {
     fleet: Arc<Fleet>,
     session: Option<String>,
     path: String,
@@ -106,8 +106,8 @@ struct Connection {
     replica: usize,
     response: Response,
     decoder: Decoder,
-    /// Kept here, so that a caller who keeps cancelling `next` still notices a frozen replica.
-    silent_at: Option<Instant>,
+    /// Kept here, so that a caller who keeps cancelling `next` still notices a paused replica.
+    heartbeat_deadline: Option<Instant>,
 }
 
 impl Watch {
@@ -123,7 +123,13 @@ impl Watch {
         check_token(session.as_deref()).and(check_token(bookmark))?;
         let mut watch = Self {
             next_replica: fleet.current(),
-            subject: Arc::new(Subject { fleet, session, path, prefix: prefix.into(), content }),
+            subscription: Arc::new(Subscription {
+                fleet,
+                session,
+                path,
+                prefix: prefix.into(),
+                content,
+            }),
             bookmark: bookmark.map(Into::into),
             connection: None,
             connecting: JoinSet::new(),
@@ -155,17 +161,17 @@ impl Watch {
                 self.connection = None;
                 continue;
             };
-            if let Some(event) = self.take(message) {
+            if let Some(event) = self.decode_event(message) {
                 return Ok(event);
             }
         }
     }
 
-    fn take(&mut self, message: Message) -> Option<Event> {
+    fn decode_event(&mut self, message: Message) -> Option<Event> {
         self.bookmark = message.id.or(self.bookmark.take());
         match message.event.as_str() {
             // A change that cannot be read is a change missed.
-            "change" if self.subject.content == Content::Keys => {
+            "change" if self.subscription.content == Content::Keys => {
                 Some(serde_json::from_str(&message.data).map_or(Event::Reset, Event::Key))
             }
             "change" => {
@@ -182,12 +188,12 @@ impl Watch {
     async fn connect(&mut self) -> Result<(), Error> {
         if self.connecting.is_empty() {
             let start = self.next_connect.max(Instant::now());
-            self.next_connect = start + RECONNECT_GAP;
-            let (subject, bookmark) = (self.subject.clone(), self.bookmark.clone());
+            self.next_connect = start + MIN_RECONNECT_INTERVAL;
+            let (subscription, bookmark) = (self.subscription.clone(), self.bookmark.clone());
             let first = self.next_replica;
             self.connecting.spawn(async move {
                 sleep_until(start).await;
-                subject.connect(first, bookmark.as_deref()).await
+                subscription.connect(first, bookmark.as_deref()).await
             });
         }
         let ended = self.connecting.join_next().await.expect("a search is under way");
@@ -199,7 +205,7 @@ impl Watch {
     }
 }
 
-impl Subject {
+impl Subscription {
     /// Finds a replica that takes the watch, from `bookmark` or else from now. In that case it also
     /// returns the stream's first `id`, which says where the watch began.
     async fn connect(
@@ -218,8 +224,12 @@ impl Subject {
             }
             async move {
                 let (replica, response) = (attempt.replica, attempt.send(request).await?);
-                let mut connection =
-                    Connection { replica, response, decoder: Decoder::default(), silent_at: None };
+                let mut connection = Connection {
+                    replica,
+                    response,
+                    decoder: Decoder::default(),
+                    heartbeat_deadline: None,
+                };
                 let mut start = None;
                 while bookmark.is_none() && start.is_none() {
                     let ended = || attempt.broken(&io::Error::from(io::ErrorKind::UnexpectedEof));
@@ -228,20 +238,22 @@ impl Subject {
                 Ok((connection, start))
             }
         };
-        Ok(self.fleet.persist_with(Some(first), Pace::Slow, attempt, |_, _| {}).await?.0)
+        Ok(self.fleet.retry_with(Some(first), ExpectedLatency::Slow, attempt, |_, _| {}).await?.0)
     }
 }
 
 impl Connection {
-    /// `None` once the connection has ended, broken or fallen silent.
+    /// `None` once the connection has ended, broken or missed its heartbeats.
     async fn next_message(&mut self) -> Option<Message> {
         loop {
             if let Some(message) = self.decoder.next_message() {
                 return Some(message);
             }
-            let silent_at = *self.silent_at.get_or_insert_with(|| Instant::now() + SILENCE);
-            let chunk = timeout_at(silent_at, self.response.chunk()).await.ok()?.ok()??;
-            self.silent_at = None;
+            let heartbeat_deadline =
+                *self.heartbeat_deadline.get_or_insert_with(|| Instant::now() + HEARTBEAT_TIMEOUT);
+            let chunk =
+                timeout_at(heartbeat_deadline, self.response.chunk()).await.ok()?.ok()??;
+            self.heartbeat_deadline = None;
             self.decoder.feed(&chunk);
         }
     }

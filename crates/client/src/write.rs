@@ -1,47 +1,49 @@
-//! Writes, each of which is sent under one key until it has an answer.
+//! Idempotent writes: each is retried under one key until it has an answer.
 
 use std::sync::{Mutex, PoisonError};
 
 use reqwest::Method;
 use serde::{Deserialize, Serialize};
+use tidemark_crdt::WriteKey;
 
 use crate::client::json_body;
-use crate::fleet::{Attempt, Failure, Pace, check_token};
+use crate::fleet::{Attempt, ExpectedLatency, Failure, check_token};
 use crate::keys::Hints;
 use crate::{Client, Code, Error, Op, Pull, Saved, WriteError};
 
 /// How to make a write.
 #[derive(Clone, Debug, Default)]
 pub struct WriteOptions {
-    /// Refuse it with [`Code::NoSuchRow`] unless every row that it names exists. It can then never
-    /// bring a deleted row back.
+    /// Refuse the write with [`Code::NoSuchRow`] unless every row that it names exists. It can then
+    /// never bring a deleted row back.
     pub if_exists: bool,
-    /// Its idempotency key, if the client should not make one: that of a [`WriteError::Unknown`], a
-    /// UUIDv7, or `BORN.NAME`, where `BORN` is the Unix second of the write's first sending.
+    /// The write's idempotency key, if the client should not make one: a message's id or any other
+    /// text of 1 to 255 bytes without control characters, or the key of a [`WriteError::Unknown`].
     ///
     /// Another call may have sent the same key, so most failures are then [`WriteError::Unknown`].
     pub key: Option<String>,
-    /// With [`Pull::Strong`], it first sees every write that was saved anywhere before. By default
-    /// only an `if_exists` that finds no row does that, and with [`Pull::None`] no write does.
+    /// With [`Pull::Strong`], the write first sees every write that was saved anywhere before. By
+    /// default only an `if_exists` that finds no row does that, and with [`Pull::None`] no write
+    /// does.
     pub pull: Pull,
 }
 
-/// What is known of the copies of one write.
+/// What is known of the attempts of one write.
 #[derive(Default)]
-struct Copies {
-    /// The key of the last copy.
+struct Attempts {
+    /// The key of the last attempt.
     key: Option<String>,
-    /// Whether a copy may have been stored, so that the key must be used again. That is so from the
-    /// start if the caller chose the key, since another call may have sent it.
+    /// Whether an attempt may have been stored, so that the key must be used again. That is so from
+    /// the start if the caller chose the key, since another call may have sent it.
     may_be_stored: bool,
     /// Whether a key has been replaced because of its time.
     was_redated: bool,
 }
 
-impl Copies {
-    /// Takes in why the last copy failed. While no copy may have been stored, the next gets a new
-    /// key, which can name its own replica as the home.
-    fn failed(&mut self, failure: &mut Failure) {
+impl Attempts {
+    /// Records why the last attempt failed. While no attempt may have been stored, the next gets a
+    /// new key, which can name its own replica as the home.
+    fn on_failure(&mut self, failure: &mut Failure) {
         let code = failure.error.code();
         // Until the first answer, keys are dated by this machine's clock, which may be wrong.
         let may_be_misdated =
@@ -54,17 +56,19 @@ impl Copies {
     }
 
     fn into_error(self, cause: Error) -> WriteError {
-        // A receipt says so, and holds for every copy.
-        let is_settled = matches!(cause.code(), Some(Code::NoSuchRow | Code::KeyReused));
-        match self.key {
-            Some(key) if self.may_be_stored && !is_settled => WriteError::Unknown { key, cause },
-            _ => WriteError::Refused(cause),
+        // These errors come from the key's receipt, so they hold for every attempt.
+        let is_decided = matches!(cause.code(), Some(Code::NoSuchRow | Code::KeyReused));
+        match self.key.filter(|_| self.may_be_stored && !is_decided) {
+            Some(_) if cause.code() == Some(Code::KeyExpired) => WriteError::KeyExpired(cause),
+            Some(key) => WriteError::Unknown { key, cause },
+            None => WriteError::Refused(cause),
         }
     }
 }
 
 impl Client {
-    /// Saves operations in the bucket, exactly once. They apply in order and become visible together.
+    /// Saves operations in the bucket, exactly once. They apply in order and become visible
+    /// together.
     ///
     /// Dropping the future leaves the write's outcome unknown.
     pub async fn write(&mut self, ops: impl IntoIterator<Item = Op>) -> Result<Saved, WriteError> {
@@ -94,46 +98,66 @@ impl Client {
         struct Written {
             saved: Saved,
             session: String,
+            #[serde(default)]
+            replayed: bool,
             #[serde(flatten)]
             hints: Hints,
         }
-        if let Some(Err(why)) = key.as_deref().map(str::parse::<tidemark_crdt::WriteKey>) {
-            return Err(WriteError::Refused(Error::Usage(why.to_string())));
-        }
-        let copies = Copies { may_be_stored: key.is_some(), key, ..Copies::default() };
+        key.as_deref().map_or(Ok(()), check_key).map_err(WriteError::Refused)?;
+        let attempts = Attempts { may_be_stored: key.is_some(), key, ..Attempts::default() };
         let session = self.session_token();
         if let Err(error) = check_token(session) {
-            return Err(copies.into_error(error));
+            return Err(attempts.into_error(error));
         }
         let body = json_body(&Write { ops: ops.into_iter().collect(), if_exists });
-        let copies = Mutex::new(copies);
-        let lock = || copies.lock().unwrap_or_else(PoisonError::into_inner);
+        if attempts.key.is_none() {
+            self.fleet.prepare_first_key().await;
+        }
+        let attempts = Mutex::new(attempts);
+        let lock = || attempts.lock().unwrap_or_else(PoisonError::into_inner);
         let keys = &self.fleet.keys;
 
         let attempt = |attempt| {
             let Attempt { replica, .. } = attempt;
-            let mut copies = lock();
-            let key = copies.key.take().filter(|_| copies.may_be_stored);
-            let key = copies.key.insert(key.unwrap_or_else(|| keys.make(replica)));
+            let mut attempts = lock();
+            let key = attempts.key.take().filter(|_| attempts.may_be_stored);
+            let key = attempts.key.insert(key.unwrap_or_else(|| keys.make(replica)));
             let request = attempt.request(Method::POST, "/v1/write", session);
-            let request = body(request).query(&[("pull", pull)]).header("Idempotency-Key", &*key);
+            let request = body(request).query(&[("pull", pull)]);
+            let request = request.header("Idempotency-Key", key_header(key));
             async move {
                 let answer = attempt.send(request).await?.json::<Written>().await;
-                answer.inspect(|it| keys.learn(replica, it.hints)).map_err(|it| attempt.broken(&it))
+                answer
+                    .inspect(|it| keys.record_hints(replica, it.hints))
+                    .map_err(|it| attempt.broken(&it))
             }
         };
         let on_failure = |replica, failure: &mut Failure| {
-            keys.learn(replica, failure.hints);
-            lock().failed(failure);
+            keys.record_hints(replica, failure.hints);
+            lock().on_failure(failure);
         };
-        let pace = if pull == Pull::Strong { Pace::Slow } else { Pace::Quick };
-        match self.fleet.persist_with(None, pace, attempt, on_failure).await {
-            Ok((Written { saved, session, .. }, replica)) => {
-                self.fleet.note_freshness(replica, false);
+        let expected =
+            if pull == Pull::Strong { ExpectedLatency::Slow } else { ExpectedLatency::Quick };
+        match self.fleet.retry_with(None, expected, attempt, on_failure).await {
+            Ok((Written { saved, session, replayed, .. }, replica)) => {
+                self.fleet.record_freshness(replica, false);
                 self.session = Some(session);
-                Ok(saved)
+                Ok(Saved { replayed, ..saved })
             }
             Err(error) => Err(std::mem::take(&mut *lock()).into_error(error)),
         }
     }
+}
+
+fn check_key(key: &str) -> Result<(), Error> {
+    if key.bytes().any(|byte| byte.is_ascii_control()) {
+        return Err(Error::Usage("an idempotency key must not have control characters".into()));
+    }
+    key.parse::<WriteKey>().map(drop).map_err(|why| Error::Usage(why.to_string()))
+}
+
+/// HTTP drops the spaces around a header's value, and a replica drops one pair of quotes.
+fn key_header(key: &str) -> Vec<u8> {
+    let needs_quotes = key.starts_with([' ', '"']) || key.ends_with(' ');
+    if needs_quotes { format!("\"{key}\"").into() } else { key.into() }
 }

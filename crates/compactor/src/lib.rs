@@ -1,24 +1,27 @@
-//! Compaction, in its three stages: gather, fold and sweep.
+//! The compactor: the process that flushes tides into the LSM tree, publishes the result, and
+//! collects the garbage.
 //!
 //! ```text
 //! segments ──gather──► tides ──fold──► snapshot files, manifest ──sweep──► (nothing)
 //! ```
 //!
-//! - [`gather`] joins every replica's new segments into one stream of tides.
-//! - `fold` holds an epoch, folds the tides into a [`tree`] of files, and publishes the manifest.
-//! - `sweep` deletes what a published manifest has made needless.
+//! A [`Compactor`] runs all three stages, or stands by for them:
 //!
-//! A [`Compactor`] does all three, or stands by for them. Gathering and folding are taken over
-//! separately, so they may end up in different processes. Replicas use two parts on their own:
-//! each stands by to [`gather`], and one that holds every row keeps a [`tree`] on its disk.
+//! - Gathering is in [`tidemark_gatherer`]. It joins all new segments into one sequence of tides.
+//! - `fold` claims an epoch (a fencing token), gives the tides to a [`tidemark_lsm::Tree`], and
+//!   publishes the tree's files in the manifest, by compare-and-swap.
+//! - `sweep` deletes the objects that a published manifest has made obsolete.
+//!
+//! `process` starts these tasks, and `status` reports on them.
+//!
+//! Gathering and folding are taken over separately, so they may run in different processes. A
+//! compactor has no state of its own, and may stop or pause at any moment. Section 8 of
+//! `docs/protocol.md` has the rules that make this safe.
 
 mod fold;
-pub mod gather;
 mod process;
 mod status;
 mod sweep;
-pub mod tree;
 
 pub use process::{Compactor, Config};
 pub use status::{Status, Swept};
-pub use tree::Effort;

@@ -1,114 +1,129 @@
-//! A compactor process: the follower, and the standbys for gathering and for folding.
+//! A compactor process: the tide reader, and the standbys for gathering and for folding.
 
 use std::time::Duration;
 
-use tidemark_bucket::format::{Gatherer, Role};
-use tidemark_bucket::log::{CatchUp, Follower, Step};
+use tidemark_bucket::format::{GathererInfo, Role};
+use tidemark_bucket::log::{CatchUp, Step, TideReader};
 use tidemark_bucket::{Bucket, Error, Result, Task};
+use tidemark_gatherer::Gatherer;
+use tidemark_lsm::CompactionOptions;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use crate::fold::{Folding, Recent};
-use crate::gather::{self, Gathering};
-use crate::status::Board;
-use crate::{Effort, Status};
+use crate::Status;
+use crate::fold::{FoldTask, TideBuffer};
+use crate::status::StatusTracker;
 
-/// A compactor that wakes from a freeze has no use for tides that another has folded.
-const CATCH_UP: CatchUp = CatchUp { shortcut_tides: 512, longest_replay: Duration::from_secs(10) };
+/// A compactor that resumes after a pause does not need the tides that another has folded.
+const CATCH_UP: CatchUp = CatchUp { min_skipped_tides: 512, max_replay: Duration::from_secs(10) };
 /// Giving up the epoch only saves a successor some waiting, so it is not worth waiting long for.
-const FAREWELL: Duration = Duration::from_secs(2);
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How to run a compactor.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// Its name, for people.
+    /// The name that the status and the manifest show.
     pub name: String,
     /// The time between tides while writes are coming, if not the default for the fleet's size.
     pub tide_gap: Option<Duration>,
     /// The resources for folding and merging.
-    pub effort: Effort,
+    pub compaction: CompactionOptions,
 }
 
-/// Gathers, folds and sweeps, or stands by to. Dropping it stops all of that at once.
+/// Gathers, folds and sweeps, or stands by to do so. Dropping it stops all of that at once.
 pub struct Compactor {
     bucket: Bucket,
-    board: Board,
-    gathering: Gathering,
+    status: StatusTracker,
+    gathering: Gatherer,
     stop: watch::Sender<bool>,
     folding: Task<()>,
-    _following: Task<()>,
+    _reading_tides: Task<()>,
 }
 
 impl Compactor {
     /// Opens the database, waiting for as long as the bucket cannot be reached, and starts work.
     ///
-    /// The two buckets are clients of one database. `bulk_bucket` is used only from the bulk
-    /// threads, so that no tide ever queues behind a 32 MiB file.
-    pub async fn start(gather_bucket: Bucket, bulk_bucket: Bucket, config: Config) -> Result<Self> {
-        let Config { name, tide_gap, effort } = config;
+    /// The two buckets are clients of one database. `background_bucket` is used only from the
+    /// background threads, so that no tide ever queues behind a 32 MiB file.
+    pub async fn start(
+        gather_bucket: Bucket,
+        background_bucket: Bucket,
+        config: Config,
+    ) -> Result<Self> {
+        let Config { name, tide_gap, compaction } = config;
         // In a manifest, no name means no compactor.
         let name = if name.is_empty() { "compactor".into() } else { name };
         let manifest = gather_bucket.open_manifest().await?;
-        let bulk_bucket = bulk_bucket.sharing_database_with(&gather_bucket);
-        let (board, recent) = (Board::new(name.clone(), &manifest), Recent::new(&manifest.header));
+        let background_bucket = background_bucket.sharing_database_with(&gather_bucket);
+        let (status, tide_buffer) =
+            (StatusTracker::new(name.clone(), &manifest), TideBuffer::new(&manifest.header));
         let env = gather_bucket.env().clone();
 
-        let follower =
-            Follower::catching_up(gather_bucket.clone(), manifest.header.clone(), CATCH_UP);
-        let gatherer = Gatherer::new(Role::Compactor, &name);
-        let config = gather::Config { gatherer, settings: manifest.settings, tide_gap };
-        let gathering = Gathering::start(gather_bucket.clone(), follower.progress(), config);
-        let following = env.spawn(follow(follower, recent.clone(), board.clone()));
+        let tide_reader =
+            TideReader::catching_up(gather_bucket.clone(), manifest.header.clone(), CATCH_UP);
+        let gatherer = GathererInfo::new(Role::Compactor, &name);
+        let config = tidemark_gatherer::Config { gatherer, settings: manifest.settings, tide_gap };
+        let gathering = Gatherer::start(gather_bucket.clone(), tide_reader.progress(), config);
+        let reading_tides = env.spawn(read_tides(tide_reader, tide_buffer.clone(), status.clone()));
 
         let (stop, stopping) = watch::channel(false);
-        let standby = Folding {
+        let standby = FoldTask {
             bucket: gather_bucket.clone(),
-            bulk_bucket,
+            background_bucket,
             name,
-            effort,
-            recent,
-            board: board.clone(),
+            compaction,
+            tide_buffer,
+            status: status.clone(),
         };
         let folding = env.spawn(standby.run(stopping));
-        Ok(Self { bucket: gather_bucket, board, gathering, stop, folding, _following: following })
+        Ok(Self {
+            bucket: gather_bucket,
+            status,
+            gathering,
+            stop,
+            folding,
+            _reading_tides: reading_tides,
+        })
     }
 
-    /// Where it stands.
+    /// The compactor's current status.
     pub fn status(&self) -> Status {
-        Status { gathering: self.gathering.is_active(), ..self.board.read() }
+        Status { gathering: self.gathering.is_active(), ..self.status.read() }
     }
 
-    /// A function that says whether it believes, at that moment, that it holds the epoch.
+    /// A function that says whether the compactor believes, at that moment, that it holds the
+    /// epoch.
     pub fn is_compacting(&self) -> impl Fn() -> bool + use<> {
-        let board = self.board.clone();
-        move || board.read().compacting
+        let status = self.status.clone();
+        move || status.read().compacting
     }
 
-    /// Waits for an error that it cannot recover from, after which it no longer uses the bucket.
+    /// Waits for a fatal error, after which the compactor no longer uses the bucket.
     pub fn failed(&self) -> impl Future<Output = Error> + use<> {
         let bucket = self.bucket.clone();
         async move { bucket.halted().await }
     }
 
-    /// Stops. If it holds the epoch, it first publishes its work and invites a successor.
+    /// Stops the compactor. If it holds the epoch, it first publishes its work and releases the
+    /// epoch.
     pub async fn shutdown(self) {
         drop(self.gathering);
         self.stop.send_replace(true);
-        timeout(FAREWELL, self.folding).await.ok();
+        timeout(SHUTDOWN_TIMEOUT, self.folding).await.ok();
     }
 }
 
-/// Gathering depends on the follower's progress, so nothing here ever waits for folding.
-async fn follow(mut follower: Follower, recent: Recent, board: Board) {
+/// Gathering depends on the tide reader's progress, so nothing here ever waits for folding.
+async fn read_tides(mut tide_reader: TideReader, tide_buffer: TideBuffer, status: StatusTracker) {
     loop {
-        match follower.next().await {
+        match tide_reader.next().await {
             Step::Tide(tide) => {
-                board.saw_tide(&tide.header);
-                recent.push(tide);
+                status.record_tide(&tide.header);
+                tide_buffer.push(tide);
             }
-            Step::Leap(manifest) => {
-                board.saw_tide(&manifest.header);
-                recent.leap_to(&manifest.header);
+            Step::Resync(manifest) => {
+                status.record_tide(&manifest.header);
+                tide_buffer.resync_to(&manifest.header);
             }
             Step::Current => {}
         }

@@ -1,44 +1,43 @@
-//! What a compactor tells of itself, as a status and as metrics.
+//! A compactor's status and metrics.
 
 use std::sync::Arc;
 
 use metrics::{counter, gauge};
 use parking_lot::Mutex;
 use serde::Serialize;
-use tidemark_bucket::Key;
-use tidemark_bucket::format::{File, Header, Manifest, Role};
+use tidemark_bucket::ObjectKey;
+use tidemark_bucket::format::{File, Manifest, Role, TideHeader};
 use tidemark_crdt::TideNo;
+use tidemark_lsm::Totals;
 
-use crate::tree::Totals;
-
-/// Where a compactor stands. The counts are of its own work since it started.
+/// A compactor's state. The counts are of its own work since it started.
 #[derive(Clone, Debug, Serialize)]
 pub struct Status {
     /// Always [`Role::Compactor`].
     pub role: Role,
-    /// Its name.
+    /// The compactor's name.
     pub name: String,
-    /// Whether it believes that it is the gatherer.
+    /// Whether the compactor believes that it is the gatherer.
     pub gathering: bool,
-    /// Whether it believes that it holds the epoch, and so folds and sweeps.
+    /// Whether the compactor believes that it holds the epoch, and so folds and sweeps.
     pub compacting: bool,
-    /// The newest tide that it has read.
+    /// The newest tide that the compactor has read.
     pub tide: TideNo,
-    /// That tide's tidemark.
+    /// The tidemark of the newest tide.
     pub tidemark: TideNo,
     /// The tides that are not in the snapshot yet.
     pub backlog: u64,
-    /// That of the newest manifest that it knows.
+    /// The generation of the newest manifest that the compactor knows.
     pub generation: u64,
-    /// That manifest's epoch.
+    /// The epoch of the newest manifest.
     pub epoch: u64,
-    /// The last tide in that manifest's snapshot.
+    /// The last tide in the snapshot.
     pub snapshot_tide: TideNo,
-    /// The size of that snapshot.
+    /// The size of the snapshot's files.
     pub snapshot_bytes: u64,
-    /// Its runs.
+    /// The number of runs in the snapshot.
     pub runs: usize,
-    /// Its files.
+    /// The number of files in the snapshot.
     pub files: usize,
     /// Folds that had any rows, and merges that were finished.
     pub compactions: u64,
@@ -57,7 +56,7 @@ pub struct Swept {
     pub segments: u64,
     /// Tides.
     pub tides: u64,
-    /// Joins and handovers.
+    /// Join requests and handover requests.
     pub joins: u64,
     /// Snapshot files.
     pub files: u64,
@@ -65,13 +64,13 @@ pub struct Swept {
     pub copies: u64,
 }
 
-/// Where a compactor's tasks post their news.
+/// The status, shared by the tasks that update it.
 #[derive(Clone)]
-pub(crate) struct Board(Arc<Mutex<Status>>);
+pub(crate) struct StatusTracker(Arc<Mutex<Status>>);
 
-impl Board {
+impl StatusTracker {
     pub fn new(name: String, manifest: &Manifest) -> Self {
-        let board = Self(Arc::new(Mutex::new(Status {
+        let tracker = Self(Arc::new(Mutex::new(Status {
             role: Role::Compactor,
             name,
             gathering: false,
@@ -90,9 +89,9 @@ impl Board {
             bytes_written: 0,
             swept: Swept::default(),
         })));
-        board.saw_manifest(manifest);
-        board.set_compacting(false);
-        board
+        tracker.record_manifest(manifest);
+        tracker.set_compacting(false);
+        tracker
     }
 
     pub fn read(&self) -> Status {
@@ -104,7 +103,7 @@ impl Board {
         gauge!("tidemark_compacting").set(f64::from(compacting));
     }
 
-    pub fn saw_tide(&self, header: &Header) {
+    pub fn record_tide(&self, header: &TideHeader) {
         let mut status = self.0.lock();
         (status.tide, status.tidemark) = (header.tide, header.tidemark);
         gauge!("tidemark_tidemark_lag_tides")
@@ -112,7 +111,7 @@ impl Board {
         status.update_backlog();
     }
 
-    pub fn saw_manifest(&self, manifest: &Manifest) {
+    pub fn record_manifest(&self, manifest: &Manifest) {
         let mut status = self.0.lock();
         (status.generation, status.epoch) = (manifest.generation, manifest.epoch);
         (status.runs, status.files) = (manifest.runs.len(), manifest.files().count());
@@ -138,21 +137,23 @@ impl Board {
     }
 
     /// Adds deleted `keys`, which are all of one kind.
-    pub fn count_swept(&self, keys: &[Key]) {
+    pub fn count_swept(&self, keys: &[ObjectKey]) {
         let swept = &mut self.0.lock().swept;
         let (total, kind) = match keys.first() {
-            Some(Key::Segment(_)) => (&mut swept.segments, "segment"),
-            Some(Key::Tide(..)) => (&mut swept.tides, "tide"),
-            Some(Key::Join(_) | Key::Mailbox(_) | Key::Handover(_)) => (&mut swept.joins, "join"),
-            Some(Key::File(_)) => (&mut swept.files, "file"),
+            Some(ObjectKey::Segment(_)) => (&mut swept.segments, "segment"),
+            Some(ObjectKey::Tide(..)) => (&mut swept.tides, "tide"),
+            Some(ObjectKey::Join(_) | ObjectKey::Mailbox(_) | ObjectKey::Handover(_)) => {
+                (&mut swept.joins, "join")
+            }
+            Some(ObjectKey::File(_)) => (&mut swept.files, "file"),
             Some(
-                Key::TideCopy(..)
-                | Key::SealCopy(..)
-                | Key::ManifestCopy(_)
-                | Key::SignOfLife(..)
-                | Key::FalseTakeovers(_),
+                ObjectKey::TideCopy(..)
+                | ObjectKey::SealCopy(..)
+                | ObjectKey::ManifestCopy(_)
+                | ObjectKey::Heartbeat(..)
+                | ObjectKey::FalseTakeovers(_),
             ) => (&mut swept.copies, "copy"),
-            Some(Key::Manifest | Key::Scratch(_)) | None => return,
+            Some(ObjectKey::Manifest | ObjectKey::Scratch(_)) | None => return,
         };
         *total += keys.len() as u64;
         counter!("tidemark_swept_objects_total", "kind" => kind).increment(keys.len() as u64);

@@ -1,69 +1,73 @@
-//! The adds of one member of a set.
+//! The add tags of one member of an observed-remove set.
+//!
+//! A textbook OR-set keeps a unique tag for each add. Here a tag is the add's log and tide. A
+//! remove that has seen an add has also seen the earlier adds of the same log, so only the newest
+//! is kept.
 
 use std::borrow::Borrow;
 
 use serde::{Deserialize, Serialize};
 
-use crate::causality::{Beneath, Guard, Origin, sees};
+use crate::causality::{CausalContext, LowerLayer, Origin, sees};
 use crate::sorted::{InlineList, Keyed, NODE_CAPACITY, SortedList};
 use crate::{GATHERER_LOG, LogId, TideNo};
 
-/// One add, and who can have seen it.
+/// The tag of one add, which determines the removes that have seen the add.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Add {
-    /// Every remove will see it.
-    Settled,
-    /// A remove sees it through its tide, or as an earlier write of the same log.
+    /// A causally stable add: every later remove has seen it.
+    Stable,
+    /// An ordinary add. A remove sees it through its tide, or as an earlier write of the same log.
     Written(Origin),
-    /// It is part of a proposal, so a remove sees it only through its tide.
+    /// An add in a proposal. A remove sees it only through its tide.
     Proposed(Origin),
 }
 
 impl Add {
     fn origin(self) -> Option<Origin> {
         match self {
-            Self::Settled => None,
+            Self::Stable => None,
             Self::Written(origin) | Self::Proposed(origin) => Some(origin),
         }
     }
 
-    /// What it becomes in the joined layer, unless a delete overrules it.
-    pub fn on_top_of(self, beneath: Beneath) -> Option<Self> {
+    /// This add as the joined layer stores it, or `None` if a delete in `lower` overrules it.
+    pub fn on_top_of(self, lower: LowerLayer) -> Option<Self> {
         match self {
-            Self::Settled => Some(self),
-            Self::Written(origin) => beneath.admit(origin).map(Self::Written),
-            Self::Proposed(origin) => beneath.admit(origin).map(Self::Proposed),
+            Self::Stable => Some(self),
+            Self::Written(origin) => lower.admit(origin).map(Self::Written),
+            Self::Proposed(origin) => lower.admit(origin).map(Self::Proposed),
         }
     }
 
-    fn is_seen_by(self, guard: Option<Guard>) -> bool {
+    fn is_seen_by(self, context: Option<CausalContext>) -> bool {
         match self {
-            Self::Settled => true,
-            Self::Written(origin) => sees(guard, origin.tide, origin.log),
-            Self::Proposed(origin) => sees(guard, origin.tide, GATHERER_LOG),
+            Self::Stable => true,
+            Self::Written(origin) => sees(context, origin.tide, origin.log),
+            Self::Proposed(origin) => sees(context, origin.tide, GATHERER_LOG),
         }
     }
 }
 
 impl Keyed for Add {
-    /// The log through which it is seen, and the guard that it still has.
-    type Key = Option<(LogId, Option<Guard>)>;
+    /// The log through which the add is seen, and its causal context if that is still needed.
+    type Key = Option<(LogId, Option<CausalContext>)>;
 
     fn key(&self) -> impl Borrow<Self::Key> {
         match self {
-            Self::Settled => None,
-            Self::Written(origin) => Some((origin.log, origin.guard())),
-            Self::Proposed(origin) => Some((GATHERER_LOG, origin.guard())),
+            Self::Stable => None,
+            Self::Written(origin) => Some((origin.log, origin.context())),
+            Self::Proposed(origin) => Some((GATHERER_LOG, origin.context())),
         }
     }
 }
 
-/// The newest add for each log and guard.
+/// The newest add for each log and causal context.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Adds {
     by_log: InlineList<Add>,
-    /// The same adds in order of tide. Built by the first remove that meets many of them, so that
-    /// each remove visits only the adds that it takes out.
+    /// The adds of `by_log` in order of tide. Built by the first remove that meets many of them, so
+    /// that each remove visits only the adds that it cancels.
     #[serde(skip)]
     by_tide: Option<Box<TideIndex>>,
 }
@@ -95,9 +99,9 @@ impl Adds {
         self.by_log.insert(add);
     }
 
-    /// Takes out the adds that a remove with `guard` has seen.
-    pub fn remove_seen_by(&mut self, guard: Option<Guard>) {
-        let is_seen = |add: &Add| add.is_seen_by(guard);
+    /// Drops the adds that a remove with `context` has seen.
+    pub fn remove_seen_by(&mut self, context: Option<CausalContext>) {
+        let is_seen = |add: &Add| add.is_seen_by(context);
         if self.by_log.len() <= NODE_CAPACITY && self.by_tide.is_none() {
             return self.by_log.retain_mut(&mut |add| !is_seen(add));
         }
@@ -106,8 +110,9 @@ impl Adds {
             keys.sort_unstable();
             Box::new(SortedList::from_sorted(keys))
         });
+        debug_assert_eq!(by_tide.len(), self.by_log.len(), "the index must list every add");
         // A remove has seen the oldest adds of all logs, and every ordinary add of its own log.
-        let own_log = guard.map(|guard| (guard.log, None));
+        let own_log = context.map(|context| (context.log, None));
         while let Some(add) = (by_tide.first().map(|&((_, add), ())| add).filter(is_seen))
             .or_else(|| self.by_log.first_from(&own_log).copied().filter(is_seen))
         {
@@ -116,12 +121,13 @@ impl Adds {
         }
     }
 
-    /// Replaces the adds that every later remove will see with a single [`Add::Settled`].
-    pub fn trim(&mut self, tidemark: TideNo) {
+    /// Replaces the adds that every later remove will see with a single [`Add::Stable`] (rule D3 in
+    /// `docs/protocol.md`).
+    pub fn drop_stable_metadata(&mut self, tidemark: TideNo) {
         let count = self.by_log.len();
-        self.by_log.retain_mut(&mut |add| !add.origin().is_some_and(|it| it.is_settled(tidemark)));
+        self.by_log.retain_mut(&mut |add| !add.origin().is_some_and(|it| it.is_stable(tidemark)));
         if self.by_log.len() < count {
-            self.by_log.insert(Add::Settled);
+            self.by_log.insert(Add::Stable);
         }
         self.by_tide = None;
     }
@@ -130,8 +136,8 @@ impl Adds {
         self.by_log.is_empty()
     }
 
-    pub fn is_bare(&self) -> bool {
-        self.by_log.iter().all(|&add| add == Add::Settled)
+    pub fn is_value_only(&self) -> bool {
+        self.by_log.iter().all(|&add| add == Add::Stable)
     }
 
     pub fn heap_size(&self) -> usize {
@@ -155,15 +161,15 @@ mod tests {
 
     proptest! {
         #[test]
-        fn removes_through_the_index_take_out_exactly_what_they_have_seen(
+        fn a_remove_through_the_index_drops_exactly_the_observed_adds(
             steps in prop::collection::vec((0..30u8, 1..40u32, 0..5u64, 0..40u64), 0..300),
         ) {
             let (mut adds, mut expected) = (Adds::default(), Vec::<Add>::new());
             for (kind, log, seen, tide) in steps {
                 if kind == 0 {
-                    let guard = (tide > 0).then_some(Guard { log, seen });
-                    adds.remove_seen_by(guard);
-                    expected.retain(|add| !add.is_seen_by(guard));
+                    let context = (tide > 0).then_some(CausalContext { log, seen });
+                    adds.remove_seen_by(context);
+                    expected.retain(|add| !add.is_seen_by(context));
                 } else {
                     let origin = Origin { log, seen: Some(seen), tide };
                     let mut add = if kind < 8 { Add::Proposed(origin) } else { Add::Written(origin) };

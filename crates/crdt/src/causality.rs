@@ -1,10 +1,10 @@
-//! Who has seen what.
+//! Causal contexts and tombstones: which operations have seen which.
 //!
-//! A layer covers the tides after `after`. An operation in it with `seen >= after` has seen
-//! everything beneath the layer, so nothing there can overrule it and it needs no context. Only
-//! the layer's *fringe*, the operations with `seen < after`, keep a [`Guard`]. A guard goes when a
-//! merge reaches down past it, and never because the tidemark has passed: the delete that overrules
-//! it may still be lying in an older layer.
+//! A layer covers the tides after `after`. An operation in it with `seen >= after` has seen all
+//! lower layers, so no delete there can overrule it. Only the operations with `seen < after` keep a
+//! [`CausalContext`]. A context is dropped when a merge extends the layer down to its `seen`.
+//! Causal stability is not enough, because the delete that overrules the operation may still be in
+//! an older layer (rule D1 in `docs/protocol.md`).
 
 use serde::{Deserialize, Serialize};
 
@@ -29,77 +29,80 @@ impl Span {
 /// The causal past of an operation: the tides up to `seen`, and the ordinary writes before it in
 /// `log`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Guard {
+pub(crate) struct CausalContext {
     pub log: LogId,
     pub seen: TideNo,
 }
 
-/// Whether an operation has seen an earlier one that `log` put in `tide`. Without a guard it has.
-pub(crate) fn sees(guard: Option<Guard>, tide: TideNo, log: LogId) -> bool {
-    guard.is_none_or(|guard| guard.seen >= tide || guard.log == log)
+/// Whether an operation with `context` has seen an earlier operation that `log` put in `tide`. An
+/// operation without a context has seen all lower layers.
+pub(crate) fn sees(context: Option<CausalContext>, tide: TideNo, log: LogId) -> bool {
+    context.is_none_or(|context| context.seen >= tide || context.log == log)
 }
 
-/// Where an operation came from, kept for as long as a later one may not have seen it.
+/// The log and tide of an operation. They are kept while a later operation may be concurrent with
+/// it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Origin {
     pub log: LogId,
-    /// Present while the operation is in its layer's fringe.
+    /// Present while the operation needs a causal context, that is, while it has not seen all lower
+    /// layers.
     pub seen: Option<TideNo>,
     pub tide: TideNo,
 }
 
 impl Origin {
-    pub fn guard(self) -> Option<Guard> {
-        self.seen.map(|seen| Guard { log: self.log, seen })
+    pub fn context(self) -> Option<CausalContext> {
+        self.seen.map(|seen| CausalContext { log: self.log, seen })
     }
 
-    /// Whether nothing beneath can overrule it, and everything above has seen it.
-    pub fn is_settled(self, tidemark: TideNo) -> bool {
+    /// Whether no lower layer can overrule the operation, and every later write has seen it.
+    pub fn is_stable(self, tidemark: TideNo) -> bool {
         self.seen.is_none() && self.tide <= tidemark
     }
 }
 
-/// The lower layer of a join, as the operations of the upper layer meet it.
+/// What the operations of a join's upper layer need to know about the lower layer.
 #[derive(Clone, Copy)]
-pub(crate) struct Beneath {
+pub(crate) struct LowerLayer {
     pub after: TideNo,
     pub tombstone: Option<Tombstone>,
 }
 
-impl Beneath {
+impl LowerLayer {
     /// Whether an operation has seen every delete in this layer, and so still counts.
-    pub fn spares(self, guard: Option<Guard>) -> bool {
-        let (Some(guard), Some(tombstone)) = (guard, self.tombstone) else { return true };
-        sees(Some(guard), tombstone.tide, tombstone.log) && guard.seen >= tombstone.other_tide
+    pub fn survives_deletes(self, context: Option<CausalContext>) -> bool {
+        let (Some(context), Some(tombstone)) = (context, self.tombstone) else { return true };
+        sees(Some(context), tombstone.tide, tombstone.log) && context.seen >= tombstone.other_tide
     }
 
-    /// The guard that an operation still needs in the joined layer.
-    pub fn fringe(self, guard: Option<Guard>) -> Option<Guard> {
-        guard.filter(|guard| guard.seen < self.after)
+    /// The causal context that an operation still needs in the joined layer.
+    pub fn context_still_needed(self, context: Option<CausalContext>) -> Option<CausalContext> {
+        context.filter(|context| context.seen < self.after)
     }
 
-    /// An operation's origin in the joined layer, unless it is overruled.
+    /// An operation's origin in the joined layer, or `None` if a delete overrules the operation.
     pub fn admit(self, origin: Origin) -> Option<Origin> {
-        let seen = self.fringe(origin.guard()).map(|guard| guard.seen);
-        self.spares(origin.guard()).then_some(Origin { seen, ..origin })
+        let seen = self.context_still_needed(origin.context()).map(|context| context.seen);
+        self.survives_deletes(origin.context()).then_some(Origin { seen, ..origin })
     }
 }
 
-/// All the deletes of one row in one layer, in constant space.
+/// All the deletes of one row in one layer, in constant space (rule D2 in `docs/protocol.md`).
 ///
-/// Whoever has seen the newest delete by tide has seen them all. Whoever has seen it only because
-/// it is in their own log must also have seen the newest delete from any other log.
+/// An operation that has seen the tide of the newest delete has seen all the deletes. An operation
+/// that has seen that delete only through its own log must also have seen `other_tide`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tombstone {
     /// The tide of the newest delete.
     pub tide: TideNo,
-    /// Its log, which is the gatherer's if it was a proposal.
+    /// The log of the newest delete. For a proposal this is the gatherer's log.
     pub log: LogId,
     /// The tide of the newest delete from another log, or 0.
     pub other_tide: TideNo,
-    /// The lowest `seen` among the deletes. It decides nothing, but lets a replica tell a write
-    /// that was overruled from one that was knowingly deleted.
-    pub least_seen: TideNo,
+    /// The lowest `seen` among the deletes. The join ignores it. A replica uses it to distinguish a
+    /// write that a concurrent delete overruled from one that a later delete had seen.
+    pub min_seen: TideNo,
 }
 
 impl Tombstone {
@@ -108,7 +111,7 @@ impl Tombstone {
         let other_tide = if older.log == self.log { older.other_tide } else { older.tide };
         Self {
             other_tide: self.other_tide.max(other_tide),
-            least_seen: self.least_seen.min(older.least_seen),
+            min_seen: self.min_seen.min(older.min_seen),
             ..self
         }
     }

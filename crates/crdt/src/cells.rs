@@ -1,11 +1,11 @@
-//! Finding the cells of an encoded row, so that a tide can store rows in columns.
+//! Splits an encoded row into cells, for the columnar encoding of tides.
 //!
-//! A *cell* is a tombstone, a register's candidate, a part of a counter, an add or a remove. The first
-//! cell of a field includes the field's name. What differs from write to write in a cell are its
-//! [`Number`]s. The rest is often the same in many rows.
+//! A *cell* is a tombstone, a register's candidate, a part of a counter, an add or a remove. The
+//! first cell of a field includes the field's name. Only a cell's [`Number`]s usually differ from
+//! write to write. The rest is often the same in many rows.
 //!
 //! This module follows the layout that `Row`'s derived `Serialize` has in postcard. If the two
-//! disagree, tides grow but stay right, since a reader only puts the same bytes together again.
+//! disagree, tides grow but stay correct, since a reader only reassembles the same bytes.
 
 use std::ops::Range;
 
@@ -23,12 +23,12 @@ pub enum Number {
     Seen(u64),
     /// The write's timestamp.
     Timestamp(u64),
-    /// The amount of a counter's part without a guard, if it has 33 to 96 bits. It is encoded as
-    /// twice its value, like every positive signed integer.
+    /// The amount of a counter's part without a causal context, if it has 33 to 96 bits. It is
+    /// encoded as twice its value, like every positive signed integer.
     Amount(u128),
 }
 
-/// Calls `visit` for each cell of the `encoded` row, in order, with its place and its numbers.
+/// Calls `visit` for each cell of the `encoded` row, in order, with its byte range and its numbers.
 pub fn visit_cells(
     encoded: &[u8],
     visit: impl FnMut(Range<usize>, &[(Range<usize>, Number)]),
@@ -42,7 +42,7 @@ struct Parser<'a, V> {
     encoded: &'a [u8],
     at: usize,
     cell_start: usize,
-    /// The first `count` are those of the current cell.
+    /// The first `count` entries are the numbers of the current cell.
     numbers: [(Range<usize>, Number); 3],
     count: usize,
     visit: V,
@@ -88,9 +88,9 @@ impl<V: FnMut(Range<usize>, &[(Range<usize>, Number)])> Parser<'_, V> {
     }
 
     fn counter_part(&mut self) -> Option<()> {
-        let has_guard = self.guard()?;
+        let has_context = self.context()?;
         let (start, zigzag) = (self.at, self.integer()?);
-        if !has_guard && zigzag % 2 == 0 && LARGE_AMOUNTS.contains(&(zigzag / 2)) {
+        if !has_context && zigzag % 2 == 0 && LARGE_AMOUNTS.contains(&(zigzag / 2)) {
             self.note(start, Number::Amount(zigzag / 2));
         }
         self.end_cell();
@@ -98,8 +98,8 @@ impl<V: FnMut(Range<usize>, &[(Range<usize>, Number)])> Parser<'_, V> {
     }
 
     fn add(&mut self) -> Option<()> {
-        let is_settled = self.integer()? == 0;
-        if !is_settled {
+        let is_stable = self.integer()? == 0;
+        if !is_stable {
             self.origin()?;
         }
         self.end_cell();
@@ -108,7 +108,7 @@ impl<V: FnMut(Range<usize>, &[(Range<usize>, Number)])> Parser<'_, V> {
 
     fn remove(&mut self) -> Option<()> {
         self.text()?;
-        self.guard()?;
+        self.context()?;
         self.end_cell();
         Some(())
     }
@@ -121,8 +121,8 @@ impl<V: FnMut(Range<usize>, &[(Range<usize>, Number)])> Parser<'_, V> {
         self.integer().map(drop)
     }
 
-    /// An optional guard. Says whether it is there.
-    fn guard(&mut self) -> Option<bool> {
+    /// Parses an optional causal context, and returns whether it is present.
+    fn context(&mut self) -> Option<bool> {
         let is_some = self.is_some()?;
         if is_some {
             self.number(Number::Log)?;

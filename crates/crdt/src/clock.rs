@@ -1,13 +1,13 @@
-//! The hybrid logical clock.
+//! The hybrid logical clock (HLC) that orders writes to a register (rule W2 in `docs/protocol.md`).
 
 use crate::{TideNo, Timestamp};
 
-/// Stamps one replica's writes: by the wall clock where that agrees with causality, and just
-/// above everything seen where it does not.
+/// Gives timestamps to one replica's writes. It follows the wall clock, unless a write that the
+/// replica has seen has a higher timestamp.
 ///
 /// Writes of one log that have seen the same tide may share a timestamp, because the join keeps
-/// their order. So the clock ticks at most once a tide, and no write rate can drive it ahead of
-/// real time.
+/// their order. So, unlike the usual HLC, this one increments at most once per tide, and no write
+/// rate can drive it ahead of real time.
 #[derive(Clone, Debug, Default)]
 pub struct HybridClock {
     seen: TideNo,
@@ -15,11 +15,12 @@ pub struct HybridClock {
 }
 
 impl HybridClock {
-    /// The timestamp of a write that has seen tide `seen`, in which none is above `highest`.
-    pub fn stamp(&mut self, wall_ms: u64, seen: TideNo, highest: Timestamp) -> Timestamp {
+    /// The timestamp for a write that has seen tide `seen`. `max_timestamp` is the highest
+    /// timestamp in the tides up to `seen`.
+    pub fn stamp(&mut self, wall_ms: u64, seen: TideNo, max_timestamp: Timestamp) -> Timestamp {
         if seen != self.seen {
             self.seen = seen;
-            self.last = self.last.max(highest).saturating_add(1);
+            self.last = self.last.max(max_timestamp).saturating_add(1);
         }
         self.last = self.last.max(wall_ms);
         self.last

@@ -1,22 +1,26 @@
-//! Counters.
+//! Counters that can be incremented and decremented.
+//!
+//! A textbook PN-counter keeps two totals for each replica, which makes its join idempotent. This
+//! counter keeps only sums, and relies on each layer being joined exactly once.
 
 use serde::{Deserialize, Serialize};
 
 use crate::TideNo;
-use crate::causality::{Beneath, Guard};
+use crate::causality::{CausalContext, LowerLayer};
 use crate::fields::Field;
 use crate::sorted::InlineList;
 
-/// The sum of a layer's increments: one part for each guard, in order of guard.
+/// The sum of a layer's increments, as one partial sum for each causal context, in order of
+/// context.
 ///
-/// Layers never overlap, so each increment is added exactly once and no entry for each replica is
-/// needed. At the bottom there are no guards, and a counter is a single integer.
+/// The partial sums stay separate because a delete in a lower layer may overrule only some of them.
+/// The bottom layer has no contexts, so there a counter is a single integer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Counter(InlineList<(Option<Guard>, i128)>);
+pub(crate) struct Counter(InlineList<(Option<CausalContext>, i128)>);
 
 impl Counter {
-    pub fn of(guard: Option<Guard>, amount: i128) -> Self {
-        Self(InlineList::One((guard, amount)))
+    pub fn of(context: Option<CausalContext>, amount: i128) -> Self {
+        Self(InlineList::One((context, amount)))
     }
 
     pub fn value(&self) -> Option<i128> {
@@ -25,21 +29,21 @@ impl Counter {
 }
 
 impl Field for Counter {
-    fn join(&mut self, upper: Self, beneath: Beneath) {
-        upper.0.consume(&mut |(guard, amount)| {
-            if !beneath.spares(guard) {
+    fn join(&mut self, upper: Self, lower: LowerLayer) {
+        upper.0.consume(&mut |(context, amount)| {
+            if !lower.survives_deletes(context) {
                 return;
             }
-            let guard = beneath.fringe(guard);
-            match self.0.get_mut(&guard) {
+            let context = lower.context_still_needed(context);
+            match self.0.get_mut(&context) {
                 // It takes 2^64 increments of the largest size to wrap.
                 Some((_, sum)) => *sum = sum.wrapping_add(amount),
-                None => self.0.insert((guard, amount)),
+                None => self.0.insert((context, amount)),
             }
         });
     }
 
-    fn trim(&mut self, _: TideNo, _: bool) {}
+    fn drop_stable_metadata(&mut self, _: TideNo, _: bool) {}
 
     fn is_empty(&self) -> bool {
         self.0.is_empty()
@@ -49,8 +53,8 @@ impl Field for Counter {
         !self.is_empty()
     }
 
-    fn is_bare(&self) -> bool {
-        self.0.iter().all(|(guard, _)| guard.is_none())
+    fn is_value_only(&self) -> bool {
+        self.0.iter().all(|(context, _)| context.is_none())
     }
 
     fn heap_size(&self) -> usize {

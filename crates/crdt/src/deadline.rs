@@ -1,16 +1,42 @@
-//! A row's deadline: the Unix second in its register `_expires`.
+//! Time to live (TTL). A row's deadline is the Unix second in its register `_expires`.
 //!
-//! It is an ordinary register, and reads hide nothing. A reaper deletes the rows that are due.
+//! `_expires` is an ordinary register, and reads do not hide expired rows. The reaper deletes them.
+//!
+//! The operation `expire` gives a duration in place of a time. It is a `set` whose value is the
+//! placeholder `[SECONDS]`, which no client may set, until stamping replaces that with a deadline.
 
 use std::ops::RangeInclusive;
 
-use crate::{ElementKey, FieldKind, Invalid, Json, Row, Text};
+use crate::{Change, ElementKey, FieldKind, Invalid, Json, Row, Text, Timestamp};
 
 /// The register that holds a row's deadline.
 pub const DEADLINE_FIELD: &str = "_expires";
 /// The years 2001 to 5138. A lower number is probably a duration or means "never", and a higher one
-/// is probably in milliseconds. A write with any other value is invalid, but an import may have one.
+/// is probably in milliseconds. A write with any other value is invalid, but an import may have
+/// one.
 const VALID_SECONDS: RangeInclusive<f64> = 1_000_000_000.0..=99_999_999_999.0;
+/// The longest duration of an `expire`, in seconds. It is over 300 years.
+const MAX_DURATION_S: u64 = 10_000_000_000;
+
+impl Change {
+    /// The operation `expire`, before it is stamped.
+    pub(crate) fn expire(after_s: u64) -> Result<Self, Invalid> {
+        if after_s > MAX_DURATION_S {
+            return Err(Invalid::Malformed(format!("`after_s` may be {MAX_DURATION_S} at most")));
+        }
+        Ok(Self::Set { field: DEADLINE_FIELD.into(), value: Json::of(&[after_s])? })
+    }
+
+    /// If this is an `expire`, turns its duration into a deadline that counts from `timestamp`.
+    pub(crate) fn resolve_deadline(&mut self, timestamp: Timestamp) {
+        if let Self::Set { field, value } = self
+            && field == DEADLINE_FIELD
+            && let Ok([after_s]) = serde_json::from_str::<[u64; 1]>(value.as_str())
+        {
+            *value = Json::of(&(timestamp.div_ceil(1000) + after_s)).expect("a number is JSON");
+        }
+    }
+}
 
 impl ElementKey {
     /// The element that holds a row's deadline.
@@ -27,7 +53,7 @@ impl Row {
         self.registers.get(&ElementKey::DEADLINE.field)?.value().and_then(millis)
     }
 
-    /// Each deadline in this layer that a read may show, whatever lies in the other layers.
+    /// Each deadline in this layer that a read may show, whatever the other layers hold.
     pub fn possible_deadlines_ms(&self) -> impl Iterator<Item = u64> {
         let register = self.registers.get(&ElementKey::DEADLINE.field);
         register.into_iter().flat_map(|register| register.candidates()).filter_map(millis)
@@ -46,7 +72,7 @@ impl Json {
         }
         Err(Invalid::Malformed(format!(
             "`{DEADLINE_FIELD}` takes a time in Unix seconds, a number from {} to {}; \
-             unset it to cancel a deadline",
+             use the operation `expire` for a duration, and `unset` to cancel a deadline",
             VALID_SECONDS.start(),
             VALID_SECONDS.end()
         )))

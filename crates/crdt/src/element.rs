@@ -1,4 +1,4 @@
-//! A row as an ordered series of elements, so that a row of any size can be handled in pieces.
+//! A row as a sorted sequence of elements, so that a row of any size can be streamed.
 //!
 //! An *element* is one register, one counter, or one member of a set. Given the tombstones, the
 //! join treats each element on its own. So a row can be cut at any element: joining the same range
@@ -29,20 +29,20 @@ pub enum FieldKind {
     Set,
 }
 
-/// The place of an element in its row. As text it is `registers/NAME`, `counters/NAME` or
+/// The key of an element in its row. As text it is `registers/NAME`, `counters/NAME` or
 /// `sets/NAME/MEMBER`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ElementKey {
-    /// The kind of its field.
+    /// The kind of the element's field.
     pub kind: FieldKind,
-    /// The name of its field.
+    /// The name of the element's field.
     pub field: Text,
     /// The member, if the field is a set. Otherwise empty.
     pub member: Text,
 }
 
 impl ElementKey {
-    /// Below the key of every element.
+    /// A key below that of every element.
     pub const MIN: Self =
         Self { kind: FieldKind::Register, field: Text::const_new(""), member: Text::const_new("") };
 
@@ -104,7 +104,7 @@ impl FromStr for ElementKey {
 pub struct ElementRange {
     /// The lowest key in the range.
     pub from: ElementKey,
-    /// The lowest key beyond it, if there is one.
+    /// The exclusive upper bound, if there is one.
     pub until: Option<ElementKey>,
 }
 
@@ -125,7 +125,7 @@ impl ElementRange {
     }
 }
 
-/// What one layer knows about one element.
+/// The delta of one element in one layer.
 #[derive(Clone, Debug)]
 pub struct Element {
     key: ElementKey,
@@ -140,12 +140,12 @@ enum State {
 }
 
 impl Element {
-    /// Its place in its row.
+    /// The element's key within its row.
     pub fn key(&self) -> &ElementKey {
         &self.key
     }
 
-    /// Whether a read shows it, if this is its state.
+    /// Whether a read shows the element, if this delta is its whole state.
     pub fn exists(&self) -> bool {
         match &self.state {
             State::Register(register) => register.exists(),
@@ -154,13 +154,14 @@ impl Element {
         }
     }
 
-    /// The most bytes that it adds to an encoded row.
+    /// An upper bound on the bytes that the element adds to an encoded row.
     pub fn encoded_size(&self) -> usize {
         postcard::serialize_with_flavor(&(&self.key, &self.state), Size::default())
             .expect("any bytes can be counted")
     }
 
-    /// The least that it adds to [`crate::RowValue::json_size`], if no other layer changes it.
+    /// A lower bound on what the element adds to [`crate::RowValue::json_size`], if no other layer
+    /// changes it.
     pub fn visible_size(&self) -> usize {
         let ElementKey { field, member, .. } = &self.key;
         let name = field.len() + FIELD_OVERHEAD;
@@ -172,12 +173,14 @@ impl Element {
         }
     }
 
-    /// The most of another layer's [`Self::visible_size`] that it can hide.
+    /// An upper bound on how much of another layer's [`Self::visible_size`] the element can hide.
     pub fn hidden_size(&self) -> usize {
         let ElementKey { field, member, .. } = &self.key;
         match &self.state {
-            // A bare register loses to every other write.
-            State::Register(it) if !it.is_bare() => field.len() + FIELD_OVERHEAD + limits::VALUE,
+            // A value-only register loses to every other write.
+            State::Register(it) if !it.is_value_only() => {
+                field.len() + FIELD_OVERHEAD + limits::VALUE
+            }
             State::Member(state) if state.has_removes() => member.len() + MEMBER_OVERHEAD,
             _ => 0,
         }
@@ -190,7 +193,7 @@ impl Row {
         Self { tombstone, ..Self::default() }
     }
 
-    /// Its elements, in order.
+    /// The row's elements, in key order.
     pub fn into_elements(self) -> impl Iterator<Item = Element> + Send {
         let element =
             |kind, field, member, state| Element { key: ElementKey { kind, field, member }, state };
@@ -208,7 +211,7 @@ impl Row {
         registers.chain(counters).chain(members)
     }
 
-    /// Adds `element`, of which the row must know nothing yet.
+    /// Adds `element`. The row must not have an element with the same key.
     pub fn push(&mut self, element: Element) {
         let ElementKey { field, member, .. } = element.key;
         match element.state {

@@ -1,24 +1,24 @@
-//! The fields of one kind in one row.
+//! A map from names to CRDTs of one type: a row's registers, its counters or its sets.
 
 use serde::{Deserialize, Serialize};
 
-use crate::causality::Beneath;
+use crate::causality::LowerLayer;
 use crate::sorted::SortedList;
 use crate::{Text, TideNo};
 
 /// What registers, counters and sets have in common.
 pub(crate) trait Field: Clone + Default {
-    /// Puts `upper` on top of `self`.
-    fn join(&mut self, upper: Self, beneath: Beneath);
-    /// Forgets what is stable under `tidemark`.
-    fn trim(&mut self, tidemark: TideNo, bottom: bool);
-    /// Whether it holds nothing, not even metadata.
+    /// Joins the newer delta `upper` onto `self`, which is in the layer `lower`.
+    fn join(&mut self, upper: Self, lower: LowerLayer);
+    /// Drops the metadata of operations that are causally stable at `tidemark`.
+    fn drop_stable_metadata(&mut self, tidemark: TideNo, is_bottom: bool);
+    /// Whether the field holds nothing, not even metadata.
     fn is_empty(&self) -> bool;
-    /// Whether a read shows it.
+    /// Whether a read shows the field.
     fn exists(&self) -> bool;
-    /// Whether it holds a value and nothing else.
-    fn is_bare(&self) -> bool;
-    /// Roughly the heap memory it holds.
+    /// Whether the field holds a value and no CRDT metadata.
+    fn is_value_only(&self) -> bool;
+    /// The field's approximate heap memory, in bytes.
     fn heap_size(&self) -> usize;
 }
 
@@ -29,20 +29,22 @@ pub(crate) struct Fields<F: Clone>(SortedList<(Text, F)>);
 impl<F: Field> Fields<F> {
     /// `fields` must come in order of name.
     pub fn sorted(fields: impl Iterator<Item = (Text, F)>) -> Self {
-        Self(SortedList::from_sorted(fields.filter(|(_, field)| !field.is_empty()).collect()))
+        let fields: Vec<_> = fields.filter(|(_, field)| !field.is_empty()).collect();
+        debug_assert!(fields.is_sorted_by(|a, b| a.0 < b.0), "names must be strictly ascending");
+        Self(SortedList::from_sorted(fields))
     }
 
-    pub fn join(&mut self, upper: Self, beneath: Beneath) {
+    pub fn join(&mut self, upper: Self, lower: LowerLayer) {
         if !self.is_empty() {
             return upper.0.consume(&mut |(name, upper)| {
-                self.update(&name, |field| field.join(upper, beneath));
+                self.update(&name, |field| field.join(upper, lower));
             });
         }
         // Every cold read starts with this case, which needs no search and no allocation.
         *self = upper;
         self.0.retain_mut(&mut |(_, field)| {
             let upper = std::mem::take(field);
-            field.join(upper, beneath);
+            field.join(upper, lower);
             !field.is_empty()
         });
     }
@@ -51,7 +53,8 @@ impl<F: Field> Fields<F> {
         self.0.first_from(name).filter(|(found, _)| found == name).map(|(_, field)| field)
     }
 
-    /// Changes the field `name`, which is empty at first if there is none.
+    /// Applies `change` to the field `name`. A missing field starts empty, and a field that ends
+    /// empty is removed.
     pub fn update(&mut self, name: &Text, change: impl FnOnce(&mut F)) {
         if let Some((_, field)) = self.0.get_mut(name) {
             change(field);
@@ -67,15 +70,15 @@ impl<F: Field> Fields<F> {
         }
     }
 
-    pub fn trim(&mut self, tidemark: TideNo, bottom: bool) {
+    pub fn drop_stable_metadata(&mut self, tidemark: TideNo, is_bottom: bool) {
         self.0.retain_mut(&mut |(_, field)| {
-            field.trim(tidemark, bottom);
+            field.drop_stable_metadata(tidemark, is_bottom);
             !field.is_empty()
         });
     }
 
     /// The fields that a read shows, as `show` renders them.
-    pub fn shown<T>(&self, show: fn(&F) -> Option<T>) -> impl Iterator<Item = (Text, T)> {
+    pub fn visible<T>(&self, show: fn(&F) -> Option<T>) -> impl Iterator<Item = (Text, T)> {
         self.0.iter().filter_map(move |(name, field)| Some((name.clone(), show(field)?)))
     }
 
@@ -92,8 +95,8 @@ impl<F: Field> Fields<F> {
         self.0.iter().any(|(_, field)| field.exists())
     }
 
-    pub fn are_bare(&self) -> bool {
-        self.0.iter().all(|(_, field)| field.is_bare())
+    pub fn are_value_only(&self) -> bool {
+        self.0.iter().all(|(_, field)| field.is_value_only())
     }
 
     pub fn heap_size(&self) -> usize {

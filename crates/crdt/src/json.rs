@@ -7,9 +7,10 @@ use serde_json::value::RawValue;
 
 use crate::{Invalid, Text, limits};
 
-/// Any JSON value, kept as the text it came in, less white space.
+/// Any JSON value, kept as the text it came in, without white space.
 ///
-/// It is never parsed into numbers and maps, so a 30-digit integer comes back as it went in.
+/// The text is never parsed into numbers and maps, so even a 30-digit integer is returned
+/// unchanged.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Json(Text);
 
@@ -18,6 +19,11 @@ impl Json {
     pub fn of(value: &impl Serialize) -> Result<Self, Invalid> {
         let raw = serde_json::value::to_raw_value(value);
         Ok(Self::compact(&raw.map_err(|error| Invalid::Malformed(error.to_string()))?))
+    }
+
+    /// The string `text`, in which no character may need an escape.
+    pub(crate) fn quoted(text: fmt::Arguments<'_>) -> Self {
+        Self(compact_str::format_compact!("\"{text}\""))
     }
 
     /// The value as compact JSON.
@@ -58,7 +64,7 @@ impl fmt::Debug for Json {
     }
 }
 
-// Inside JSON it stands for itself. In a stored object it is a string.
+// In JSON the value is embedded as it is. In a stored object it is a string.
 impl Serialize for Json {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         if !serializer.is_human_readable() {

@@ -1,4 +1,4 @@
-//! The names of rows and fields.
+//! Row keys, and the validation of names.
 
 use std::borrow::Borrow;
 use std::fmt;
@@ -11,10 +11,13 @@ use crate::{Invalid, Undecodable, limits};
 /// A string that needs no allocation when it is short, as most names and values are.
 pub type Text = compact_str::CompactString;
 
-/// Sorts before every character of a table name, so that a table's rows lie together.
+/// Sorts before every character of a table name, so that a table's rows are contiguous.
 const SEPARATOR: char = '\0';
-/// Starts the row of every receipt. No table can have this name, and it sorts after all that do.
+/// The key prefix of all receipts. It is not a valid table name, and sorts after every valid one.
 const RECEIPTS: &str = "~\0";
+/// The key prefix of the receipts of plain keys. The receipts of dated keys have a digit in place
+/// of the `!`, and sort later.
+const PLAIN_RECEIPTS: &str = "~\0!";
 
 /// A table and a key, as one string whose byte order is the order of all stored rows.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -42,13 +45,38 @@ impl RowKey {
     /// Sorts after every row of a table, and before every receipt.
     pub const FIRST_RECEIPT: &[u8] = RECEIPTS.as_bytes();
 
-    pub(crate) fn of_receipt(key: fmt::Arguments<'_>) -> Self {
+    pub(crate) fn of_dated_receipt(key: fmt::Arguments<'_>) -> Self {
         Self(compact_str::format_compact!("{RECEIPTS}{key}"))
+    }
+
+    /// A plain key need not be UTF-8, so each of its bytes becomes one character.
+    pub(crate) fn of_plain_receipt(key: &[u8]) -> Self {
+        Self(PLAIN_RECEIPTS.chars().chain(key.iter().copied().map(char::from)).collect())
+    }
+
+    /// The plain key whose receipt this is, if it is one.
+    pub fn plain_key(&self) -> Option<Vec<u8>> {
+        self.0.strip_prefix(PLAIN_RECEIPTS)?.chars().map(|it| u8::try_from(it).ok()).collect()
+    }
+
+    /// Whether the stored `key` names the receipt of a plain key.
+    pub fn is_plain_receipt(key: &[u8]) -> bool {
+        key.starts_with(PLAIN_RECEIPTS.as_bytes())
+    }
+
+    /// Whether the stored `key` names the receipt of a dated key.
+    pub fn is_dated_receipt(key: &[u8]) -> bool {
+        Self::is_receipt(key) && !Self::is_plain_receipt(key)
     }
 
     /// Whether the stored `key` names a receipt, which no read returns.
     pub fn is_receipt(key: &[u8]) -> bool {
         key.starts_with(Self::FIRST_RECEIPT)
+    }
+
+    /// The bytes that `key` shares with every row of its table, if it is long enough to name one.
+    pub fn table_prefix(key: &[u8]) -> Option<&[u8]> {
+        key.iter().position(|&byte| byte == SEPARATOR as u8).map(|end| &key[..=end])
     }
 
     /// The inverse of [`Self::as_bytes`].
@@ -76,7 +104,7 @@ impl RowKey {
     }
 }
 
-// Maps of rows can be searched with stored bytes, which takes hashing as those bytes do.
+// Lets a map of rows be searched with stored bytes. For that, a key must hash as its bytes do.
 impl Borrow<[u8]> for RowKey {
     fn borrow(&self) -> &[u8] {
         self.as_bytes()

@@ -1,13 +1,15 @@
-//! Sorting many keys, which is much of the work of making a tide.
+//! A most-significant-digit sort of keys, in chunks of bytes. Sorting is much of the work of making
+//! a tide.
 //!
-//! Comparing two keys follows two pointers. So keys are sorted as integers, a few bytes at a time, and
-//! only those that are equal so far are read again.
+//! Comparing two keys follows two pointers. So keys are sorted as integers, a few bytes at a time,
+//! and only those that are equal so far are read again.
 
-/// An entry is an integer: this many bytes of a key, a byte for how many it has left, and its index.
+/// Each sort entry is one integer, made of this many bytes of a key, one byte for the key's
+/// remaining length, and the item's index.
 const CHUNK: usize = 11;
 const INDEX_BITS: u32 = u32::BITS;
 
-/// `items` in the order of their keys. Those with equal keys keep their order.
+/// `items` in the order of their keys. The sort is stable.
 pub(crate) fn sorted_by_key<T: Copy>(items: &[T], key: impl Fn(&T) -> &[u8]) -> Vec<T> {
     let count = u32::try_from(items.len()).expect("a tide has far fewer operations");
     let mut entries: Vec<_> = (0..count).map(u128::from).collect();
@@ -48,7 +50,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn it_agrees_with_a_stable_sort(keys in vec((0..30usize, vec(0..2u8, 0..4)), 0..60)) {
+        fn the_order_equals_that_of_a_stable_sort(keys in vec((0..30usize, vec(0..2u8, 0..4)), 0..60)) {
             let keys: Vec<_> =
                 keys.into_iter().map(|(zeros, end)| [vec![0; zeros], end].concat()).collect();
             let mut items: Vec<_> = keys.iter().zip(0..).collect();

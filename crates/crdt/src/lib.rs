@@ -1,28 +1,50 @@
-//! What Tidemark's data means: rows, operations, version vectors and the join. No I/O.
+//! Tidemark's data model: rows as delta-state CRDTs (conflict-free replicated data types). No I/O.
 //!
-//! A replica stamps each [`Write`] with `seen`, the last tide it had applied. The write's causal
-//! past is then *the tides up to `seen`, plus the ordinary writes of its own log so far*: two
-//! numbers, however many replicas there are. The order of tides extends causal order, so history can
-//! be cut into **layers**, each covering a [`Span`] of tides, and the state of a row is its layers
-//! joined from the oldest up.
+//! # Data types
 //!
-//! A [`Row`] is what one layer knows about one row. Three functions do all the work:
+//! A [`Row`] is a map of named fields. Concurrent operations are resolved as follows.
 //!
-//! - [`Row::apply`] turns operations into a layer. The gatherer makes tides with it, and a replica
-//!   shows its own writes with it.
-//! - [`Row::join`] puts one layer on top of another. It is associative, so it does not matter who
-//!   merged what, or when.
-//! - [`Row::trim`] forgets what no write still to come can depend on, as told by the tidemark.
-//!
-//! A join costs in proportion to the upper layer, times a logarithm, however large the row beneath
-//! it is. Cloning a large row is cheap, since the clones share what neither has changed.
-//!
-//! | | Rule |
+//! | Type | Rule |
 //! |---|---|
-//! | Register | The highest timestamp wins, and a write is stamped above all that it has seen. |
-//! | Counter | The exact sum of increments. |
-//! | Set | A remove takes out the adds it has seen, so a concurrent add wins. |
+//! | Last-writer-wins (LWW) register | The highest [hybrid logical timestamp](HybridClock) wins. |
+//! | Counter | The value is the exact sum of all increments, positive and negative. |
+//! | Observed-remove set (OR-set) | A remove cancels the adds it has seen. A concurrent add wins. |
 //! | Row | Delete wins: an operation counts only if it has seen every delete of its row. |
+//!
+//! # Causal context
+//!
+//! The gatherer puts the writes of all replicas into numbered batches, the *tides*, which every
+//! replica applies in order. A replica stamps each [`Write`] with `seen`, the last tide that it had
+//! applied. The write's *causal context* is then the tides up to `seen`, plus the earlier ordinary
+//! writes of its own log. That takes two numbers, where most CRDTs need a version vector.
+//!
+//! # The join
+//!
+//! The order of tides extends causal order. So history can be cut into *layers*, each of which
+//! covers a [`Span`] of tides: a tide is a layer, and so is a run of the LSM tree. A [`Row`] is the
+//! delta of one row in one layer. The row's state is the join of its deltas, from the oldest up.
+//!
+//! [`Row::apply`] is the delta mutator: it adds one operation to a layer. [`Row::join`] joins an
+//! upper (newer) layer onto the adjacent lower (older) one:
+//!
+//! 1. A tombstone in the upper layer discards all fields of the lower layer.
+//! 2. A tombstone in the lower layer discards the upper operations that had not seen it.
+//! 3. The remaining fields are joined by the rules of their types.
+//!
+//! The join is associative, so compaction may merge adjacent layers in any grouping. Unlike the
+//! join of a textbook CRDT, it is **neither commutative nor idempotent**: layers must be joined in
+//! order, each exactly once (rule G1 in `docs/protocol.md`). In return, a counter is one integer
+//! instead of one for each replica.
+//!
+//! The cost of a join is the size of the upper delta, times the logarithm of the size of the lower
+//! one. Cloning a large row is cheap, because its fields are copy-on-write.
+//!
+//! # Causal stability
+//!
+//! An operation is *causally stable* once every write still to come has seen it. The *tidemark* is
+//! the tide up to which all operations are stable. [`Row::drop_stable_metadata`] discards the
+//! tombstones, timestamps and origins that only a concurrent write could need. A row that is no
+//! longer written ends up *value-only*, with no CRDT metadata at all.
 
 mod adds;
 mod causality;
@@ -35,6 +57,7 @@ mod fields;
 mod json;
 mod key;
 mod key_order;
+mod key_window;
 mod op;
 mod receipt;
 mod register;
@@ -52,32 +75,35 @@ pub use deadline::DEADLINE_FIELD;
 pub use element::{Element, ElementKey, ElementRange, FieldKind};
 pub use json::Json;
 pub use key::{RowKey, Text, check_name};
-pub use op::{Batch, Change, JsonOp, Op, OpKind, Write};
-pub use receipt::{Admission, Decision, Dot, Receipt};
-pub use row::{Row, Undecodable, gather};
+pub use key_window::KeyWindow;
+pub use op::{Batch, Change, CheckedOp, Op, Write};
+pub use receipt::{CommitMode, Decision, Dot, Receipt};
+pub use row::{Row, Undecodable, gather, gather_receipts, gather_rows};
 pub use value::RowValue;
 pub use version::{Position, VersionVector};
-pub use write_key::{FAST_PATH_MS, KeyWindow, WriteKey};
+pub use write_key::{FAST_PATH_MS, WriteKey};
 
-/// Names one life of one replica. Never reused.
+/// Identifies a log. A replica gets a new log each time it starts, and no id is reused.
 pub type LogId = u32;
-/// The log in which accepted proposals are saved. Its segments are the tides.
+/// The log that accepted proposals are attributed to. Its segments are the tides.
 pub const GATHERER_LOG: LogId = 0;
 /// The number of a segment in its log, from 1.
 pub type Seq = u64;
-/// The number of a tide. Numbers run on from one gatherer to the next.
+/// The number of a tide. Numbering continues from one gatherer to the next.
 pub type TideNo = u64;
 /// A hybrid logical timestamp, close to milliseconds since 1970.
 pub type Timestamp = u64;
 
-/// The sizes beyond which input is turned away.
+/// Size limits. Larger input is rejected.
 pub mod limits {
     /// Bytes in a table or field name.
     pub const NAME: usize = 64;
     /// Bytes in a key or a set member.
     pub const KEY: usize = 1024;
-    /// Characters in the name of an idempotency key.
-    pub const WRITE_KEY: usize = 128;
+    /// Bytes in an idempotency key.
+    pub const WRITE_KEY: usize = 255;
+    /// Characters in the name of a dated idempotency key.
+    pub const DATED_KEY_NAME: usize = 128;
     /// Bytes in a register value, as compact JSON.
     pub const VALUE: usize = 65_536;
     /// Operations in one write.
@@ -94,10 +120,10 @@ pub mod limits {
     pub const ANSWER: usize = 128 << 20;
 }
 
-/// Why input was turned away. The text says what to change.
+/// Why input was rejected. The message says what to change.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Invalid {
-    /// It breaks a rule.
+    /// The input breaks a rule of the data model.
     #[error("{0}")]
     Malformed(String),
     /// The write as a whole is too big.

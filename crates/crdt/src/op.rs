@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 use crate::key::check_length;
 use crate::{
-    Admission, DEADLINE_FIELD, Invalid, Json, RowKey, Text, TideNo, Timestamp, check_name, limits,
+    CommitMode, DEADLINE_FIELD, Invalid, Json, RowKey, Text, TideNo, Timestamp, check_name, limits,
 };
 
 /// What an operation does to its row.
@@ -15,13 +15,13 @@ use crate::{
 pub enum Change {
     /// Gives the register `field` a `value`.
     Set { field: Text, value: Json },
-    /// Takes the value of the register `field` away.
+    /// Clears the register `field`.
     Unset { field: Text },
     /// Adds `by` to the counter `field`.
     Incr { field: Text, by: i64 },
-    /// Puts `member` in the set `field`.
+    /// Adds `member` to the set `field`.
     Add { field: Text, member: Text },
-    /// Takes `member` out of the set `field`.
+    /// Removes `member` from the set `field`.
     Remove { field: Text, member: Text },
     /// Deletes the row.
     Delete,
@@ -30,14 +30,14 @@ pub enum Change {
 /// One change to one row.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Op {
-    /// Which row.
+    /// The row to change.
     pub row: RowKey,
-    /// What happens to it.
+    /// The change to the row.
     pub change: Change,
 }
 
 impl Op {
-    /// Roughly the bytes it takes to store.
+    /// The operation's approximate stored size, in bytes.
     pub fn size(&self) -> usize {
         self.row.as_bytes().len()
             + match &self.change {
@@ -52,7 +52,13 @@ impl Op {
 
     fn check(&self) -> Result<(), Invalid> {
         RowKey::new(self.row.table(), self.row.key())?;
-        match &self.change {
+        self.change.check()
+    }
+}
+
+impl Change {
+    fn check(&self) -> Result<(), Invalid> {
+        match self {
             Change::Set { field, value } if field == DEADLINE_FIELD => {
                 value.check().and(value.check_deadline())
             }
@@ -66,22 +72,48 @@ impl Op {
     }
 }
 
-/// Operations that are fit to be one write: they apply in order and become visible together.
+/// An operation that is within every limit.
+#[derive(Clone, Debug)]
+pub struct CheckedOp(Op);
+
+impl CheckedOp {
+    /// Checks `change` to the row `key` of `table`.
+    pub fn new(table: &str, key: &str, change: Change) -> Result<Self, Invalid> {
+        let row = RowKey::new(table, key)?;
+        change.check()?;
+        Ok(Self(Op { row, change }))
+    }
+
+    /// Sets the row's register [`DEADLINE_FIELD`] to `after_s` seconds after the write's timestamp.
+    pub fn expire(table: &str, key: &str, after_s: u64) -> Result<Self, Invalid> {
+        Ok(Self(Op { row: RowKey::new(table, key)?, change: Change::expire(after_s)? }))
+    }
+}
+
+/// The validated operations of one write. They apply in order and become visible atomically.
 #[derive(Clone, Debug)]
 pub struct Batch(Vec<Op>);
 
 impl Batch {
     /// Checks `ops` against every limit.
     pub fn new(ops: Vec<Op>) -> Result<Self, Invalid> {
+        Self::of_checked(ops.into_iter().map(|op| op.check().map(|()| CheckedOp(op))))
+    }
+
+    /// As [`Self::new`], given the result of checking each operation. The first error is returned.
+    pub fn of_checked(
+        ops: impl Iterator<Item = Result<CheckedOp, Invalid>>,
+    ) -> Result<Self, Invalid> {
+        let with_index = |(index, op): (usize, Result<CheckedOp, Invalid>)| {
+            op.map(|op| op.0).map_err(|why| Invalid::Malformed(format!("ops[{index}]: {why}")))
+        };
+        let ops: Vec<Op> = ops.enumerate().map(with_index).collect::<Result<_, _>>()?;
         if !(1..=limits::OPS).contains(&ops.len()) {
             return Err(Invalid::Malformed(format!(
                 "a write takes 1 to {} operations, and this one has {}",
                 limits::OPS,
                 ops.len()
             )));
-        }
-        for (index, op) in ops.iter().enumerate() {
-            op.check().map_err(|why| Invalid::Malformed(format!("ops[{index}]: {why}")))?;
         }
         let is_delete = |op: &&Op| op.change == Change::Delete;
         let deleted: BTreeSet<_> = ops.iter().filter(is_delete).map(|op| &op.row).collect();
@@ -104,7 +136,7 @@ impl Batch {
         &self.0
     }
 
-    /// Roughly the bytes it takes to store.
+    /// The batch's approximate stored size, in bytes.
     pub fn size(&self) -> usize {
         self.0.iter().map(Op::size).sum()
     }
@@ -114,137 +146,31 @@ impl Batch {
         self.0
     }
 
-    /// Fixes the batch's place in history.
+    /// Makes the batch a [`Write`], by giving it a causal context and a timestamp.
     pub fn stamp(self, seen: TideNo, timestamp: Timestamp) -> Write {
         Write::new(seen, timestamp, self.0)
     }
 }
 
-/// A stamped batch, as it lies in a log.
+/// A stamped batch, as it is stored in a log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Write {
-    /// The last tide that its replica had applied.
+    /// The last tide that the writing replica had applied.
     pub seen: TideNo,
-    /// Above that of every write in those tides.
+    /// Higher than the timestamp of every write in the tides up to `seen`.
     pub timestamp: Timestamp,
     /// The operations, in order.
     pub ops: Vec<Op>,
-    /// A segment stores it separately, so that an ordinary write pays nothing for it.
+    /// How the write enters a tide. A segment stores this separately, so that it adds no bytes to
+    /// an ordinary write.
     #[serde(skip)]
-    pub admission: Admission,
+    pub commit_mode: CommitMode,
 }
 
 impl Write {
-    /// An ordinary write.
-    pub fn new(seen: TideNo, timestamp: Timestamp, ops: Vec<Op>) -> Self {
-        Self { seen, timestamp, ops, admission: Admission::default() }
-    }
-}
-
-/// The `op` of a [`JsonOp`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-#[allow(missing_docs, reason = "each is the `Change` of the same name")]
-pub enum OpKind {
-    Set,
-    Unset,
-    Incr,
-    Add,
-    Remove,
-    Delete,
-}
-
-/// An operation as the HTTP API spells it. Becomes an [`Op`] by `try_into`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct JsonOp {
-    /// What to do.
-    pub op: OpKind,
-    /// The row's table.
-    pub table: Text,
-    /// The row's key.
-    pub key: Text,
-    /// For all but `delete`.
-    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
-    pub field: Option<Text>,
-    /// For `set`.
-    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
-    pub value: Option<Json>,
-    /// For `incr`.
-    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
-    pub by: Option<i64>,
-    /// For `add` and `remove`.
-    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
-    pub member: Option<Text>,
-}
-
-/// Tells `"value": null`, which sets a register to null, from no value at all.
-fn present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(from: D) -> Result<Option<T>, D::Error> {
-    T::deserialize(from).map(Some)
-}
-
-impl TryFrom<JsonOp> for Op {
-    type Error = Invalid;
-
-    fn try_from(json: JsonOp) -> Result<Self, Invalid> {
-        use OpKind::*;
-        let row = RowKey::new(&json.table, &json.key)?;
-        let change = match (json.op, json.field, json.value, json.by, json.member) {
-            (Set, Some(field), Some(value), None, None) => Change::Set { field, value },
-            (Unset, Some(field), None, None, None) => Change::Unset { field },
-            (Incr, Some(field), None, Some(by), None) => Change::Incr { field, by },
-            (Add, Some(field), None, None, Some(member)) => Change::Add { field, member },
-            (Remove, Some(field), None, None, Some(member)) => Change::Remove { field, member },
-            (Delete, None, None, None, None) => Change::Delete,
-            (kind, ..) => {
-                let takes = match kind {
-                    Set => "`set` takes `table`, `key`, `field` and `value`",
-                    Unset => "`unset` takes `table`, `key` and `field`",
-                    Incr => "`incr` takes `table`, `key`, `field` and `by`",
-                    Add => "`add` takes `table`, `key`, `field` and `member`",
-                    Remove => "`remove` takes `table`, `key`, `field` and `member`",
-                    Delete => "`delete` takes `table` and `key`",
-                };
-                return Err(Invalid::Malformed(format!("{takes}, and nothing else")));
-            }
-        };
-        Ok(Self { row, change })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn batch(json: &str) -> Result<Batch, String> {
-        let ops: Vec<JsonOp> = serde_json::from_str(json).map_err(|e| e.to_string())?;
-        let ops = ops.into_iter().map(Op::try_from).collect::<Result<_, _>>();
-        ops.and_then(Batch::new).map_err(|e| e.to_string())
-    }
-
-    #[test]
-    fn null_is_a_value() {
-        assert!(batch(r#"[{"op":"set","table":"t","key":"k","field":"f","value":null}]"#).is_ok());
-    }
-
-    #[test]
-    fn bad_writes_are_told_why() {
-        for (json, reason) in [
-            ("[]", "1 to 1000 operations"),
-            (r#"[{"op":"set","table":"t","key":"k","field":"f"}]"#, "`set` takes"),
-            (r#"[{"op":"delete","table":"t","key":"k","field":"f"}]"#, "`delete` takes"),
-            (r#"[{"op":"delete","table":"t","key":"k","when":1}]"#, "unknown field"),
-            (r#"[{"op":"delete","table":"t t","key":"k"}]"#, "table name"),
-            (r#"[{"op":"delete","table":"t","key":""}]"#, "not be empty"),
-            (r#"[{"op":"unset","table":"t","key":"k","field":"é"}]"#, "ops[0]: a field name"),
-            (
-                r#"[{"op":"unset","table":"t","key":"k","field":"f"},
-                    {"op":"delete","table":"t","key":"k"}]"#,
-                "both deletes and changes",
-            ),
-        ] {
-            let error = batch(json).unwrap_err();
-            assert!(error.contains(reason), "{json}: {error}");
-        }
+    /// An ordinary write. The duration of an `expire` among `ops` counts from `timestamp`.
+    pub fn new(seen: TideNo, timestamp: Timestamp, mut ops: Vec<Op>) -> Self {
+        ops.iter_mut().for_each(|op| op.change.resolve_deadline(timestamp));
+        Self { seen, timestamp, ops, commit_mode: CommitMode::default() }
     }
 }

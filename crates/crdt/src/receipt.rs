@@ -1,60 +1,74 @@
-//! Receipts, and the conditions under which a stored write counts.
+//! Idempotency records (*receipts*) and conditional writes (*proposals*).
 //!
-//! The one copy of a keyed write that counts also writes a receipt: a hidden row that holds the
-//! answer. A later copy finds the receipt, and repeats that answer.
+//! Of all attempts of a keyed write, one takes effect. That attempt also writes a receipt: a hidden
+//! row that holds the answer. A later attempt finds the receipt, and repeats the answer (rule K1 in
+//! `docs/protocol.md`).
+//!
+//! A dated key counts only once, so its receipt is one counter, which tides store in few bytes. A
+//! plain key counts again once its receipt has expired. Its receipt is one register, so that a
+//! newer layer's replaces an older layer's. Neither has any metadata.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::counter::Counter;
 use crate::fields::Fields;
-use crate::{Change, Op, Position, Row, RowKey, Seq, Text, TideNo, Write};
+use crate::register::Register;
+use crate::{Change, Json, KeyWindow, Op, Position, Row, RowKey, Seq, Text, TideNo, Write};
 
 /// How a write enters a tide. The default is an ordinary write, which always counts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Admission {
+pub struct CommitMode {
     /// A proposal counts only if no write gathered after its `seen` has touched its
     /// [guard row](Write::guard_row). The gatherer decides, so only a tide can show one, and only a
     /// write that has seen that tide has seen it.
     pub is_proposal: bool,
-    /// The receipt that it writes if it counts, and that receipt's row.
+    /// The key and contents of the receipt that is stored if the write takes effect.
     pub receipt: Option<(RowKey, Receipt)>,
 }
 
-/// What became of a keyed write.
+/// The recorded outcome of a keyed write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
-    /// The answer to every copy.
+    /// The answer to every attempt.
     pub decision: Decision,
-    /// A checksum of the request, which tells a copy from another write under the same key.
+    /// A checksum of the request, which distinguishes a retry from a different write under the same
+    /// key.
     pub checksum: u32,
-    /// The copy that counted, if that was a proposal. Only that copy is told that it was the first.
+    /// The attempt that took effect, if it was a proposal. Only that attempt is told that it was
+    /// the first.
     pub proposal: Option<Dot>,
+    /// For a plain key, the second of uptime at which the receipt expires. The accepting tide sets
+    /// it.
+    #[serde(skip)]
+    pub until: Option<u64>,
 }
 
 /// The answer to a keyed write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Decision {
-    /// It was saved in this segment of its key's home.
+    /// The write was saved in this segment of its key's home.
     SavedAtHome(Seq),
-    /// It was a proposal, and this tide accepted it. Until it is gathered, the number is 0.
+    /// The write was a proposal, and this tide accepted it. Until the proposal is gathered, the
+    /// number is 0.
     SavedInTide(TideNo),
     /// `if_exists` failed for the row of the operation with this index.
     NoSuchRow(u64),
 }
 
-/// A write's place in its log.
+/// Identifies one write by its place in its log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Dot {
-    /// Its segment.
+    /// The write's segment.
     pub position: Position,
-    /// Its index among the segment's writes.
+    /// The write's index within the segment.
     pub index: usize,
 }
 
 impl Dot {
-    /// As the name of a receipt's counter: `LOG.SEQ.INDEX`.
+    /// The form that a receipt stores: `LOG.SEQ.INDEX`.
     fn to_name(self) -> Text {
         format!("{}.{}.{}", self.position.log, self.position.seq, self.index).into()
     }
@@ -68,19 +82,29 @@ impl Dot {
 }
 
 impl Write {
-    /// If it is a proposal, the row that must be untouched: its receipt, or else its first row.
+    /// A proposal's guard, the row that must be unchanged: its receipt, or else its first row.
+    /// `None` for an ordinary write.
     pub fn guard_row(&self) -> Option<&RowKey> {
         self.receipt_row().into_iter().chain(self.rows()).next().filter(|_| self.is_proposal())
     }
 
-    /// Whether the gatherer may drop it.
+    /// Whether the write is conditional, so that the gatherer may drop it.
     pub fn is_proposal(&self) -> bool {
-        self.admission.is_proposal
+        self.commit_mode.is_proposal
     }
 
-    /// The rows that it changes, with its receipt. A row may come more than once.
+    /// The rows that the write changes, including its receipt. A row may be repeated.
     pub fn rows(&self) -> impl Iterator<Item = &RowKey> {
         self.ops.iter().map(|op| &op.row).chain(self.receipt_row())
+    }
+
+    /// If the write has a plain key, sets its receipt's expiry from the accepting tide's `window`.
+    pub fn set_receipt_expiry(self: &mut Arc<Self>, window: &KeyWindow) {
+        if self.receipt_row().is_some_and(|row| RowKey::is_plain_receipt(row.as_bytes()))
+            && let Some((_, receipt)) = &mut Arc::make_mut(self).commit_mode.receipt
+        {
+            receipt.until = Some(window.new_receipts_until());
+        }
     }
 
     /// The operations that go into a tide. A remove cannot see a proposal's add before their tide
@@ -104,39 +128,71 @@ impl Write {
     }
 
     fn receipt_row(&self) -> Option<&RowKey> {
-        self.admission.receipt.as_ref().map(|(row, _)| row)
+        self.commit_mode.receipt.as_ref().map(|(row, _)| row)
     }
 }
 
 const KIND_SHIFT: u32 = 32;
 const NUMBER_SHIFT: u32 = 34;
+/// How an encoded row starts if it has no tombstone, and one value-only register with an empty
+/// name.
+const ONE_REGISTER: &[u8] = &[0, 1, 0, 1, 0, 1];
 
 impl Receipt {
-    /// The row that `tide` stores. It is written once, so it needs no metadata: it is one counter,
-    /// named after the proposal.
-    pub(crate) fn to_row(self, tide: TideNo) -> Row {
+    /// The row that `tide` stores.
+    pub fn to_row(self, tide: TideNo) -> Row {
         let (kind, number) = match self.decision {
             Decision::SavedAtHome(seq) => (0, seq),
             Decision::SavedInTide(_) => (1, tide),
             Decision::NoSuchRow(index) => (2, index),
         };
-        let packed =
-            i128::from(number) << NUMBER_SHIFT | kind << KIND_SHIFT | i128::from(self.checksum);
-        let name = self.proposal.map(Dot::to_name).unwrap_or_default();
-        let counter = (name, Counter::of(None, packed));
+        let (checksum, dot) = (self.checksum, self.proposal.map(Dot::to_name).unwrap_or_default());
+        if let Some(until) = self.until {
+            let value = Json::quoted(format_args!("{until} {kind} {number} {checksum:x} {dot}"));
+            let register = (Text::default(), Register::value_only(value));
+            return Row { registers: Fields::sorted([register].into_iter()), ..Row::default() };
+        }
+        let packed = i128::from(number) << NUMBER_SHIFT | kind << KIND_SHIFT | i128::from(checksum);
+        let counter = (dot, Counter::of(None, packed));
         Row { counters: Fields::sorted([counter].into_iter()), ..Row::default() }
     }
 
     /// The receipt in `row`, unless that is empty.
     pub fn from_row(row: &Row) -> Option<Self> {
-        let (name, packed) = row.counters.shown(Counter::value).next()?;
-        let number = (packed >> NUMBER_SHIFT) as u64;
-        let decision = match packed >> KIND_SHIFT & 3 {
-            0 => Decision::SavedAtHome(number),
-            1 => Decision::SavedInTide(number),
-            _ => Decision::NoSuchRow(number),
-        };
-        Some(Self { decision, checksum: packed as u32, proposal: Dot::from_name(&name) })
+        if let Some(register) = row.registers.get(&Text::default()) {
+            let mut parts = register.value()?.as_str().trim_matches('"').split(' ');
+            let mut next = |radix| u64::from_str_radix(parts.next()?, radix).ok();
+            let (until, decision) = (Some(next(10)?), Decision::of_kind(next(10)?, next(10)?));
+            let (checksum, proposal) = (next(16)? as u32, Dot::from_name(parts.next()?));
+            return Some(Self { decision, checksum, proposal, until });
+        }
+        let (name, packed) = row.counters.visible(Counter::value).next()?;
+        let (kind, number) = ((packed >> KIND_SHIFT & 3) as u64, (packed >> NUMBER_SHIFT) as u64);
+        let (decision, proposal) = (Decision::of_kind(kind, number), Dot::from_name(&name));
+        Some(Self { decision, checksum: packed as u32, proposal, until: None })
+    }
+
+    /// The `until` of the `encoded` row `key`, if the row is a plain key's receipt. Every merge
+    /// reads this from every such receipt, so the rest of the row is not decoded.
+    pub fn decode_until(key: &[u8], encoded: &[u8]) -> Option<u64> {
+        let value = encoded.strip_prefix(ONE_REGISTER).filter(|_| RowKey::is_plain_receipt(key))?;
+        let value: &str = postcard::from_bytes(value).ok()?;
+        value.strip_prefix('"')?.split_once(' ')?.0.parse().ok()
+    }
+
+    /// Whether the receipt has expired at a tide with `window`, so that its key counts as new.
+    pub fn has_expired(&self, window: &KeyWindow) -> bool {
+        self.until.is_some_and(|until| window.has_reached(until))
+    }
+}
+
+impl Decision {
+    fn of_kind(kind: u64, number: u64) -> Self {
+        match kind {
+            0 => Self::SavedAtHome(number),
+            1 => Self::SavedInTide(number),
+            _ => Self::NoSuchRow(number),
+        }
     }
 }
 
@@ -145,17 +201,33 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_receipt_survives_as_a_bare_row() {
+    fn a_receipt_round_trips_through_a_value_only_row() {
         use Decision::*;
+        let key = RowKey::of_plain_receipt(b"k");
         for decision in [SavedAtHome(u64::MAX), SavedInTide(9), NoSuchRow(0)] {
             let dot = Dot { position: Position { log: u32::MAX, seq: u64::MAX }, index: 3 };
             for (checksum, proposal) in [(0, None), (u32::MAX, Some(dot))] {
-                let receipt = Receipt { decision, checksum, proposal };
-                let row = receipt.to_row(9);
-                assert!(row.is_bare());
-                assert_eq!(Receipt::from_row(&row), Some(receipt));
+                for until in [None, Some(0), Some(u64::MAX)] {
+                    let receipt = Receipt { decision, checksum, proposal, until };
+                    let (row, mut encoded) = (receipt.to_row(9), Vec::new());
+                    assert!(row.is_value_only());
+                    assert_eq!(Receipt::from_row(&row), Some(receipt));
+                    row.encode(&mut encoded);
+                    assert_eq!(Receipt::decode_until(key.as_bytes(), &encoded), until);
+                }
             }
         }
         assert_eq!(Receipt::from_row(&Row::default()), None);
+    }
+
+    #[test]
+    fn a_plain_receipt_replaces_the_one_beneath_it() {
+        let [older, newer] = [(9, 100), (10, 99)].map(|(tide, until)| {
+            let decision = Decision::SavedInTide(tide);
+            Receipt { decision, checksum: 7, proposal: None, until: Some(until) }.to_row(tide)
+        });
+        let mut joined = older;
+        joined.join(newer.clone(), 0);
+        assert_eq!(joined, newer);
     }
 }

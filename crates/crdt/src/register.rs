@@ -1,32 +1,33 @@
-//! Last-writer-wins registers.
+//! Last-writer-wins (LWW) registers, ordered by hybrid logical timestamp and then by log.
 
 use std::borrow::Borrow;
 
 use serde::{Deserialize, Serialize};
 
-use crate::causality::{Beneath, Guard, Origin};
+use crate::causality::{CausalContext, LowerLayer, Origin};
 use crate::fields::Field;
 use crate::sorted::{InlineList, Keyed, NODE_CAPACITY};
 use crate::{Json, LogId, TideNo, Timestamp};
 
-/// The writes that could still turn out to be the winner: one for each guard, in order of guard.
+/// The writes that may still win: one candidate for each causal context, in order of context.
 ///
-/// Keeping only the latest would be wrong. A delete in an older layer may overrule it and spare
-/// the runner-up.
+/// Keeping only the latest would be wrong. A delete in an older layer may overrule it but not the
+/// write that ranks next.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Register(InlineList<Candidate>);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Candidate {
-    /// Gone once every write still to come is sure to beat it.
+    /// Dropped once the write is causally stable in the bottom layer. A candidate without a stamp
+    /// loses to every later write.
     stamp: Option<(Origin, Timestamp)>,
     /// None for an `unset`.
     value: Option<Json>,
 }
 
 impl Candidate {
-    fn guard(&self) -> Option<Guard> {
-        self.stamp.and_then(|(origin, _)| origin.guard())
+    fn context(&self) -> Option<CausalContext> {
+        self.stamp.and_then(|(origin, _)| origin.context())
     }
 
     fn rank(&self) -> Option<(Timestamp, LogId)> {
@@ -35,10 +36,10 @@ impl Candidate {
 }
 
 impl Keyed for Candidate {
-    type Key = Option<Guard>;
+    type Key = Option<CausalContext>;
 
     fn key(&self) -> impl Borrow<Self::Key> {
-        self.guard()
+        self.context()
     }
 }
 
@@ -47,7 +48,7 @@ impl Register {
         Self(InlineList::One(Candidate { stamp: Some((origin, timestamp)), value }))
     }
 
-    pub fn bare(value: Json) -> Self {
+    pub fn value_only(value: Json) -> Self {
         Self(InlineList::One(Candidate { stamp: None, value: Some(value) }))
     }
 
@@ -63,9 +64,10 @@ impl Register {
         self.0.iter().filter_map(|candidate| candidate.value.as_ref())
     }
 
-    /// Drops the candidates that rank below the one without a guard, which nothing can overrule.
+    /// Drops the candidates that rank below the one without a causal context, which nothing can
+    /// overrule.
     fn drop_losers(&mut self) {
-        if let Some(safe) = self.0.first().filter(|first| first.guard().is_none()) {
+        if let Some(safe) = self.0.first().filter(|first| first.context().is_none()) {
             let to_beat = safe.rank();
             self.0.retain_mut(&mut |candidate| candidate.rank() >= to_beat);
         }
@@ -73,35 +75,36 @@ impl Register {
 }
 
 impl Field for Register {
-    fn join(&mut self, upper: Self, beneath: Beneath) {
+    fn join(&mut self, upper: Self, lower: LowerLayer) {
         let upper_len = upper.0.len();
         upper.0.consume(&mut |mut candidate| {
             if let Some((origin, _)) = &mut candidate.stamp {
-                let Some(admitted) = beneath.admit(*origin) else { return };
+                let Some(admitted) = lower.admit(*origin) else { return };
                 *origin = admitted;
             }
-            match self.0.get_mut(&candidate.guard()) {
-                // Equal ranks are writes of one log, of which the upper is the later.
+            match self.0.get_mut(&candidate.context()) {
+                // Equal ranks mean the same log, so the write in the upper layer is the later one.
                 Some(old) if candidate.rank() >= old.rank() => *old = candidate,
                 Some(_) => {}
                 None => self.0.insert(candidate),
             }
         });
         // Losers change no read. Where visiting every candidate would cost far more than the join
-        // did, they are left for `trim`.
+        // did, they are left for `drop_stable_metadata`.
         if (2..=upper_len * NODE_CAPACITY).contains(&self.0.len()) {
             self.drop_losers();
         }
     }
 
-    fn trim(&mut self, tidemark: TideNo, bottom: bool) {
+    fn drop_stable_metadata(&mut self, tidemark: TideNo, is_bottom: bool) {
         if self.0.len() > 1 {
             self.drop_losers();
         }
-        // In any other layer the stamp is still needed to beat what lies beneath.
-        if bottom
+        // Above the bottom layer, the stamp is still needed to compare with the writes in lower
+        // layers.
+        if is_bottom
             && let InlineList::One(winner) = &mut self.0
-            && winner.stamp.is_some_and(|(origin, _)| origin.is_settled(tidemark))
+            && winner.stamp.is_some_and(|(origin, _)| origin.is_stable(tidemark))
         {
             winner.stamp = None;
             self.0.retain_mut(&mut |winner| winner.value.is_some());
@@ -116,7 +119,7 @@ impl Field for Register {
         self.value().is_some()
     }
 
-    fn is_bare(&self) -> bool {
+    fn is_value_only(&self) -> bool {
         self.0.iter().all(|candidate| candidate.stamp.is_none())
     }
 

@@ -1,9 +1,9 @@
-//! What one layer knows about one row, and the join.
+//! The row CRDT: its delta mutator, its join and its encoding.
 
 use serde::{Deserialize, Serialize};
 
 use crate::adds::Add;
-use crate::causality::{Beneath, Origin};
+use crate::causality::{LowerLayer, Origin};
 use crate::counter::Counter;
 use crate::fields::{Field, Fields};
 use crate::key_order::sorted_by_key;
@@ -11,15 +11,15 @@ use crate::register::Register;
 use crate::set::Set;
 use crate::{Change, GATHERER_LOG, LogId, RowKey, RowValue, TideNo, Tombstone, Write};
 
-/// Stored bytes that do not hold what they should.
+/// The error for stored bytes that are not a valid encoding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("it holds a row that cannot be decoded")]
 pub struct Undecodable;
 
-/// The changes that one layer makes to one row. In the bottom layer, that is the row's state.
+/// The delta of one row in one layer. In the bottom layer, the delta is the row's whole state.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Row {
-    /// First, so that [`Row::decode_tombstone`] can stop after it.
+    /// The first field, so that [`Row::decode_tombstone`] can stop after it.
     pub(crate) tombstone: Option<Tombstone>,
     pub(crate) registers: Fields<Register>,
     pub(crate) counters: Fields<Counter>,
@@ -27,26 +27,26 @@ pub struct Row {
 }
 
 impl Row {
-    /// Puts `upper` on top of `self`, whose layer starts after tide `after`.
+    /// Joins the newer delta `upper` onto `self`, whose layer starts after tide `after`.
     ///
-    /// The two layers must be neighbours: whatever lies between them does not touch this row.
+    /// The two layers must be adjacent for this row: no layer between them may change it.
     pub fn join(&mut self, upper: Row, after: TideNo) {
-        let beneath = Beneath { after, tombstone: self.tombstone };
+        let lower = LowerLayer { after, tombstone: self.tombstone };
         if let Some(tombstone) = upper.tombstone {
             // Nothing in an older layer can have seen this delete.
             *self =
                 Self { tombstone: Some(tombstone.on_top_of(self.tombstone)), ..Self::default() };
         }
-        self.registers.join(upper.registers, beneath);
-        self.counters.join(upper.counters, beneath);
-        self.sets.join(upper.sets, beneath);
+        self.registers.join(upper.registers, lower);
+        self.counters.join(upper.counters, lower);
+        self.sets.join(upper.sets, lower);
     }
 
-    /// Puts one `change` of `log`'s `write` on top, as part of `tide`. The layer starts after
-    /// tide `after`.
+    /// The delta mutator: adds one `change` of `log`'s `write` to this delta, as part of `tide`.
+    /// The delta's layer starts after tide `after`.
     ///
-    /// A proposal has seen its log like any write. But no read shows it before its tide does, so the
-    /// later writes of its log have not seen it: its adds and deletes count as the gatherer's.
+    /// A proposal has seen its log like any write. But no read shows it before its tide does, so
+    /// the later writes of its log have not seen it: its adds and deletes count as the gatherer's.
     pub fn apply(
         &mut self,
         change: &Change,
@@ -56,53 +56,54 @@ impl Row {
         after: TideNo,
     ) {
         let origin = Origin { log, seen: Some(write.seen), tide };
-        let beneath = Beneath { after, tombstone: self.tombstone };
+        let lower = LowerLayer { after, tombstone: self.tombstone };
         let mut set_register = |field, value| {
             let written = Register::written(origin, write.timestamp, value);
-            self.registers.update(field, |register| register.join(written, beneath));
+            self.registers.update(field, |register| register.join(written, lower));
         };
         match change {
             Change::Set { field, value } => set_register(field, Some(value.clone())),
             Change::Unset { field } => set_register(field, None),
             Change::Incr { field, by } => {
-                let increment = Counter::of(origin.guard(), i128::from(*by));
-                self.counters.update(field, |counter| counter.join(increment, beneath));
+                let increment = Counter::of(origin.context(), i128::from(*by));
+                self.counters.update(field, |counter| counter.join(increment, lower));
             }
             Change::Add { field, member } => {
                 let add =
                     if write.is_proposal() { Add::Proposed(origin) } else { Add::Written(origin) };
-                self.sets.update(field, |set| set.add(member, add, beneath));
+                self.sets.update(field, |set| set.add(member, add, lower));
             }
             Change::Remove { field, member } => {
-                self.sets.update(field, |set| set.remove(member, origin.guard(), beneath));
+                self.sets.update(field, |set| set.remove(member, origin.context(), lower));
             }
             Change::Delete => {
                 let log = if write.is_proposal() { GATHERER_LOG } else { log };
-                let tombstone = Tombstone { tide, log, other_tide: 0, least_seen: write.seen };
+                let tombstone = Tombstone { tide, log, other_tide: 0, min_seen: write.seen };
                 self.join(Self { tombstone: Some(tombstone), ..Self::default() }, after);
             }
         }
     }
 
-    /// Forgets the metadata that no later write can need.
+    /// Drops the metadata of causally stable operations, which no later write can need.
     ///
-    /// `tidemark` must be that of the newest tide *in this layer*. The current one would be wrong:
-    /// it says nothing of the writes that already lie in the layers above.
-    pub fn trim(&mut self, tidemark: TideNo, bottom: bool) {
-        self.tombstone.take_if(|tombstone| bottom && tombstone.tide <= tidemark);
-        self.registers.trim(tidemark, bottom);
-        self.counters.trim(tidemark, bottom);
-        self.sets.trim(tidemark, bottom);
+    /// `tidemark` must come from the newest tide *in this layer* (rule D4 in `docs/protocol.md`).
+    /// The current tidemark would be wrong: it says nothing about the writes that are already in
+    /// higher layers.
+    pub fn drop_stable_metadata(&mut self, tidemark: TideNo, is_bottom: bool) {
+        self.tombstone.take_if(|tombstone| is_bottom && tombstone.tide <= tidemark);
+        self.registers.drop_stable_metadata(tidemark, is_bottom);
+        self.counters.drop_stable_metadata(tidemark, is_bottom);
+        self.sets.drop_stable_metadata(tidemark, is_bottom);
     }
 
-    /// What a read of the row `key` returns, if this is its state.
+    /// What a read of the row `key` returns, if this delta is its whole state.
     pub fn value(&self, key: &RowKey) -> Option<RowValue> {
         self.exists().then(|| RowValue {
             table: key.table().into(),
             key: key.key().into(),
-            registers: self.registers.shown(|register| register.value().cloned()).collect(),
-            counters: self.counters.shown(Counter::value).collect(),
-            sets: self.sets.shown(Set::value).collect(),
+            registers: self.registers.visible(|register| register.value().cloned()).collect(),
+            counters: self.counters.visible(Counter::value).collect(),
+            sets: self.sets.visible(Set::value).collect(),
         })
     }
 
@@ -111,7 +112,7 @@ impl Row {
         self.counters.any_exists() || self.registers.any_exists() || self.sets.any_exists()
     }
 
-    /// Whether there is nothing here worth storing.
+    /// Whether the delta holds neither values nor metadata, and so need not be stored.
     pub fn is_empty(&self) -> bool {
         self.tombstone.is_none()
             && self.registers.is_empty()
@@ -119,12 +120,12 @@ impl Row {
             && self.sets.is_empty()
     }
 
-    /// Whether it holds values only, so that no trim could shrink it.
-    pub fn is_bare(&self) -> bool {
+    /// Whether the delta holds no CRDT metadata.
+    pub fn is_value_only(&self) -> bool {
         self.tombstone.is_none()
-            && self.registers.are_bare()
-            && self.counters.are_bare()
-            && self.sets.are_bare()
+            && self.registers.are_value_only()
+            && self.counters.are_value_only()
+            && self.sets.are_value_only()
     }
 
     /// The deletes in this layer.
@@ -132,7 +133,7 @@ impl Row {
         self.tombstone
     }
 
-    /// Roughly the memory that it takes.
+    /// The delta's approximate memory, in bytes.
     pub fn memory(&self) -> usize {
         let heap = self.registers.heap_size() + self.counters.heap_size() + self.sets.heap_size();
         size_of::<Self>() + heap
@@ -148,7 +149,7 @@ impl Row {
         postcard::from_bytes(bytes).map_err(|_| Undecodable)
     }
 
-    /// Decodes the first of some rows that lie end to end, and moves `bytes` on past it.
+    /// Decodes the first of several concatenated rows, and advances `bytes` past it.
     pub fn decode_next(bytes: &mut &[u8]) -> Result<Self, Undecodable> {
         let row;
         (row, *bytes) = postcard::take_from_bytes(bytes).map_err(|_| Undecodable)?;
@@ -159,6 +160,12 @@ impl Row {
     pub fn decode_tombstone(bytes: &[u8]) -> Result<Option<Tombstone>, Undecodable> {
         postcard::from_bytes(bytes).map_err(|_| Undecodable)
     }
+
+    /// Whether an encoded row has a tombstone and nothing else. No field is decoded.
+    pub fn is_only_tombstone(bytes: &[u8]) -> bool {
+        // The numbers are how many registers, counters and sets it has.
+        matches!(postcard::from_bytes(bytes), Ok((Some(Tombstone { .. }), 0usize, 0usize, 0usize)))
+    }
 }
 
 /// A row for the bottom layer that has always had this value.
@@ -167,9 +174,13 @@ impl From<RowValue> for Row {
         let (registers, counters) = (row.registers.into_iter(), row.counters.into_iter());
         Self {
             tombstone: None,
-            registers: Fields::sorted(registers.map(|(name, json)| (name, Register::bare(json)))),
+            registers: Fields::sorted(
+                registers.map(|(name, json)| (name, Register::value_only(json))),
+            ),
             counters: Fields::sorted(counters.map(|(name, sum)| (name, Counter::of(None, sum)))),
-            sets: Fields::sorted(row.sets.into_iter().map(|(name, all)| (name, Set::bare(all)))),
+            sets: Fields::sorted(
+                row.sets.into_iter().map(|(name, all)| (name, Set::value_only(all))),
+            ),
         }
     }
 }
@@ -182,22 +193,38 @@ pub fn gather<'a>(
     tide: TideNo,
     writes: impl IntoIterator<Item = (LogId, &'a Write)>,
 ) -> impl Iterator<Item = (&'a RowKey, Row)> {
-    let mut receipts: Vec<&(RowKey, _)> = Vec::new();
+    let writes: Vec<_> = writes.into_iter().collect();
+    let receipts = gather_receipts(tide, writes.iter().map(|&(_, write)| write).collect());
+    gather_rows(tide, writes, |_| true).chain(receipts)
+}
+
+/// The rows of [`gather`] that are not receipts, and for whose keys `is_wanted` holds.
+pub fn gather_rows<'a>(
+    tide: TideNo,
+    writes: impl IntoIterator<Item = (LogId, &'a Write)>,
+    is_wanted: impl Fn(&RowKey) -> bool,
+) -> impl Iterator<Item = (&'a RowKey, Row)> {
     let ops: Vec<_> = (writes.into_iter())
-        .inspect(|(_, write)| receipts.extend(&write.admission.receipt))
         .flat_map(|(log, write)| write.effective_ops().map(move |op| (op, write, log)))
+        .filter(|(op, ..)| is_wanted(&op.row))
         .collect();
     let mut ops = sorted_by_key(&ops, |(op, ..)| op.row.as_bytes()).into_iter().peekable();
-    let rows = std::iter::from_fn(move || {
+    std::iter::from_fn(move || {
         let key = &ops.peek()?.0.row;
         let mut row = Row::default();
         while let Some((op, write, log)) = ops.next_if(|(op, ..)| op.row == *key) {
             row.apply(&op.change, write, log, tide, tide - 1);
         }
         Some((key, row))
-    });
+    })
+}
+
+/// The receipts of [`gather`], which follow its other rows.
+pub fn gather_receipts(tide: TideNo, writes: Vec<&Write>) -> impl Iterator<Item = (&RowKey, Row)> {
+    let receipts: Vec<_> =
+        writes.into_iter().flat_map(|write| &write.commit_mode.receipt).collect();
     let mut receipts = sorted_by_key(&receipts, |(key, _)| key.as_bytes());
-    // A table cannot hold a key twice, so a faulty log must not be able to ask for that.
+    // An SST cannot hold a key twice, so drop the duplicates that a faulty log could contain.
     receipts.dedup_by_key(|(key, _)| key);
-    rows.chain(receipts.into_iter().map(move |(key, receipt)| (key, receipt.to_row(tide))))
+    receipts.into_iter().map(move |(key, receipt)| (key, receipt.to_row(tide)))
 }

@@ -1,9 +1,12 @@
-//! Observed-remove sets.
+//! Observed-remove sets (OR-sets), in which an add wins over a concurrent remove.
+//!
+//! A remove does not list the adds that it has seen, as in a textbook OR-set. Its causal context
+//! determines them, so a replica can remove a member without reading the set.
 
 use serde::{Deserialize, Serialize};
 
 use crate::adds::{Add, Adds};
-use crate::causality::{Beneath, Guard};
+use crate::causality::{CausalContext, LowerLayer};
 use crate::fields::Field;
 use crate::sorted::SortedList;
 use crate::{Text, TideNo};
@@ -13,15 +16,15 @@ use crate::{Text, TideNo};
 pub(crate) struct Set {
     /// The adds that no remove in this layer has seen.
     members: SortedList<(Text, Adds)>,
-    /// Removes that have yet to meet the layers beneath.
-    removes: SortedList<((Text, Option<Guard>), ())>,
+    /// The removes that must still be applied to the lower layers (rule D3 in `docs/protocol.md`).
+    removes: SortedList<((Text, Option<CausalContext>), ())>,
 }
 
-/// All that a set knows about one member.
+/// The adds and removes of one member in one layer.
 #[derive(Clone, Debug, Serialize)]
 pub(crate) struct Member {
     adds: Adds,
-    removes: Vec<Option<Guard>>,
+    removes: Vec<Option<CausalContext>>,
 }
 
 impl Member {
@@ -43,24 +46,27 @@ impl Set {
             let removed = removes.peek().map(|(name, _)| name);
             let added = members.next_if(|(name, _)| removed.is_none_or(|removed| name <= removed));
             let (name, adds) = added.or_else(|| Some((removed?.clone(), Adds::default())))?;
-            let guards = std::iter::from_fn(|| removes.next_if(|(other, _)| *other == name));
-            let removes = guards.map(|(_, guard)| guard).collect();
+            let contexts = std::iter::from_fn(|| removes.next_if(|(other, _)| *other == name));
+            let removes = contexts.map(|(_, context)| context).collect();
             Some((name, Member { adds, removes }))
         })
     }
 
-    /// Adds a member that the set knows nothing about yet.
+    /// Inserts a member for which the set has no add and no remove yet.
     pub fn insert_member(&mut self, name: Text, member: Member) {
-        member.removes.iter().for_each(|&guard| self.removes.insert(((name.clone(), guard), ())));
+        member
+            .removes
+            .iter()
+            .for_each(|&context| self.removes.insert(((name.clone(), context), ())));
         if member.exists() {
             self.members.insert((name, member.adds));
         }
     }
 
-    pub fn bare(mut members: Vec<Text>) -> Self {
+    pub fn value_only(mut members: Vec<Text>) -> Self {
         members.sort_unstable();
         members.dedup();
-        let members = members.into_iter().map(|member| (member, Adds::of(Add::Settled))).collect();
+        let members = members.into_iter().map(|member| (member, Adds::of(Add::Stable))).collect();
         Self { members: SortedList::from_sorted(members), ..Self::default() }
     }
 
@@ -68,23 +74,23 @@ impl Set {
         self.exists().then(|| self.members.iter().map(|(member, _)| member.clone()).collect())
     }
 
-    /// Puts one remove on top.
-    pub fn remove(&mut self, member: &Text, guard: Option<Guard>, beneath: Beneath) {
+    /// Applies one remove.
+    pub fn remove(&mut self, member: &Text, context: Option<CausalContext>, lower: LowerLayer) {
         if let Some((_, adds)) = self.members.get_mut(member) {
-            adds.remove_seen_by(guard);
+            adds.remove_seen_by(context);
             if adds.is_empty() {
                 self.members.remove(member);
             }
         }
         // Under a delete, or under the bottom layer, there is nothing left to remove.
-        if beneath.after > 0 && beneath.tombstone.is_none() {
-            self.removes.insert(((member.clone(), beneath.fringe(guard)), ()));
+        if lower.after > 0 && lower.tombstone.is_none() {
+            self.removes.insert(((member.clone(), lower.context_still_needed(context)), ()));
         }
     }
 
-    /// Puts one add on top, unless a delete overrules it.
-    pub fn add(&mut self, member: &Text, add: Add, beneath: Beneath) {
-        let Some(add) = add.on_top_of(beneath) else { return };
+    /// Applies one add, unless a delete in `lower` overrules it.
+    pub fn add(&mut self, member: &Text, add: Add, lower: LowerLayer) {
+        let Some(add) = add.on_top_of(lower) else { return };
         match self.members.get_mut(member) {
             Some((_, adds)) => adds.insert(add),
             None => self.members.insert((member.clone(), Adds::of(add))),
@@ -93,27 +99,27 @@ impl Set {
 }
 
 impl Field for Set {
-    fn join(&mut self, upper: Self, beneath: Beneath) {
-        upper.removes.consume(&mut |((member, guard), ())| self.remove(&member, guard, beneath));
+    fn join(&mut self, upper: Self, lower: LowerLayer) {
+        upper.removes.consume(&mut |((member, context), ())| self.remove(&member, context, lower));
         if !self.members.is_empty() {
             return upper.members.consume(&mut |(member, adds)| {
-                adds.consume(&mut |add| self.add(&member, add, beneath));
+                adds.consume(&mut |add| self.add(&member, add, lower));
             });
         }
-        // As for a row's fields, an empty list is replaced instead of being filled.
+        // As in `Fields::join`, reuse the upper list instead of inserting its members one by one.
         self.members = upper.members;
         self.members.retain_mut(&mut |(_, adds)| {
             let upper = std::mem::take(adds);
             upper.consume(&mut |add| {
-                add.on_top_of(beneath).into_iter().for_each(|it| adds.insert(it))
+                add.on_top_of(lower).into_iter().for_each(|it| adds.insert(it))
             });
             !adds.is_empty()
         });
     }
 
-    fn trim(&mut self, tidemark: TideNo, _: bool) {
+    fn drop_stable_metadata(&mut self, tidemark: TideNo, _: bool) {
         self.members.retain_mut(&mut |(_, adds)| {
-            adds.trim(tidemark);
+            adds.drop_stable_metadata(tidemark);
             true
         });
     }
@@ -126,8 +132,8 @@ impl Field for Set {
         !self.members.is_empty()
     }
 
-    fn is_bare(&self) -> bool {
-        self.removes.is_empty() && self.members.iter().all(|(_, adds)| adds.is_bare())
+    fn is_value_only(&self) -> bool {
+        self.removes.is_empty() && self.members.iter().all(|(_, adds)| adds.is_value_only())
     }
 
     fn heap_size(&self) -> usize {

@@ -11,24 +11,24 @@ use crate::{Invalid, Json, RowKey, Text, check_name};
 pub(crate) const FIELD_OVERHEAD: usize = 4;
 /// The quotes and comma around a set member.
 pub(crate) const MEMBER_OVERHEAD: usize = 3;
-/// What the digits of any counter are taken to be.
+/// The bytes that a counter's value counts as, whatever its number of digits.
 pub(crate) const COUNTER_SIZE: usize = 1;
 
 /// A row with no metadata: what a read returns, and a line of an export or an import.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RowValue {
-    /// Its table.
+    /// The row's table.
     pub table: Text,
-    /// Its key.
+    /// The row's key within its table.
     pub key: Text,
-    /// Its registers.
+    /// The row's registers, by name.
     #[serde(default)]
     pub registers: BTreeMap<Text, Json>,
-    /// Its counters.
+    /// The row's counters, by name.
     #[serde(default)]
     pub counters: BTreeMap<Text, i128>,
-    /// Its sets. A read returns the members sorted.
+    /// The row's sets, by name. A read returns the members sorted.
     #[serde(default)]
     pub sets: BTreeMap<Text, Vec<Text>>,
 }
@@ -40,7 +40,7 @@ impl RowValue {
         Self { table: key.table().into(), key: key.key().into(), registers, counters, sets }
     }
 
-    /// Checks a row that came from outside against every limit, and names it.
+    /// Checks a row that came from outside against every limit, and returns its key.
     pub fn check(&self) -> Result<RowKey, Invalid> {
         let mut names = self.registers.keys().chain(self.counters.keys()).chain(self.sets.keys());
         names.try_for_each(|name| check_name("field", name))?;
@@ -49,8 +49,8 @@ impl RowValue {
         RowKey::new(&self.table, &self.key)
     }
 
-    /// The bytes of its fields as JSON, without escapes and with one digit for each counter. This
-    /// is what [`crate::limits::ROW`] limits.
+    /// The bytes of the row's fields as JSON, without escapes and with one digit for each counter.
+    /// This is what [`crate::limits::ROW`] limits.
     pub fn json_size(&self) -> usize {
         let names = self.registers.keys().chain(self.counters.keys()).chain(self.sets.keys());
         let names = names.map(|name| name.len() + FIELD_OVERHEAD);
@@ -72,7 +72,7 @@ impl RowValue {
         added
     }
 
-    /// Roughly the memory that its fields take.
+    /// The approximate memory of the row's fields, in bytes.
     pub fn size(&self) -> usize {
         let names = self.registers.keys().chain(self.counters.keys()).chain(self.sets.keys());
         let texts = names.chain(self.sets.values().flatten()).map(Text::as_str);

@@ -1,4 +1,4 @@
-//! Version vectors.
+//! Version vectors, with one entry for each live log.
 
 use std::collections::BTreeMap;
 
@@ -6,19 +6,20 @@ use serde::{Deserialize, Serialize};
 
 use crate::{LogId, Seq};
 
-/// A segment's place in history.
+/// Identifies a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Position {
-    /// Its log.
+    /// The segment's log.
     pub log: LogId,
-    /// Its number in that log.
+    /// The segment's number in its log.
     pub seq: Seq,
 }
 
 /// Says which segments a state includes.
 ///
 /// Only live logs are listed. One below `next_log` that is not listed has been retired and is
-/// included whole, so the vector's size follows the fleet and not its history of restarts.
+/// included whole, so the vector's size depends on the number of live replicas, and not on past
+/// restarts (rule G5 in `docs/protocol.md`).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VersionVector {
     /// The id that the next log will get.

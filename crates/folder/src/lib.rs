@@ -1,8 +1,8 @@
-//! Marks and locks the folder in which a process keeps its files.
+//! A lock file for the folder in which a process keeps its files.
 //!
-//! An empty file, `tidemark-ROLE.lock`, is both the mark and the lock. That it exists shows that the
-//! role's files in the folder were made by Tidemark. The operating system releases the lock when the
-//! process ends, however it ends, so a restart has nothing to clean up.
+//! An empty file, `tidemark-ROLE.lock`, is both the mark and the lock. Its existence shows that the
+//! role's files in the folder were made by Tidemark. The operating system releases the lock when
+//! the process ends, however it ends, so a restart has nothing to clean up.
 
 use std::fs::{self, File, TryLockError};
 use std::path::Path;
@@ -22,8 +22,9 @@ pub struct FolderLock {
 impl FolderLock {
     /// Creates `folder` if needed, and locks it for the command `tidemark ROLE`. May block for 2 s.
     ///
-    /// `entries` are the files and folders in it that the caller will change, and whose names another
-    /// program might use too. A folder that has one of them and no mark is refused, and left unchanged.
+    /// `entries` are the files and folders in it that the caller will change, and whose names
+    /// another program might use too. A folder that has one of them and no mark is refused, and
+    /// left unchanged.
     pub fn acquire(folder: &Path, role: &str, entries: &[&str]) -> io::Result<Self> {
         fs::create_dir_all(folder)?;
         let mark = folder.join(format!("tidemark-{role}.lock"));

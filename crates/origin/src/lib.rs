@@ -1,4 +1,4 @@
-//! Keeps web pages of other origins away from an HTTP server.
+//! Protects an HTTP server against cross-site request forgery (CSRF) and DNS rebinding.
 //!
 //! A server that asks for no token trusts whoever can connect to it. But any web page can make its
 //! visitor's browser connect, also to loopback. There are two attacks, and a check for each:
@@ -22,12 +22,12 @@ const SEC_FETCH_SITE: HeaderName = HeaderName::from_static("sec-fetch-site");
 /// Why a request is refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
-    /// It was sent by a page of another origin.
+    /// The request was sent by a page of another origin.
     #[error(
         "a web page of another origin may not call this server; call it from the page's server"
     )]
     CrossOrigin,
-    /// It names a host that an attacker's DNS could control.
+    /// The request names a host that an attacker's DNS could control.
     #[error("this server asks for no token, so `Host` must be `localhost` or an IP address")]
     ForeignHost,
 }
@@ -50,7 +50,7 @@ impl OriginPolicy {
         Self { local_port: addr.ip().to_canonical().is_loopback().then_some(addr.port()) }
     }
 
-    /// Passes a request for data, or one that changes something.
+    /// Checks a request for data, or one that changes something.
     pub fn check(&self, headers: &HeaderMap) -> Result<(), Refusal> {
         self.check_host(headers)?;
         if !is_same_origin(headers) {
@@ -59,7 +59,7 @@ impl OriginPolicy {
         Ok(())
     }
 
-    /// Passes a request for a page that other sites may link to.
+    /// Checks a request for a page that other sites may link to.
     pub fn check_host(&self, headers: &HeaderMap) -> Result<(), Refusal> {
         match (self.local_port, headers.get(HOST)) {
             (Some(port), Some(host)) if !host.is_empty() && !is_local(host, port) => {

@@ -5,14 +5,14 @@
 //! cargo run --example embedded -- s3://name/prefix /tmp/depot
 //! ```
 //!
-//! It is a full member of the database. Others see its writes and it sees theirs, and it gathers if
-//! nobody else does.
+//! The program is a full member of the database. Others see its writes and it sees theirs, and it
+//! gathers if nobody else does.
 
 use std::error::Error;
 use std::path::Path;
 
 use tidemark_crdt::{Batch, Change, Json, Op, RowKey};
-use tidemark_replica::{Call, Config, Outcome, Replica};
+use tidemark_replica::{Config, Outcome, Replica, RequestOptions};
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<(), Box<dyn Error>> {
@@ -41,15 +41,17 @@ async fn scan_a_shipment(replica: &Replica) -> Result<(), Box<dyn Error>> {
 
     let if_exists = false;
     let saved =
-        replica.write(batch, if_exists, &Call::default()).await.map_err(|failure| match failure
-            .outcome
-        {
-            Outcome::Refused => format!("not saved, and safe to try again: {failure}"),
-            Outcome::Unknown => format!("perhaps saved, so look before trying again: {failure}"),
+        replica.write(batch, if_exists, &RequestOptions::default()).await.map_err(|failure| {
+            match failure.outcome {
+                Outcome::Refused => format!("not saved, and safe to try again: {failure}"),
+                Outcome::Unknown => {
+                    format!("perhaps saved, so look before trying again: {failure}")
+                }
+            }
         })?;
 
     // The session would make any other replica show the write too, here or over HTTP.
-    let call = Call { session: Some(saved.session), ..Call::default() };
+    let call = RequestOptions { session: Some(saved.session), ..RequestOptions::default() };
     let answer = replica.read(&[shipment], &call).await?;
     println!("{}", serde_json::to_string(&answer.value[0])?);
     Ok(())

@@ -1,19 +1,19 @@
-//! What a replica is told when it starts.
+//! A replica's configuration, and how it divides its memory.
 
 use std::str::FromStr;
 use std::time::Duration;
 
 use serde::Serialize;
-use tidemark_compactor::tree::Effort;
+use tidemark_lsm::CompactionOptions;
 
 /// How much of the database a replica keeps on its disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Hold {
-    /// All of it while that fits in [`Config::disk`], and otherwise a cache.
+    /// The whole database while that fits in [`Config::disk`], and otherwise a cache.
     #[default]
     Auto,
-    /// All of it, so that every row can be read while cut off.
+    /// The whole database, so that every row can be read while the bucket is unreachable.
     All,
     /// Only a cache.
     Hot,
@@ -35,26 +35,27 @@ impl FromStr for Hold {
 /// A replica's settings. Only `max_row_size` affects what a read returns.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// Its name, for people.
+    /// The replica's name. It is only displayed.
     pub name: String,
-    /// Its region, for people.
+    /// The replica's region. It is only displayed.
     pub region: String,
-    /// What it keeps on disk.
+    /// What the replica keeps on disk.
     pub hold: Hold,
-    /// Bytes of memory for all its caches together.
+    /// Bytes of memory for all caches together.
     pub memory: u64,
     /// Bytes of memory for answers in progress, in addition to the caches.
     pub answer_memory: u64,
     /// The [size](tidemark_crdt::RowValue::json_size) beyond which a row must be read in pages.
     pub max_row_size: usize,
-    /// Bytes of disk that it may use. [`Hold::All`] keeps every row even if that takes more.
+    /// Bytes of disk that the replica may use. [`Hold::All`] keeps every row even if that takes
+    /// more.
     pub disk: u64,
-    /// The least time between two pushes, if not the default. Shorter is quicker and dearer.
+    /// The push gap, if not the default. A shorter gap gives lower latency, and costs more PUTs.
     pub push_gap: Option<Duration>,
-    /// The time between tides when it has to gather, if not the default.
+    /// The tide gap while this replica is the gatherer, if not the default.
     pub tide_gap: Option<Duration>,
-    /// How hard it works at compacting its copy on disk.
-    pub effort: Effort,
+    /// The options for compacting the local snapshot.
+    pub compaction: CompactionOptions,
 }
 
 impl Default for Config {
@@ -69,12 +70,13 @@ impl Default for Config {
             disk: 20 << 30,
             push_gap: None,
             tide_gap: None,
-            effort: Effort::REPLICA,
+            compaction: CompactionOptions::REPLICA,
         }
     }
 }
 
-/// [`Config::memory`], shared out. The rest is slack for the allocator and for requests in flight.
+/// [`Config::memory`], divided among its uses. The rest is headroom for the allocator and for
+/// requests in flight.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Budget {
     /// Block indexes and filters.
@@ -83,9 +85,11 @@ pub(crate) struct Budget {
     pub tides: usize,
     /// Decompressed blocks.
     pub blocks: usize,
+    /// Lists of the keys in recent tides. Only scans make any.
+    pub key_lists: usize,
     /// Joined rows.
     pub rows: usize,
-    /// Own writes that no tide covers yet. Beyond it, writes are turned away.
+    /// Own writes that no tide covers yet. Beyond this size, writes are rejected.
     pub own_writes: usize,
 }
 
@@ -96,6 +100,7 @@ impl Budget {
             indexes: percent(30),
             tides: percent(22),
             blocks: percent(16),
+            key_lists: percent(5),
             rows: percent(10),
             own_writes: percent(10).max(8 * tidemark_crdt::limits::WRITE),
         }

@@ -1,12 +1,12 @@
 //! Failures, sorted by what the caller does next.
 
-use serde::Serialize;
+pub use tidemark_api::Outcome;
 use tidemark_crdt::{Invalid, RowKey, limits};
 
 /// Why a call failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    /// The request is wrong, and will be wrong anywhere.
+    /// The request is wrong, and every replica will reject it.
     #[error("{0}")]
     Invalid(String),
     /// The rows asked for are too much for one answer.
@@ -31,7 +31,7 @@ pub enum Error {
     /// throttling and the rows would have to be fetched.
     #[error("this replica has too much work in progress; retry shortly, or use another")]
     Overloaded,
-    /// The replica is cut off.
+    /// The replica cannot reach the bucket.
     #[error("this replica cannot reach the bucket; use another, or retry later")]
     BucketUnreachable,
     /// The replica is starting, catching up or stopping.
@@ -48,7 +48,7 @@ pub enum Error {
     /// An object that the answer depends on is damaged.
     #[error("{0}; have an operator run `tidemark verify`")]
     Corrupt(String),
-    /// The deadline came first.
+    /// The request's deadline has passed.
     #[error("the time allowed ran out; allow more with `timeout_ms`")]
     Timeout,
 }
@@ -59,23 +59,13 @@ impl From<Invalid> for Error {
     }
 }
 
-/// What became of a write that was not reported saved.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Outcome {
-    /// It will never appear, so it is safe to send again.
-    Refused,
-    /// It may appear, once.
-    Unknown,
-}
-
 /// Why a write was not reported saved, and what became of it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{error}")]
 pub struct WriteError {
-    /// What became of it.
+    /// Whether the write may still appear.
     pub outcome: Outcome,
-    /// Why.
+    /// Why the write was not reported saved.
     pub error: Error,
 }
 

@@ -9,35 +9,36 @@
 //! and all of that is in the bucket, so its memory and its disk are only caches. What a read
 //! returns depends on the [`Version`] that it reports, and on nothing else.
 //!
-//! One lock guards the `state`, and is never held across a wait. Around it:
+//! One lock protects the state, and is never held across an `await`. Each of these modules uses
+//! only the ones before it:
 //!
+//! - `cache` reads SSTs through block caches, in memory and on disk.
+//! - `state` is the state machine, without I/O. `shared` has its lock, and wakes waiting tasks.
+//! - `rows` fetches rows and brings them up to date. `drain` is the barrier for strong requests.
 //! - `write` stamps a write, pushes it in a segment, and answers once that is in the bucket.
-//! - `pull` applies each tide as it comes.
-//! - `read` waits until the replica is new enough for the caller, then joins the layers.
-//! - `layers` has the snapshot and the tides, and the caches in front of them.
-//! - `keep` moves on to newer snapshots, and maintains the copy on disk of `--hold all`.
-//! - `disk` keeps the files of `layers` and `keep` within `--disk`.
+//! - `read` waits until the replica is new enough for the caller, and then joins the layers.
+//! - `pull` applies each tide as it arrives.
+//! - `snapshot` moves on to newer snapshots, and maintains the local snapshot of `--hold all`.
 //! - `watch` turns tides into a stream of changed rows.
-//! - `load` orders the requests that wait for the CPU, and refuses some when too many do.
 //! - `expiry` is a replica that a compactor runs, to delete the rows that are due.
-//! - `memory` bounds what reads and watches hold while they are answered.
+//!
+//! `admission` has the limits on CPU, memory and fetches, which most of them consult.
 //!
 //! Every replica also stands by to gather, in case no compactor is alive.
 
-mod call;
+mod admission;
+mod cache;
 mod config;
-mod context;
-mod disk;
+mod drain;
 mod error;
 mod expiry;
-mod health;
-mod keep;
-mod layers;
-mod load;
-mod memory;
 mod pull;
 mod read;
+mod request;
+mod rows;
 mod session;
+mod shared;
+mod snapshot;
 mod state;
 mod status;
 mod watch;
@@ -48,27 +49,27 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_bucket::format::{Gatherer, Role};
+use tidemark_bucket::format::{GathererInfo, Role};
 use tidemark_bucket::{Bucket, Env, Task};
-use tidemark_compactor::gather::{self, Gathering};
 use tidemark_crdt::LogId;
 use tidemark_folder::FolderLock;
+use tidemark_gatherer::Gatherer;
 
-pub use self::call::{Answer, Call, Pull, Version};
+pub use self::admission::cpu::RequestKind;
+pub use self::admission::memory::{AnswerBudget, Reservation};
 pub use self::config::{Config, Hold};
 pub use self::error::{Error, Outcome, WriteError};
 pub use self::expiry::Reaper;
-pub use self::load::Work;
-pub use self::memory::{AnswerBudget, Reservation};
 pub use self::read::{Digest, Page, RowPage, Scan};
+pub use self::request::{Pull, ReadResult, RequestOptions, Version};
 pub use self::session::Session;
-use self::state::Shared;
+use self::shared::Shared;
 pub use self::status::{LogStatus, SnapshotStatus, Status};
 pub use self::watch::{Bookmark, Event, Watch};
 pub use self::write::{KeyedAnswer, Saved};
 
-/// A clean shutdown is a courtesy to the others, and is given up after this long.
-const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(4);
+/// A clean shutdown only saves other processes some time, so it is abandoned after this long.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// An answer that takes this much memory is encoded in a few milliseconds.
 const MAX_INLINE_ANSWER: usize = 4 << 20;
@@ -82,9 +83,9 @@ pub struct Replica {
 }
 
 struct Tasks {
-    gathering: Gathering,
+    gathering: Gatherer,
     pushing: Mutex<Option<Task<()>>>,
-    _others: [Task<()>; 5],
+    _background: [Task<()>; 5],
 }
 
 impl Replica {
@@ -105,7 +106,7 @@ impl Replica {
             let data = data.display();
             tidemark_bucket::Error::Misconfigured(format!("cannot keep data in {data}: {why}"))
         };
-        let (lock, disk) = disk::lock_and_open(data).map_err(|why| unusable(&why))?;
+        let (lock, disk) = cache::lock_and_open(data).map_err(|why| unusable(&why))?;
         let disk = Bucket::local(Arc::new(disk), env.clone());
         let replica = Self::start(Bucket::connect(bucket_url, env)?, disk, config).await?;
         Ok(Self { _folder: Some(Arc::new(lock)), ..replica })
@@ -129,47 +130,51 @@ impl Replica {
         let disk = match config.hold {
             Hold::All => disk,
             Hold::Auto | Hold::Hot => {
-                disk.wrap_local(|store| Arc::new(disk::Quota::new(store, config.disk)))
+                disk.wrap_local(|store| Arc::new(cache::Quota::new(store, config.disk)))
             }
         };
         let manifest = bucket.open_manifest().await?;
         let shared = Arc::new(Shared::new(bucket.clone(), disk, config, manifest, is_reaper));
-        let keeper = keep::Keeper::recover(shared.clone()).await;
-        let follower = pull::follower(&shared);
+        // Checking a local snapshot can take seconds, which must not look like a pause of the
+        // process.
+        let ticking = bucket.env().spawn(status::run_ticks(shared.clone()));
+        let snapshots = snapshot::SnapshotManager::recover(shared.clone()).await;
+        let tide_reader = pull::tide_reader(&shared);
 
-        let gather = gather::Config {
-            gatherer: Gatherer::new(Role::Replica, &shared.config.name),
+        let gather = tidemark_gatherer::Config {
+            gatherer: GathererInfo::new(Role::Replica, &shared.config.name),
             settings: shared.settings,
             tide_gap: shared.config.tide_gap,
         };
         let env = bucket.env();
         let tasks = Tasks {
-            gathering: Gathering::start(bucket.clone(), follower.progress(), gather),
-            pushing: Mutex::new(Some(env.spawn(write::push_for_ever(shared.clone())))),
-            _others: [
-                env.spawn(pull::pull_for_ever(shared.clone(), follower)),
-                env.spawn(keeper.run()),
-                env.spawn(load::run_rounds(shared.clone())),
-                env.spawn(read::wade_for_ever(shared.clone())),
-                env.spawn(health::tick_for_ever(shared.clone())),
+            gathering: Gatherer::start(bucket.clone(), tide_reader.progress(), gather),
+            pushing: Mutex::new(Some(env.spawn(write::run_logs(shared.clone())))),
+            _background: [
+                env.spawn(pull::run_pull(shared.clone(), tide_reader)),
+                env.spawn(snapshots.run()),
+                env.spawn(admission::cpu::run_rounds(shared.clone())),
+                env.spawn(read::run_tombstone_scans(shared.clone())),
+                ticking,
             ],
         };
         Ok(Self { shared, tasks: Arc::new(tasks), _folder: None })
     }
 
-    /// Whether it is caught up and taking writes.
+    /// Whether the replica is caught up and taking writes.
     pub fn is_ready(&self) -> bool {
         self.shared.may_write(&mut self.shared.lock(), tokio::time::Instant::now()).is_ok()
     }
 
-    /// The id of its log, unless it is joining. A key with this home takes the fast path here.
+    /// The id of the replica's log, unless it is waiting to be admitted. A key with this home takes
+    /// the fast path here.
     pub fn home(&self) -> Option<LogId> {
-        self.shared.lock().own.as_ref().map(write::OwnLog::id)
+        self.shared.lock().own_log().map(state::OwnLog::id)
     }
 
     /// The database's clock in milliseconds since 1970, as far as this replica can tell.
     pub fn clock_ms(&self) -> u64 {
-        self.shared.lock().clock.database_ms()
+        self.shared.lock().database_ms(tokio::time::Instant::now())
     }
 
     /// The memory that answers in progress share.
@@ -177,8 +182,9 @@ impl Replica {
         &self.shared.answers
     }
 
-    /// Runs `encode`, which turns an answer into bytes for a client. `size` is that of the answer's
-    /// [`Reservation`]. A large answer is encoded on a bulk thread, so that other calls go on.
+    /// Runs `encode`, which turns an answer into bytes for a client. `size` is the size of the
+    /// answer's [`Reservation`]. A large answer is encoded on a background thread, so that other
+    /// calls go on.
     pub async fn encode_answer<T: Send + 'static>(
         &self,
         size: usize,
@@ -187,33 +193,31 @@ impl Replica {
         if size <= MAX_INLINE_ANSWER {
             return encode();
         }
-        self.shared.bucket.env().spawn_bulk(async move { encode() }).await
+        self.shared.bucket.env().spawn_background(async move { encode() }).await
     }
 
-    /// Waits until it is caught up and taking writes.
+    /// Waits until the replica is caught up and taking writes.
     pub async fn ready(&self) {
         let now = tokio::time::Instant::now;
         self.shared.wait(|state| self.shared.may_write(state, now()).ok()).await;
     }
 
-    /// Waits for an error that it cannot recover from, such as a bucket that was replaced or rolled
-    /// back. From then on it refuses every call, and a new replica must be started.
+    /// Waits for an error that the replica cannot recover from, such as a bucket that was replaced
+    /// or rolled back. From then on it refuses every call, and a new replica must be started.
     pub fn failed(&self) -> impl Future<Output = tidemark_bucket::Error> + use<> {
         let bucket = self.shared.bucket.clone();
         async move { bucket.halted().await }
     }
 
-    /// Saves the writes in hand, refuses more, and seals its log, so that it neither holds the
-    /// tidemark back nor leaves anything in the bucket.
+    /// Saves the writes that are stamped, refuses more, and seals the replica's log. The replica
+    /// then neither holds the tidemark back nor leaves anything in the bucket.
     pub async fn shutdown(&self) {
-        tokio::time::timeout(SHUTDOWN_PATIENCE, self.close()).await.ok();
+        tokio::time::timeout(SHUTDOWN_TIMEOUT, self.close()).await.ok();
     }
 
     /// As [`Self::shutdown`], however long it takes.
     async fn close(&self) {
-        self.shared.lock().closing = true;
-        self.shared.announce();
-        self.shared.push_wanted.notify_one();
+        self.shared.lock().begin_shutdown();
         let pushing = self.tasks.pushing.lock().take();
         if let Some(pushing) = pushing {
             pushing.await;

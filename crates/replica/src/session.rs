@@ -1,4 +1,5 @@
-//! Session tokens.
+//! Session tokens, for session guarantees as in Bayou: read your writes, monotonic reads, monotonic
+//! writes, and writes follow reads (rule R4 in `docs/protocol.md`).
 
 use std::fmt;
 use std::str::FromStr;
@@ -18,21 +19,24 @@ const MAX_TEXT: usize = MAX_BYTES / 3 * 4;
 
 /// All that a client has written or been shown, in a few dozen characters.
 ///
-/// One position is enough. A replica answers only once it has all that the old token names, and
-/// if that was in another's log, it got it from a tide, which the new token covers.
+/// One position is enough. A replica answers only once it has all that the old token names, and a
+/// segment of another replica's log reaches it only in a tide, which the new token covers.
+///
+/// The Python client decodes these fields, to drop a token that another token covers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Session {
     pub(crate) database: Nonce,
     /// The last tide shown.
     pub(crate) tide: TideId,
-    /// The last segment shown that the tide does not cover.
-    pub(crate) plus: Option<Position>,
+    /// The last segment shown that the tide does not cover. It is in the own log of the replica
+    /// that gave out the token, which need not be the replica that receives it.
+    pub(crate) own_segment: Option<Position>,
 }
 
 impl fmt::Display for Session {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut bytes = [0; MAX_BYTES];
-        let fields = (self.database, self.tide, self.plus);
+        let fields = (self.database, self.tide, self.own_segment);
         let length = postcard::to_slice(&fields, &mut bytes).map_err(|_| fmt::Error)?.len();
         let checksum = crc32fast::hash(&bytes[..length]);
         bytes[length..][..4].copy_from_slice(&checksum.to_le_bytes());
@@ -50,9 +54,9 @@ impl FromStr for Session {
             let mut bytes = [0; MAX_BYTES];
             let length = URL_SAFE_NO_PAD.decode_slice(text, &mut bytes).ok()?;
             let (fields, checksum) = bytes[..length].split_last_chunk()?;
-            let (database, tide, plus) = postcard::from_bytes(fields).ok()?;
+            let (database, tide, own_segment) = postcard::from_bytes(fields).ok()?;
             let intact = crc32fast::hash(fields) == u32::from_le_bytes(*checksum);
-            intact.then_some(Self { database, tide, plus })
+            intact.then_some(Self { database, tide, own_segment })
         };
         let advice =
             "this is not a session token; send the `session` of the latest answer, unchanged";
@@ -71,10 +75,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_token_survives_the_trip_and_notices_tampering() {
-        let plus = Some(Position { log: u32::MAX, seq: u64::MAX });
+    fn a_token_survives_a_round_trip_and_notices_tampering() {
+        let own_segment = Some(Position { log: u32::MAX, seq: u64::MAX });
         let tide = TideId { term: Nonce(u64::MAX), tide: u64::MAX };
-        let session = Session { database: Nonce(u64::MAX), tide, plus };
+        let session = Session { database: Nonce(u64::MAX), tide, own_segment };
         let text = session.to_string();
         assert_eq!(text.parse(), Ok(session));
         for at in 0..text.len() {

@@ -1,53 +1,57 @@
-//! What a replica can tell of itself and of the fleet.
+//! What a replica reports about itself and the fleet: its status and its metrics.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
-use tidemark_bucket::format::{File, Gatherer};
+use tidemark_bucket::format::{File, GathererInfo};
 use tidemark_crdt::{LogId, Seq, Text, TideNo};
+use tokio::time::Instant;
 
-use crate::state::Shared;
-use crate::write::OwnLog;
+use crate::shared::Shared;
+use crate::state::OwnLog;
 use crate::{Hold, Replica};
 
 /// A status describes a manifest that is at most this old, if the bucket answers.
 const MAX_MANIFEST_AGE: Duration = Duration::from_millis(500);
 /// A status waits this long for the bucket, and then describes the last manifest seen.
 const MANIFEST_TIMEOUT: Duration = Duration::from_secs(1);
+const TICK_INTERVAL: Duration = Duration::from_millis(250);
+const TICKS_PER_METRICS_UPDATE: u64 = 4;
 
 /// A replica's state, for people and their dashboards.
 #[derive(Clone, Debug, Serialize)]
 pub struct Status {
     /// Always `replica`.
     pub role: &'static str,
-    /// Its name.
+    /// The replica's name.
     pub name: String,
-    /// Its region.
+    /// The replica's region.
     pub region: String,
     /// The database's id.
     pub database: String,
-    /// Whether it is caught up and taking writes.
+    /// Whether the replica is caught up and taking writes.
     pub ready: bool,
-    /// Whether it is the gatherer.
+    /// Whether the replica is the gatherer.
     pub gathering: bool,
-    /// Its log, unless it is joining.
+    /// The replica's log, unless it is waiting to be admitted.
     pub log: Option<LogId>,
     /// The last tide applied.
     pub tide: TideNo,
-    /// That tide's tidemark.
+    /// The tidemark of the last tide applied.
     pub tidemark: TideNo,
     /// The time since the last pull, once there has been one.
     pub age_ms: Option<u64>,
     /// The usual round trip to the bucket.
     pub round_trip_ms: u64,
-    /// What it holds at this moment: `all` only once its copy is complete.
+    /// What the replica holds at this moment: `all` only once its local snapshot is complete.
     pub hold: Hold,
-    /// Rows in its cache.
+    /// The number of rows in the row cache.
     pub cached_rows: usize,
-    /// How many of its writes a concurrent delete has overruled.
+    /// How many of the replica's writes a concurrent delete has overruled.
     pub overruled_writes: u64,
     /// Who wrote the last tide.
-    pub gatherer: Gatherer,
+    pub gatherer: GathererInfo,
     /// The bucket's snapshot, as last seen.
     pub snapshot: SnapshotStatus,
     /// Every live log.
@@ -57,45 +61,48 @@ pub struct Status {
 /// The bucket's snapshot.
 #[derive(Clone, Debug, Serialize)]
 pub struct SnapshotStatus {
-    /// Who published it.
+    /// The compactor that published the snapshot.
     pub compactor: String,
     /// The manifest's generation.
     pub generation: u64,
-    /// The last tide in it.
+    /// The last tide in the snapshot.
     pub tide: TideNo,
-    /// Its runs.
+    /// The number of runs.
     pub runs: usize,
-    /// Its files.
+    /// The number of files.
     pub files: usize,
-    /// Its size.
+    /// The total size of the files.
     pub bytes: u64,
 }
 
-/// One replica, as the tides tell of it.
+/// One replica, as the last tide's header describes it.
 #[derive(Clone, Debug, Serialize)]
 pub struct LogStatus {
-    /// Its log.
+    /// The replica's log.
     pub log: LogId,
-    /// Its name.
+    /// The replica's name.
     pub name: Text,
-    /// Its region.
+    /// The replica's region. A compactor's reaper has an empty one.
     pub region: Text,
-    /// Its last segment gathered.
+    /// The log's last segment that a tide includes.
     pub seq: Seq,
-    /// How far its floor is behind the last tide. An idle replica raises its floor only now and then.
+    /// How far the log's floor is behind the last tide. An idle replica raises its floor only now
+    /// and then.
     pub lag_tides: u64,
+    /// Whether the log's next segment is lost or damaged, so that its later writes reach nobody.
+    pub damaged: bool,
 }
 
 impl Replica {
     /// As [`Self::status`], after reading the bucket's manifest unless that was just done.
     ///
-    /// A replica with a copy on disk has no other reason to follow the bucket's snapshot.
+    /// A replica with a local snapshot has no other reason to follow the bucket's snapshot.
     pub async fn current_status(&self) -> Status {
         let shared = &self.shared;
         let refresh = async {
-            // Calls that come together share one request.
-            let _turn = shared.status_refresh.lock().await;
-            let is_old = shared.lock().manifest.1.elapsed() > MAX_MANIFEST_AGE;
+            // Concurrent calls share one GET.
+            let _permit = shared.status_refresh.lock().await;
+            let is_old = shared.lock().manifest_age(Instant::now()) > MAX_MANIFEST_AGE;
             if is_old && !shared.is_cut_off(&mut shared.lock()) {
                 shared.refresh_manifest().await.ok();
             }
@@ -104,11 +111,11 @@ impl Replica {
         self.status()
     }
 
-    /// Its state, and the fleet's as far as it knows. It sends no request.
+    /// The replica's state, and what it knows of the fleet. This sends no request.
     pub fn status(&self) -> Status {
         let (shared, ready) = (&self.shared, self.is_ready());
         let state = shared.lock();
-        let (header, (manifest, _)) = (&state.header, &state.manifest);
+        let (header, manifest) = (state.header(), state.manifest());
         let logs =
             header.owners.iter().zip(header.vector.logs.values()).map(|((&log, owner), &seq)| {
                 let (name, region) = (owner.join.name.clone(), owner.join.region.clone());
@@ -118,6 +125,7 @@ impl Replica {
                     region,
                     seq,
                     lag_tides: header.tide.saturating_sub(owner.floor),
+                    damaged: header.damaged_logs.contains(&log),
                 }
             });
         Status {
@@ -127,14 +135,14 @@ impl Replica {
             database: shared.database.to_string(),
             ready,
             gathering: self.tasks.gathering.is_active(),
-            log: state.own.as_ref().map(OwnLog::id),
+            log: state.own_log().map(OwnLog::id),
             tide: header.tide,
             tidemark: header.tidemark,
-            age_ms: state.health.age().map(|age| age.as_millis() as u64),
+            age_ms: state.pull_age(Instant::now()).map(|age| age.as_millis() as u64),
             round_trip_ms: shared.bucket.round_trip().as_millis() as u64,
-            hold: if state.layers.snapshot().on_disk { Hold::All } else { Hold::Hot },
-            cached_rows: state.rows.len(),
-            overruled_writes: state.overruled,
+            hold: if state.layers().snapshot().on_disk { Hold::All } else { Hold::Hot },
+            cached_rows: state.row_cache().len(),
+            overruled_writes: state.overruled_writes(),
             gatherer: header.gatherer.clone(),
             snapshot: SnapshotStatus {
                 compactor: manifest.compactor.clone(),
@@ -149,22 +157,32 @@ impl Replica {
     }
 }
 
-impl Shared {
-    pub(crate) fn publish_metrics(&self) {
-        let mut state = self.lock();
-        let ready = self.may_write(&mut state, tokio::time::Instant::now()).is_ok();
-        let header = &state.header;
-        let age = state.health.age().map_or(f64::INFINITY, |age| age.as_secs_f64());
-        metrics::gauge!("tidemark_ready").set(f64::from(ready));
-        metrics::gauge!("tidemark_pull_age_seconds").set(age);
-        metrics::gauge!("tidemark_tide").set(header.tide as f64);
-        metrics::gauge!("tidemark_tidemark_lag_tides").set((header.tide - header.tidemark) as f64);
-        metrics::gauge!("tidemark_live_logs").set(header.owners.len() as f64);
-        metrics::gauge!("tidemark_cached_rows").set(state.rows.len() as f64);
-        metrics::gauge!("tidemark_scheduling_delay_seconds").set(self.cpu.delay());
-        metrics::gauge!("tidemark_cpu_pressure").set(f64::from(self.cpu.is_under_pressure()));
-        let rate_limit = self.caches.limiter.rate_limit().unwrap_or(f64::INFINITY);
-        metrics::gauge!("tidemark_fetch_rate_limit").set(rate_limit);
-        metrics::counter!("tidemark_overruled_writes_total").absolute(state.overruled);
+/// Ticks for as long as the process runs, so that a pause can be detected. It also wakes the tasks
+/// whose condition depends on the time, and publishes the metrics.
+pub(crate) async fn run_ticks(shared: Arc<Shared>) {
+    for tick in 0u64.. {
+        tokio::time::sleep(TICK_INTERVAL).await;
+        shared.lock().tick(Instant::now());
+        if tick.is_multiple_of(TICKS_PER_METRICS_UPDATE) && !shared.is_reaper {
+            publish_metrics(&shared);
+        }
     }
+}
+
+fn publish_metrics(shared: &Shared) {
+    let mut state = shared.lock();
+    let ready = shared.may_write(&mut state, Instant::now()).is_ok();
+    let header = state.header();
+    let age = state.pull_age(Instant::now()).map_or(f64::INFINITY, |age| age.as_secs_f64());
+    metrics::gauge!("tidemark_ready").set(f64::from(ready));
+    metrics::gauge!("tidemark_pull_age_seconds").set(age);
+    metrics::gauge!("tidemark_tide").set(header.tide as f64);
+    metrics::gauge!("tidemark_tidemark_lag_tides").set((header.tide - header.tidemark) as f64);
+    metrics::gauge!("tidemark_live_logs").set(header.vector.logs.len() as f64);
+    metrics::gauge!("tidemark_cached_rows").set(state.row_cache().len() as f64);
+    metrics::gauge!("tidemark_scheduling_delay_seconds").set(shared.cpu.delay());
+    metrics::gauge!("tidemark_cpu_pressure").set(f64::from(shared.cpu.is_under_pressure()));
+    let rate_limit = shared.caches.limiter.rate_limit().unwrap_or(f64::INFINITY);
+    metrics::gauge!("tidemark_fetch_rate_limit").set(rate_limit);
+    metrics::counter!("tidemark_overruled_writes_total").absolute(state.overruled_writes());
 }

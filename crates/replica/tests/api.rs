@@ -6,10 +6,13 @@ use std::time::Duration;
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use serde_json::{Value, json};
-use tidemark_bucket::format::{Features, Manifest, Settings};
-use tidemark_bucket::{Bucket, Env, Folder, Key};
-use tidemark_crdt::{Batch, JsonOp, RowKey, WriteKey, limits};
-use tidemark_replica::{Call, Config, Error, Event, Hold, Outcome, Pull, Replica, Scan, Session};
+use tidemark_api::{JsonOp, parse_batch};
+use tidemark_bucket::format::{Features, Manifest, Segment, Settings};
+use tidemark_bucket::{Bucket, Env, ObjectKey, Prefix};
+use tidemark_crdt::{Batch, Position, RowKey, WriteKey, limits};
+use tidemark_replica::{
+    Config, Error, Event, Hold, Outcome, Pull, Replica, RequestOptions, Scan, Session,
+};
 
 async fn two_replicas() -> (Bucket, [Replica; 2]) {
     let store = InMemory::new();
@@ -37,7 +40,7 @@ async fn two_replicas() -> (Bucket, [Replica; 2]) {
 
 fn batch(ops: Value) -> Batch {
     let ops: Vec<JsonOp> = serde_json::from_str(&ops.to_string()).unwrap();
-    Batch::new(ops.into_iter().map(|op| op.try_into().unwrap()).collect()).unwrap()
+    parse_batch(ops).unwrap()
 }
 
 fn incr(key: &str) -> Value {
@@ -48,33 +51,36 @@ fn delete(key: &str) -> Value {
     json!({"op": "delete", "table": "t", "key": key})
 }
 
-fn after(session: Session) -> Call {
-    Call { session: Some(session), ..Call::default() }
+fn after(session: Session) -> RequestOptions {
+    RequestOptions { session: Some(session), ..RequestOptions::default() }
 }
 
-async fn save(replica: &Replica, ops: Value, call: &Call) -> Call {
-    after(replica.write(batch(ops), false, call).await.unwrap().session)
+async fn save(replica: &Replica, ops: Value, options: &RequestOptions) -> RequestOptions {
+    after(replica.write(batch(ops), false, options).await.unwrap().session)
 }
 
-async fn count(replica: &Replica, key: &str, call: &Call) -> Option<i128> {
-    let mut rows = replica.read(&[RowKey::new("t", key).unwrap()], call).await.unwrap().value;
+async fn count(replica: &Replica, key: &str, options: &RequestOptions) -> Option<i128> {
+    let mut rows = replica.read(&[RowKey::new("t", key).unwrap()], options).await.unwrap().value;
     rows.remove(0).map(|row| row.counters["n"])
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_session_and_a_strong_read_both_see_a_write_from_elsewhere() {
     let (_, [near, far]) = two_replicas().await;
-    let session = save(&far, json!([incr("a")]), &Call::default()).await;
+    let session = save(&far, json!([incr("a")]), &RequestOptions::default()).await;
     assert_eq!(count(&near, "a", &session).await, Some(1));
 
-    save(&near, json!([incr("a")]), &Call::default()).await;
-    assert_eq!(count(&far, "a", &Call { pull: Pull::Strong, ..Call::default() }).await, Some(2));
+    save(&near, json!([incr("a")]), &RequestOptions::default()).await;
+    assert_eq!(
+        count(&far, "a", &RequestOptions { pull: Pull::Strong, ..RequestOptions::default() }).await,
+        Some(2)
+    );
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_delete_overrules_a_concurrent_write_and_if_exists_cannot_undo_it() {
     let (_, [near, far]) = two_replicas().await;
-    let fresh = Call::default();
+    let fresh = RequestOptions::default();
     let (deleted, overruled) = tokio::join!(
         save(&near, json!([delete("a")]), &fresh),
         save(&far, json!([incr("a")]), &fresh)
@@ -91,10 +97,11 @@ async fn a_delete_overrules_a_concurrent_write_and_if_exists_cannot_undo_it() {
 async fn a_scan_finds_a_row_that_is_written_among_many_deleted_ones() {
     let (_, [near, far]) = two_replicas().await;
     let keys: Vec<_> = (0..1000).map(|n| format!("k{n:04}")).collect();
-    let session = save(&near, keys.iter().map(|key| incr(key)).collect(), &Call::default()).await;
+    let session =
+        save(&near, keys.iter().map(|key| incr(key)).collect(), &RequestOptions::default()).await;
     let session = save(&near, keys[..998].iter().map(|key| delete(key)).collect(), &session).await;
     let scan = Scan { prefix: RowKey::prefix("t", "k").unwrap(), after: None, limit: 1 };
-    let first = async |call| far.scan(&scan, call).await.unwrap().value.next.unwrap();
+    let first = async |options| far.scan(&scan, options).await.unwrap().value.next.unwrap();
     assert_eq!(first(&session).await, "k0998");
     assert_eq!(first(&session).await, "k0998");
 
@@ -108,14 +115,14 @@ async fn a_scan_finds_a_row_that_is_written_among_many_deleted_ones() {
 async fn save_large_row(replica: &Replica, key: &str) {
     let value = "v".repeat(65_000);
     let set = |n| json!({"op": "set", "table": "t", "key": key, "field": format!("f{n}"), "value": value});
-    save(replica, (0..60).map(set).collect(), &Call::default()).await;
+    save(replica, (0..60).map(set).collect(), &RequestOptions::default()).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_small_request_cannot_ask_for_gigabytes() {
     let (_, [near, _far]) = two_replicas().await;
     save_large_row(&near, "large").await;
-    let fresh = save(&near, json!([incr("small")]), &Call::default()).await;
+    let fresh = save(&near, json!([incr("small")]), &RequestOptions::default()).await;
     let key = |key| RowKey::new("t", key).unwrap();
     let failure = near.read(&vec![key("large"); limits::ROWS], &fresh).await.err();
     assert_eq!(failure, Some(Error::TooLarge));
@@ -130,18 +137,20 @@ async fn a_small_request_cannot_ask_for_gigabytes() {
 async fn a_page_of_large_rows_ends_early_and_the_next_goes_on() {
     let (_, [near, _far]) = two_replicas().await;
     let keys: Vec<_> = (0..37).map(|n| format!("k{n:02}")).collect();
-    // A replica turns writes away once eight of this size are waiting for a tide. The last eight
-    // wait for none, so that the page ends among writes that are shown on top of the tides.
+    // A replica rejects writes once eight of this size are waiting for a tide. The last eight wait
+    // for none, so that the page ends among writes that are shown on top of the tides.
     for eight in keys.rchunks(8).rev() {
-        near.read(&[], &Call { pull: Pull::Strong, ..Call::default() }).await.unwrap();
+        near.read(&[], &RequestOptions { pull: Pull::Strong, ..RequestOptions::default() })
+            .await
+            .unwrap();
         for key in eight {
             save_large_row(&near, key).await;
         }
     }
     let mut scan = Scan { prefix: RowKey::prefix("t", "").unwrap(), after: None, limit: 100 };
-    let first = near.scan(&scan, &Call::default()).await.unwrap().value;
+    let first = near.scan(&scan, &RequestOptions::default()).await.unwrap().value;
     scan.after = Some(RowKey::new("t", &first.next.expect("it is not all on one page")).unwrap());
-    let second = near.scan(&scan, &Call::default()).await.unwrap().value;
+    let second = near.scan(&scan, &RequestOptions::default()).await.unwrap().value;
     assert!(first.rows.iter().chain(&second.rows).map(|row| row.key.as_str()).eq(&keys));
     assert_eq!(second.next, None);
 }
@@ -149,7 +158,7 @@ async fn a_page_of_large_rows_ends_early_and_the_next_goes_on() {
 #[tokio::test(start_paused = true)]
 async fn scans_that_meet_long_runs_of_deleted_rows_together_all_find_what_lies_between() {
     let (_, [near, far]) = two_replicas().await;
-    let mut session = Call::default();
+    let mut session = RequestOptions::default();
     for thousand in 0..9 {
         let op = |n| if n % 3000 == 2999 { incr } else { delete }(&format!("k{n:04}"));
         session = save(&near, (0..1000).map(|n| op(thousand * 1000 + n)).collect(), &session).await;
@@ -166,7 +175,7 @@ async fn scans_that_meet_long_runs_of_deleted_rows_together_all_find_what_lies_b
 #[tokio::test(start_paused = true)]
 async fn a_watch_resumes_on_another_replica() {
     let (_, [near, far]) = two_replicas().await;
-    let (prefix, fresh) = (RowKey::prefix("t", "").unwrap(), Call::default());
+    let (prefix, fresh) = (RowKey::prefix("t", "").unwrap(), RequestOptions::default());
     let next_change = async |watch: &mut tidemark_replica::Watch| loop {
         match watch.next().await.unwrap() {
             Event::Change { key, bookmark, .. } => break (key, bookmark),
@@ -191,12 +200,12 @@ async fn a_clean_shutdown_leaves_neither_a_log_nor_a_seal() {
     leaver.shutdown().await;
     tokio::time::sleep(Duration::from_secs(1)).await;
     assert_eq!(stayer.status().logs.len(), 1);
-    let objects = bucket.list(Folder::Logs, 100).await.unwrap();
+    let objects = bucket.list(Prefix::Logs, 100).await.unwrap();
     assert!(objects.iter().all(|object| object.size > tidemark_bucket::format::Seal::SIZE));
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_first_status_of_a_replica_with_a_copy_shows_the_newest_snapshot() {
+async fn the_first_status_of_a_replica_with_a_local_snapshot_shows_the_newest_snapshot() {
     let (bucket, _others) = two_replicas().await;
     let disk = Bucket::local(Arc::new(InMemory::new()), Env::system(0));
     let config = Config { hold: Hold::All, ..Config::default() };
@@ -206,7 +215,7 @@ async fn the_first_status_of_a_replica_with_a_copy_shows_the_newest_snapshot() {
 
     let old = bucket.manifest().await.unwrap();
     let new = Manifest { generation: old.value.generation + 1, ..(*old.value).clone() };
-    bucket.swap(Key::Manifest, new.encode(), &old.revision).await.unwrap().unwrap();
+    bucket.swap(ObjectKey::Manifest, new.encode(), &old.revision).await.unwrap().unwrap();
     assert_eq!(replica.current_status().await.snapshot.generation, new.generation);
 }
 
@@ -220,7 +229,10 @@ async fn keyed_writes_begin_when_their_feature_is_switched_on() {
     };
     let key = WriteKey::new(replica.clock_ms() / 1000, "x").unwrap();
     let write = async || {
-        replica.write_keyed(&key, batch(json!([incr("k")])), false, &Call::default()).await.result
+        replica
+            .write_keyed(&key, batch(json!([incr("k")])), false, &RequestOptions::default())
+            .await
+            .result
     };
     switch(Features::NONE).await;
     tokio::time::sleep(Duration::from_secs(10)).await;
@@ -230,4 +242,19 @@ async fn keyed_writes_begin_when_their_feature_is_switched_on() {
     switch(Features::KEYED_WRITES).await;
     tokio::time::sleep(Duration::from_secs(2)).await;
     assert_eq!(write().await.unwrap().position, write().await.unwrap().position);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_whose_floor_is_in_the_future_does_not_stop_the_gatherer() {
+    let (bucket, replicas) = two_replicas().await;
+    let applied = bucket.manifest().await.unwrap().value.header.id();
+    let segment = Segment { floor: 1_000_000, ..Segment::empty(applied) };
+    for replica in &replicas {
+        let (ops, options) = (batch(json!([incr("a")])), RequestOptions::default());
+        let last = replica.write(ops, false, &options).await.unwrap().position;
+        let next = Position { seq: last.seq + 1, ..last };
+        bucket.put(ObjectKey::Segment(next), segment.encode(next)).await.unwrap();
+    }
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    assert_eq!(count(&replicas[0], "a", &RequestOptions::default()).await, Some(2));
 }

@@ -12,16 +12,22 @@ use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use tidemark_bucket::format::Settings;
 use tidemark_bucket::{Bucket, Env, Host};
-use tidemark_compactor::{Compactor, Effort};
+use tidemark_compactor::Compactor;
 use tidemark_crdt::{Batch, Change, Json, Op, RowKey, RowValue, Text};
-use tidemark_replica::{Call, Config, Error, Event, Hold, Pull, Replica, Scan};
+use tidemark_lsm::CompactionOptions;
+use tidemark_replica::{Config, Error, Event, Hold, Pull, Replica, RequestOptions, Scan};
 use tokio::time::{Instant, sleep};
 
 const MEMBER_SIZE: usize = 1000;
 /// A row of this many members is the largest that is read whole.
 const MAX_MEMBERS: usize = 1000;
 const ROUND_TRIP: Duration = Duration::from_millis(100);
-const STRONG: Call = Call { session: None, pull: Pull::Strong, timeout: Duration::from_secs(20) };
+const STRONG: RequestOptions = RequestOptions {
+    session: None,
+    other_sessions: Vec::new(),
+    pull: Pull::Strong,
+    timeout: Duration::from_secs(20),
+};
 
 /// Keeps all work on the test's thread, so that the virtual clock waits for it.
 struct OneThread(AtomicU64);
@@ -40,7 +46,7 @@ impl Host for OneThread {
         tokio::spawn(task);
     }
 
-    fn spawn_bulk(&self, task: BoxFuture<'static, ()>) {
+    fn spawn_background(&self, task: BoxFuture<'static, ()>) {
         tokio::spawn(task);
     }
 }
@@ -65,8 +71,9 @@ impl Database {
         let bucket = Bucket::new(Arc::new(ThrottledStore::new(InMemory::new(), delays)), env);
         let settings = Settings { snapshot_every: Duration::from_secs(1), ..Settings::default() };
         tidemark_bucket::init(&bucket, settings).await.unwrap();
-        let effort = Effort { file_size, ..Effort::COMPACTOR };
-        let config = tidemark_compactor::Config { name: "c".into(), tide_gap: None, effort };
+        let effort = CompactionOptions { file_size, ..CompactionOptions::COMPACTOR };
+        let config =
+            tidemark_compactor::Config { name: "c".into(), tide_gap: None, compaction: effort };
         let compactor = Compactor::start(bucket.clone(), bucket.clone(), config).await.unwrap();
         Self { bucket, _compactor: compactor }
     }
@@ -110,7 +117,7 @@ fn batch(name: &str, changes: impl Iterator<Item = Change>) -> Batch {
 async fn save(replica: &Replica, name: &str, members: Range<usize>, change: fn(usize) -> Change) {
     for members in members.collect::<Vec<_>>().chunks(500) {
         let batch = batch(name, members.iter().map(|&n| change(n)));
-        replica.write(batch, false, &Call::default()).await.unwrap();
+        replica.write(batch, false, &RequestOptions::default()).await.unwrap();
     }
 }
 
@@ -124,10 +131,14 @@ fn row_of(name: &str, members: impl IntoIterator<Item = usize>) -> Option<RowVal
     Some(RowValue { sets, ..RowValue::empty(&key(name)) })
 }
 
-async fn read_in_pages(replica: &Replica, name: &str, call: &Call) -> Option<RowValue> {
+async fn read_in_pages(
+    replica: &Replica,
+    name: &str,
+    options: &RequestOptions,
+) -> Option<RowValue> {
     let (mut row, mut after) = (None, None);
     loop {
-        let page = replica.read_page(&key(name), after.as_ref(), 333, call).await.unwrap().value;
+        let page = replica.read_page(&key(name), after.as_ref(), 333, options).await.unwrap().value;
         if let Some(part) = page.row {
             row.get_or_insert_with(|| RowValue::empty(&key(name))).append(part);
         }
@@ -137,21 +148,21 @@ async fn read_in_pages(replica: &Replica, name: &str, call: &Call) -> Option<Row
 }
 
 /// Checks each kind of read, given that the row `m` has `members` and lies between `a` and `z`.
-async fn check(replica: &Replica, members: &BTreeSet<usize>, call: &Call) {
+async fn check(replica: &Replica, members: &BTreeSet<usize>, options: &RequestOptions) {
     let (expected, fits) = (row_of("m", members.iter().copied()), members.len() <= MAX_MEMBERS);
     let (a, z) = (row_of("a", [0]), row_of("z", [0]));
-    let read = replica.read(&["z", "m", "a", "m"].map(key), call).await.map(|it| it.value);
+    let read = replica.read(&["z", "m", "a", "m"].map(key), options).await.map(|it| it.value);
     let whole = vec![z.clone(), expected.clone(), a.clone(), expected.clone()];
     assert!(read == if fits { Ok(whole) } else { Err(Error::RowTooLarge(key("m"))) });
-    assert!(read_in_pages(replica, "m", call).await == expected);
+    assert!(read_in_pages(replica, "m", options).await == expected);
 
     let mut scan = Scan { prefix: RowKey::prefix("t", "").unwrap(), after: None, limit: 3 };
-    let page = replica.scan(&scan, call).await.unwrap().value;
+    let page = replica.scan(&scan, options).await.unwrap().value;
     let rows: Vec<_> = [a, expected.filter(|_| fits), z].into_iter().flatten().collect();
     assert!(page.rows == rows && page.next.is_none());
     assert_eq!(page.too_large, if fits { vec![] } else { vec!["m"] });
     (scan.after, scan.limit) = (Some(key("a")), 1);
-    let next = replica.scan(&scan, call).await.unwrap().value.next;
+    let next = replica.scan(&scan, options).await.unwrap().value.next;
     assert_eq!(next, (!members.is_empty()).then(|| "m".into()));
 }
 
@@ -182,7 +193,7 @@ async fn every_read_is_right_while_a_row_grows_past_the_limit_and_shrinks() {
             };
         }
         // The writer first shows its own segments, then the tides, and then the snapshot.
-        check(writer, &members, &Call::default()).await;
+        check(writer, &members, &RequestOptions::default()).await;
         for _ in 0..2 {
             let mut digests = BTreeSet::new();
             for replica in &replicas {
@@ -220,7 +231,8 @@ async fn if_exists_finds_the_last_member_of_a_large_row_wherever_that_is() {
     let database = Database::start().await;
     let replica = database.replica(Hold::Hot).await;
     let guarded = async |changes: Vec<Change>| {
-        let written = replica.write(batch("m", changes.into_iter()), true, &Call::default()).await;
+        let written =
+            replica.write(batch("m", changes.into_iter()), true, &RequestOptions::default()).await;
         written.map(drop).map_err(|failure| failure.error)
     };
     let refused = Err(Error::NoSuchRow(key("m")));
@@ -249,7 +261,7 @@ async fn a_watch_names_a_row_that_is_too_large_and_goes_on() {
     save(&replica, "m", 0..2000, add).await;
     compaction().await;
     let prefix = RowKey::prefix("t", "").unwrap();
-    let mut watch = replica.watch(prefix, None, &Call::default()).await.unwrap();
+    let mut watch = replica.watch(prefix, None, &RequestOptions::default()).await.unwrap();
     save(&replica, "m", 0..1, remove).await;
     save(&replica, "z", 0..1, add).await;
     let mut named = BTreeSet::new();
@@ -276,14 +288,14 @@ async fn neither_a_neighbour_nor_a_refusal_waits_for_the_parts_of_a_large_row() 
     // The directory is read twice: for the row cache, and then for streaming.
     for (name, is_read, round_trips) in [("a", true, 1), ("m", false, 2), ("z", true, 1)] {
         let began = Instant::now();
-        assert_eq!(reader.read(&[key(name)], &Call::default()).await.is_ok(), is_read);
+        assert_eq!(reader.read(&[key(name)], &RequestOptions::default()).await.is_ok(), is_read);
         assert!(began.elapsed() <= round_trips * ROUND_TRIP, "{name} took {:?}", began.elapsed());
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn many_split_rows_are_not_fetched_one_after_another() {
-    let database = Database::with_files_of(Effort::COMPACTOR.file_size).await;
+    let database = Database::with_files_of(CompactionOptions::COMPACTOR.file_size).await;
     let writer = database.replica(Hold::Hot).await;
     let names: Vec<_> = (10..50).map(|n| n.to_string()).collect();
     for name in &names {
@@ -291,11 +303,11 @@ async fn many_split_rows_are_not_fetched_one_after_another() {
     }
     compaction().await;
     let reader = database.replica(Hold::Hot).await;
-    let call = Call { timeout: 10 * ROUND_TRIP, ..Call::default() };
+    let options = RequestOptions { timeout: 10 * ROUND_TRIP, ..RequestOptions::default() };
     let keys: Vec<_> = names.iter().map(|name| key(name)).collect();
-    assert_eq!(reader.read(&keys, &call).await.unwrap().value.iter().flatten().count(), 40);
+    assert_eq!(reader.read(&keys, &options).await.unwrap().value.iter().flatten().count(), 40);
     let scan = Scan { prefix: RowKey::prefix("t", "").unwrap(), after: None, limit: 100 };
-    assert_eq!(reader.scan(&scan, &call).await.unwrap().value.rows.len(), 40);
+    assert_eq!(reader.scan(&scan, &options).await.unwrap().value.rows.len(), 40);
 }
 
 #[tokio::test(start_paused = true)]
@@ -304,14 +316,14 @@ async fn the_files_of_one_row_are_not_fetched_one_after_another() {
     save(&database.replica(Hold::Hot).await, "m", 0..MAX_MEMBERS, add).await;
     compaction().await;
     let reader = database.replica(Hold::Hot).await;
-    let call = Call { timeout: 8 * ROUND_TRIP, ..Call::default() };
-    let answer = reader.read(&[key("m")], &call).await.unwrap();
+    let options = RequestOptions { timeout: 8 * ROUND_TRIP, ..RequestOptions::default() };
+    let answer = reader.read(&[key("m")], &options).await.unwrap();
     assert!(answer.cold && answer.value == [row_of("m", 0..MAX_MEMBERS)]);
 }
 
 #[tokio::test(start_paused = true)]
 async fn many_readers_do_not_all_read_the_disk_at_once() {
-    let database = Database::with_files_of(Effort::COMPACTOR.file_size).await;
+    let database = Database::with_files_of(CompactionOptions::COMPACTOR.file_size).await;
     let writer = database.replica(Hold::Hot).await;
     let keys: Vec<_> = (10..74).map(|n| key(&n.to_string())).collect();
     for key in &keys {
@@ -324,8 +336,8 @@ async fn many_readers_do_not_all_read_the_disk_at_once() {
     let reader = database.replica_on(disk, Hold::All).await;
     compaction().await;
 
-    let (began, call) = (Instant::now(), Call::default());
-    let reads = join_all(keys.chunks(1).map(|key| reader.read(key, &call))).await;
+    let (began, options) = (Instant::now(), RequestOptions::default());
+    let reads = join_all(keys.chunks(1).map(|key| reader.read(key, &options))).await;
     assert!(reads.into_iter().all(|answer| !answer.unwrap().cold));
     // The parts of 64 rows, 16 at a time.
     assert!((4 * disk_time..=10 * disk_time).contains(&began.elapsed()), "{:?}", began.elapsed());

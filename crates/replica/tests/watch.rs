@@ -9,7 +9,9 @@ use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use tidemark_bucket::format::Settings;
 use tidemark_bucket::{Bucket, Env};
 use tidemark_crdt::{Batch, Change, Json, Op, RowKey};
-use tidemark_replica::{Bookmark, Call, Config, Error, Event, Hold, Replica, Scan, Watch};
+use tidemark_replica::{
+    Bookmark, Config, Error, Event, Hold, Replica, RequestOptions, Scan, Watch,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -54,15 +56,15 @@ impl Pair {
                 change: Change::Set { field: format!("f{field}").into(), value: value.clone() },
             }));
         }
-        self.near.write(Batch::new(ops).unwrap(), false, &Call::default()).await.unwrap();
+        self.near.write(Batch::new(ops).unwrap(), false, &RequestOptions::default()).await.unwrap();
     }
 }
 
 async fn watch(replica: &Replica, resume: Option<Bookmark>) -> Result<Watch, Error> {
-    replica.watch(RowKey::prefix("t", "").unwrap(), resume, &Call::default()).await
+    replica.watch(RowKey::prefix("t", "").unwrap(), resume, &RequestOptions::default()).await
 }
 
-/// Follows `watch` until it has told of `count` rows or has ended, pausing after each change.
+/// Follows `watch` until it has reported `count` rows or has ended, pausing after each change.
 async fn follow(watch: &mut Watch, count: usize, pause: Duration) -> (BTreeSet<RowKey>, Bookmark) {
     let (mut keys, mut last) = (BTreeSet::new(), None);
     let deadline = Instant::now() + 5 * MINUTE;
@@ -133,7 +135,7 @@ async fn count_until_end(watch: &mut Watch) -> (usize, Option<Bookmark>) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn one_write_to_more_large_rows_than_a_read_may_have_is_told() {
+async fn one_write_to_more_large_rows_than_a_read_may_have_is_reported() {
     let pair = Pair::start(Config::default()).await;
     for key in 0..36 {
         pair.set([key], 60, 65_000).await;
@@ -150,7 +152,7 @@ async fn a_watch_that_can_read_no_row_ends_and_misses_nothing_elsewhere() {
     pair.set([0], 10, 65_000).await;
     sleep(Duration::from_secs(5)).await;
     let scan = Scan { prefix: RowKey::prefix("t", "").unwrap(), after: None, limit: 1 };
-    let _uses_the_budget = pair.far.scan(&scan, &Call::default()).await.unwrap();
+    let _uses_the_budget = pair.far.scan(&scan, &RequestOptions::default()).await.unwrap();
 
     let mut stream = watch(&pair.far, None).await.unwrap();
     pair.set([0], 1, 1).await;
@@ -201,9 +203,9 @@ async fn a_watch_of_keys_needs_no_read_and_no_memory_for_rows() {
     sleep(Duration::from_secs(5)).await;
     let prefix = RowKey::prefix("t", "").unwrap();
     let scan = Scan { prefix: prefix.clone(), after: None, limit: 1 };
-    let _uses_the_budget = pair.far.scan(&scan, &Call::default()).await.unwrap();
+    let _uses_the_budget = pair.far.scan(&scan, &RequestOptions::default()).await.unwrap();
 
-    let mut stream = pair.far.watch_keys(prefix, None, &Call::default()).await.unwrap();
+    let mut stream = pair.far.watch_keys(prefix, None, &RequestOptions::default()).await.unwrap();
     pair.set(0..200, 1, 1).await;
     let mut keys = BTreeSet::new();
     while keys.len() < 200 {

@@ -4,8 +4,8 @@
 
 import { byId, bytes, duration } from "./page.js";
 
-const LONGEST_MS = 24 * 3_600_000;
-const MOST_SAMPLES = 600;
+const MAX_AGE_MS = 24 * 3_600_000;
+const MAX_SAMPLES = 600;
 const MARGIN = { left: 58, top: 8, bottom: 20 };
 
 /** Adds a sample, and returns them all as `[time, size]`. Only changes are kept. */
@@ -13,8 +13,8 @@ function record(database, size, now) {
   const name = `tidemark-sizes-${database}`;
   let samples = JSON.parse(localStorage.getItem(name)) ?? [];
   if (samples.at(-1)?.[1] !== size) {
-    samples = [...samples.filter(([time]) => now - time < LONGEST_MS), [now, size]];
-    if (samples.length > MOST_SAMPLES) samples = samples.filter((_, index) => index % 2 === 0);
+    samples = [...samples.filter(([time]) => now - time < MAX_AGE_MS), [now, size]];
+    if (samples.length > MAX_SAMPLES) samples = samples.filter((_, index) => index % 2 === 0);
     localStorage.setItem(name, JSON.stringify(samples));
   }
   return [...samples, [now, size]];

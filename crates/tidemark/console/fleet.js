@@ -5,11 +5,11 @@ import { byId, count, duration, element } from "./page.js";
 /** A healthy replica raises its floor at least every 10 s, however idle. */
 const SILENT_AFTER_MS = 15_000;
 /** A larger region shows a dot for each replica, and names only those furthest behind. */
-const MOST_NAMED = 6;
+const MAX_NAMED = 6;
 /** Bars are drawn against at least this many tides, so that a small lag looks small. */
-const LEAST_SCALE = 100;
+const MIN_SCALE = 100;
 
-/** For each live log: its floor, and for how long that has stood still. */
+/** For each live log: its floor, and for how long that has not changed. */
 let floors = new Map();
 let lastTide = null;
 
@@ -69,7 +69,7 @@ function card(region, replicas, scale) {
   );
   const made = element("div", "card region", heading);
   let named = replicas.sort((a, b) => byName(a.name, b.name));
-  if (replicas.length > MOST_NAMED) {
+  if (replicas.length > MAX_NAMED) {
     made.append(element("div", "dots", ...replicas.map((replica) => dot(replica, scale))));
     named = replicas.toSorted((a, b) => b.lag_tides - a.lag_tides).slice(0, 3);
   }
@@ -78,8 +78,9 @@ function card(region, replicas, scale) {
 }
 
 export function drawFleet(status) {
-  const replicas = withSilence(status);
-  const scale = Math.max(LEAST_SCALE, ...replicas.map((replica) => replica.lag_tides));
+  // A log with no region belongs to the compactor that deletes expired rows.
+  const replicas = withSilence(status).filter((log) => log.region);
+  const scale = Math.max(MIN_SCALE, ...replicas.map((replica) => replica.lag_tides));
   const regions = [...new Set(replicas.map((replica) => replica.region))].sort(byName);
   const inRegion = (region) => replicas.filter((replica) => replica.region === region);
   byId("regions").replaceChildren(...regions.map((region) => card(region, inRegion(region), scale)));

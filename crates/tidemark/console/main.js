@@ -8,9 +8,9 @@ import { startBrowser, stopBrowser } from "./rows.js";
 
 const main = document.querySelector("main");
 
-function showHealth(text, isWell) {
+function showHealth(text, isHealthy) {
   setText("health", text);
-  byId("health").classList.toggle("warning", !isWell);
+  byId("health").classList.toggle("warning", !isHealthy);
 }
 
 function showFact(id, value, note) {
@@ -49,12 +49,22 @@ function showCompactor(status) {
   showSnapshot(status, { bytes: status.snapshot_bytes, files: status.files });
 }
 
+/** Shows what this process has found, and the logs at which the gatherer has had to stop. */
+function showAlarm({ alarm, logs = [] }) {
+  const damaged = logs.filter((log) => log.damaged);
+  const findings = damaged.map((log) => `The log of ${log.name} has a lost or damaged segment.`);
+  if (alarm) findings.push(`${alarm.object} is corrupt: ${alarm.reason}.`);
+  byId("alarm").hidden = findings.length === 0;
+  setText("alarm", `Alarm. ${findings.join(" ")} Run “tidemark verify” to see what is affected.`);
+}
+
 function show(status) {
   const isReplica = status.role === "replica";
   main.hidden = false;
   main.classList.remove("out-of-date");
   byId("fleet").hidden = byId("browser").hidden = !isReplica;
   document.title = `Tidemark · ${status.name}`;
+  showAlarm(status);
   (isReplica ? showReplica : showCompactor)(status);
 }
 
@@ -73,7 +83,7 @@ async function askForToken() {
       submitted();
     };
   });
-  // A header cannot carry every character that a slip of the hand can produce.
+  // A header cannot carry every character that a typing mistake can produce.
   api.setToken(byId("token").value.trim().replace(/[^ -~]/g, "?"));
   form.reset();
   form.hidden = true;

@@ -4,7 +4,7 @@ import * as api from "./api.js";
 import { byId, element, setText, sleep } from "./page.js";
 
 const PAGE = 20;
-const MOST_COLUMNS = 24;
+const MAX_COLUMNS = 24;
 /** How often a page that is part of a larger table is read again, to see if its edges have moved. */
 const RESCAN_MS = 5000;
 const KINDS = { registers: "register", counters: "counter", sets: "set" };
@@ -15,7 +15,7 @@ let place = null;
 let following = null;
 /** The page as it is shown. */
 let shown = { rows: new Map(), next: null };
-/** When each row last changed, for as long as it is lit up. */
+/** When each row last changed, for as long as it is highlighted. */
 const changed = new Map();
 let drawing = null;
 
@@ -91,9 +91,9 @@ async function follow(wanted, stopped) {
   }
 }
 
-function showState(text, isWell) {
+function showState(text, isHealthy) {
   setText("live", text);
-  byId("live").classList.toggle("warning", !isWell);
+  byId("live").classList.toggle("warning", !isHealthy);
 }
 
 function cell(kind, value) {
@@ -114,14 +114,14 @@ function columnsOf(rows) {
     const names = new Set(rows.flatMap((row) => Object.keys(row[kind])));
     return [...names].sort().map((name) => ({ kind, name }));
   };
-  return Object.keys(KINDS).flatMap(ofKind).slice(0, MOST_COLUMNS);
+  return Object.keys(KINDS).flatMap(ofKind).slice(0, MAX_COLUMNS);
 }
 
-function lightUp(line, key) {
+function highlight(line, key) {
   const FADE_MS = 1500;
   const age = performance.now() - (changed.get(key) ?? -Infinity);
   if (age >= FADE_MS || matchMedia("(prefers-reduced-motion)").matches) return changed.delete(key);
-  // Rows are drawn afresh each time, so a fade picks up where the last one was.
+  // Rows are drawn afresh each time, so a fade continues from where it was.
   const fade = line.animate({ backgroundColor: ["var(--shallows)", "transparent"] }, FADE_MS);
   fade.currentTime = age;
 }
@@ -138,7 +138,7 @@ function draw() {
   for (const row of rows) {
     const field = ({ kind, name }) => (Object.hasOwn(row[kind], name) ? row[kind][name] : undefined);
     const cells = columns.map((column) => cell(column.kind, field(column)));
-    lightUp(byId("rows").appendChild(element("tr", "", element("th", "", row.key), ...cells)), row.key);
+    highlight(byId("rows").appendChild(element("tr", "", element("th", "", row.key), ...cells)), row.key);
   }
   for (const key of changed.keys()) if (!shown.rows.has(key)) changed.delete(key);
 

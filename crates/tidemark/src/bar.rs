@@ -11,8 +11,8 @@ const UNBOUNDED: &str = "{msg:>11} {spinner} {binary_bytes}, {binary_bytes_per_s
 
 struct Bar(ProgressBar);
 
-/// Runs `work` with a bar, and clears that away afterwards.
-pub async fn showing<T>(work: impl AsyncFnOnce(Arc<dyn Progress>) -> T) -> T {
+/// Runs `work` with a bar, and removes the bar afterwards.
+pub async fn with_progress<T>(work: impl AsyncFnOnce(Arc<dyn Progress>) -> T) -> T {
     let bar = ProgressBar::no_length();
     let done = work(Arc::new(Bar(bar.clone()))).await;
     bar.finish_and_clear();

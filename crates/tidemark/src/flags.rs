@@ -23,9 +23,10 @@ impl BucketFlag {
         Ok(Bucket::connect(&self.url, env)?)
     }
 
-    /// The same, for a command that runs once and would rather be slow than fail.
+    /// As [`Self::connect`], for a command that runs once: a throttled request waits and does not
+    /// fail.
     pub fn connect_for_command(&self, env: Env) -> Result<Bucket> {
-        Ok(self.connect(env)?.waiting_out_throttling())
+        Ok(self.connect(env)?.retrying_while_throttled())
     }
 }
 
@@ -39,7 +40,7 @@ pub fn duration(text: &str) -> Result<Duration, String> {
     }
 }
 
-/// Parses a [`duration`] that is more than nothing.
+/// Parses a [`duration`] that is longer than zero.
 pub fn period(text: &str) -> Result<Duration, String> {
     match duration(text)? {
         Duration::ZERO => Err("it must be longer than zero".into()),

@@ -3,7 +3,7 @@
 //! The database itself lives in the other crates. This one gives it a command line and a socket:
 //!
 //! - [`commands`] has one module for each subcommand, and [`flags`] what they have in common.
-//! - [`server`] is the life of a replica or a compactor. It serves the [`api`] over [`http`].
+//! - [`server`] is the lifecycle of a replica or a compactor. It serves the [`api`] over [`http`].
 //! - [`logging`], [`telemetry`] and [`process`] set up what the commands run in.
 
 mod api;
@@ -26,14 +26,18 @@ use crate::logging::LogFlags;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+const DEV_HINT: &str = match cfg!(feature = "dev") {
+    true => "New here? `tidemark dev` starts three regions on this machine.\n",
+    false => "",
+};
+
 /// A database that lets distant regions write locally and meet only in an object store
 #[derive(Debug, Parser)]
 #[command(
     name = "tidemark",
     version,
     max_term_width = 100,
-    after_help = "New here? `tidemark dev` starts three regions on this machine.\n\
-                  Every flag can also be set in the environment, as TIDEMARK_<FLAG>."
+    after_help = format!("{DEV_HINT}Every flag can also be set in the environment, as TIDEMARK_<FLAG>.")
 )]
 struct Cli {
     #[command(subcommand)]
@@ -46,7 +50,8 @@ fn main() -> ExitCode {
     let Cli { command, logs } = Cli::parse();
     logs.install();
     process::raise_open_file_limit();
-    commands::follow_parent();
+    #[cfg(feature = "dev")]
+    commands::exit_with_parent();
     // For tests of `upgrade`, which need two versions of this program. See docs/format.md.
     if std::env::var_os("TIDEMARK_TEST_FEATURE").is_some() {
         tidemark_bucket::format::Features::understand_test_feature();

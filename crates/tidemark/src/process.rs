@@ -7,8 +7,8 @@ use tokio::signal::unix::{SignalKind, signal};
 
 /// Runs `work` to its end on `threads` threads.
 ///
-/// One thread is a runtime of its own kind, which never has to wake another thread or steal from
-/// one. That makes it the cheapest for as long as one core is enough.
+/// With one thread this uses tokio's current-thread runtime, which has no cross-thread wake-ups and
+/// no work stealing. That makes it the cheapest for as long as one core is enough.
 pub fn run(threads: usize, work: impl Future<Output = Result<()>>) -> Result<()> {
     let mut builder = if threads > 1 {
         let mut builder = Builder::new_multi_thread();
@@ -24,8 +24,9 @@ pub fn run(threads: usize, work: impl Future<Output = Result<()>>) -> Result<()>
     result
 }
 
-/// Completes on SIGTERM or SIGINT. They are caught from this call on, not from the first poll.
-pub fn told_to_stop() -> Result<impl Future<Output = ()>> {
+/// Completes on SIGTERM or SIGINT. The signals are caught from this call on, not from the first
+/// poll.
+pub fn shutdown_signal() -> Result<impl Future<Output = ()>> {
     let catch = |kind| signal(kind).context("cannot catch signals");
     let mut terminate = catch(SignalKind::terminate())?;
     let mut interrupt = catch(SignalKind::interrupt())?;

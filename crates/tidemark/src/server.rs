@@ -1,4 +1,4 @@
-//! The life of a replica or a compactor as a process: listen, open, serve, shut down.
+//! The lifecycle of a replica or a compactor as a process: listen, open, serve, shut down.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -14,7 +14,7 @@ use crate::http::{self, Budget, Listener, Slots, Tokens};
 use crate::telemetry::Telemetry;
 use crate::{flags, process};
 
-/// Where to listen, whom to let in, and how much to take on.
+/// A server's address, authentication and limits.
 #[derive(Debug, clap::Args)]
 pub struct ServerFlags {
     /// The address to serve HTTP on, such as 127.0.0.1:7400
@@ -29,7 +29,8 @@ pub struct ServerFlags {
     #[arg(long, env = "TIDEMARK_TOKEN_FILE", value_name = "FILE", help_heading = "Security")]
     token_file: Option<PathBuf>,
 
-    /// Answer beyond loopback, and to any host name, with no tokens, so that anyone who can connect may do anything
+    /// Answer beyond loopback, and to any host name, with no tokens, so that anyone who can connect
+    /// may do anything
     #[arg(long, env = "TIDEMARK_INSECURE", help_heading = "Security")]
     #[arg(value_parser = BoolishValueParser::new())]
     insecure: bool,
@@ -44,28 +45,28 @@ pub struct ServerFlags {
     #[arg(requires = "tls_cert")]
     tls_key: Option<PathBuf>,
 
-    /// The most connections to keep open; more are told 429
+    /// The most connections to keep open; more get 429
     #[arg(long, env = "TIDEMARK_MAX_CONNECTIONS", value_name = "N", help_heading = "Limits")]
     #[arg(default_value_t = 8192, value_parser = RangedU64ValueParser::<usize>::new().range(1..))]
     max_connections: usize,
 
-    /// The most requests to work on at once; more are told 429
+    /// The most requests to work on at once; more get 429
     #[arg(long, env = "TIDEMARK_MAX_REQUESTS", value_name = "N", help_heading = "Limits")]
     #[arg(default_value_t = 8192, value_parser = RangedU64ValueParser::<usize>::new().range(1..))]
     max_requests: usize,
 
-    /// The most memory for answers in progress, and again for request bodies; more are told 429
+    /// The most memory for answers in progress, and again for request bodies; more get 429
     #[arg(long, env = "TIDEMARK_MAX_BYTES", value_name = "SIZE", help_heading = "Limits")]
     #[arg(default_value = "64MiB", value_parser = flags::size)]
     pub max_bytes: u64,
 }
 
 impl ServerFlags {
-    /// Serves the node that `open` brings up, until the process is told to stop.
+    /// Serves the node that `open` brings up, until the process gets a shutdown signal.
     ///
     /// The port opens first. While `open` waits for the bucket, the process is alive and not ready.
     pub async fn serve(&self, open: impl Future<Output = Result<Node>>) -> Result<()> {
-        let mut stop = pin!(process::told_to_stop()?);
+        let mut stop = pin!(process::shutdown_signal()?);
         let tokens = self.tokens()?;
         let listener = self.listener()?;
         let limits = self.limits();
@@ -92,7 +93,7 @@ impl ServerFlags {
         accepting.abort();
         tokio::select! {
             () = api.close() => tracing::info!("stopped"),
-            () = process::told_to_stop()? => tracing::warn!("stopped at once, on a second signal"),
+            () = process::shutdown_signal()? => tracing::warn!("stopped at once, on a second signal"),
         }
         Ok(())
     }
@@ -101,12 +102,12 @@ impl ServerFlags {
         let exposed = !self.listen.ip().to_canonical().is_loopback();
         ensure!(
             !exposed || self.token_file.is_some() || self.insecure,
-            "{} can be reached from other machines, and nothing would keep them from the data; \
-             give --token-file FILE, listen on 127.0.0.1, or say --insecure",
+            "{} can be reached from other machines, and the data would be unprotected; \
+             give --token-file FILE, listen on 127.0.0.1, or give --insecure",
             self.listen
         );
         if exposed && self.token_file.is_some() && self.tls_cert.is_none() {
-            tracing::warn!("tokens will cross the network in the clear; consider --tls-cert");
+            tracing::warn!("tokens will cross the network unencrypted; consider --tls-cert");
         }
         self.token_file.as_deref().map(Tokens::load).transpose()
     }
@@ -126,7 +127,7 @@ impl ServerFlags {
     }
 
     fn limits(&self) -> Limits {
-        /// Descriptors for the bucket, the disk, and connections that are told 429.
+        /// Descriptors for the bucket, the disk, and connections that get 429.
         const RESERVED_FILES: usize = 2048;
         let files = process::open_file_limit();
         let connections = self.max_connections.min(files - RESERVED_FILES.min(files / 2));

@@ -10,13 +10,23 @@ A client is one session: it reads its own writes and never goes back in time, on
 answers. Every write has an idempotency key and is sent again until it has an answer, so it takes
 effect once. If no answer comes, `WriteUnknown` has the key, with which it is safe to go on trying.
 
-Every decision is made once, in code that does no I/O: `_calls` spells the requests, `_fleet` picks
-the replica and says whether to try again, with the help of `_health` and `_keys`, and `_watch`
-keeps a stream's place. `_sync` and `_async` only carry out what those ask for.
+Both clients share all logic, which is sans-I/O: `_calls` builds the requests, `_fleet` picks
+the replica and says whether to try again, with the help of `_health` and `_keys`, `_session` keeps
+the token, and `_watch` keeps a stream's place. `_sync` and `_async` only carry out what those ask
+for, each with a transport of its own. The transports share `_http` and `_pool`, and
+`_admission` limits the asynchronous client's calls in flight.
 """
 
 from ._async import AsyncClient, AsyncWatch
-from ._errors import NoSuchRow, ReadFailed, RowTooLarge, TidemarkError, WriteRefused, WriteUnknown
+from ._errors import (
+    KeyExpired,
+    NoSuchRow,
+    ReadFailed,
+    RowTooLarge,
+    TidemarkError,
+    WriteRefused,
+    WriteUnknown,
+)
 from ._model import (
     Answer,
     Change,
@@ -46,6 +56,7 @@ __all__ = [
     "Event",
     "Fields",
     "KeyChange",
+    "KeyExpired",
     "NoSuchRow",
     "Op",
     "Page",

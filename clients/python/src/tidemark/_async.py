@@ -2,18 +2,20 @@
 
 import asyncio
 import copy
-from collections.abc import AsyncIterator, Callable, Iterable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from contextlib import asynccontextmanager
-from typing import Any, Self, TypeVar
-
-import httpx
+from typing import Any, Self, TypeVar, cast
 
 from . import _calls
+from ._admission import Admission, Permit
+from ._async_transport import Connection, Transport
 from ._calls import Call
-from ._fleet import Fleet, Plan, Reply, Session, Trust, connection_settings
+from ._fleet import Fleet, Plan, Reply
+from ._http import Request, TransportError, Trust, tls_context
 from ._model import Answer, Digest, Event, Fields, Op, Page, Pull, Row, RowId, Saved
 from ._process import PerProcess, current_process
-from ._watch import Follower
+from ._session import Session
+from ._watch import WatchCursor
 
 T = TypeVar("T")
 
@@ -21,8 +23,7 @@ T = TypeVar("T")
 class AsyncClient:
     """One session with a database, as `Client` is, for `asyncio`.
 
-    A session is a sequence, so its calls run one at a time. Tasks may share one and will take
-    turns; to run side by side, give each a `session()` of its own.
+    Tasks may share one, and their calls run side by side.
     """
 
     def __init__(
@@ -32,26 +33,25 @@ class AsyncClient:
         token: str | None = None,
         tls_ca: Trust = None,
         timeout: float = 5.0,
-        retry_for: float = 15.0,
+        retry_for: float | None = None,
     ) -> None:
         """Takes what `Client` takes. Sends nothing yet."""
         self._fleet = Fleet(replicas, token, timeout, retry_for)
-        settings = connection_settings(tls_ca)
-        self._http = PerProcess(lambda: httpx.AsyncClient(**settings))
+        origins = self._fleet.origins
+        tls = tls_context(origins, tls_ca)
+        self._http = PerProcess(lambda: Transport(origins, tls))
         self._session = Session(None)
-        self._turn = PerProcess(asyncio.Lock)
         self._owns_connections = True
 
     @property
     def session_token(self) -> str | None:
-        """Stands for all that this session has seen. Any client's `session()` can take it up."""
+        """Stands for all that this session has seen. Any client's `session()` can resume it."""
         return self._session.token
 
     def session(self, token: str | None = None) -> Self:
         """Another session on the same connections, going on from `token` or else from this one."""
         other = copy.copy(self)
         other._session = Session(token or self._session.token)
-        other._turn = PerProcess(asyncio.Lock)
         other._owns_connections = False
         return other
 
@@ -128,11 +128,11 @@ class AsyncClient:
 
         With `rows=False`, each change is a `KeyChange`, for which the replica reads no row.
         """
-        follower = Follower(self._fleet, self._session, table, prefix, bookmark, rows)
-        watch = AsyncWatch(self._http, follower)
+        cursor = WatchCursor(self._fleet, self._session, table, prefix, bookmark, rows)
+        watch = AsyncWatch(self._http, cursor)
         await watch._connect()
         try:
-            while not follower.has_started():
+            while not cursor.has_started():
                 await watch._receive()
             yield watch
         finally:
@@ -141,7 +141,9 @@ class AsyncClient:
     async def aclose(self) -> None:
         """Closes the connections, unless this is a `session()` that only borrows them."""
         if self._owns_connections:
-            await self._http.get().aclose()
+            self._http.get().close()
+            # The event loop closes the sockets in its next turn.
+            await asyncio.sleep(0)
 
     async def __aenter__(self) -> Self:
         return self
@@ -149,25 +151,24 @@ class AsyncClient:
     async def __aexit__(self, *exception: object) -> None:
         await self.aclose()
 
-    async def _call(self, call: Call[T]) -> T:
-        async with self._turn.get():
-            return await _carry_out(self._http.get(), self._fleet.plan(call, self._session))
+    def _call(self, call: Call[T]) -> Awaitable[T]:
+        return _execute(self._http.get(), self._fleet.plan(call, self._session))
 
 
 class AsyncWatch:
     """As `Watch`, for `async for`. A wait may be cancelled, and no event is lost."""
 
-    def __init__(self, http: PerProcess[httpx.AsyncClient], follower: Follower) -> None:
+    def __init__(self, http: PerProcess[Transport], cursor: WatchCursor) -> None:
         self._http = http
-        self._follower = follower
+        self._cursor = cursor
         self._receiving: asyncio.Task[None] | None = None
         self._process = current_process()
 
     @property
     def bookmark(self) -> str:
         """Where another watch can go on after the last event, or from the start of this one."""
-        assert self._follower.bookmark is not None
-        return self._follower.bookmark
+        assert self._cursor.bookmark is not None
+        return self._cursor.bookmark
 
     def __aiter__(self) -> Self:
         return self
@@ -175,8 +176,8 @@ class AsyncWatch:
     async def __anext__(self) -> Event:
         if self._process != current_process():
             raise RuntimeError("this watch belongs to the event loop of the parent process")
-        while (event := self._follower.next_event()) is None:
-            # In a task of its own, since cancelling a read would close the connection.
+        while (event := self._cursor.next_event()) is None:
+            # In a task of its own, so that a cancelled wait does not interrupt a reconnection.
             self._receiving = self._receiving or asyncio.create_task(self._receive())
             await asyncio.wait([self._receiving])
             received, self._receiving = self._receiving, None
@@ -185,9 +186,9 @@ class AsyncWatch:
 
     async def _receive(self) -> None:
         try:
-            self._follower.feed(await anext(self._chunks))
-        except (StopAsyncIteration, httpx.RequestError):
-            await self._stream.aclose()
+            self._cursor.feed(await self._stream.read())
+        except TransportError:
+            self._stream.close()
             await self._connect()
 
     async def _close(self) -> None:
@@ -196,33 +197,28 @@ class AsyncWatch:
         if self._receiving is not None:
             self._receiving.cancel()
             await asyncio.gather(self._receiving, return_exceptions=True)
-        await self._stream.aclose()
+        self._stream.close()
 
     async def _connect(self) -> None:
-        self._stream = await _carry_out(self._http.get(), self._follower.connect())
-        self._chunks = self._stream.aiter_bytes()
+        stream = await _execute(self._http.get(), self._cursor.connect())
+        self._stream = cast(Connection, stream)
 
 
-async def _carry_out(http: httpx.AsyncClient, plan: Plan[T]) -> T:
+async def _execute(http: Transport, plan: Plan[T]) -> T:
     reply: Reply | None = None
-    while True:
-        try:
-            step = plan.send(reply)
-        except StopIteration as end:
-            result: T = end.value
-            return result
-        if isinstance(step, httpx.Request):
-            reply = await _send(http, step)
-        else:
-            await asyncio.sleep(step)
-
-
-async def _send(http: httpx.AsyncClient, request: httpx.Request) -> Reply:
-    try:
-        is_stream = request.headers.get("Accept") == _calls.EVENT_STREAM
-        response = await http.send(request, stream=is_stream)
-        if not response.is_success:
-            await response.aread()
-    except httpx.RequestError as error:
-        return error
-    return response
+    with Permit(http.lanes()) as permit:
+        while True:
+            try:
+                step = plan.send(reply)
+            except StopIteration as end:
+                result: T = end.value
+                return result
+            if isinstance(step, Request):
+                try:
+                    reply = await http.send(step)
+                except TransportError as error:
+                    reply = error
+            elif isinstance(step, Admission):
+                await permit.move(step)
+            else:
+                await asyncio.sleep(step)

@@ -5,11 +5,11 @@ import re
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import Any, Generic, TypeVar
-
-import httpx
+from urllib.parse import quote
 
 from . import _json
 from ._errors import RowTooLarge
+from ._http import Response
 from ._model import (
     Answer,
     Change,
@@ -31,14 +31,18 @@ T = TypeVar("T")
 # What reading an answer raises if it is not Tidemark's.
 MALFORMED = (ValueError, LookupError, TypeError, AttributeError)
 EVENT_STREAM = "text/event-stream"
+MAX_KEY_BYTES = 255
+CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f]")
+# A register is stored as the text it came in, so escapes would count against its limit.
+ENCODER = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"))
 
 
-@dataclass(frozen=True)
+@dataclass(slots=True)
 class Call(Generic[T]):
     """A request that any replica can take."""
 
     path: str
-    decode: Callable[[httpx.Response], tuple[T, str | None]]
+    decode: Callable[[Response], tuple[T, str | None]]
     """Gives the result, and the session token that came with it."""
     params: dict[str, str | int] = field(default_factory=dict)
     headers: dict[str, str] = field(default_factory=dict)
@@ -54,18 +58,23 @@ class Call(Generic[T]):
         is_strong = self.params.get("pull") == "strong"
         return not (self.is_stream or is_strong or self.path == "/v1/digest")
 
+    def target(self, timeout: float) -> str:
+        """The path and the query, for an attempt that gives the replica `timeout` seconds."""
+        target = f"{self.path}?timeout_ms={max(round(timeout * 1000), 1)}"
+        for name, value in self.params.items():
+            target += f"&{name}={quote(str(value), safe='')}"
+        return target
+
 
 def write(ops: Iterable[Op], if_exists: bool, key: str | None, pull: Pull) -> Call[Saved]:
-    def decode(response: httpx.Response) -> tuple[Saved, str]:
-        body = response.json()
-        return Saved(body["saved"]["log"], body["saved"]["seq"]), body["session"]
-
+    if key is not None:
+        _check_key(key)
     body = _encode({"ops": [op.json for op in ops], "if_exists": if_exists})
-    return Call("/v1/write", decode, {"pull": pull}, body=body, is_write=True, key=key)
+    return Call("/v1/write", _saved, {"pull": pull}, body=body, is_write=True, key=key)
 
 
 def get(row: RowId, pull: Pull) -> Call[Answer[Row | None]]:
-    # In a body and not in the path, where URL parsers would take the key `..` for a step up.
+    # In a body and not in the path, where URL parsers would read the key `..` as the parent.
     return _fetch([row], pull, lambda body: _row_or_none(body["rows"][0]))
 
 
@@ -122,10 +131,10 @@ def digest(pull: Pull) -> Call[Answer[Digest]]:
 
 
 def status() -> Call[dict[str, Any]]:
-    return Call("/v1/status", lambda response: (response.json(), None))
+    return Call("/v1/status", lambda response: (response.json, None))
 
 
-def watch(table: str, prefix: str, bookmark: str | None, rows: bool) -> Call[httpx.Response]:
+def watch(table: str, prefix: str, bookmark: str | None, rows: bool) -> Call[Response]:
     return Call(
         _table_path(table, "watch"),
         lambda response: (response, None),
@@ -158,13 +167,19 @@ def _fetch(rows: Iterable[RowId], pull: Pull, value: Callable[[Any], T]) -> Call
     return Call("/v1/read", _answer(value), {"pull": pull}, body=body)
 
 
-def _answer(value: Callable[[Any], T]) -> Callable[[httpx.Response], tuple[Answer[T], str]]:
-    def decode(response: httpx.Response) -> tuple[Answer[T], str]:
-        body = _json.decode(response.content)
+def _answer(value: Callable[[Any], T]) -> Callable[[Response], tuple[Answer[T], str]]:
+    def decode(response: Response) -> tuple[Answer[T], str]:
+        body = response.json
         answer = Answer(value(body), _version(body["version"]), body["stale"], body["age_ms"])
         return answer, body["session"]
 
     return decode
+
+
+def _saved(response: Response) -> tuple[Saved, str]:
+    body = response.json
+    saved = Saved(body["saved"]["log"], body["saved"]["seq"], body.get("replayed", False))
+    return saved, body["session"]
 
 
 def _row(body: Any) -> Row:
@@ -181,8 +196,12 @@ def _version(body: Any) -> Version:
 
 
 def _encode(body: object) -> bytes:
-    # A register is stored as the text it came in, so escapes would count against its limit.
-    return json.dumps(body, ensure_ascii=False, allow_nan=False, separators=(",", ":")).encode()
+    return ENCODER.encode(body).encode()
+
+
+def _check_key(key: str) -> None:
+    if not 1 <= len(key.encode()) <= MAX_KEY_BYTES or CONTROL_CHARACTER.search(key):
+        raise ValueError("an idempotency key must be 1 to 255 bytes, with no control characters")
 
 
 def _table_path(table: str, call: str) -> str:

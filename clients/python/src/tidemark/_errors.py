@@ -2,9 +2,9 @@
 
 from ._model import RowId
 
-# A receipt gives these answers, and they hold for every copy of the write.
-SETTLED = {"no_such_row", "key_reused"}
-WRONG_EVERYWHERE = {"invalid", "too_large", "unauthenticated", "forbidden", "key_expired", *SETTLED}
+# A receipt gives these answers, and they hold for every attempt at the write.
+FROM_RECEIPT = {"no_such_row", "key_reused"}
+PERMANENT = {"invalid", "too_large", "unauthenticated", "forbidden", "key_expired", *FROM_RECEIPT}
 
 
 class TidemarkError(Exception):
@@ -25,7 +25,7 @@ class TidemarkError(Exception):
     @property
     def is_transient(self) -> bool:
         """Whether another replica, or a later moment, could do better."""
-        return self.code not in WRONG_EVERYWHERE
+        return self.code not in PERMANENT
 
     def __str__(self) -> str:
         return f"{self._meaning}: {self.detail} ({self.code}, {self.replica})"
@@ -50,7 +50,7 @@ class RowTooLarge(TidemarkError):
 
 
 class WriteRefused(TidemarkError):
-    """No copy of the write has appeared or ever will.
+    """No attempt at the write has taken effect or ever will.
 
     The client has sent it again for as long as that could help.
     """
@@ -74,3 +74,13 @@ class WriteUnknown(TidemarkError):
         super().__init__(code, detail, replica)
         self.args = (code, detail, replica, idempotency_key)
         self.idempotency_key = idempotency_key
+
+
+class KeyExpired(TidemarkError):
+    """Do not send the write again: its dated key is older than the database remembers.
+
+    Every further attempt is rejected. An earlier one may have been saved, and only the rows can
+    tell. So this is neither a `WriteRefused` nor a `WriteUnknown`.
+    """
+
+    _meaning = "do not send this write again; read its rows to learn whether it was saved"

@@ -4,9 +4,9 @@ import time
 from dataclasses import dataclass
 from enum import IntEnum
 
-# A replica that was left is asked whether it is ready at first this often, and at last this often.
+# The interval at which an avoided replica is asked whether it is ready doubles between these.
 MIN_PROBE_INTERVAL = 1.0
-MAX_PROBE_INTERVAL = 8.0
+MAX_PROBE_INTERVAL = 4.0
 # A write from the far side of the world takes well under this.
 MIN_SHORT_TIMEOUT = 1.25
 
@@ -15,10 +15,10 @@ class Condition(IntEnum):
     """Better ones sort first."""
 
     WORKING = 0
-    UNFIT = 1
-    """It answers, but is stale or not ready."""
-    SILENT = 2
-    """It does not answer."""
+    DEGRADED = 1
+    """The replica answers, but is stale or not ready."""
+    UNRESPONSIVE = 2
+    """The replica does not answer."""
 
 
 @dataclass
@@ -27,7 +27,7 @@ class _Replica:
     probed_at: float = 0.0
     probe_interval: float = MIN_PROBE_INTERVAL
     latency: float = 0.0
-    """About how long its slower successful requests have taken lately."""
+    """About how long the replica's slower successful requests have taken lately."""
 
 
 class Health:
@@ -40,10 +40,12 @@ class Health:
         """Every replica: the better ones first, and among equals the nearer."""
         return sorted(range(len(self._replicas)), key=lambda at: self._replicas[at].condition)
 
-    def order_without_silent(self) -> list[int]:
-        """As `order`, without the silent ones unless all are."""
+    def order_without_unresponsive(self) -> list[int]:
+        """As `order`, without the unresponsive ones unless all are."""
         order = self.order()
-        return [at for at in order if self._replicas[at].condition != Condition.SILENT] or order
+        return [
+            at for at in order if self._replicas[at].condition != Condition.UNRESPONSIVE
+        ] or order
 
     def is_any_working(self) -> bool:
         return any(replica.condition == Condition.WORKING for replica in self._replicas)

@@ -1,8 +1,8 @@
 """Making idempotency keys, and deciding when a write must keep its key. No I/O.
 
-A key is `BORN.NAME@HOME`. `BORN` follows the database's clock, and `HOME` is the log of the replica
-that gets the first copy. Both are learned from the answers to earlier writes. A key with no home,
-or with a wrong one, is just as safe, and its write takes longer.
+A key is `tidemark:BORN.NAME@HOME`. `BORN` follows the database's clock, and `HOME` is the log of
+the replica that gets the first attempt. Both come from `/readyz` or from earlier writes. A key
+with no home, or with a wrong one, is just as safe, and its write takes longer.
 """
 
 import itertools
@@ -53,13 +53,13 @@ class Keys:
         self._offset: float | None = None
 
     def make(self, replica: int) -> str:
-        """A new key, whose first copy will go to `replica`."""
+        """A new key, whose first attempt will go to `replica`."""
         now = time.time() if self._offset is None else time.monotonic() + self._offset
         name = f"{self._nonce.get()}{next(self._counter):x}"
-        return f"{max(int(now), 0)}.{name}{self._homes[replica].suffix()}"
+        return f"tidemark:{max(int(now), 0)}.{name}{self._homes[replica].suffix()}"
 
     def learn(self, replica: int, answer: dict[str, Any]) -> None:
-        """Takes in an answer from `replica`. One with no log yet may not know the time either."""
+        """Notes an answer from `replica`. A replica with no log yet may not know the time."""
         if "clock" in answer and "home" in answer:
             self._offset = float(answer["clock"]) - time.monotonic()
             self._homes[replica].observe(int(answer["home"]))
@@ -69,8 +69,8 @@ class Keys:
         self._homes[replica].log = None
 
 
-class Copies:
-    """What is known of the copies of one write."""
+class Attempts:
+    """What is known of the attempts at one write."""
 
     def __init__(self, keys: Keys, key: str | None) -> None:
         self._keys = keys
@@ -80,13 +80,13 @@ class Copies:
         self.may_be_stored = key is not None
 
     def key_for(self, replica: int) -> str:
-        """While no copy may have been stored, each gets a new key with its own replica as home."""
+        """While no attempt may be stored, each gets a new key with its own replica as home."""
         if not self.may_be_stored:
             self.key = self._keys.make(replica)
         return self.key
 
     def failed(self, code: str, refused: bool, has_clock: bool) -> bool:
-        """Takes in why the last copy failed. Says whether a key with another time may do better."""
+        """Notes why the last attempt failed. Says whether a key with another time may do better."""
         # Until the first answer, keys are dated by this machine's clock, which may be wrong.
         if code in ("key_expired", "invalid") and has_clock and not self.may_be_stored:
             is_first, self._was_redated = not self._was_redated, True

@@ -1,7 +1,9 @@
 """Rows, the operations that change them, and what reads return."""
 
 import dataclasses
+import math
 from dataclasses import dataclass
+from datetime import timedelta
 from typing import Any, Generic, Literal, TypeAlias, TypeVar
 
 T_co = TypeVar("T_co", covariant=True)
@@ -52,6 +54,14 @@ class RowId:
         """Deletes the row. It wins over every concurrent change."""
         return self._op("delete")
 
+    def expire(self, after_s: float | timedelta) -> Op:
+        """Has the row deleted some time after that many seconds have passed since this write.
+
+        It sets the register `_expires`. Another `expire` replaces the time, and `unset` cancels it.
+        """
+        seconds = after_s.total_seconds() if isinstance(after_s, timedelta) else after_s
+        return self._op("expire", after_s=math.ceil(seconds))
+
     def _op(self, op: str, **details: object) -> Op:
         return Op({"op": op, "table": self.table, "key": self.key, **details})
 
@@ -68,7 +78,7 @@ class Row:
 
     @property
     def id(self) -> RowId:
-        """Its name, with which to change it."""
+        """The row's name, with which to change it."""
         return RowId(self.table, self.key)
 
 
@@ -78,6 +88,9 @@ class Saved:
 
     log: int
     seq: int
+    replayed: bool = dataclasses.field(default=False, compare=False)
+    """Whether an earlier attempt with the same key had been saved. That may be one which this call
+    sent itself, and whose answer was lost."""
 
 
 @dataclass(frozen=True, slots=True)

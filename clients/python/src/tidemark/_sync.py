@@ -1,20 +1,21 @@
 """The blocking client."""
 
 import copy
-import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
-from typing import Any, Self, TypeVar
-
-import httpx
+from typing import Any, Self, TypeVar, cast
 
 from . import _calls
+from ._admission import Admission
 from ._calls import Call
-from ._fleet import Fleet, Plan, Reply, Session, Trust, connection_settings
+from ._fleet import Fleet, Plan, Reply
+from ._http import Request, TransportError, Trust, tls_context
 from ._model import Answer, Digest, Event, Fields, Op, Page, Pull, Row, RowId, Saved
 from ._process import PerProcess, current_process
-from ._watch import Follower
+from ._session import Session
+from ._sync_transport import Connection, Transport
+from ._watch import WatchCursor
 
 T = TypeVar("T")
 
@@ -22,8 +23,8 @@ T = TypeVar("T")
 class Client:
     """One session with a database, on whichever of its replicas answers.
 
-    A session is a sequence, so its calls run one at a time. Threads may share one and will take
-    turns; to run side by side, give each a `session()` of its own.
+    Threads may share one, and their calls run side by side. Each call sees all that was written or
+    read by the calls that had returned before it began.
 
     A forked process may go on using a client. It opens connections of its own.
     """
@@ -35,7 +36,7 @@ class Client:
         token: str | None = None,
         tls_ca: Trust = None,
         timeout: float = 5.0,
-        retry_for: float = 15.0,
+        retry_for: float | None = None,
     ) -> None:
         """Sends nothing yet.
 
@@ -44,25 +45,25 @@ class Client:
             token: The bearer token, for replicas that run with `--token-file`.
             tls_ca: A file of certificates to trust in place of the system's, or an `SSLContext`.
             timeout: The most seconds that one replica gets for one request.
-            retry_for: Seconds to keep going round the replicas. Each is tried at least once.
+            retry_for: The most seconds that a call takes, with all its attempts. By default 15, or
+                three times `timeout` if that is more. With 0, each replica gets one attempt.
         """
         self._fleet = Fleet(replicas, token, timeout, retry_for)
-        settings = connection_settings(tls_ca)
-        self._http = PerProcess(lambda: httpx.Client(**settings))
+        origins = self._fleet.origins
+        tls = tls_context(origins, tls_ca)
+        self._http = PerProcess(lambda: Transport(origins, tls))
         self._session = Session(None)
-        self._turn = PerProcess(threading.Lock)
         self._owns_connections = True
 
     @property
     def session_token(self) -> str | None:
-        """Stands for all that this session has seen. Any client's `session()` can take it up."""
+        """Stands for all that this session has seen. Any client's `session()` can resume it."""
         return self._session.token
 
     def session(self, token: str | None = None) -> Self:
         """Another session on the same connections, going on from `token` or else from this one."""
         other = copy.copy(self)
         other._session = Session(token or self._session.token)
-        other._turn = PerProcess(threading.Lock)
         other._owns_connections = False
         return other
 
@@ -82,13 +83,14 @@ class Client:
         With `pull="strong"` it first sees every write that was saved anywhere before. By default
         only an `if_exists` that finds no row does that, and with `pull="none"` no write does.
 
-        The client makes an `idempotency_key` unless it is given one: that of a `WriteUnknown`, a
-        UUIDv7, or `BORN.NAME`, where `BORN` is the Unix second of the write's first sending.
+        The client makes an `idempotency_key` unless it is given one: a message's id or any other
+        text of 1 to 255 bytes without control characters, or the key of a `WriteUnknown`.
 
         Raises:
-            WriteRefused: It will never appear.
-            WriteUnknown: It may appear, once. With a given key, another call may have sent it, so
-                this is raised even if every copy of this call was refused.
+            WriteRefused: The write will never appear.
+            WriteUnknown: The write may appear, once. Another call may have sent a given key, so
+                this is raised even if every attempt of this call was refused.
+            KeyExpired: The write must not be sent again, and may have been saved.
         """
         return self._call(_calls.write(ops, if_exists, idempotency_key, pull))
 
@@ -154,10 +156,10 @@ class Client:
 
         With `rows=False`, each change is a `KeyChange`, for which the replica reads no row.
         """
-        follower = Follower(self._fleet, self._session, table, prefix, bookmark, rows)
-        watch = Watch(self._http, follower)
+        cursor = WatchCursor(self._fleet, self._session, table, prefix, bookmark, rows)
+        watch = Watch(self._http, cursor)
         try:
-            while not watch._follower.has_started():
+            while not watch._cursor.has_started():
                 watch._receive()
             yield watch
         finally:
@@ -175,33 +177,32 @@ class Client:
         self.close()
 
     def _call(self, call: Call[T]) -> T:
-        with self._turn.get():
-            return _carry_out(self._http.get(), self._fleet.plan(call, self._session))
+        return _execute(self._http.get(), self._fleet.plan(call, self._session))
 
 
 class Watch:
-    """An endless iterator of events. It moves on when its replica fails, and misses nothing.
+    """An endless iterator of events. It fails over when its replica fails, and misses nothing.
 
     It raises `ReadFailed` when no replica has taken it for `retry_for`. Iterating again goes on
     from the same place.
     """
 
-    def __init__(self, http: PerProcess[httpx.Client], follower: Follower) -> None:
+    def __init__(self, http: PerProcess[Transport], cursor: WatchCursor) -> None:
         self._http = http
-        self._follower = follower
+        self._cursor = cursor
         self._connect()
 
     @property
     def bookmark(self) -> str:
         """Where another watch can go on after the last event, or from the start of this one."""
-        assert self._follower.bookmark is not None
-        return self._follower.bookmark
+        assert self._cursor.bookmark is not None
+        return self._cursor.bookmark
 
     def __iter__(self) -> Self:
         return self
 
     def __next__(self) -> Event:
-        while (event := self._follower.next_event()) is None:
+        while (event := self._cursor.next_event()) is None:
             self._receive()
         return event
 
@@ -209,8 +210,8 @@ class Watch:
         if self._process != current_process():
             self._connect()
         try:
-            self._follower.feed(next(self._chunks))
-        except (StopIteration, httpx.RequestError):
+            self._cursor.feed(self._stream.read())
+        except TransportError:
             self._stream.close()
             self._connect()
 
@@ -219,12 +220,12 @@ class Watch:
             self._stream.close()
 
     def _connect(self) -> None:
-        self._stream = _carry_out(self._http.get(), self._follower.connect())
-        self._chunks = self._stream.iter_bytes()
+        self._stream = cast(Connection, _execute(self._http.get(), self._cursor.connect()))
         self._process = current_process()
 
 
-def _carry_out(http: httpx.Client, plan: Plan[T]) -> T:
+def _execute(http: Transport, plan: Plan[T]) -> T:
+    """Admits every call at once, since the number of threads already limits them."""
     reply: Reply | None = None
     while True:
         try:
@@ -232,18 +233,10 @@ def _carry_out(http: httpx.Client, plan: Plan[T]) -> T:
         except StopIteration as end:
             result: T = end.value
             return result
-        if isinstance(step, httpx.Request):
-            reply = _send(http, step)
-        else:
+        if isinstance(step, Request):
+            try:
+                reply = http.send(step)
+            except TransportError as error:
+                reply = error
+        elif not isinstance(step, Admission):
             time.sleep(step)
-
-
-def _send(http: httpx.Client, request: httpx.Request) -> Reply:
-    try:
-        is_stream = request.headers.get("Accept") == _calls.EVENT_STREAM
-        response = http.send(request, stream=is_stream)
-        if not response.is_success:
-            response.read()
-    except httpx.RequestError as error:
-        return error
-    return response

@@ -4,15 +4,15 @@ import time
 from collections import deque
 from collections.abc import Callable
 
-import httpx
-
 from . import _calls
 from ._errors import ReadFailed
-from ._fleet import Fleet, Plan, Session, check_token
+from ._fleet import Fleet, Plan
+from ._http import Origin, Stream
 from ._model import Event, Reset
+from ._session import Session, check_token
 
 # Keeps a replica that accepts a watch and drops it at once from being asked in a tight loop.
-RECONNECT_GAP = 0.25
+MIN_RECONNECT_INTERVAL = 0.25
 
 DECODERS: dict[bytes, Callable[[bytes], Event]] = {
     b"change": _calls.change,
@@ -21,7 +21,7 @@ DECODERS: dict[bytes, Callable[[bytes], Event]] = {
 KEY_DECODERS: dict[bytes, Callable[[bytes], Event]] = {b"change": _calls.key_change}
 
 
-class Follower:
+class WatchCursor:
     """Turns bytes into events, and knows where to resume."""
 
     def __init__(
@@ -42,27 +42,28 @@ class Follower:
         self._prefix = prefix
         self._rows = rows
         self._start_by = time.monotonic() + fleet.retry_for
-        self._stream: httpx.Response | None = None
+        self._origin: Origin | None = None
         self._connected_at = 0.0
         self._partial_line = bytearray()
         self._lines: deque[bytes] = deque()
         self._fields: dict[bytes, bytes] = {}
 
-    def connect(self) -> Plan[httpx.Response]:
+    def connect(self) -> Plan[Stream]:
         """Finds a replica that takes the watch, from where it has got to."""
         first = None
-        if self._stream is not None:
+        if self._origin is not None:
             if self.bookmark is None and time.monotonic() > self._start_by:
                 detail = "the stream ended before it said where it began"
-                raise ReadFailed("unanswered", detail, str(self._stream.url))
+                raise ReadFailed("unanswered", detail, self._origin.url)
             # Only this watch moves. It may have ended because it was read too slowly.
-            first = self._fleet.index_of(self._stream) + 1
-            yield max(0.0, self._connected_at + RECONNECT_GAP - time.monotonic())
+            first = self._fleet.origins.index(self._origin) + 1
+            yield max(0.0, self._connected_at + MIN_RECONNECT_INTERVAL - time.monotonic())
         call = _calls.watch(self._table, self._prefix, self.bookmark, self._rows)
         self._partial_line, self._lines, self._fields = bytearray(), deque(), {}
-        self._stream = yield from self._fleet.plan(call, self._session, first)
-        self._connected_at = time.monotonic()
-        return self._stream
+        response = yield from self._fleet.plan(call, self._session, first)
+        self._origin, self._connected_at = response.request.origin, time.monotonic()
+        assert response.stream is not None
+        return response.stream
 
     def feed(self, chunk: bytes) -> None:
         """Takes more of the stream."""

@@ -1,52 +1,51 @@
-//! Getting hold of one whole version.
+//! The first stage of an export: copies one consistent version of the database to the local disk.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tidemark_bucket::format::{File, Manifest};
-use tidemark_bucket::table::{KeyRange, TableOptions, TableWriter, Value};
-use tidemark_bucket::{Bucket, Error as BucketError, Key, Nonce};
-use tidemark_crdt::{Span, TideNo, VersionVector};
+use tidemark_bucket::sst::{KeyRange, SstOptions, SstWriter, Value};
+use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey};
+use tidemark_crdt::{KeyWindow, Span, TideNo, VersionVector};
 
 use super::Options;
-use super::fold::Folding;
-use super::held::{Held, HeldLayer};
+use super::captured_sst::{CapturedLayer, CapturedSst};
+use super::fold::TideFolder;
 use super::ungathered::{Listing, Ungathered};
-use crate::files::{Chase, Download, download};
+use crate::files::{Download, FileProgress, download};
 use crate::salvage::{lost_within, salvage};
 use crate::scratch::Scratch;
 use crate::walk::Walk;
 use crate::{LostRange, Progress, Result};
 
-/// Each holds a whole file in memory.
-const DOWNLOADS: usize = 12;
+/// Each download holds a whole file in memory.
+const DOWNLOAD_CONCURRENCY: usize = 12;
 
 /// Everything that makes up the database at one version.
 pub(super) struct Version {
     pub database: Nonce,
-    /// For how long the database remembers an idempotency key.
-    pub remember: Duration,
-    /// The last tide in it.
+    /// The key window of the last tide, with the setting `remember` of the manifest.
+    pub keys: KeyWindow,
+    /// The last tide in this version.
     pub tide: TideNo,
-    /// The database's clock when the last keyed write in it was stamped, or later.
+    /// The database's clock when the last keyed write in this version was stamped, or later.
     pub clock_ms: u64,
-    /// The segments in it, some of which may be in no tide.
+    /// The segments in this version, some of which may be in no tide.
     pub vector: VersionVector,
     /// Oldest first.
-    pub layers: Vec<HeldLayer>,
+    pub layers: Vec<CapturedLayer>,
     pub lost: Vec<LostRange>,
-    pub stopped_at: Vec<Key>,
+    pub stopped_at: Vec<ObjectKey>,
 }
 
 /// What could be read of a file, and the keys that could not.
 struct Fetched {
-    table: Option<Arc<Held>>,
+    sst: Option<Arc<CapturedSst>>,
     lost: Vec<KeyRange>,
 }
 
-impl From<Held> for Fetched {
-    fn from(whole: Held) -> Self {
-        Self { table: Some(Arc::new(whole)), lost: Vec::new() }
+impl From<CapturedSst> for Fetched {
+    fn from(whole: CapturedSst) -> Self {
+        Self { sst: Some(Arc::new(whole)), lost: Vec::new() }
     }
 }
 
@@ -58,7 +57,7 @@ pub(super) async fn capture(
     let scratch = Arc::new(Scratch::new(&options.temp)?);
     let fetch =
         |file, missing| fetch(bucket.clone(), file, missing, scratch.clone(), options.clone());
-    let mut chase = Chase::new("copying", DOWNLOADS);
+    let mut files = FileProgress::new("copying", DOWNLOAD_CONCURRENCY);
     // Where there is no database, say so before listing anything.
     let database = bucket.manifest().await?.value.database;
     let listing = Listing::take(bucket).await?;
@@ -66,7 +65,7 @@ pub(super) async fn capture(
     let mut sufficient: Option<(TideNo, VersionVector)> = None;
     loop {
         let mut manifest = bucket.manifest().await?.value;
-        let mut tides = Folding::new(bucket.env(), &scratch);
+        let mut tides = TideFolder::new(bucket.env(), &scratch);
         let (mut tide, mut rest) = (manifest.header.tide, Ungathered::none(&manifest.header));
         // Once the snapshot has passed that version, it is enough on its own.
         if sufficient.as_ref().is_none_or(|it| tide < it.0 || !rest.vector.descends_from(&it.1)) {
@@ -79,16 +78,16 @@ pub(super) async fn capture(
                 Some(problem) => return Err(BucketError::from(problem).into()),
             }
         }
-        if chase.round(bucket, &manifest, progress, fetch).await? {
-            let Ungathered { writes, vector, clock_ms, damage } = rest;
-            let (mut layers, lost) = runs(&manifest, &chase);
+        if files.round(bucket, &manifest, progress, fetch).await? {
+            let Ungathered { writes, vector, clock_ms, keys, damage } = rest;
+            let (mut layers, lost) = runs(&manifest, &files);
             let span = Span { after: manifest.header.tide, upto: tide };
             layers.extend(tides.finish(span, writes).await?);
             let stopped_at = damage.iter().map(|problem| problem.key).collect();
-            let remember = manifest.settings.keys.remember;
+            let keys = KeyWindow { remember: manifest.settings.remember, ..keys };
             return Ok(Version {
                 database,
-                remember,
+                keys,
                 tide,
                 clock_ms,
                 vector,
@@ -100,15 +99,18 @@ pub(super) async fn capture(
     }
 }
 
-fn runs(manifest: &Manifest, chase: &Chase<Fetched>) -> (Vec<HeldLayer>, Vec<LostRange>) {
+fn runs(
+    manifest: &Manifest,
+    files: &FileProgress<Fetched>,
+) -> (Vec<CapturedLayer>, Vec<LostRange>) {
     let (mut layers, mut all_lost) = (Vec::new(), Vec::new());
     for run in &manifest.runs {
-        let mut tables = Vec::new();
-        for Fetched { table, lost } in run.files.iter().map(|file| &chase.done[&file.name]) {
-            tables.extend(table.clone());
+        let mut ssts = Vec::new();
+        for Fetched { sst, lost } in run.files.iter().map(|file| &files.done[&file.name]) {
+            ssts.extend(sst.clone());
             all_lost.extend(lost_within(lost, &run.keys));
         }
-        layers.push(HeldLayer { tables, keys: run.keys.clone() });
+        layers.push(CapturedLayer { ssts, keys: run.keys.clone() });
     }
     (layers, all_lost)
 }
@@ -121,11 +123,11 @@ async fn fetch(
     options: Options,
 ) -> Result<Fetched> {
     if options.direct && !options.skip_corrupt && !missing {
-        return Held::in_bucket(&file, bucket).await.map(Fetched::from);
+        return CapturedSst::in_bucket(&file, bucket).await.map(Fetched::from);
     }
     let Download { bytes, checked } = download(&bucket, &file, missing).await?;
-    crate::compute(move || match checked {
-        Ok(()) => Held::copy(&file, &bytes, scratch).map(Fetched::from),
+    crate::run_blocking(move || match checked {
+        Ok(()) => CapturedSst::copy(&file, &bytes, scratch).map(Fetched::from),
         Err(_) if options.skip_corrupt => copy_good_blocks(&file, &bytes, scratch),
         Err(error) => Err(error.into()),
     })
@@ -133,10 +135,10 @@ async fn fetch(
 }
 
 fn copy_good_blocks(file: &File, bytes: &[u8], scratch: Arc<Scratch>) -> Result<Fetched> {
-    let mut writer = TableWriter::new(file.key(), TableOptions::BOTTOM);
+    let mut writer = SstWriter::new(file.key(), SstOptions::BOTTOM);
     let lost = salvage(file, bytes, |key, value, row| {
         // A row stays split however little of it is here, since later files may continue it.
         if Value::is_split(value) { writer.push_split(key, row) } else { writer.push(key, &row) }
     });
-    Ok(Fetched { table: Held::finish(file.name, writer, scratch)?, lost })
+    Ok(Fetched { sst: CapturedSst::finish(file.name, writer, scratch)?, lost })
 }

@@ -1,39 +1,40 @@
-//! Turning tides into a few tables on disk. With no compactor alive there can be hours of them.
+//! Folds tides into a few SSTs on the local disk. With no compactor alive there can be hours of
+//! tides.
 
 use std::sync::Arc;
 
-use tidemark_bucket::format::{Header, Tide};
-use tidemark_bucket::table::{KeyRange, Merge, Readahead, TableOptions, TableWriter, TideInterval};
-use tidemark_bucket::{Env, FileName, Key, Nonce};
+use tidemark_bucket::format::{Tide, TideHeader};
+use tidemark_bucket::sst::{KeyRange, Merge, Readahead, SstOptions, SstWriter, TideInterval};
+use tidemark_bucket::{Env, FileName, Nonce, ObjectKey};
 use tidemark_crdt::{LogId, Span, TideNo, Write, gather};
 
-use super::held::{Held, HeldLayer};
+use super::captured_sst::{CapturedLayer, CapturedSst};
 use crate::Result;
 use crate::scratch::Scratch;
 use crate::walk::Visitor;
 
-/// Tides are folded into one table when this many, or this many bytes of them, are in memory.
-const MOST_TIDES: usize = 256;
-const MOST_TIDE_BYTES: u64 = 16 << 20;
+/// Tides are folded into one SST when this many, or this many bytes of them, are in memory.
+const MAX_PENDING_TIDES: usize = 256;
+const MAX_PENDING_BYTES: u64 = 16 << 20;
 
-/// Folds the tides of a walk as it is shown them.
-pub(super) struct Folding {
+/// Folds the tides of a walk as the walk visits them.
+pub(super) struct TideFolder {
     env: Env,
     scratch: Arc<Scratch>,
-    /// The last tide beneath the first one shown.
+    /// The last tide before the first one visited.
     began_after: Option<TideNo>,
-    waiting: TideInterval,
-    folded: Vec<HeldLayer>,
+    pending: TideInterval,
+    folded: Vec<CapturedLayer>,
 }
 
-impl Folding {
+impl TideFolder {
     pub fn new(env: &Env, scratch: &Arc<Scratch>) -> Self {
         let (env, scratch) = (env.clone(), scratch.clone());
         Self {
             env,
             scratch,
             began_after: None,
-            waiting: TideInterval::after(0),
+            pending: TideInterval::after(0),
             folded: Vec::new(),
         }
     }
@@ -44,16 +45,16 @@ impl Folding {
         mut self,
         span: Span,
         ungathered: Vec<(LogId, Arc<Write>)>,
-    ) -> Result<Vec<HeldLayer>> {
+    ) -> Result<Vec<CapturedLayer>> {
         self.begin_after(span.after);
-        let shown = (self.began_after, self.waiting.span().upto);
+        let visited = (self.began_after, self.pending.span().upto);
         assert_eq!(
-            shown,
+            visited,
             (Some(span.after), span.upto),
             "a tide would be folded twice, or skipped"
         );
         self.fold().await?;
-        crate::compute(move || {
+        crate::run_blocking(move || {
             let mut writer = self.writer();
             for (key, row) in
                 gather(span.upto + 1, ungathered.iter().map(|(log, it)| (*log, &**it)))
@@ -68,13 +69,13 @@ impl Folding {
 
     fn begin_after(&mut self, tide: TideNo) {
         if self.began_after.is_none() {
-            (self.began_after, self.waiting) = (Some(tide), TideInterval::after(tide));
+            (self.began_after, self.pending) = (Some(tide), TideInterval::after(tide));
         }
     }
 
     async fn fold(&mut self) -> Result<()> {
-        const ONE_BY_ONE: Readahead = Readahead { first: 1, most: 1, depth: 1 };
-        let (span, tides) = (self.waiting.span(), self.waiting.layers().to_vec());
+        const ONE_BY_ONE: Readahead = Readahead { first: 1, max: 1, depth: 1 };
+        let (span, tides) = (self.pending.span(), self.pending.layers().to_vec());
         let mut merge = Merge::open(&self.env, tides, &KeyRange::ALL, ONE_BY_ONE).await?;
         let mut writer = self.writer();
         while let Some(versions) = merge.next().await? {
@@ -85,36 +86,38 @@ impl Folding {
             }
         }
         self.keep(writer)?;
-        self.waiting = TideInterval::after(span.upto);
+        self.pending = TideInterval::after(span.upto);
         Ok(())
     }
 
     fn name(&self) -> FileName {
-        FileName { epoch: 0, id: Nonce(self.waiting.span().after) }
+        FileName { epoch: 0, id: Nonce(self.pending.span().after) }
     }
 
-    fn writer(&self) -> TableWriter {
-        let options = TableOptions { filter: false, ..TableOptions::TIDE };
-        TableWriter::new(Key::File(self.name()), options)
+    fn writer(&self) -> SstWriter {
+        let options = SstOptions { filter: false, ..SstOptions::TIDE };
+        SstWriter::new(ObjectKey::File(self.name()), options)
     }
 
-    fn keep(&mut self, writer: TableWriter) -> Result<()> {
-        let table = Held::finish(self.name(), writer, self.scratch.clone())?;
-        self.folded.extend(table.map(|t| HeldLayer { tables: vec![t], keys: KeyRange::ALL }));
+    fn keep(&mut self, writer: SstWriter) -> Result<()> {
+        let sst = CapturedSst::finish(self.name(), writer, self.scratch.clone())?;
+        self.folded.extend(sst.map(|t| CapturedLayer { ssts: vec![t], keys: KeyRange::ALL }));
         Ok(())
     }
 }
 
-impl Visitor for Folding {
+impl Visitor for TideFolder {
     fn restart(&mut self) {
         self.began_after = None;
         self.folded.clear();
     }
 
-    async fn visit(&mut self, before: &Header, tide: &Tide) -> Result<()> {
+    async fn visit(&mut self, before: &TideHeader, tide: &Tide) -> Result<()> {
         self.begin_after(before.tide);
-        self.waiting.push(tide);
-        if self.waiting.layers().len() >= MOST_TIDES || self.waiting.size() >= MOST_TIDE_BYTES {
+        self.pending.push(tide);
+        if self.pending.layers().len() >= MAX_PENDING_TIDES
+            || self.pending.size() >= MAX_PENDING_BYTES
+        {
             self.fold().await?;
         }
         Ok(())

@@ -1,18 +1,18 @@
 //! Writing out every row, at one version.
 //!
-//! Readers pin nothing, so the files of a version may be swept seconds after it was current, while
-//! printing it takes minutes and whoever reads the output may be slower still. An export therefore
-//! has two stages, and prints nothing in the first:
+//! Readers pin nothing (rule R7 in `docs/protocol.md`), so the files of a version may be swept
+//! seconds after it was current, while printing it takes minutes and whoever reads the output may
+//! be slower still. An export therefore has two stages, and prints nothing in the first:
 //!
-//! - `capture` copies a whole version, still compressed, to the local disk. `held` is such a copy,
-//!   and `fold` makes a few of them out of many tides. `ungathered` adds the saved writes that
-//!   are in no tide yet.
-//! - `print` merges the copies by key range on every core, and writes the ranges out in order.
-//!   `line` prints a large row without holding it whole.
+//! - `capture` copies a whole version, still compressed, to the local disk. `captured_sst` is one
+//!   SST of that version, and `fold` makes a few SSTs out of many tides. `ungathered` adds the
+//!   saved writes that are in no tide yet.
+//! - `print` merges the SSTs by key range on every core, and writes the ranges out in order. `line`
+//!   prints a large row without holding it whole.
 
 mod capture;
+mod captured_sst;
 mod fold;
-mod held;
 mod line;
 mod print;
 mod ungathered;
@@ -21,22 +21,23 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use tidemark_bucket::{Bucket, Error as BucketError, Key};
+use tidemark_bucket::{Bucket, Error as BucketError, ObjectKey};
 use tidemark_crdt::{TideNo, VersionVector};
 
 use self::capture::Version;
+use self::print::Format;
 use crate::backup::BackupWriter;
 use crate::{Error, LostRange, Progress, Result};
 
 /// How to export.
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// Where to keep the copy, which is as large as the snapshot.
+    /// Where to keep the local snapshot, which is as large as the one in the bucket.
     pub temp: PathBuf,
-    /// Whether to print straight from the bucket, with no copy of the snapshot. The export then
-    /// fails if a compactor sweeps a file that it has yet to read.
+    /// Whether to print straight from the bucket, with no local snapshot. The export then fails if
+    /// a compactor sweeps a file that it has yet to read.
     pub direct: bool,
-    /// Whether to leave out what damage has made unknowable, rather than fail. It overrides
+    /// Whether to leave out the rows that damage makes unreadable, rather than fail. It overrides
     /// `direct`.
     pub skip_corrupt: bool,
     /// The most threads to keep busy.
@@ -55,14 +56,15 @@ impl Default for Options {
 pub struct Exported {
     /// How many rows.
     pub rows: u64,
-    /// The last tide that they include.
+    /// The last tide that the rows include.
     pub tide: TideNo,
-    /// The segments that they include: those of that tide, and those saved but not yet gathered.
+    /// The segments that the rows include: those of that tide, and those saved but not yet
+    /// gathered.
     pub vector: VersionVector,
     /// The keys that [`Options::skip_corrupt`] left out.
     pub skipped: Vec<LostRange>,
-    /// The damaged tide or segments before which [`Options::skip_corrupt`] made it stop.
-    pub stopped_at: Vec<Key>,
+    /// The damaged tide or segments before which [`Options::skip_corrupt`] made the export stop.
+    pub stopped_at: Vec<ObjectKey>,
 }
 
 /// Writes every row to `out` as JSON Lines, in key order, at one version that includes every write
@@ -74,11 +76,12 @@ pub async fn export(
     progress: Arc<dyn Progress>,
 ) -> Result<Exported> {
     let version = capture::capture(bucket, options, &*progress).await?;
-    write_rows(bucket, version, out, options, &*progress).await
+    write_rows(bucket, version, Format::JsonLines, out, options, &*progress).await
 }
 
-/// As [`export`], but into a backup file that an import can check. The file appears at `path`,
-/// replacing any earlier one, only once it is whole and on the disk.
+/// As [`export`], but into a backup file that an import can check, and that has the receipts of
+/// plain keys. The file appears at `path`, replacing any earlier one, only once it is whole and on
+/// the disk.
 pub async fn export_to_file(
     bucket: &Bucket,
     path: &Path,
@@ -86,24 +89,25 @@ pub async fn export_to_file(
     progress: Arc<dyn Progress>,
 ) -> Result<Exported> {
     let backup = BackupWriter::create(path).map_err(Error::Output)?;
-    let version = capture::capture(bucket, options, &*progress).await?;
-    let out = backup
-        .begin(version.database, version.tide, version.clock_ms / 1000, version.remember)
-        .map_err(Error::Output)?;
-    let exported = write_rows(bucket, version, out, options, &*progress).await?;
-    crate::compute(|| backup.finish()).await.map_err(Error::Output)?;
+    let mut version = capture::capture(bucket, options, &*progress).await?;
+    // Nearly all receipts of dated keys are left out, so the horizon passes those keys.
+    version.keys.horizon = version.keys.horizon.max(version.clock_ms / 1000 + 1);
+    let out = backup.begin(version.database, version.tide, version.keys).map_err(Error::Output)?;
+    let exported = write_rows(bucket, version, Format::Backup, out, options, &*progress).await?;
+    crate::run_blocking(|| backup.finish()).await.map_err(Error::Output)?;
     Ok(exported)
 }
 
 async fn write_rows(
     bucket: &Bucket,
     version: Version,
+    format: Format,
     out: impl Write + Send + 'static,
     options: &Options,
     progress: &dyn Progress,
 ) -> Result<Exported> {
-    let rows = match print::print(bucket.env(), &version, out, options, progress).await {
-        Err(Error::Bucket(BucketError::Gone(_))) => Err(Error::Outrun(
+    let rows = match print::print(bucket.env(), &version, format, out, options, progress).await {
+        Err(Error::Bucket(BucketError::Gone(_))) => Err(Error::TooSlow(
             "a file was swept before it was read, so the output is incomplete; \
              export again without `--direct`",
         )),

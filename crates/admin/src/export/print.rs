@@ -4,45 +4,63 @@ use std::collections::VecDeque;
 use std::io::{self, Write};
 
 use tidemark_bucket::Env;
-use tidemark_bucket::table::{KeyRange, Layer, Merge, Readahead, Source};
-use tidemark_crdt::{ElementKey, Row};
+use tidemark_bucket::sst::{KeyRange, Layer, Merge, Readahead, Source};
+use tidemark_crdt::{ElementKey, KeyWindow, Row, RowKey};
 use tokio::sync::mpsc;
 
 use super::Options;
 use super::capture::Version;
-use super::held::HeldLayer;
+use super::captured_sst::CapturedLayer;
 use super::line::LineWriter;
+use crate::backup::receipt;
 use crate::salvage::overlap;
 use crate::{Error, Progress, Result};
 
-/// The key space is cut into pieces of about this many blocks. A piece waits in memory for its
-/// turn, as some 3 MB of text.
-const PIECE: usize = 64;
-/// A piece with more text than this passes it on in several steps, and waits for its turn.
+/// The key space is cut into ranges of about this many blocks. A printed range waits in memory, as
+/// about 3 MB of text, until the ranges before it are written.
+const BLOCKS_PER_RANGE: usize = 64;
+/// A range with more text than this sends it in several steps, with backpressure.
 const MAX_TEXT: usize = 4 << 20;
 /// Only one block in so many is considered as a place to cut.
 const STRIDE: usize = 8;
-/// Pieces that wait for the thread that writes.
+/// How many buffers of text may wait for the thread that writes.
 const WRITE_QUEUE: usize = 8;
-const WHOLE_PIECE: Readahead = Readahead { first: 2 * PIECE, most: 2 * PIECE, depth: 1 };
+const WHOLE_RANGE: Readahead =
+    Readahead { first: 2 * BLOCKS_PER_RANGE, max: 2 * BLOCKS_PER_RANGE, depth: 1 };
+
+/// What is being written.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Format {
+    /// Rows alone.
+    JsonLines,
+    /// Rows, and the receipts that have not expired.
+    Backup,
+}
 
 /// Writes out every row of `version`, and says how many there were.
 pub(super) async fn print(
     env: &Env,
     version: &Version,
+    format: Format,
     out: impl Write + Send + 'static,
     options: &Options,
     progress: &dyn Progress,
 ) -> Result<u64> {
-    let pieces = divide(&version.layers);
-    progress.begin("writing", Some(pieces.iter().map(|(_, size)| size).sum()));
-    let layers: Vec<_> = version.layers.iter().map(HeldLayer::readable).collect();
+    let ranges = divide(&version.layers);
+    progress.begin("writing", Some(ranges.iter().map(|(_, size)| size).sum()));
+    let layers: Vec<_> = version.layers.iter().map(CapturedLayer::readable).collect();
+    let wanted = match format {
+        Format::JsonLines => KeyRange::without_receipts(),
+        Format::Backup => KeyRange::ALL,
+    };
     let start = |(keys, size): (KeyRange, u64)| {
+        let keys = keys.intersect(&wanted);
         let lost = version.lost.iter().filter_map(|lost| overlap(&lost.0, &keys)).collect();
         let (sender, texts) = mpsc::channel(1);
-        (env.spawn(render(env.clone(), layers.clone(), keys, lost, sender)), texts, size)
+        let rows = render(env.clone(), layers.clone(), keys, lost, version.keys, sender);
+        (env.spawn(rows), texts, size)
     };
-    let mut waiting = pieces.into_iter().map(start);
+    let mut waiting = ranges.into_iter().map(start);
     let (sender, receiver) = mpsc::channel(WRITE_QUEUE);
     let produce = async move {
         let mut running: VecDeque<_> = waiting.by_ref().take(2 * options.threads.max(1)).collect();
@@ -59,7 +77,8 @@ pub(super) async fn print(
         }
         Ok(total)
     };
-    let (total, written) = futures::join!(produce, crate::compute(|| write_all(receiver, out)));
+    let (total, written) =
+        futures::join!(produce, crate::run_blocking(|| write_all(receiver, out)));
     written.map_err(Error::Output).and(total)
 }
 
@@ -70,33 +89,35 @@ fn write_all(mut texts: mpsc::Receiver<Vec<u8>>, mut out: impl Write) -> io::Res
     out.flush()
 }
 
-/// Cuts the key space into pieces, and says roughly how many stored bytes each has.
-fn divide(layers: &[HeldLayer]) -> Vec<(KeyRange, u64)> {
+/// Cuts the key space into ranges, and says roughly how many stored bytes each has.
+fn divide(layers: &[CapturedLayer]) -> Vec<(KeyRange, u64)> {
     let mut cuts = Vec::new();
-    for held in layers.iter().flat_map(|layer| &layer.tables) {
-        for first in (0..held.index.blocks()).step_by(STRIDE) {
-            let blocks = first..held.index.blocks().min(first + STRIDE);
-            let bytes = held.table().blocks_range(&held.index, blocks);
-            cuts.push((held.index.divider(first), bytes.end - bytes.start));
+    for sst in layers.iter().flat_map(|layer| &layer.ssts) {
+        for first in (0..sst.index.blocks()).step_by(STRIDE) {
+            let blocks = first..sst.index.blocks().min(first + STRIDE);
+            let bytes = sst.sst().blocks_range(&sst.index, blocks);
+            cuts.push((sst.index.separator(first), bytes.end - bytes.start));
         }
     }
     cuts.sort_unstable();
-    let mut groups = cuts.chunks(PIECE / STRIDE).peekable();
-    let mut pieces = Vec::new();
+    let mut groups = cuts.chunks(BLOCKS_PER_RANGE / STRIDE).peekable();
+    let mut ranges = Vec::new();
     while let Some(group) = groups.next() {
         let from = group[0].0.clone();
         let until = groups.peek().map(|next| next[0].0.clone());
-        pieces.push((KeyRange { from, until }, group.iter().map(|(_, size)| size).sum()));
+        ranges.push((KeyRange { from, until }, group.iter().map(|(_, size)| size).sum()));
     }
-    pieces
+    ranges
 }
 
-/// Sends the lines of the rows within `keys` that are not `lost`, and says how many they are.
+/// Sends the lines of the rows within `keys` that are not `lost`, and of the receipts there that
+/// have not expired in `window`. Says how many rows they are.
 async fn render(
     env: Env,
     layers: Vec<Layer>,
     keys: KeyRange,
     lost: Vec<KeyRange>,
+    window: KeyWindow,
     texts: mpsc::Sender<Vec<u8>>,
 ) -> Result<u64> {
     let unprintable = |why: serde_json::Error| Error::Output(why.into());
@@ -106,8 +127,7 @@ async fn render(
             texts.send(std::mem::take(text)).await.ok();
         }
     };
-    let keys = keys.intersect(&KeyRange::without_receipts());
-    let mut merge = Merge::open(&env, layers, &keys, WHOLE_PIECE).await?;
+    let mut merge = Merge::open(&env, layers, &keys, WHOLE_RANGE).await?;
     let (mut text, mut rows) = (Vec::new(), 0);
     while let Some(versions) = merge.next().await? {
         // What the other layers hold of such a row may be outdated, or even deleted.
@@ -117,6 +137,10 @@ async fn render(
         let (key, mut joined, mut line) =
             (versions.row_key()?, versions.join(0)?, LineWriter::default());
         let mut push = |chunk: Row, text: &mut Vec<u8>| {
+            if RowKey::is_receipt(key.as_bytes()) {
+                receipt::write_line(&key, &chunk, &window, text);
+                return Ok(());
+            }
             chunk.value(&key).map_or(Ok(()), |value| line.push(&value, text)).map_err(unprintable)
         };
         if let Some(row) = joined.take_whole() {

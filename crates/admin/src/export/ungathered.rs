@@ -15,10 +15,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
-use tidemark_bucket::format::{Header, Segment, Slot};
+use tidemark_bucket::format::{Segment, Slot, TideHeader};
 use tidemark_bucket::log::read_slot;
-use tidemark_bucket::{Bucket, Error as BucketError, Folder, Key};
-use tidemark_crdt::{LogId, Position, Seq, VersionVector, Write};
+use tidemark_bucket::{Bucket, Error as BucketError, ObjectKey, Prefix};
+use tidemark_crdt::{KeyWindow, LogId, Position, Seq, VersionVector, Write};
 
 use crate::Result;
 use crate::verify::{Damage, Problem};
@@ -35,8 +35,10 @@ pub(super) struct Ungathered {
     pub writes: Vec<(LogId, Arc<Write>)>,
     /// The vector of the last tide, extended by the segments of those writes.
     pub vector: VersionVector,
-    /// The clock of the last tide, or the timestamp of the last keyed write among those.
+    /// The clock of the last tide, or the timestamp of the last keyed write among `writes`.
     pub clock_ms: u64,
+    /// The key window of the last tide.
+    pub keys: KeyWindow,
     /// The damaged or missing objects at which reading had to stop.
     pub damage: Vec<Problem>,
 }
@@ -52,11 +54,12 @@ enum Found {
 
 impl Ungathered {
     /// Nothing beyond the tide with this `header`.
-    pub fn none(header: &Header) -> Self {
+    pub fn none(header: &TideHeader) -> Self {
         Self {
             writes: Vec::new(),
             vector: header.vector.clone(),
             clock_ms: header.clock_ms,
+            keys: header.keys,
             damage: Vec::new(),
         }
     }
@@ -65,8 +68,8 @@ impl Ungathered {
 impl Listing {
     pub async fn take(bucket: &Bucket) -> Result<Self> {
         let mut logs: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
-        for object in bucket.list(Folder::Logs, usize::MAX).await? {
-            if let Key::Segment(Position { log, seq }) = object.key {
+        for object in bucket.list(Prefix::Logs, usize::MAX).await? {
+            if let ObjectKey::Segment(Position { log, seq }) = object.key {
                 logs.entry(log).or_default().insert(seq);
             }
         }
@@ -121,13 +124,14 @@ impl Listing {
     /// Adds the segments of `log` to `ungathered`, up to the first slot that holds none.
     fn take_log(&self, walk: &Walk, log: LogId, slots: &Slots, ungathered: &mut Ungathered) {
         for position in (ungathered.vector.logs[&log] + 1..).map(|seq| Position { log, seq }) {
-            let key = Key::Segment(position);
+            let key = ObjectKey::Segment(position);
             let problem = match slots.get(&position) {
                 Some(Found::Segment(segment)) => match walk.ancestry_of(segment.applied) {
                     Ancestry::Shared => {
                         // A proposal is saved only once a tide has accepted it.
                         let saved = segment.writes.iter().filter(|write| !write.is_proposal());
-                        let keyed = saved.clone().filter(|write| write.admission.receipt.is_some());
+                        let keyed =
+                            saved.clone().filter(|write| write.commit_mode.receipt.is_some());
                         ungathered.clock_ms =
                             keyed.map(|it| it.timestamp).fold(ungathered.clock_ms, u64::max);
                         ungathered.writes.extend(saved.map(|it| (log, it.clone())));
@@ -148,7 +152,7 @@ impl Listing {
     }
 
     /// Whether the slot `free` was filled before it was read. A later segment alone does not show
-    /// that, because several are stored at once.
+    /// that, because several are stored at once (rule X2 in `docs/protocol.md`).
     fn was_filled(&self, free: Position, slots: &Slots) -> bool {
         let log = free.log;
         self.0[&log].range(free.seq..).any(|&seq| match &slots[&Position { log, seq }] {
@@ -166,7 +170,7 @@ async fn read_all(bucket: &Bucket, slots: Vec<Position>) -> Result<Vec<(Position
 }
 
 async fn read(bucket: Bucket, position: Position) -> Result<(Position, Found)> {
-    let found = match read_slot(&bucket, Key::Segment(position)).await {
+    let found = match read_slot(&bucket, ObjectKey::Segment(position)).await {
         Ok(Some(Slot::Filled(segment))) => Found::Segment(segment),
         Ok(Some(Slot::Sealed(_))) => Found::Seal,
         Ok(None) => Found::Free,

@@ -9,13 +9,13 @@ pub(super) struct Batch<'a> {
     capacity: usize,
     /// Each key, followed by its value.
     bytes: Vec<u8>,
-    entries: Vec<Place>,
+    entries: Vec<EntryOffsets>,
     scratch: &'a Scratch,
     spills: Vec<Spill>,
 }
 
 /// Where an entry lies in [`Batch::bytes`].
-struct Place {
+struct EntryOffsets {
     line: u64,
     start: u32,
     key_end: u32,
@@ -40,7 +40,7 @@ impl<'a> Batch<'a> {
         self.bytes.extend_from_slice(key);
         let key_end = self.bytes.len() as u32;
         write_value(&mut self.bytes);
-        self.entries.push(Place { line, start, key_end, end: self.bytes.len() as u32 });
+        self.entries.push(EntryOffsets { line, start, key_end, end: self.bytes.len() as u32 });
         if self.bytes.len() + size_of_val(&self.entries[..]) >= self.capacity {
             self.spill()?;
         }
@@ -58,11 +58,11 @@ impl<'a> Batch<'a> {
             return Ok(());
         }
         let (bytes, mut writer) = (&self.bytes, SpillWriter::new(self.scratch));
-        let key = |place: &Place| &bytes[place.start as usize..place.key_end as usize];
-        self.entries.sort_unstable_by_key(|place| (key(place), place.line));
-        for place in self.entries.drain(..) {
-            let row = &bytes[place.key_end as usize..place.end as usize];
-            writer.push(Entry { key: key(&place), line: place.line, row })?;
+        let key = |offsets: &EntryOffsets| &bytes[offsets.start as usize..offsets.key_end as usize];
+        self.entries.sort_unstable_by_key(|offsets| (key(offsets), offsets.line));
+        for offsets in self.entries.drain(..) {
+            let row = &bytes[offsets.key_end as usize..offsets.end as usize];
+            writer.push(Entry { key: key(&offsets), line: offsets.line, row })?;
         }
         self.spills.push(writer.finish()?);
         self.bytes.clear();

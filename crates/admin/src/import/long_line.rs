@@ -1,14 +1,14 @@
 //! Importing a row whose line is too long to hold in memory.
 //!
 //! The line may give its fields in any order, and its key last. So its elements are sorted on disk
-//! as they are parsed, and then merged into the parts in which a table stores a large row.
+//! as they are parsed, and then merged into the parts in which an SST stores a large row.
 
 use std::cell::Cell;
 use std::fmt;
 use std::io::{self, BufRead, BufReader, Read};
 
 use serde::de::{self, DeserializeSeed, Deserializer, MapAccess, SeqAccess, Visitor};
-use tidemark_bucket::table::{KeyRange, Part, Splitter, TableOptions};
+use tidemark_bucket::sst::{KeyRange, Part, Splitter, SstOptions};
 use tidemark_crdt::{DEADLINE_FIELD, ElementKey, FieldKind, Json, Row, RowKey, RowValue, Text};
 
 use super::batch::Batch;
@@ -108,7 +108,7 @@ struct Sorter<'a> {
     batch: Batch<'a>,
     count: u64,
     allowance: &'a Cell<usize>,
-    /// Why parsing was stopped, if the input is not to blame.
+    /// Why parsing was stopped, if the input is not the cause.
     failure: Option<Error>,
 }
 
@@ -235,7 +235,7 @@ fn spill_parts(
     deadlines: &DeadlineTally,
 ) -> Result<Spill> {
     const VALID: &str = "it was an element when it was spilled";
-    let part_size = TableOptions::BOTTOM.part_size;
+    let part_size = SstOptions::BOTTOM.part_size;
     let (mut splitter, mut writer) = (Splitter::new(None, part_size), SpillWriter::new(scratch));
     let mut write = |part: Part| {
         let encoded = postcard::to_extend(&part, vec![PART_TAG]).expect("a vector takes any bytes");

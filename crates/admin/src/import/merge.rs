@@ -9,26 +9,26 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use tidemark_bucket::format::File;
-use tidemark_bucket::table::{KeyRange, TableOptions, TableWriter};
-use tidemark_bucket::{Bucket, FileName, Key, Nonce};
+use tidemark_bucket::sst::{KeyRange, SstOptions, SstWriter};
+use tidemark_bucket::{Bucket, FileName, Nonce, ObjectKey};
 use tidemark_crdt::RowKey;
 use tokio::sync::mpsc;
 
-use super::spill::{BLOCK, Disk, Entry, Spill, SpillReader, SpillWriter};
+use super::spill::{BLOCK_SIZE, BlockReader, Entry, Spill, SpillReader, SpillWriter};
 use super::{Options, long_line};
 use crate::scratch::Scratch;
 use crate::{Error, Progress, Result};
 
 /// Merges spills into longer ones until a block of each fits in half the memory. At the default
 /// memory that is needed only beyond some 20 billion rows.
-pub(super) fn thin_out(
+pub(super) fn merge_until_few(
     mut spills: Vec<Spill>,
     scratch: &Scratch,
     options: &Options,
 ) -> Result<Vec<Spill>> {
-    let most = (options.memory / 2 / BLOCK).max(2);
-    while spills.len() > most {
-        let group: Vec<_> = spills.drain(..most.min(spills.len() - most + 1)).collect();
+    let max_spills = (options.memory / 2 / BLOCK_SIZE).max(2);
+    while spills.len() > max_spills {
+        let group: Vec<_> = spills.drain(..max_spills.min(spills.len() - max_spills + 1)).collect();
         let mut writer = SpillWriter::new(scratch);
         merge(&group, &KeyRange::ALL, scratch, |entry| writer.push(entry))?;
         spills.push(writer.finish()?);
@@ -47,17 +47,17 @@ pub(super) async fn store(
     progress: Arc<dyn Progress>,
 ) -> Result<Vec<File>> {
     // A file is held twice while it is finished, once in a vector that grew by doubling.
-    let memory_each = spills.len() * BLOCK + options.file_size * 7 / 2;
-    let at_once = (options.memory / memory_each).clamp(1, 2 * options.threads.max(1));
+    let memory_each = spills.len() * BLOCK_SIZE + options.file_size * 7 / 2;
+    let concurrency = (options.memory / memory_each).clamp(1, 2 * options.threads.max(1));
     let ranges = divide(&spills, options.file_size as u64);
     progress.begin("storing", Some(ranges.iter().map(|(_, size)| size).sum()));
 
-    let largest_file = 2 * options.file_size;
-    let job = Arc::new(Job { bucket: bucket.clone(), epoch, spills, scratch, largest_file });
+    let max_file_size = 2 * options.file_size;
+    let job = Arc::new(Job { bucket: bucket.clone(), epoch, spills, scratch, max_file_size });
     let (mut waiting, mut running) = (ranges.into_iter(), FuturesOrdered::new());
     let (mut files, mut freed) = (Vec::new(), vec![0; job.spills.len()]);
     loop {
-        for (keys, size) in waiting.by_ref().take(at_once - running.len()) {
+        for (keys, size) in waiting.by_ref().take(concurrency - running.len()) {
             let (job, progress) = (job.clone(), progress.clone());
             running.push_back(bucket.env().spawn(async move {
                 let stored = job.store(keys.clone()).await;
@@ -71,7 +71,7 @@ pub(super) async fn store(
                 job.free_through(&keys, &mut freed);
             }
             Some(Err(error)) => {
-                // Uploads under way must land before the caller tidies up.
+                // Uploads under way must finish before the caller deletes the files.
                 running.count().await;
                 return Err(error);
             }
@@ -102,7 +102,7 @@ struct Job {
     epoch: u64,
     spills: Vec<Spill>,
     scratch: Arc<Scratch>,
-    largest_file: usize,
+    max_file_size: usize,
 }
 
 impl Job {
@@ -116,30 +116,33 @@ impl Job {
             }
             Ok(files)
         };
-        let build = crate::compute(move || job.build(&keys, &sender));
+        let build = crate::run_blocking(move || job.build(&keys, &sender));
         let (files, built): (Result<_>, _) = futures::join!(upload, build);
         files.and_then(|files| built.map(|()| files))
     }
 
-    /// Makes the files for one range: just one, unless it has a very large row or the spills
-    /// misjudged it badly.
+    /// Makes the files for one range: just one, unless it has a very large row or its size was
+    /// badly underestimated.
     fn build(&self, keys: &KeyRange, files: &mpsc::Sender<(File, Bytes)>) -> Result<()> {
         let start = || {
             let name = FileName { epoch: self.epoch, id: Nonce(self.bucket.env().random()) };
-            (name, TableWriter::new(Key::File(name), TableOptions::BOTTOM))
+            (name, SstWriter::new(ObjectKey::File(name), SstOptions::BOTTOM))
         };
         let finish = |(name, writer)| match File::encode(name, writer) {
-            Some(file) => files.blocking_send(file).map_err(|_| Error::Outrun("an upload failed")),
+            Some(file) => files.blocking_send(file).map_err(|_| Error::TooSlow("an upload failed")),
             None => Ok(()),
         };
         let mut open = start();
         merge(&self.spills, keys, &self.scratch, |entry| {
+            if open.1.ends_before(entry.key) {
+                finish(std::mem::replace(&mut open, start()))?;
+            }
             if let Some(part) = long_line::decode_part(entry.row) {
                 open.1.push_part(entry.key, part);
             } else if !entry.row.is_empty() {
-                open.1.push_bare(entry.key, entry.row);
+                open.1.push_encoded(entry.key, entry.row);
             }
-            if open.1.is_full(self.largest_file) {
+            if open.1.is_full(self.max_file_size) {
                 finish(std::mem::replace(&mut open, start()))?;
             }
             Ok(())
@@ -187,13 +190,15 @@ pub(super) fn merge_entries(
     scratch: &Scratch,
     mut take: impl FnMut(Entry) -> Result<()>,
 ) -> Result<()> {
-    let (mut disk, mut heap) = (Disk::new(scratch), BinaryHeap::new());
+    let (mut block_reader, mut heap) = (BlockReader::new(scratch), BinaryHeap::new());
     for spill in spills {
-        heap.extend(SpillReader::open(spill, keys, &mut disk)?.map(|r| LowestFirst(Box::new(r))));
+        heap.extend(
+            SpillReader::open(spill, keys, &mut block_reader)?.map(|r| LowestFirst(Box::new(r))),
+        );
     }
     while let Some(mut lowest) = heap.peek_mut() {
         take(lowest.0.entry())?;
-        if !lowest.0.advance(&mut disk)? {
+        if !lowest.0.advance(&mut block_reader)? {
             PeekMut::pop(lowest);
         }
     }

@@ -1,4 +1,5 @@
-//! Bulk loading: JSON Lines in any order become the bottom run of a new database.
+//! Bulk loading by external merge sort: JSON Lines in any order become the bottom run of a new
+//! database.
 //!
 //! ```text
 //! input ─► chunks of lines ─► parse and sort ─► spills ─► merge by key range ─► snapshot files
@@ -8,8 +9,9 @@
 //! - `parse` turns lines into rows, and `batch` sorts as many as its share of the memory holds.
 //! - `long_line` reads a row that is too large for that, and sorts its elements on disk.
 //! - `spill` keeps such a sorted batch on disk, compressed about as well as the snapshot will be.
-//! - `merge` cuts the key space into ranges, makes a file of each, and frees the spills behind it.
-//! - `claim` makes it all or nothing. No reader knows of a file until one swap of the manifest
+//! - `merge` cuts the key space into ranges, makes a file of each, and frees the spills that it has
+//!   passed.
+//! - `claim` makes the import atomic. No reader knows of a file until one swap of the manifest
 //!   names them all, and that swap fails if anyone has opened the database meanwhile.
 
 mod batch;
@@ -57,29 +59,31 @@ impl Default for Options {
 pub struct Imported {
     /// Rows. One without a field does not exist, and is not counted.
     pub rows: u64,
+    /// The receipts of idempotency keys, which only a backup has.
+    pub receipts: u64,
     /// Snapshot files.
     pub files: usize,
-    /// The bytes in those files.
+    /// The total size of the snapshot files.
     pub bytes: u64,
     /// The rows whose `_expires` is no deadline, if there are any.
     pub invalid_deadlines: Option<InvalidDeadlines>,
-    /// The setting that the database has taken from the backup, if that had it.
+    /// The setting that the database has taken from the backup, if the backup had it.
     pub remember: Option<Duration>,
 }
 
 /// Rows with an `_expires` that a write may not have. They are stored unchanged, and never expire.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct InvalidDeadlines {
-    /// How many.
+    /// The number of such rows.
     pub rows: u64,
-    /// The line of the first.
+    /// The line of the first such row.
     pub first_line: u64,
 }
 
 /// Loads the rows in `input`, which has `size` bytes if that is known, into a database on which
 /// no replica or compactor has run. `input` is plain JSON Lines, or a backup, which must be whole.
 ///
-/// After any error but [`Error::Unknown`] the database has none of them.
+/// After any error but [`Error::Unknown`] the database has none of the rows.
 pub async fn import(
     bucket: &Bucket,
     input: impl Read + Send + 'static,
@@ -95,11 +99,11 @@ pub async fn import(
     let (spills, keys) = {
         let deadlines = deadlines.clone();
         let (scratch, options, progress) = (scratch.clone(), options.clone(), progress.clone());
-        crate::compute(move || {
-            let (spills, keys) = backup::read_rows(input, |rows| {
-                parse::sort(rows, &deadlines, &scratch, &options, &*progress)
+        crate::run_blocking(move || {
+            let (spills, keys) = backup::read_rows(input, |rows, is_backup| {
+                parse::sort(rows, is_backup, &deadlines, &scratch, &options, &*progress)
             })?;
-            merge::thin_out(spills, &scratch, &options).map(|spills| (spills, keys))
+            merge::merge_until_few(spills, &scratch, &options).map(|spills| (spills, keys))
         })
         .await?
     };
@@ -108,7 +112,8 @@ pub async fn import(
     let stored = async {
         let files = merge::store(bucket, claim.epoch(), spills, scratch, options, progress).await?;
         let imported = Imported {
-            rows: files.iter().map(|file| u64::from(file.meta.rows)).sum(),
+            rows: files.iter().map(|file| u64::from(file.meta.data_rows())).sum(),
+            receipts: files.iter().map(|file| u64::from(file.meta.receipts)).sum(),
             files: files.len(),
             bytes: files.iter().map(|file| file.size()).sum(),
             invalid_deadlines: deadlines.total(),

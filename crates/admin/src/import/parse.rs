@@ -9,12 +9,13 @@ use tidemark_crdt::{DEADLINE_FIELD, Json, Row, RowKey, RowValue};
 use super::batch::Batch;
 use super::spill::Spill;
 use super::{InvalidDeadlines, Options, long_line};
+use crate::backup::receipt;
 use crate::scratch::Scratch;
 use crate::{Error, Progress, Result};
 
-const LARGEST_CHUNK: usize = 1 << 20;
+const MAX_CHUNK_SIZE: usize = 1 << 20;
 /// A thread with less memory than this would only make more spills to merge.
-const LEAST_SHARE: usize = 32 << 20;
+const MIN_MEMORY_PER_THREAD: usize = 32 << 20;
 /// A line is parsed in memory up to a length within these bounds, depending on the memory.
 const MAX_LINE_BOUNDS: (usize, usize) = (64 << 10, 4 << 20);
 
@@ -47,7 +48,7 @@ impl Failure {
 pub(super) struct DeadlineTally(Mutex<Option<InvalidDeadlines>>);
 
 impl DeadlineTally {
-    /// Takes in the `_expires` of the row on `line`, if it has one.
+    /// Checks the `_expires` of the row on `line`, if it has one.
     pub fn note(&self, line: u64, value: Option<&Json>) {
         if value.is_some_and(|value| !value.is_deadline()) {
             let mut tally = self.0.lock();
@@ -62,15 +63,17 @@ impl DeadlineTally {
     }
 }
 
-/// Reads all of `input` into spills.
+/// Reads all of `input` into spills. Only a backup may have receipts, since they expire by its
+/// uptime.
 pub(super) fn sort(
     input: impl Read,
+    is_backup: bool,
     deadlines: &DeadlineTally,
     scratch: &Scratch,
     options: &Options,
     progress: &dyn Progress,
 ) -> Result<Vec<Spill>> {
-    let threads = (options.memory / LEAST_SHARE).clamp(1, options.threads.max(1));
+    let threads = (options.memory / MIN_MEMORY_PER_THREAD).clamp(1, options.threads.max(1));
     let share = (options.memory / threads).min(1 << 30);
     let (sender, receiver) = sync_channel(threads);
     let (receiver, failure) = (Mutex::new(receiver), Failure::default());
@@ -83,10 +86,10 @@ pub(super) fn sort(
         for _ in 0..threads {
             // The rest of the share is for chunks in flight, and the spill being written.
             let batch = Batch::new(share / 4 * 3, scratch);
-            scope.spawn(|| report(work(batch, &receiver, deadlines, &failure)));
+            scope.spawn(|| report(parse_chunks(batch, &receiver, is_backup, deadlines, &failure)));
         }
         let input = BufReader::new(Reported { input, progress });
-        report(deal(input, share, sender, scratch, deadlines, &failure));
+        report(distribute_chunks(input, share, sender, scratch, deadlines, &failure));
     });
     failure.0.into_inner().map_or(Ok(spills.into_inner()), Err)
 }
@@ -105,7 +108,7 @@ impl<R: Read> Read for Reported<'_, R> {
 
 /// Cuts the input into chunks, until it ends or something fails. It parses the long lines itself,
 /// and returns their spills. `share` is the memory of one thread.
-fn deal(
+fn distribute_chunks(
     mut input: impl BufRead,
     share: usize,
     chunks: SyncSender<Chunk>,
@@ -113,7 +116,7 @@ fn deal(
     deadlines: &DeadlineTally,
     failure: &Failure,
 ) -> Result<Vec<Spill>> {
-    let chunk_size = (share / 16).clamp(1, LARGEST_CHUNK);
+    let chunk_size = (share / 16).clamp(1, MAX_CHUNK_SIZE);
     let max_line = (share / 16).clamp(MAX_LINE_BOUNDS.0, MAX_LINE_BOUNDS.1);
     let (mut text, mut first_line, mut spills) = (Vec::new(), 1, Vec::new());
     while !failure.happened() {
@@ -144,27 +147,38 @@ fn deal(
     Ok(spills)
 }
 
-/// Parses every chunk that was dealt, even after a failure: an earlier line may be bad too.
-fn work(
+/// Parses every chunk that was distributed, even after a failure: an earlier line may be bad too.
+fn parse_chunks(
     mut batch: Batch,
     chunks: &Mutex<Receiver<Chunk>>,
+    is_backup: bool,
     deadlines: &DeadlineTally,
     failure: &Failure,
 ) -> Result<Vec<Spill>> {
     let next = || chunks.lock().recv().ok();
     while let Some(chunk) = next() {
-        add_lines(&mut batch, &chunk, deadlines).unwrap_or_else(|error| failure.note(error));
+        add_lines(&mut batch, &chunk, is_backup, deadlines)
+            .unwrap_or_else(|error| failure.note(error));
     }
     if failure.happened() { Ok(Vec::new()) } else { batch.finish() }
 }
 
-fn add_lines(batch: &mut Batch, chunk: &Chunk, deadlines: &DeadlineTally) -> Result<()> {
+fn add_lines(
+    batch: &mut Batch,
+    chunk: &Chunk,
+    is_backup: bool,
+    deadlines: &DeadlineTally,
+) -> Result<()> {
     let ends = memchr::memchr_iter(b'\n', &chunk.text).chain([chunk.text.len()]);
     let mut start = 0;
     for (line, end) in (chunk.first_line..).zip(ends) {
         let text = chunk.text[start..end].trim_ascii_end();
         start = end + 1;
-        if !text.is_empty() {
+        if is_backup && receipt::is_line(text) {
+            let (key, row) =
+                receipt::parse_line(text).map_err(|why| Error::BadLine { line, why })?;
+            batch.add(line, key.as_bytes(), |out| row.encode(out))?;
+        } else if !text.is_empty() {
             let (key, value) = parse(text).map_err(|why| Error::BadLine { line, why })?;
             deadlines.note(line, value.registers.get(DEADLINE_FIELD));
             let row = Row::from(value);

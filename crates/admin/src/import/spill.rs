@@ -1,4 +1,4 @@
-//! Sorted rows on the local disk.
+//! Spills: the sorted runs of the external merge sort, on the local disk.
 //!
 //! A spill is a series of compressed blocks, whose first keys stay in memory so that any key range
 //! can be read on its own. Blocks are written in extents, and an extent is freed as soon as the
@@ -14,27 +14,27 @@ use std::io;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tidemark_bucket::table::KeyRange;
+use tidemark_bucket::sst::KeyRange;
 use zstd::bulk::{Compressor, Decompressor};
 
 use crate::Result;
 use crate::scratch::Scratch;
 
 /// A merge holds one block of every spill.
-pub(super) const BLOCK: usize = 32 << 10;
-const EXTENT: usize = 512 << 10;
-const LEVEL: i32 = 1;
+pub(super) const BLOCK_SIZE: usize = 32 << 10;
+const EXTENT_SIZE: usize = 512 << 10;
+const ZSTD_LEVEL: i32 = 1;
 
 /// One row's part of a block's first column.
 #[derive(Serialize, Deserialize)]
 struct Lengths {
-    /// The bytes that its key shares with the one before.
+    /// The bytes that the row's key shares with the previous key.
     shared: u16,
-    /// The bytes of its key after those.
+    /// The bytes of the key after the shared prefix.
     rest: u16,
     row: u32,
-    /// From the line before to its own.
-    step: i64,
+    /// The row's line number minus that of the previous row.
+    line_delta: i64,
 }
 
 /// A row, and the line that it came from.
@@ -53,7 +53,7 @@ pub(super) struct Spill {
 }
 
 impl Spill {
-    /// Gives its disk space back.
+    /// Frees the spill's disk space.
     pub fn release(&self, scratch: &Scratch) {
         self.extents.iter().for_each(|extent| scratch.release(&extent.place));
     }
@@ -88,7 +88,7 @@ pub(super) struct SpillWriter<'a> {
 
 impl<'a> SpillWriter<'a> {
     pub fn new(scratch: &'a Scratch) -> Self {
-        let mut zstd = Compressor::new(LEVEL).expect("the level is valid");
+        let mut zstd = Compressor::new(ZSTD_LEVEL).expect("the level is valid");
         // What comes back from the local disk gets a checksum of its own in the bucket.
         zstd.include_checksum(true).expect("zstd has checksums");
         Self {
@@ -116,16 +116,16 @@ impl<'a> SpillWriter<'a> {
             shared: shared as u16,
             rest: (key.len() - shared) as u16,
             row: row.len() as u32,
-            step: line.wrapping_sub(self.last_line) as i64,
+            line_delta: line.wrapping_sub(self.last_line) as i64,
         });
         self.keys.extend_from_slice(&key[shared..]);
         self.rows.extend_from_slice(row);
         key.clone_into(&mut self.last_key);
         self.last_line = line;
-        if size_of_val(&self.lengths[..]) + self.keys.len() + self.rows.len() >= BLOCK {
+        if size_of_val(&self.lengths[..]) + self.keys.len() + self.rows.len() >= BLOCK_SIZE {
             self.finish_block();
         }
-        if self.extent.len() >= EXTENT {
+        if self.extent.len() >= EXTENT_SIZE {
             self.finish_extent()?;
         }
         Ok(())
@@ -169,12 +169,12 @@ impl<'a> SpillWriter<'a> {
 }
 
 /// Reads blocks back from the disk. The readers on one thread share it.
-pub(super) struct Disk<'a> {
+pub(super) struct BlockReader<'a> {
     scratch: &'a Scratch,
     zstd: Decompressor<'static>,
 }
 
-impl<'a> Disk<'a> {
+impl<'a> BlockReader<'a> {
     pub fn new(scratch: &'a Scratch) -> Self {
         Self { scratch, zstd: Decompressor::default() }
     }
@@ -186,7 +186,7 @@ impl<'a> Disk<'a> {
     }
 }
 
-/// Stands on one row of a spill.
+/// A cursor over the rows of a spill.
 pub(super) struct SpillReader<'a> {
     keys: &'a KeyRange,
     blocks: std::slice::Iter<'a, Block>,
@@ -200,8 +200,12 @@ pub(super) struct SpillReader<'a> {
 }
 
 impl<'a> SpillReader<'a> {
-    /// Stands on the first row of `spill` within `keys`, if there is one.
-    pub fn open(spill: &'a Spill, keys: &'a KeyRange, disk: &mut Disk) -> Result<Option<Self>> {
+    /// Opens a cursor at the first row of `spill` within `keys`, if there is one.
+    pub fn open(
+        spill: &'a Spill,
+        keys: &'a KeyRange,
+        block_reader: &mut BlockReader,
+    ) -> Result<Option<Self>> {
         if spill.extents.last().is_none_or(|last| *last.last_key < *keys.from) {
             return Ok(None);
         }
@@ -222,7 +226,7 @@ impl<'a> SpillReader<'a> {
             line: 0,
             row: 0..0,
         };
-        while reader.advance(disk)? {
+        while reader.advance(block_reader)? {
             if reader.key >= keys.from {
                 return Ok(Some(reader));
             }
@@ -235,29 +239,29 @@ impl<'a> SpillReader<'a> {
     }
 
     /// Moves to the next row, and says whether there is one within the range.
-    pub fn advance(&mut self, disk: &mut Disk) -> Result<bool> {
+    pub fn advance(&mut self, block_reader: &mut BlockReader) -> Result<bool> {
         loop {
-            if let Some(Lengths { shared, rest, row, step }) = self.lengths.next() {
+            if let Some(Lengths { shared, rest, row, line_delta }) = self.lengths.next() {
                 self.key.truncate(shared.into());
                 self.key.extend_from_slice(&self.plain[self.next_key..][..rest.into()]);
                 self.next_key += usize::from(rest);
-                self.line = self.line.wrapping_add_signed(step);
+                self.line = self.line.wrapping_add_signed(line_delta);
                 self.row = self.row.end..self.row.end + row as usize;
                 return Ok(!self.keys.ends_before(&self.key));
             }
             match self.blocks.next() {
                 Some(block) if !self.keys.ends_before(&block.first_key) => {
-                    self.load(block, disk)?
+                    self.load(block, block_reader)?
                 }
                 _ => return Ok(false),
             }
         }
     }
 
-    fn load(&mut self, block: &Block, disk: &mut Disk) -> Result<()> {
-        self.plain = disk.read(block)?;
+    fn load(&mut self, block: &Block, block_reader: &mut BlockReader) -> Result<()> {
+        self.plain = block_reader.read(block)?;
         let (lengths, columns) = postcard::take_from_bytes::<Vec<Lengths>>(&self.plain)
-            .map_err(|why| disk.scratch.failure(io::Error::other(why)))?;
+            .map_err(|why| block_reader.scratch.failure(io::Error::other(why)))?;
         let key_bytes: usize = lengths.iter().map(|row| usize::from(row.rest)).sum();
         self.next_key = self.plain.len() - columns.len();
         let first_row = self.next_key + key_bytes;

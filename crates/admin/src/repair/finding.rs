@@ -1,11 +1,11 @@
-//! What a repair has to say.
+//! The findings of a repair, and their text for the operator.
 
 use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::RangeInclusive;
 
-use tidemark_bucket::Key;
-use tidemark_bucket::format::Join;
+use tidemark_bucket::ObjectKey;
+use tidemark_bucket::format::JoinRequest;
 use tidemark_crdt::{LogId, RowKey, Seq, TideNo};
 
 use crate::LostRange;
@@ -25,26 +25,26 @@ pub struct Finding {
 /// What can be done about a damaged object.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Remedy {
-    /// End its log at the slot before it, and lose these writes.
+    /// End the object's log at the slot before it, and lose these writes.
     Retire(LostWrites),
     /// Put empty segments in place of missing or corrupt ones, and lose the writes that those held.
     Skip {
-        /// Their log.
+        /// The log of the segments.
         log: LogId,
-        /// Its replica.
-        owner: Join,
-        /// Their slots.
+        /// The replica that owns the log.
+        owner: JoinRequest,
+        /// The slots of the segments.
         slots: RangeInclusive<Seq>,
         /// Whether only its size suggests that the corrupt object was a segment, and not a seal.
         may_have_been_seal: bool,
     },
     /// Rewrite segments of a lost history as if they had seen only the tides that still exist.
     Restamp {
-        /// Their log.
+        /// The log of the segments.
         log: LogId,
-        /// Their slots.
+        /// The slots of the segments.
         slots: RangeInclusive<Seq>,
-        /// How many writes they hold.
+        /// How many writes the segments hold.
         writes: usize,
         /// The last tide that both histories are known to have.
         tide: TideNo,
@@ -69,7 +69,7 @@ pub enum Remedy {
     Discard {
         /// How many objects.
         objects: usize,
-        /// The writes in those, all from logs that this history never admitted.
+        /// The writes in those objects, all from logs that this history never admitted.
         writes: usize,
     },
     /// Make the tide again from the segments.
@@ -78,16 +78,16 @@ pub enum Remedy {
     Reseal,
     /// Nothing needs to be done.
     Unneeded,
-    /// A running process has mended it meanwhile.
-    Healed,
+    /// A running process has repaired the object meanwhile.
+    AlreadyRepaired,
     /// The remedy cannot be applied now, for this reason.
     Blocked(&'static str),
-    /// It can be judged only once an earlier tide is mended.
+    /// A remedy can be chosen only once an earlier tide is repaired.
     Later,
     /// Move what is left to a new database, and lose the rows with these keys.
     Salvage(Vec<LostRange>),
     /// Nothing can safely be done, for this reason.
-    Incurable(&'static str),
+    Unrepairable(&'static str),
 }
 
 /// What retiring a log early costs.
@@ -95,8 +95,8 @@ pub enum Remedy {
 pub struct LostWrites {
     /// The log.
     pub log: LogId,
-    /// Its replica.
-    pub owner: Join,
+    /// The replica that owns the log.
+    pub owner: JoinRequest,
     /// The first slot lost.
     pub first: Seq,
     /// The last slot lost.
@@ -110,15 +110,15 @@ pub struct LostWrites {
 }
 
 impl Finding {
-    /// Whether the database still suffers from the damage.
+    /// Whether the database still has the damage.
     pub fn is_open(&self) -> bool {
-        !self.applied && !matches!(self.remedy, Remedy::Unneeded | Remedy::Healed)
+        !self.applied && !matches!(self.remedy, Remedy::Unneeded | Remedy::AlreadyRepaired)
     }
 
     /// Whether a repair that is allowed to act can end the damage.
-    pub fn is_curable(&self) -> bool {
+    pub fn is_repairable(&self) -> bool {
         self.is_open()
-            && !matches!(self.remedy, Remedy::Later | Remedy::Salvage(_) | Remedy::Incurable(_))
+            && !matches!(self.remedy, Remedy::Later | Remedy::Salvage(_) | Remedy::Unrepairable(_))
     }
 }
 
@@ -126,8 +126,8 @@ const MAY_HAVE_BEEN_SEAL: &str = "only its size suggests that this was a segment
                                   seal that ended the log, any later writes of the log were \
                                   refused, and will now appear.";
 
-const MOVE: &str = "save all that is left with `tidemark export --skip-corrupt`, and import that \
-                    into a new database";
+const EXPORT_ADVICE: &str = "save all that is left with `tidemark export --skip-corrupt`, and \
+                             import that into a new database";
 
 impl fmt::Display for Finding {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -137,7 +137,12 @@ impl fmt::Display for Finding {
             Remedy::Retire(lost) => {
                 write!(f, "{lost}{action}retire log {} after slot {}.", lost.log, lost.first - 1)
             }
-            Remedy::Skip { log, owner: Join { name, region, .. }, slots, may_have_been_seal } => {
+            Remedy::Skip {
+                log,
+                owner: JoinRequest { name, region, .. },
+                slots,
+                may_have_been_seal,
+            } => {
                 let slots = Slots(slots);
                 writeln!(
                     f,
@@ -168,7 +173,7 @@ impl fmt::Display for Finding {
                 "  Lost: tides {} to {last}. Their writes are gathered again where the segments \
                  still exist, but lose their order across logs. Up to {proposals} keyed writes that \
                  were saved in log 0 are lost; it is safe to send them again.\n  \
-                 Every replica and compactor must be stopped first, and none may be only frozen.\n\
+                 Every replica and compactor must be stopped first, and none may be only paused.\n\
                  {action}begin a new term after tide {after}, and delete the later tides.",
                 after + 1
             ),
@@ -181,33 +186,35 @@ impl fmt::Display for Finding {
                 }
                 write!(f, "{action}delete the objects of that history, {objects} in all.")
             }
-            Remedy::Healed => write!(f, "  Lost: nothing. A running process has mended it."),
+            Remedy::AlreadyRepaired => {
+                write!(f, "  Lost: nothing. A running process has repaired it.")
+            }
             Remedy::Blocked(why) => write!(f, "  Not repaired: {why}. Then run the repair again."),
             Remedy::Rebuild => write!(f, "  Lost: nothing.\n{action}rebuild it from the segments."),
             Remedy::Reseal => write!(f, "  Lost: nothing.\n{action}write the seal again."),
             Remedy::Unneeded => write!(f, "  Lost: nothing. The sweeper will remove it."),
-            Remedy::Later => write!(f, "  It can be judged only once the tides are mended."),
+            Remedy::Later => write!(f, "  It can be judged only once the tides are repaired."),
             Remedy::Salvage(lost) => {
                 if lost.is_empty() {
-                    writeln!(f, "  Lost: nothing yet, for all its blocks can be read.")?;
+                    writeln!(f, "  Lost: nothing yet, since all its blocks can be read.")?;
                 }
-                lost.iter().try_for_each(|range| writeln!(f, "  Lost: any rows {range}."))?;
+                lost.iter().try_for_each(|range| writeln!(f, "  Lost: {range}."))?;
                 write!(
                     f,
-                    "  A snapshot file cannot be mended in place. Put a good copy back, if the \
+                    "  A snapshot file cannot be repaired in place. Put a good copy back, if the \
                      bucket keeps one. Otherwise take the rows from a replica that holds them all, \
-                     as the runbook describes. Failing that, restore a backup, or {MOVE}."
+                     as the runbook describes. Failing that, restore a backup, or {EXPORT_ADVICE}."
                 )
             }
-            Remedy::Incurable(why) if self.problem.key == Key::Manifest => write!(
+            Remedy::Unrepairable(why) if self.problem.key == ObjectKey::Manifest => write!(
                 f,
-                "  It cannot be mended: {why}. Put the same version back, if the bucket keeps a \
+                "  It cannot be repaired: {why}. Put the same version back, if the bucket keeps a \
                  copy. Otherwise restore from an export."
             ),
-            Remedy::Incurable(why) => write!(
+            Remedy::Unrepairable(why) => write!(
                 f,
-                "  It cannot be mended: {why}. Put a good copy back, if the bucket keeps one. \
-                 Otherwise {MOVE}; it will lack this tide and all after it."
+                "  It cannot be repaired: {why}. Put a good copy back, if the bucket keeps one. \
+                 Otherwise {EXPORT_ADVICE}; it will lack this tide and all after it."
             ),
         }
     }
@@ -216,7 +223,7 @@ impl fmt::Display for Finding {
 impl fmt::Display for LostWrites {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { log, owner, first, last, unreadable, writes, rows } = self;
-        let Join { name, region, .. } = owner;
+        let JoinRequest { name, region, .. } = owner;
         writeln!(f, "  Lost: slots {first} to {last} of log {log}, from {name} in {region}.")?;
         let unreadable: Vec<_> = unreadable.iter().map(|run| Slots(run).to_string()).collect();
         if !unreadable.is_empty() {

@@ -4,43 +4,44 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
-use tidemark_bucket::format::Manifest;
-use tidemark_bucket::{Bucket, Error as BucketError, Folder, Key, Versioned};
+use tidemark_bucket::format::{Manifest, invariants};
+use tidemark_bucket::{Bucket, Error as BucketError, ObjectKey, Prefix, Versioned};
 
 use super::{Outcome, Remedy, Round, replace};
 use crate::Result;
 use crate::verify::Content;
 
 /// Added to the generation and the epoch of the copy, because later ones may have been published
-/// and never copied. If an epoch were claimed twice, its first compactor could wake and sweep the
-/// files of the second. If a generation were used twice, a delayed copy could pass for the newest.
-const MARGIN: u64 = 1000;
+/// and never copied. If an epoch were claimed twice, its first compactor could resume and sweep the
+/// files of the second. If a generation were used twice, a delayed copy could be mistaken for the
+/// newest.
+const COUNTER_MARGIN: u64 = 1000;
 const MAX_CONCURRENT_READS: usize = 64;
 const NO_COPY: &str = "it has no copy, and nothing else says which files make up the snapshot";
 
 /// Replaces a manifest that is missing or corrupt.
 pub(super) async fn restore_lost(bucket: &Bucket, act: bool) -> Result<Outcome> {
-    let incurable = |why| Ok((Remedy::Incurable(why), false));
+    let unrepairable = |why| Ok((Remedy::Unrepairable(why), false));
     let id = match bucket.databases_with_manifest_copy().await?[..] {
         [id] => id,
-        [] => return incurable(NO_COPY),
-        _ => return incurable("`copies/` has the manifests of several databases"),
+        [] => return unrepairable(NO_COPY),
+        _ => return unrepairable("`copies/` has the manifests of several databases"),
     };
     let bucket = &bucket.for_database(id);
-    let old = bucket.get_versioned(Key::Manifest).await?;
-    if old.as_ref().is_some_and(|old| Manifest::decode(&old.value).is_ok()) {
-        return Ok((Remedy::Healed, false));
+    let old = bucket.get_versioned(ObjectKey::Manifest).await?;
+    if old.as_ref().is_some_and(|old| Manifest::decode_valid(&old.value).is_ok()) {
+        return Ok((Remedy::AlreadyRepaired, false));
     }
     let Some(copy) = newest_copy(bucket).await? else {
-        return incurable(NO_COPY);
+        return unrepairable(NO_COPY);
     };
     let misses_import = !copy.opened
         && copy.files().next().is_none()
-        && !bucket.list(Folder::Snapshots, 1).await?.is_empty();
+        && !bucket.list(Prefix::Snapshots, 1).await?.is_empty();
     if misses_import || !has_all_files(bucket, &copy).await? {
-        return incurable("its newest copy does not match the snapshot's files");
+        return unrepairable("its newest copy does not match the snapshot's files");
     }
-    let opened = copy.opened || !bucket.list(Folder::Tides, 1).await?.is_empty();
+    let opened = copy.opened || !bucket.list(Prefix::Tides, 1).await?.is_empty();
     let new = Manifest { opened, ..successor_of(&copy) };
     let applied = act && publish(bucket, old, &new).await?;
     Ok((Remedy::RestoreManifest { generation: copy.generation }, applied))
@@ -50,7 +51,8 @@ impl Round<'_> {
     /// Gets past lost tides with a snapshot that has them, if an older manifest was put over it.
     pub(super) async fn restore_later_manifest(&self) -> Result<Option<Outcome>> {
         let (bucket, head) = (self.bucket, &self.history.walk.head);
-        let old = bucket.get_versioned(Key::Manifest).await?.ok_or(BucketError::NoDatabase)?;
+        let old =
+            bucket.get_versioned(ObjectKey::Manifest).await?.ok_or(BucketError::NoDatabase)?;
         let generation = Manifest::decode(&old.value)?.generation;
         let mut newest_first = self.history.copies.values().rev();
         let Some(Content::Manifest(copy)) = newest_first.next() else { return Ok(None) };
@@ -64,7 +66,8 @@ impl Round<'_> {
 }
 
 async fn publish(bucket: &Bucket, old: Option<Versioned<Bytes>>, new: &Manifest) -> Result<bool> {
-    let published = replace(bucket, Key::Manifest, old, new.encode()).await?;
+    invariants::check_manifest(new)?;
+    let published = replace(bucket, ObjectKey::Manifest, old, new.encode()).await?;
     if published {
         bucket.store_manifest_copy(new).await?;
     }
@@ -72,17 +75,17 @@ async fn publish(bucket: &Bucket, old: Option<Versioned<Bytes>>, new: &Manifest)
 }
 
 fn successor_of(copy: &Manifest) -> Manifest {
-    let (generation, epoch) = (copy.generation + MARGIN, copy.epoch + MARGIN);
+    let (generation, epoch) = (copy.generation + COUNTER_MARGIN, copy.epoch + COUNTER_MARGIN);
     Manifest { generation, epoch, compactor: String::new(), ..copy.clone() }
 }
 
 /// An older copy is of no use, because the sweeper protects only what the newest one needs.
 async fn newest_copy(bucket: &Bucket) -> Result<Option<Arc<Manifest>>> {
-    let copies = bucket.list(Folder::Copies, usize::MAX).await?.into_iter().map(|copy| copy.key);
-    let Some(key) = copies.filter(|key| matches!(key, Key::ManifestCopy(_))).max() else {
+    let copies = bucket.list(Prefix::Copies, usize::MAX).await?.into_iter().map(|copy| copy.key);
+    let Some(key) = copies.filter(|key| matches!(key, ObjectKey::ManifestCopy(_))).max() else {
         return Ok(None);
     };
-    match bucket.get(key).await?.map(|bytes| Manifest::decode(&bytes)).transpose() {
+    match bucket.get(key).await?.map(|bytes| Manifest::decode_valid(&bytes)).transpose() {
         Err(BucketError::Corrupt { .. }) => Ok(None),
         copy => Ok(copy?.map(Arc::new)),
     }

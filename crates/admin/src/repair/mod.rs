@@ -1,11 +1,11 @@
-//! Getting a database moving again past damage, and saying what that costs.
+//! Repair: lets a database that damage has stalled continue, and reports what is lost.
 //!
 //! | Object | Remedy | Cost |
 //! |---|---|---|
 //! | The manifest | `manifest`: put its newest copy back | Nothing |
 //! | A tide that the snapshot lacks | `tide`: put its copy back, or `rebuild` it | Nothing |
 //! | A seal among those tides | `reseal`: find its successor again | Nothing |
-//! | Tides that cannot be had again | `truncate` the chain, and gather the segments again | Some causal order |
+//! | Tides that cannot be recovered | `truncate` the chain, and gather the segments again | Some causal order |
 //! | A missing or corrupt segment that no tide includes | `segment`: put an empty one in its place | Its own writes |
 //! | A corrupt slot that may have held a seal | `retire` its log at the slot before | The writes from there on |
 //! | A segment that has seen lost tides | `segment`: lower its `seen` | Some causal order |
@@ -15,7 +15,8 @@
 //! A repair keeps the rule that a read is a function of its version vector, so it is safe while
 //! replicas run. That is why it never drops a block from a snapshot file: replicas that have
 //! cached those rows would go on showing them, at the same version at which others do not. Only
-//! `truncate` gives a tide's number a new meaning, so it refuses while any process uses the old one.
+//! `truncate` gives a tide's number a new meaning, so it refuses while any process uses the old
+//! one.
 
 mod finding;
 mod manifest;
@@ -30,7 +31,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_bucket::{Bucket, Key, Versioned};
+use tidemark_bucket::{Bucket, ObjectKey, Versioned};
 use tidemark_crdt::TideNo;
 use tokio::sync::OnceCell;
 
@@ -56,12 +57,13 @@ pub async fn repair(
             return Ok(findings);
         }
     }
-    // The history comes first: it holds up the whole database, and the files take long to read.
+    // The history comes first: damage there stalls the whole database, and the files take long to
+    // read.
     loop {
         let history = History::check(bucket, &*progress).await?;
         let round = Round::new(bucket, &history, accept_loss, &findings);
-        let mut round = round.treat_all(&findings).await?;
-        // What lies behind a mended tide can be judged only now.
+        let mut round = round.repair_all(&findings).await?;
+        // What lies after a repaired tide can be judged only now.
         let unblocked = round.iter().any(|it| it.applied && it.problem.key == history.walk.end());
         round.retain(|finding| finding.applied || !unblocked);
         findings.extend(round);
@@ -71,8 +73,8 @@ pub async fn repair(
     }
     for (problem, lost) in Snapshot::check(bucket, &*progress).await?.damage {
         let remedy = match problem.key {
-            Key::File(_) => Remedy::Salvage(lost),
-            _ => Remedy::Incurable("it was written that way"),
+            ObjectKey::File(_) => Remedy::Salvage(lost),
+            _ => Remedy::Unrepairable("it was written that way"),
         };
         findings.push(Finding { problem, remedy, applied: false });
     }
@@ -103,24 +105,24 @@ impl<'a> Round<'a> {
     }
 
     /// Plans a remedy for each problem that no `earlier` finding has, and applies it if told to.
-    async fn treat_all(&self, earlier: &[Finding]) -> Result<Vec<Finding>> {
+    async fn repair_all(&self, earlier: &[Finding]) -> Result<Vec<Finding>> {
         let History { walk, problems, .. } = self.history;
-        let mut treated: BTreeSet<_> = earlier.iter().map(|done| done.problem.key).collect();
+        let mut handled: BTreeSet<_> = earlier.iter().map(|done| done.problem.key).collect();
         let (mut findings, blocked) = (Vec::new(), walk.damage.is_some());
         for problem @ Problem { key, damage, needed, .. } in problems {
-            if !treated.insert(*key) {
+            if !handled.insert(*key) {
                 continue;
             }
             let (remedy, applied) = match *key {
-                _ if !needed && *damage != Damage::Foreign => self.mend_fence(problem).await?,
-                key if blocked && key == walk.end() => self.mend_tide().await?,
+                _ if !needed && *damage != Damage::Foreign => self.repair_unneeded(problem).await?,
+                key if blocked && key == walk.end() => self.repair_tide().await?,
                 _ if blocked => (Remedy::Later, false),
-                Key::Segment(slot) if slot.log < walk.head.vector.next_log => {
-                    self.mend_segment(slot, damage, &mut treated).await?
+                ObjectKey::Segment(slot) if slot.log < walk.head.vector.next_log => {
+                    self.repair_segment(slot, damage, &mut handled).await?
                 }
-                _ if *damage == Damage::Foreign => self.discard_foreign(&mut treated).await?,
-                Key::Tide(_, tide) if tide > walk.head.tide => (Remedy::Unneeded, false),
-                _ => (Remedy::Incurable("it was written that way"), false),
+                _ if *damage == Damage::Foreign => self.discard_foreign(&mut handled).await?,
+                ObjectKey::Tide(_, tide) if tide > walk.head.tide => (Remedy::Unneeded, false),
+                _ => (Remedy::Unrepairable("it was written that way"), false),
             };
             findings.push(Finding { problem: problem.clone(), remedy, applied });
         }
@@ -128,11 +130,13 @@ impl<'a> Round<'a> {
     }
 
     /// Deletes every object of another history that is not in a log of this one.
-    async fn discard_foreign(&self, treated: &mut BTreeSet<Key>) -> Result<Outcome> {
+    async fn discard_foreign(&self, handled: &mut BTreeSet<ObjectKey>) -> Result<Outcome> {
         let History { walk, problems, segments, .. } = self.history;
         let keys: Vec<_> = (problems.iter().filter(|problem| problem.damage == Damage::Foreign))
             .map(|problem| problem.key)
-            .filter(|key| !matches!(key, Key::Segment(at) if at.log < walk.head.vector.next_log))
+            .filter(
+                |key| !matches!(key, ObjectKey::Segment(at) if at.log < walk.head.vector.next_log),
+            )
             .collect();
         let writes_of = |key| match segments.get(key) {
             Some(Content::Segment { writes, .. }) => *writes,
@@ -143,7 +147,7 @@ impl<'a> Round<'a> {
         if self.act {
             self.bucket.delete(&keys).await?;
         }
-        treated.extend(keys);
+        handled.extend(keys);
         Ok((remedy, self.act))
     }
 }
@@ -151,7 +155,7 @@ impl<'a> Round<'a> {
 /// Puts `new` at `key` if that still holds `old`, and says whether `new` is there now.
 async fn replace(
     bucket: &Bucket,
-    key: Key,
+    key: ObjectKey,
     old: Option<Versioned<Bytes>>,
     new: Bytes,
 ) -> Result<bool> {
@@ -159,6 +163,6 @@ async fn replace(
         Some(old) => bucket.swap(key, new.clone(), &old.revision).await?.is_some(),
         None => bucket.create(key, new.clone()).await?,
     };
-    // A refusal may be our own earlier attempt.
+    // A failed condition may be due to our own earlier attempt.
     Ok(stored || bucket.get(key).await? == Some(new))
 }

@@ -1,80 +1,85 @@
-//! Making a damaged tide again.
+//! Rebuilding a damaged tide from its segments.
 //!
 //! Segments are swept only once the snapshot has them, so all that went into the tide is still in
 //! the logs. What is needed is to know *which* segments those were, and it must be exact: some
-//! replicas may have read the tide while it was whole.
+//! replicas may have read the tide while it was intact.
 //!
-//! If the header survives, it says so. If not, the tides on either side bound the answer, and the
-//! rows of the later one show where each log was cut between the two. Which proposals a tide dropped
-//! is told beside its own header, and beside the next one's.
+//! If the header survives, it lists them. If not, the tides on either side bound the answer, and
+//! the rows of the later one show where each log was cut between the two. Which proposals a tide
+//! dropped is recorded beside its own header, and beside the next one's.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use tidemark_bucket::format::{Entry, Header, Pulse, Segment, Slot, Tide, TideId, Timing};
+use tidemark_bucket::format::{
+    Announcements, Entry, Segment, SendTiming, Slot, Tide, TideEncoder, TideHeader, TideId,
+    invariants,
+};
 use tidemark_bucket::log::{read_slot, read_tide_copy};
-use tidemark_bucket::{Bucket, Error as BucketError, Key};
+use tidemark_bucket::{Bucket, Error as BucketError, ObjectKey};
 use tidemark_crdt::{Dot, ElementRange, LogId, Position, Row, RowKey, TideNo, Write, gather};
 
 use crate::Result;
 use crate::walk::Walk;
 
 /// Bounds the search for the cuts, which takes one try unless a log only repeats itself.
-const TRIES: usize = 256;
+const MAX_CUT_ATTEMPTS: usize = 256;
 
-/// The tide that belongs where `walk` ended, given its `damaged` bytes, if it can be had exactly.
+/// The tide that belongs where `walk` ended, given its `damaged` bytes, if it can be rebuilt
+/// exactly.
 pub(super) async fn rebuild(bucket: &Bucket, walk: &Walk, damaged: &[u8]) -> Result<Option<Bytes>> {
     let key = walk.end();
-    if let Ok((header, timing)) = Tide::decode_header(key, damaged) {
-        let logs = read_between(bucket, &walk.head, &header, &timing.dropped).await?;
-        return Ok(logs.and_then(|logs| from_header(&header, &timing, damaged, &logs)));
+    if let Ok((header, announcements)) = Tide::decode_header(key, damaged) {
+        let logs = read_between(bucket, &walk.head, &header, &announcements.dropped).await?;
+        return Ok(logs.and_then(|logs| from_header(&header, &announcements, damaged, &logs)));
     }
     let Some(next) = next_tide(bucket, walk).await? else { return Ok(None) };
     let rows = decode_rows(&next)?;
-    let logs = read_between(bucket, &walk.head, &next.header, &next.timing.dropped).await?;
+    let logs = read_between(bucket, &walk.head, &next.header, &next.announcements.dropped).await?;
     Ok(logs.and_then(|logs| from_neighbours(walk, &next.header, &rows, &logs)))
 }
 
 /// The segments of one log between two tides, without the proposals that are known to be dropped.
-struct Stretch {
+struct LogSegments {
     log: LogId,
     segments: Vec<Segment>,
     /// False if the log was retired and its owner has deleted the seal. A refused write may then
     /// have landed late in the seal's place.
-    ends_surely: bool,
+    end_is_certain: bool,
 }
 
 async fn read_between(
     bucket: &Bucket,
-    from: &Header,
-    to: &Header,
+    from: &TideHeader,
+    to: &TideHeader,
     dropped: &[Dot],
-) -> Result<Option<Vec<Stretch>>> {
+) -> Result<Option<Vec<LogSegments>>> {
     let logs = from.vector.logs.keys().copied().chain(from.vector.next_log..to.vector.next_log);
     let read = async |log: LogId| {
         let first = from.vector.logs.get(&log).map_or(1, |seq| seq + 1);
         let last = to.vector.logs.get(&log).copied();
-        let mut stretch = Stretch { log, segments: Vec::new(), ends_surely: true };
+        let mut range = LogSegments { log, segments: Vec::new(), end_is_certain: true };
         for seq in first..=last.unwrap_or(u64::MAX) {
             let position = Position { log, seq };
-            match read_slot::<Segment>(bucket, Key::Segment(position)).await {
+            match read_slot::<Segment>(bucket, ObjectKey::Segment(position)).await {
                 Ok(Some(Slot::Filled(mut segment))) => {
                     let mut dots = (0..).map(|index| Dot { position, index });
                     segment.writes.retain(|_| dots.next().is_some_and(|it| !dropped.contains(&it)));
-                    stretch.segments.push(segment);
+                    segment.writes.iter_mut().for_each(|write| write.set_receipt_expiry(&to.keys));
+                    range.segments.push(segment);
                 }
                 Ok(end) if last.is_none() => {
-                    stretch.ends_surely = end.is_some();
+                    range.end_is_certain = end.is_some();
                     break;
                 }
                 Ok(_) | Err(BucketError::Corrupt { .. }) => return Ok(None),
                 Err(error) => return Err(error),
             }
         }
-        Ok(Some(stretch))
+        Ok(Some(range))
     };
-    let stretches = futures::future::try_join_all(logs.map(read)).await?;
-    Ok(stretches.into_iter().collect())
+    let ranges = futures::future::try_join_all(logs.map(read)).await?;
+    Ok(ranges.into_iter().collect())
 }
 
 /// The writes of `logs`, in each of the orders in which a gatherer may have taken them: it goes
@@ -93,26 +98,28 @@ fn orders<'a>(
 
 /// Gathers `logs` again, in the order that comes closest to the `damaged` bytes.
 fn from_header(
-    header: &Header,
-    timing: &Timing,
+    header: &TideHeader,
+    announcements: &Announcements,
     damaged: &[u8],
-    logs: &[Stretch],
+    logs: &[LogSegments],
 ) -> Option<Bytes> {
-    let encode = |writes| Tide::encode(header, timing.clone(), gather(header.tide, writes));
-    let likeness = |bytes: &Bytes| bytes.iter().zip(damaged).filter(|(a, b)| a == b).count();
-    let whole = logs.iter().map(|stretch| (stretch.log, &stretch.segments[..]));
-    let closest = orders(whole).map(encode).max_by_key(likeness);
-    // Where the end of a log is in doubt, the counts and sizes beside the header must bear it out.
-    let meta = |bytes: &[u8]| Tide::decode_meta(Key::Tide(header.term, header.tide), bytes).ok();
-    let is_sure = logs.iter().all(|stretch| stretch.ends_surely);
-    closest.filter(|bytes| is_sure || meta(bytes) == meta(damaged))
+    let encode =
+        |writes| TideEncoder::new(header.clone().into(), writes).encode(announcements.clone());
+    let similarity = |bytes: &Bytes| bytes.iter().zip(damaged).filter(|(a, b)| a == b).count();
+    let whole = logs.iter().map(|range| (range.log, &range.segments[..]));
+    let closest = orders(whole).map(encode).max_by_key(similarity);
+    // Where the end of a log is in doubt, the counts and sizes beside the header must confirm it.
+    let meta =
+        |bytes: &[u8]| Tide::decode_meta(ObjectKey::Tide(header.term, header.tide), bytes).ok();
+    let is_certain = logs.iter().all(|range| range.end_is_certain);
+    closest.filter(|bytes| is_certain || meta(bytes) == meta(damaged))
 }
 
 /// The tide after the slot at which `walk` ended.
 async fn next_tide(bucket: &Bucket, walk: &Walk) -> Result<Option<Tide>> {
     let (mut term, mut visited) = (walk.term(), BTreeSet::new());
     while visited.insert(term) {
-        match read_slot(bucket, Key::Tide(term, walk.head.tide + 2)).await {
+        match read_slot(bucket, ObjectKey::Tide(term, walk.head.tide + 2)).await {
             Ok(Some(Slot::Filled(tide))) => return Ok(Some(tide)),
             Ok(Some(Slot::Sealed(seal))) => term = seal.successor,
             Ok(None) | Err(BucketError::Corrupt { .. }) => break,
@@ -126,7 +133,8 @@ async fn next_tide(bucket: &Bucket, walk: &Walk) -> Result<Option<Tide>> {
 }
 
 fn decode_rows(tide: &Tide) -> Result<BTreeMap<RowKey, Row>> {
-    let corrupt = |why| BucketError::corrupt(Key::Tide(tide.header.term, tide.header.tide), why);
+    let corrupt =
+        |why| BucketError::corrupt(ObjectKey::Tide(tide.header.term, tide.header.tide), why);
     let mut rows = BTreeMap::new();
     let Some(table) = &tide.rows else { return Ok(rows) };
     for block in table.decode_all()? {
@@ -141,35 +149,38 @@ fn decode_rows(tide: &Tide) -> Result<BTreeMap<RowKey, Row>> {
 /// Deduces the lost tide from `logs`, the segments in it and in `next`, which holds `rows`.
 fn from_neighbours(
     walk: &Walk,
-    next: &Header,
+    next: &TideHeader,
     rows: &BTreeMap<RowKey, Row>,
-    logs: &[Stretch],
+    logs: &[LogSegments],
 ) -> Option<Bytes> {
     let tide = next.tide - 1;
     let is_known = |log| walk.head.owners.contains_key(log) || next.owners.contains_key(log);
-    if !logs.iter().all(|stretch| stretch.ends_surely && is_known(&stretch.log)) {
+    if !logs.iter().all(|range| range.end_is_certain && is_known(&range.log)) {
         return None;
     }
-    let choices: Vec<_> = logs.iter().map(|stretch| possible_cuts(stretch, tide, rows)).collect();
+    let choices: Vec<_> = logs.iter().map(|range| possible_cuts(range, tide, rows)).collect();
     let explains_next = |cuts: &Vec<usize>| {
         let later = logs.iter().zip(cuts).map(|(it, &cut)| (it.log, &it.segments[cut..]));
         let stored = || rows.iter().map(|(key, row)| (key, row.clone()));
         orders(later).any(|writes| gather(next.tide, writes).eq(stored()))
     };
-    let cuts = combinations(&choices).take(TRIES).find(explains_next)?;
+    let cuts = combinations(&choices).take(MAX_CUT_ATTEMPTS).find(explains_next)?;
 
     let earlier = || logs.iter().zip(&cuts).map(|(it, &cut)| (it.log, &it.segments[..cut]));
     let writes = orders(earlier()).next().unwrap_or_default();
-    if next.term != walk.term() && writes.iter().any(|(_, write)| write.is_proposal()) {
+    // The lost tide's receipts get the expiry of the next tide's, which must not be earlier.
+    let is_continuous = next.term == walk.term() && next.keys.remember >= walk.head.keys.remember;
+    if !is_continuous && writes.iter().any(|(_, write)| write.is_proposal()) {
         return None;
     }
     // The tidemark, the floors and the drain stay as they were. Too low is always safe.
     let mut header = match walk.term() {
-        term if term == walk.head.term => Header::clone(&walk.head),
+        term if term == walk.head.term => TideHeader::clone(&walk.head),
         term => walk.head.succeeded_by(term, next.gatherer.clone()),
     };
     (header.tide, header.acknowledged) = (tide, tide - 1);
-    header.highest = writes.iter().map(|(_, write)| write.timestamp).fold(header.highest, u64::max);
+    header.max_timestamp =
+        writes.iter().map(|(_, write)| write.timestamp).fold(header.max_timestamp, u64::max);
     for (&log, owner) in next.owners.range(header.vector.next_log..) {
         // A new log's floor is the tide that admitted it.
         if owner.floor <= tide {
@@ -181,12 +192,13 @@ fn from_neighbours(
     for (log, segments) in earlier() {
         header.vector.logs.entry(log).and_modify(|seq| *seq += segments.len() as u64);
     }
-    Some(Tide::encode(&header, Pulse::default(), gather(tide, writes)))
+    invariants::check_succession(&walk.head, &header).ok()?;
+    Some(Tide::encode(&header, SendTiming::default(), gather(tide, writes)))
 }
 
 /// How many of a log's segments may have gone into `tide`, if the rest made the next one's `rows`.
-fn possible_cuts(stretch: &Stretch, tide: TideNo, rows: &BTreeMap<RowKey, Row>) -> Vec<usize> {
-    let segments = &stretch.segments;
+fn possible_cuts(range: &LogSegments, tide: TideNo, rows: &BTreeMap<RowKey, Row>) -> Vec<usize> {
+    let segments = &range.segments;
     let fits_earlier = |segment: &Segment| segment.writes.iter().all(|write| write.seen < tide);
     let fits_later = |segment: &Segment| {
         segment.writes.iter().flat_map(|write| write.rows()).all(|row| rows.contains_key(row))

@@ -2,16 +2,16 @@
 //!
 //! Replacing that object with a seal is all that the gatherer needs. Two things come first:
 //!
-//! - The owner may only be frozen. It never looks back at a slot that it has filled, so it would
-//!   wake and go on "saving" behind the seal. The *end* of the log is therefore sealed too.
-//! - A gatherer may have read the segment while it was whole, and be about to put it in a tide.
-//!   An owner that saw our seal would then call a write refused that goes on to appear.
+//! - The owner may only be paused. It never rereads a slot that it has filled, so it would resume
+//!   and go on acknowledging writes after the seal. The *end* of the log is therefore sealed too.
+//! - A gatherer may have read the segment while it was intact, and be about to put it in a tide. An
+//!   owner that saw our seal would then call a write refused that goes on to appear.
 
 use std::time::Duration;
 
 use tidemark_bucket::format::{Seal, Segment, Slot};
 use tidemark_bucket::log::read_slot;
-use tidemark_bucket::{Bucket, Error as BucketError, Key, Nonce};
+use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey};
 use tidemark_crdt::Position;
 
 use super::segment::is_intact;
@@ -20,15 +20,15 @@ use crate::verify::{Content, Damage};
 use crate::walk::Walk;
 use crate::{Error, Result};
 
-/// Longer than a gatherer at work holds on to a segment, and than the gap between its tides.
-const GATHERING_TAKES: Duration = Duration::from_secs(2);
-/// An owner that wins this many races for its next slot is certainly not frozen.
-const RACES: usize = 50;
+/// Longer than a gatherer that is running keeps a segment, and than the gap between its tides.
+const MAX_GATHERING_TIME: Duration = Duration::from_secs(2);
+/// An owner that wins this many races for its next slot is certainly not paused.
+const MAX_SEAL_ATTEMPTS: usize = 50;
 
 impl Round<'_> {
     /// Plans to end the log of `slot` just before it, and does so if told to act.
     pub(super) async fn retire(&self, slot: Position, damage: &Damage) -> Result<Outcome> {
-        let (bucket, key) = (self.bucket, Key::Segment(slot));
+        let (bucket, key) = (self.bucket, ObjectKey::Segment(slot));
         let mut lost = self.lost_from(slot);
         if !self.act {
             self.read_to_end(&mut lost).await?;
@@ -37,13 +37,13 @@ impl Round<'_> {
         self.seal_end(&mut lost).await?;
         let newest = self.flushed().await?;
         let old = bucket.get_versioned(key).await?;
-        let is_mended = match &old {
+        let is_repaired = match &old {
             Some(_) if *damage == Damage::Foreign => false,
             Some(old) => is_intact(key, old.value.clone()),
             None => bucket.manifest().await?.value.header.vector.includes(slot),
         };
-        if is_mended || newest.head.vector.includes(slot) {
-            return Ok((Remedy::Healed, false));
+        if is_repaired || newest.head.vector.includes(slot) {
+            return Ok((Remedy::AlreadyRepaired, false));
         }
         let applied = replace(bucket, key, old, Seal::FINAL.encode(key)).await?;
         Ok((Remedy::Retire(lost), applied))
@@ -65,11 +65,11 @@ impl Round<'_> {
 
     /// Adds the slots after `lost.last` to it. Returns the first slot that was never filled, unless
     /// a seal comes first.
-    async fn read_to_end(&self, lost: &mut LostWrites) -> Result<Option<Key>> {
+    async fn read_to_end(&self, lost: &mut LostWrites) -> Result<Option<ObjectKey>> {
         let stored = self.history.last_stored_segment(lost.log, lost.first - 1);
         loop {
             let mut seq = lost.last + 1;
-            let key = Key::Segment(Position { log: lost.log, seq });
+            let key = ObjectKey::Segment(Position { log: lost.log, seq });
             match read_slot::<Segment>(self.bucket, key).await {
                 Ok(None) if seq > stored => return Ok(Some(key)),
                 Ok(None) => {
@@ -94,12 +94,12 @@ impl Round<'_> {
 
     /// As [`Self::read_to_end`], and seals the log there.
     pub(super) async fn seal_end(&self, lost: &mut LostWrites) -> Result<()> {
-        for _ in 0..RACES {
+        for _ in 0..MAX_SEAL_ATTEMPTS {
             let Some(free) = self.read_to_end(lost).await? else { return Ok(()) };
             // Whether the seal or the owner's segment wins the slot, the next read will tell.
             self.bucket.create(free, Seal::FINAL.encode(free)).await?;
         }
-        Err(Error::Outrun("the replica that owns the damaged log is still writing; stop it first"))
+        Err(Error::TooSlow("the replica that owns the damaged log is still writing; stop it first"))
     }
 
     /// A walk after which no tide can include a segment that was read before this round. By its
@@ -110,18 +110,18 @@ impl Round<'_> {
 }
 
 async fn flush_gatherer(bucket: &Bucket) -> Result<Walk> {
-    tokio::time::sleep(GATHERING_TAKES).await;
+    tokio::time::sleep(MAX_GATHERING_TIME).await;
     let before = Walk::to_end(bucket, &mut ()).await?;
-    tokio::time::sleep(GATHERING_TAKES).await;
+    tokio::time::sleep(MAX_GATHERING_TIME).await;
     let after = Walk::to_end(bucket, &mut ()).await?;
     if after.head.tide > before.head.tide + 1 {
         return Ok(after);
     }
-    // The gatherer is dead, frozen or slow. Ending its term costs only a takeover, which the
+    // The gatherer is dead, paused or slow. Ending its term costs only a takeover, which the
     // standbys make when they find the successor silent.
     let seal = Seal { successor: Nonce(bucket.env().random()) };
     let mut walk = after;
-    for _ in 0..RACES {
+    for _ in 0..MAX_SEAL_ATTEMPTS {
         bucket.create(walk.end(), seal.encode(walk.end())).await?;
         let term = walk.term();
         walk = Walk::to_end(bucket, &mut ()).await?;

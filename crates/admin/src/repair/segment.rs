@@ -1,21 +1,23 @@
 //! Choosing a remedy for a segment that stops its log.
 //!
-//! A missing or corrupt segment becomes an empty one, so that the saved writes after it are gathered.
-//! The writes behind a seal were refused, and must never appear. So if no later segment attests a
-//! corrupt object, and it is no larger than a seal, the log ends there instead. A larger one is taken
-//! for a segment, and the plan says that this is a guess.
+//! A missing or corrupt segment becomes an empty one, so that the saved writes after it are
+//! gathered. The writes after a seal were refused, and must never appear (rules L4 and W5 in
+//! `docs/protocol.md`). So if no later segment attests a corrupt object, and it is no larger than a
+//! seal, the log ends there instead. A larger one is taken for a segment, and the plan says that
+//! this is a guess.
 //!
 //! A segment from a lost history says that its writes have seen tides whose numbers now mean other
-//! tides. Left so, such a write could bring back a row that was deleted in one of those. Its `seen`
-//! is lowered to the last tide that both histories have, and is never raised.
+//! tides. Unchanged, such a write could bring back a row that was deleted in one of those. Its
+//! `seen` is lowered to the last tide that both histories have, and is never raised.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
-use tidemark_bucket::format::{Entry, Seal, Segment, Slot};
-use tidemark_bucket::{Bucket, Key};
+use tidemark_bucket::format::{Entry, Segment, Slot};
+use tidemark_bucket::log::may_be_seal;
+use tidemark_bucket::{Bucket, ObjectKey};
 use tidemark_crdt::{LogId, Position, Seq, TideNo};
 
 use super::{Outcome, Remedy, Round, replace};
@@ -26,15 +28,15 @@ use crate::walk::Ancestry;
 const MAX_CONCURRENT_WRITES: usize = 64;
 
 impl Round<'_> {
-    /// Treats `slot`, and with it the later slots that it adds to `treated`.
-    pub(super) async fn mend_segment(
+    /// Repairs `slot`, and with it the later slots that it adds to `handled`.
+    pub(super) async fn repair_segment(
         &self,
         slot: Position,
         damage: &Damage,
-        treated: &mut BTreeSet<Key>,
+        handled: &mut BTreeSet<ObjectKey>,
     ) -> Result<Outcome> {
         let log = slot.log;
-        let key = move |seq| Key::Segment(Position { log, seq });
+        let key = move |seq| ObjectKey::Segment(Position { log, seq });
         let alike = self.history.problems.iter().filter(|it| it.damage == *damage && it.needed);
         let alike = alike.map(|it| it.key).filter(|it| (key(slot.seq)..key(Seq::MAX)).contains(it));
         let alike: BTreeSet<_> = alike.collect();
@@ -52,18 +54,18 @@ impl Round<'_> {
             _ => {
                 let outcome = self.retire(slot, damage).await?;
                 if let (Remedy::Retire(_), _) = outcome {
-                    treated
+                    handled
                         .extend(self.history.slots_after(log, slot.seq).map(|(seq, _)| key(seq)));
                 }
                 return Ok(outcome);
             }
         };
-        treated.extend(run.into_iter().map(Key::Segment));
+        handled.extend(run.into_iter().map(ObjectKey::Segment));
         Ok(outcome)
     }
 
     async fn is_larger_than_seal(&self, slot: Position) -> Result<bool> {
-        Ok(self.bucket.head(Key::Segment(slot)).await? > Some(Seal::SIZE))
+        Ok(self.bucket.head(ObjectKey::Segment(slot)).await?.is_some_and(|size| !may_be_seal(size)))
     }
 
     /// Puts empty segments in the missing or corrupt `slots`, unless their owner writes them again.
@@ -81,19 +83,19 @@ impl Round<'_> {
         }
         let gathered = &self.flushed().await?.head.vector;
         let is_back = async |slot| -> Result<bool> {
-            let key = Key::Segment(slot);
+            let key = ObjectKey::Segment(slot);
             Ok(gathered.includes(slot)
                 || bucket.get(key).await?.is_some_and(|bytes| is_intact(key, bytes)))
         };
         match (is_back(first).await?, is_back(last).await?) {
-            (true, true) => return Ok((Remedy::Healed, false)),
+            (true, true) => return Ok((Remedy::AlreadyRepaired, false)),
             (true, false) => {
                 return Ok((Remedy::Blocked("its replica is writing it again"), false));
             }
             (false, _) => {}
         }
         let empty = Segment { floor: owner.floor, ..Segment::empty(head.id()) };
-        let fill = |slot| fill_unless_intact(bucket, Key::Segment(slot), empty.encode(slot));
+        let fill = |slot| fill_unless_intact(bucket, ObjectKey::Segment(slot), empty.encode(slot));
         let fills =
             futures::stream::iter(slots.to_vec()).map(fill).buffer_unordered(MAX_CONCURRENT_WRITES);
         fills.try_collect::<()>().await?;
@@ -119,7 +121,7 @@ impl Round<'_> {
 
     /// Rewrites the segments in `slots` as if their replica had applied no tide after `common`.
     async fn restamp(&self, slots: &[Position], common: TideNo) -> Result<Outcome> {
-        let writes_in = |&slot| match self.history.segments.get(&Key::Segment(slot)) {
+        let writes_in = |&slot| match self.history.segments.get(&ObjectKey::Segment(slot)) {
             Some(Content::Segment { writes, .. }) => *writes,
             _ => 0,
         };
@@ -129,7 +131,7 @@ impl Round<'_> {
         if !self.act {
             return Ok((remedy, false));
         }
-        // If the owner is only frozen, it must not go on saving writes in the lost history.
+        // If the owner is only paused, it must not go on saving writes in the lost history.
         self.seal_end(&mut self.lost_from(last)).await?;
         let lowered = futures::stream::iter(slots.to_vec()).map(|slot| self.lower(slot, common));
         let lowered: Vec<_> = lowered.buffer_unordered(MAX_CONCURRENT_WRITES).try_collect().await?;
@@ -137,7 +139,7 @@ impl Round<'_> {
     }
 
     async fn lower(&self, slot: Position, common: TideNo) -> Result<bool> {
-        let key = Key::Segment(slot);
+        let key = ObjectKey::Segment(slot);
         let Some(old) = self.bucket.get_versioned(key).await? else { return Ok(false) };
         let mut segment = Segment::decode(key, old.value.clone())?;
         (segment.applied, segment.floor) = (self.history.walk.head.id(), segment.floor.min(common));
@@ -148,12 +150,12 @@ impl Round<'_> {
     }
 }
 
-pub(super) fn is_intact(key: Key, bytes: Bytes) -> bool {
+pub(super) fn is_intact(key: ObjectKey, bytes: Bytes) -> bool {
     Slot::<Segment>::decode(key, bytes).is_ok()
 }
 
 /// The write is conditional, so it never replaces a segment that the owner has written again.
-async fn fill_unless_intact(bucket: &Bucket, key: Key, empty: Bytes) -> Result<()> {
+async fn fill_unless_intact(bucket: &Bucket, key: ObjectKey, empty: Bytes) -> Result<()> {
     match bucket.get_versioned(key).await? {
         Some(old) if is_intact(key, old.value.clone()) => Ok(()),
         old => replace(bucket, key, old, empty).await.map(drop),

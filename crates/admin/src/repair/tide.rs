@@ -2,31 +2,31 @@
 
 use bytes::Bytes;
 use tidemark_bucket::format::{Entry, Seal, Tide, TideId};
-use tidemark_bucket::log::{FreeSlot, read_tide_copy, restore_slot};
-use tidemark_bucket::{Key, Nonce};
+use tidemark_bucket::log::{FreeSlot, may_be_seal, read_tide_copy, restore_slot};
+use tidemark_bucket::{Nonce, ObjectKey};
 
 use super::{Outcome, Remedy, Round, rebuild, replace, reseal};
 use crate::Result;
 use crate::verify::{Damage, Problem};
 
 impl Round<'_> {
-    /// Mends the slot at which the tides end.
-    pub(super) async fn mend_tide(&self) -> Result<Outcome> {
+    /// Repairs the slot at which the tides end.
+    pub(super) async fn repair_tide(&self) -> Result<Outcome> {
         let (bucket, walk) = (self.bucket, &self.history.walk);
         let key = walk.end();
         let old = bucket.get_versioned(key).await?;
         let damaged = old.as_ref().map(|old| &old.value[..]);
-        let is_whole = |bytes: &Bytes| {
+        let is_intact = |bytes: &Bytes| {
             Tide::decode(key, bytes.clone()).is_ok()
                 || Seal::decode(key, bytes).is_ok_and(|seal| !self.has_walked(seal.successor))
         };
         // A running process may have put the copy back.
-        if old.as_ref().is_some_and(|old| is_whole(&old.value)) {
-            return Ok((Remedy::Healed, true));
+        if old.as_ref().is_some_and(|old| is_intact(&old.value)) {
+            return Ok((Remedy::AlreadyRepaired, true));
         }
         // A copy shows only what the gatherer tried to store. A seal may have won the slot.
         let slot = TideId { term: walk.term(), tide: walk.head.tide + 1 };
-        let is_large = damaged.is_some_and(|bytes| bytes.len() as u64 > Seal::SIZE);
+        let is_large = damaged.is_some_and(|bytes| !may_be_seal(bytes.len() as u64));
         let held_tide = self.history.last_stored_tide() >= slot.tide
             || (is_large && self.history.copied_successor().is_none());
         if held_tide && read_tide_copy(bucket, slot).await?.is_some() {
@@ -47,7 +47,8 @@ impl Round<'_> {
         self.history.walk.terms.contains(&term)
     }
 
-    /// What the slot held, if that can be told from its `damaged` bytes and the other objects.
+    /// What the slot held, if that can be determined from its `damaged` bytes and the other
+    /// objects.
     async fn recover_slot(
         &self,
         damaged: Option<&[u8]>,
@@ -66,9 +67,9 @@ impl Round<'_> {
 
     /// Deals with an object on which the database no longer depends.
     ///
-    /// The sweeper takes it in its own time, unless it may be a seal. A seal must stay, and be
-    /// readable to the frozen owner that it fences off.
-    pub(super) async fn mend_fence(&self, problem: &Problem) -> Result<Outcome> {
+    /// The sweeper deletes it later, unless it may be a seal. A seal must stay, and be readable to
+    /// the paused owner that it fences (rule L5 in `docs/protocol.md`).
+    pub(super) async fn repair_unneeded(&self, problem: &Problem) -> Result<Outcome> {
         let (bucket, key) = (self.bucket, problem.key);
         let old_seal = self.history.old_seals().find(|&(seal, _)| seal == key);
         if problem.damage == Damage::Missing && old_seal.is_none() {
@@ -76,14 +77,14 @@ impl Round<'_> {
         }
         let old = bucket.get_versioned(key).await?;
         let header = bucket.manifest().await?.value.header.clone();
-        let is_small = old.as_ref().is_some_and(|old| old.value.len() as u64 <= Seal::SIZE);
+        let is_small = old.as_ref().is_some_and(|old| may_be_seal(old.value.len() as u64));
         let seal = match (key, old_seal) {
             (_, Some((_, successor))) => Seal { successor },
-            (Key::Segment(slot), _) if is_small && header.vector.is_retired(slot.log) => {
+            (ObjectKey::Segment(slot), _) if is_small && header.vector.is_retired(slot.log) => {
                 Seal::FINAL
             }
             // A reader that follows it finds a term without tides, and then the manifest.
-            (Key::Tide(_, tide), _) if is_small && tide <= header.tide => {
+            (ObjectKey::Tide(_, tide), _) if is_small && tide <= header.tide => {
                 Seal { successor: Nonce(bucket.env().random()) }
             }
             _ => return Ok((Remedy::Unneeded, false)),

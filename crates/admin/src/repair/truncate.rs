@@ -1,4 +1,4 @@
-//! Ending the chain of tides before a tide that cannot be had again.
+//! Ending the chain of tides before a tide that cannot be recovered.
 //!
 //! A tide counts only on top of the one before, so all later tides are given up too. Their writes
 //! are still in the logs, because a segment is swept only once the snapshot has it, and the next
@@ -14,8 +14,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_bucket::format::{Gatherer, Header, Join, Owner, Pulse, Role, Seal, Tide};
-use tidemark_bucket::{Folder, Key, Nonce, Versioned};
+use tidemark_bucket::format::{
+    GathererInfo, JoinRequest, Owner, Role, Seal, SendTiming, Tide, TideHeader, invariants,
+};
+use tidemark_bucket::{Nonce, ObjectKey, Prefix, Versioned};
 
 use super::{Outcome, Remedy, Round, replace};
 use crate::Result;
@@ -32,7 +34,7 @@ impl Round<'_> {
         let later = history.later_headers().map(|header| header.tide);
         let last = later.fold(history.last_stored_tide().max(walk.head.tide + 1), u64::max);
         let ungathered = history.segments.iter().map(|(key, content)| match (key, content) {
-            (Key::Segment(at), Content::Segment { proposals, .. })
+            (ObjectKey::Segment(at), Content::Segment { proposals, .. })
                 if !walk.head.vector.includes(*at) =>
             {
                 *proposals
@@ -47,7 +49,7 @@ impl Round<'_> {
         tokio::time::sleep(ACTIVITY_TIMEOUT).await;
         let has_changed = self.list_later_tides().await? != leftovers;
         if bucket.manifest().await?.value.header.tide > walk.head.tide {
-            return Ok((Remedy::Healed, true));
+            return Ok((Remedy::AlreadyRepaired, true));
         }
         if has_changed {
             let why = "a process is still writing tides beyond it. If a compactor is among them, \
@@ -57,7 +59,8 @@ impl Round<'_> {
 
         // In this order a crash leaves only one more later tide, which the next repair deletes.
         let header = self.first_header();
-        let tide = Tide::encode(&header, Pulse::default(), std::iter::empty());
+        invariants::check_succession(&walk.head, &header)?;
+        let tide = Tide::encode(&header, SendTiming::default(), std::iter::empty());
         bucket.put(header.id().key(), tide).await?;
         let (key, seal) = (walk.end(), Seal { successor: header.term });
         let sealed = replace(bucket, key, old, seal.encode(key)).await?;
@@ -67,37 +70,42 @@ impl Round<'_> {
             return Ok((Remedy::Blocked("another process has got past it meanwhile"), false));
         }
         // The seals that lead to the new term lie at the same number as its first tide.
-        let leads_on =
-            |key: &Key| walk.terms.iter().any(|&term| *key == Key::Tide(term, header.tide));
-        bucket.delete(&Vec::from_iter(leftovers.into_iter().filter(|key| !leads_on(key)))).await?;
+        let leads_to_new_term = |key: &ObjectKey| {
+            walk.terms.iter().any(|&term| *key == ObjectKey::Tide(term, header.tide))
+        };
+        bucket
+            .delete(&Vec::from_iter(leftovers.into_iter().filter(|key| !leads_to_new_term(key))))
+            .await?;
         Ok((remedy, true))
     }
 
     /// The objects of the tide log, and the copies, that lie beyond the last tide of the walk.
-    async fn list_later_tides(&self) -> Result<BTreeSet<Key>> {
+    async fn list_later_tides(&self) -> Result<BTreeSet<ObjectKey>> {
         let list = |folder| self.bucket.list(folder, usize::MAX);
-        let (tides, copies) = futures::try_join!(list(Folder::Tides), list(Folder::Copies))?;
+        let (tides, copies) = futures::try_join!(list(Prefix::Tides), list(Prefix::Copies))?;
         let head = self.history.walk.head.tide;
-        let is_later = |key: &Key| match *key {
-            Key::Tide(_, tide) | Key::TideCopy(tide, _) | Key::SealCopy(tide, _) => tide > head,
+        let is_later = |key: &ObjectKey| match *key {
+            ObjectKey::Tide(_, tide)
+            | ObjectKey::TideCopy(tide, _)
+            | ObjectKey::SealCopy(tide, _) => tide > head,
             _ => false,
         };
         Ok(tides.iter().chain(&copies).map(|object| object.key).filter(is_later).collect())
     }
 
-    fn first_header(&self) -> Header {
+    fn first_header(&self) -> TideHeader {
         let (history, head) = (self.history, &self.history.walk.head);
         let nonce = || Nonce(self.bucket.env().random());
-        let mut header = head.succeeded_by(nonce(), Gatherer::new(Role::Compactor, "repair"));
+        let mut header = head.succeeded_by(nonce(), GathererInfo::new(Role::Compactor, "repair"));
         let given_out = history.later_headers().map(|later| later.vector.next_log);
         header.vector.next_log = given_out.fold(head.vector.next_log, Ord::max);
         for key in history.segments.keys() {
-            if let Key::Segment(slot) = key
+            if let ObjectKey::Segment(slot) = key
                 && slot.log >= head.vector.next_log
                 && header.vector.logs.insert(slot.log, 0).is_none()
             {
                 // The floor to which the segments of the log will be lowered.
-                let (floor, join) = (head.tide, Join::new("unknown", "unknown"));
+                let (floor, join) = (head.tide, JoinRequest::new("unknown", "unknown"));
                 header.owners.insert(slot.log, Owner { floor, nonce: nonce(), join });
                 header.vector.next_log = header.vector.next_log.max(slot.log + 1);
             }

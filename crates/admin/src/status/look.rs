@@ -1,9 +1,10 @@
-//! Finding out the status.
+//! Reads the status from the bucket.
 
 use std::time::Duration;
 
-use tidemark_bucket::format::{Manifest, Seal, Settings};
-use tidemark_bucket::{Bucket, Folder, Key, Listed};
+use tidemark_bucket::format::{Manifest, Settings};
+use tidemark_bucket::log::may_be_seal;
+use tidemark_bucket::{Bucket, Listed, ObjectKey, Prefix};
 
 use super::{
     CompactorStatus, GathererStatus, LogStatus, SettingsStatus, Size, Sizes, SnapshotStatus, Status,
@@ -12,20 +13,20 @@ use crate::Result;
 use crate::walk::Walk;
 
 /// An idle gatherer writes a tide every second.
-const HEARTBEAT_WITHIN: Duration = Duration::from_secs(2);
+const NEXT_TIDE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Looks at the database. It takes a few seconds if nobody is gathering.
+/// Reads the database's status. This takes a few seconds if nobody is gathering.
 pub async fn status(bucket: &Bucket) -> Result<Status> {
     // Where there is no database, say so before listing anything.
     bucket.manifest().await?;
     // Listed before the tides are read, or segments that came meanwhile would count as lag.
     let list = |folder| bucket.list(folder, usize::MAX);
     let (snapshots, tides, logs, joins, copies) = futures::try_join!(
-        list(Folder::Snapshots),
-        list(Folder::Tides),
-        list(Folder::Logs),
-        list(Folder::Joins),
-        list(Folder::Copies)
+        list(Prefix::Snapshots),
+        list(Prefix::Tides),
+        list(Prefix::Logs),
+        list(Prefix::Joins),
+        list(Prefix::Copies)
     )?;
     let walk = Walk::to_end(bucket, &mut ()).await?;
     let (manifest, head) = (&walk.manifest, &walk.head);
@@ -70,11 +71,11 @@ async fn gatherer(bucket: &Bucket, walk: &Walk) -> Result<Option<GathererStatus>
 
 /// Whether a tide soon comes in the slot at which `walk` ended.
 pub(crate) async fn is_gathering(bucket: &Bucket, walk: &Walk) -> Result<bool> {
-    let deadline = tokio::time::Instant::now() + HEARTBEAT_WITHIN;
+    let deadline = tokio::time::Instant::now() + NEXT_TIDE_TIMEOUT;
     while walk.damage.is_none() && tokio::time::Instant::now() < deadline {
         if let Some(size) = bucket.head(walk.end()).await? {
-            // A seal is the work of a standby that has given this gatherer up.
-            return Ok(size > Seal::SIZE);
+            // A seal means that a standby has taken over from this gatherer.
+            return Ok(!may_be_seal(size));
         }
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
@@ -83,9 +84,9 @@ pub(crate) async fn is_gathering(bucket: &Bucket, walk: &Walk) -> Result<bool> {
 
 fn live_logs(walk: &Walk, listed: &[Listed]) -> Vec<LogStatus> {
     let head = &walk.head;
-    let waiting: Vec<_> = (listed.iter().filter(|object| object.size > Seal::SIZE))
+    let waiting: Vec<_> = (listed.iter().filter(|object| !may_be_seal(object.size)))
         .filter_map(|object| match object.key {
-            Key::Segment(slot) if !head.vector.includes(slot) => Some(slot.log),
+            ObjectKey::Segment(slot) if !head.vector.includes(slot) => Some(slot.log),
             _ => None,
         })
         .collect();
@@ -108,7 +109,8 @@ fn snapshot(manifest: &Manifest) -> SnapshotStatus {
         runs: manifest.runs.len(),
         files: manifest.files().count(),
         bytes: manifest.files().map(|file| file.size()).sum(),
-        rows: manifest.files().map(|file| u64::from(file.meta.rows)).sum(),
+        rows: manifest.files().map(|file| u64::from(file.meta.data_rows())).sum(),
+        receipts: manifest.files().map(|file| u64::from(file.meta.receipts)).sum(),
         tombstones: manifest.files().map(|file| u64::from(file.meta.tombstones)).sum(),
     }
 }
@@ -122,6 +124,6 @@ fn settings(settings: Settings) -> SettingsStatus {
         retire_after_ms: settings.retire_after.as_millis() as u64,
         snapshot_every_ms: settings.snapshot_every.as_millis() as u64,
         keep_ms: settings.keep.as_millis() as u64,
-        remember_ms: settings.keys.remember.as_millis() as u64,
+        remember_ms: settings.remember.as_millis() as u64,
     }
 }

@@ -13,10 +13,10 @@ use tidemark_crdt::{LogId, Seq, TideNo};
 pub(crate) use self::look::is_gathering;
 pub use self::look::status;
 
-/// A database at a glance.
+/// A summary of a database.
 #[derive(Clone, Debug, Serialize)]
 pub struct Status {
-    /// Its id.
+    /// The database's id.
     pub database: String,
     /// The newest tide.
     pub tide: TideNo,
@@ -34,18 +34,18 @@ pub struct Status {
     pub snapshot: SnapshotStatus,
     /// What the bucket holds.
     pub sizes: Sizes,
-    /// What was chosen when it was created.
+    /// The database's settings.
     pub settings: SettingsStatus,
 }
 
 /// The process that writes tides.
 #[derive(Clone, Debug, Serialize)]
 pub struct GathererStatus {
-    /// Its name.
+    /// The process's name.
     pub name: String,
     /// A compactor, or a replica that stands in for one.
     pub role: Role,
-    /// Its term.
+    /// The gatherer's term.
     pub term: String,
     /// Whether a new tide came while we watched.
     pub alive: bool,
@@ -54,30 +54,30 @@ pub struct GathererStatus {
 /// The process that writes the snapshot.
 #[derive(Clone, Debug, Serialize)]
 pub struct CompactorStatus {
-    /// Its name.
+    /// The process's name.
     pub name: String,
-    /// Its epoch.
+    /// The compactor's epoch.
     pub epoch: u64,
-    /// The tides that it has yet to fold.
+    /// The tides that the compactor has yet to fold.
     pub backlog_tides: u64,
 }
 
 /// One replica's log.
 #[derive(Clone, Debug, Serialize)]
 pub struct LogStatus {
-    /// Its id.
+    /// The log's id.
     pub log: LogId,
     /// The replica's name.
     pub name: String,
     /// The replica's region.
     pub region: String,
-    /// Its last segment in a tide.
+    /// The log's last segment in a tide.
     pub seq: Seq,
     /// The newest tide that the replica is known to have applied.
     pub floor: TideNo,
-    /// The tides since then. An idle replica reports only now and then.
+    /// The number of tides after `floor`. An idle replica reports only now and then.
     pub lag_tides: u64,
-    /// Its segments that are saved and in no tide yet.
+    /// The log's segments that are saved and in no tide yet.
     pub lag_segments: u64,
 }
 
@@ -86,18 +86,20 @@ pub struct LogStatus {
 pub struct SnapshotStatus {
     /// The manifest's generation.
     pub generation: u64,
-    /// The last tide in it.
+    /// The last tide in the snapshot.
     pub tide: TideNo,
-    /// Its runs.
+    /// The number of runs.
     pub runs: usize,
-    /// Its files.
+    /// The number of files.
     pub files: usize,
-    /// The bytes in those.
+    /// The total size of the files.
     pub bytes: u64,
-    /// The rows in those. One with changes in several runs counts once for each.
+    /// The rows in the files. A row with changes in several runs counts once for each.
     pub rows: u64,
-    /// How many of them have a tombstone.
+    /// How many of the rows have a tombstone.
     pub tombstones: u64,
+    /// The receipts of idempotency keys in the files. They do not count as rows.
+    pub receipts: u64,
 }
 
 /// Everything in the bucket, including what waits to be swept.
@@ -114,9 +116,9 @@ pub struct Sizes {
 /// The size of a folder.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Size {
-    /// Its objects.
+    /// The number of objects.
     pub objects: usize,
-    /// The bytes in those.
+    /// The total size of the objects.
     pub bytes: u64,
 }
 

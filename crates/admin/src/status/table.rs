@@ -27,12 +27,13 @@ impl fmt::Display for Status {
         }
         let behind = self.tide.saturating_sub(self.tidemark);
         writeln!(f, "Tidemark   {}  ({behind} tides behind)", self.tidemark)?;
-        let SnapshotStatus { generation, tide, runs, files, bytes, rows, tombstones } =
+        let SnapshotStatus { generation, tide, runs, files, bytes, rows, tombstones, receipts } =
             self.snapshot;
         writeln!(f, "Snapshot   at tide {tide}, generation {generation}, {}", ByteSize(bytes))?;
         writeln!(
             f,
-            "           runs {runs}, files {files}, rows {rows}, tombstones {tombstones}\n"
+            "           runs {runs}, files {files}, rows {rows}, \
+             tombstones {tombstones}, receipts {receipts}\n"
         )?;
 
         let sizes = &self.sizes;

@@ -1,12 +1,16 @@
-//! Reading segments, tides, copies and joins one by one, and keeping only a summary of each.
+//! Reading segments, tides, copies and join requests one by one, and keeping only a summary of
+//! each.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::StreamExt;
-use tidemark_bucket::format::{Entry, Header, Join, Manifest, Seal, Segment, Slot, Tide, TideId};
-use tidemark_bucket::log::read_slot;
-use tidemark_bucket::{Bucket, Error as BucketError, Key, Listed, Nonce};
+use tidemark_bucket::format::{
+    Entry, JoinRequest, Manifest, Seal, Segment, Slot, Tide, TideHeader, TideId,
+};
+use tidemark_bucket::log::read_confirmed;
+use tidemark_bucket::{Bucket, Error as BucketError, Listed, Nonce, ObjectKey};
 use tidemark_crdt::{Seq, TideNo, VersionVector};
 
 use super::{Damage, rules};
@@ -21,11 +25,11 @@ pub(crate) enum Content {
         acknowledged: Seq,
         floor: TideNo,
         writes: usize,
-        /// How many of those are proposals.
+        /// How many of the writes are proposals.
         proposals: usize,
     },
     /// The header of a tide or of its copy, without the live logs, which take much memory.
-    Tide(Box<Header>),
+    Tide(Box<TideHeader>),
     /// A copy of a manifest.
     Manifest(Arc<Manifest>),
     Seal {
@@ -39,7 +43,7 @@ impl Content {
         matches!(self, Self::Seal { .. })
     }
 
-    pub fn header(&self) -> Option<&Header> {
+    pub fn header(&self) -> Option<&TideHeader> {
         match self {
             Self::Tide(header) => Some(header),
             Self::Manifest(manifest) => Some(&manifest.header),
@@ -54,25 +58,25 @@ impl Content {
     }
 
     fn of_tide(tide: Tide) -> Result<Self, BucketError> {
-        tide.rows.as_deref().map(rules::table).transpose()?;
+        tide.rows.as_deref().map(rules::check_sst).transpose()?;
         let header = Arc::unwrap_or_clone(tide.header);
         let vector = VersionVector { logs: BTreeMap::new(), ..header.vector };
-        Ok(Self::Tide(Box::new(Header { vector, owners: BTreeMap::new(), ..header })))
+        Ok(Self::Tide(Box::new(TideHeader { vector, owners: Default::default(), ..header })))
     }
 }
 
-/// What each of `objects` holds, unless it is gone or is a sound join.
+/// What each of `objects` holds, unless it is gone or is an intact join request.
 pub(super) async fn read_all(
     bucket: &Bucket,
     objects: Vec<Listed>,
-    at_once: usize,
+    concurrency: usize,
     progress: &dyn Progress,
-) -> Result<BTreeMap<Key, Content>> {
+) -> Result<BTreeMap<ObjectKey, Content>> {
     let start = |object: Listed| {
         let read = read(bucket.clone(), object.key);
         bucket.env().spawn(async move { (object, read.await) })
     };
-    let mut results = futures::stream::iter(objects).map(start).buffer_unordered(at_once);
+    let mut results = futures::stream::iter(objects).map(start).buffer_unordered(concurrency);
     let mut found = BTreeMap::new();
     while let Some((Listed { key, size }, result)) = results.next().await {
         progress.advance(size);
@@ -85,29 +89,30 @@ pub(super) async fn read_all(
     Ok(found)
 }
 
-async fn read(bucket: Bucket, key: Key) -> Result<Option<Content>, BucketError> {
-    let content = match key {
-        Key::Segment(_) => read_slot(&bucket, key).await?.map(|slot| match slot {
-            Slot::Sealed(seal) => Ok(Content::Seal { successor: seal.successor }),
-            Slot::Filled(segment) => Ok(Content::of_segment(segment)),
-        }),
-        Key::Tide(..) => read_slot(&bucket, key).await?.map(|slot| match slot {
-            Slot::Sealed(seal) => Ok(Content::Seal { successor: seal.successor }),
-            Slot::Filled(tide) => Content::of_tide(tide),
-        }),
-        Key::TideCopy(tide, term) => (bucket.get(key).await?)
-            .map(|bytes| Content::of_tide(Tide::decode(Key::Tide(term, tide), bytes)?)),
-        Key::SealCopy(tide, term) => bucket.get(key).await?.map(|bytes| {
-            let Seal { successor } = Seal::decode(Key::Tide(term, tide), &bytes)?;
-            Ok(Content::Seal { successor })
-        }),
-        Key::ManifestCopy(_) => (bucket.get(key).await?)
-            .map(|bytes| Ok(Content::Manifest(Arc::new(Manifest::decode(&bytes)?)))),
-        Key::Join(nonce) => {
-            bucket.get(key).await?.map(|bytes| Join::decode(nonce, &bytes)).transpose()?;
-            None
+async fn read(bucket: Bucket, key: ObjectKey) -> Result<Option<Content>, BucketError> {
+    let found = read_confirmed(&bucket, key, |bytes| decode(key, bytes)).await?;
+    Ok(found.and_then(|(content, _)| content))
+}
+
+fn decode(key: ObjectKey, bytes: Bytes) -> Result<Option<Content>, BucketError> {
+    let of_seal = |Seal { successor }| Content::Seal { successor };
+    Ok(Some(match key {
+        ObjectKey::Segment(_) => match Slot::decode(key, bytes)? {
+            Slot::Sealed(seal) => of_seal(seal),
+            Slot::Filled(segment) => Content::of_segment(segment),
+        },
+        ObjectKey::Tide(..) => match Slot::decode(key, bytes)? {
+            Slot::Sealed(seal) => of_seal(seal),
+            Slot::Filled(tide) => Content::of_tide(tide)?,
+        },
+        ObjectKey::TideCopy(tide, term) => {
+            Content::of_tide(Tide::decode(ObjectKey::Tide(term, tide), bytes)?)?
         }
-        _ => None,
-    };
-    content.transpose()
+        ObjectKey::SealCopy(tide, term) => {
+            of_seal(Seal::decode(ObjectKey::Tide(term, tide), &bytes)?)
+        }
+        ObjectKey::ManifestCopy(_) => Content::Manifest(Arc::new(Manifest::decode(&bytes)?)),
+        ObjectKey::Join(nonce) => return JoinRequest::decode(nonce, &bytes).map(|_| None),
+        _ => return Ok(None),
+    }))
 }

@@ -1,14 +1,15 @@
 //! What the objects that were read show about those that were not found. No I/O.
 //!
-//! [`last_stored`] has the rule. Running processes give it the later slots of the log. Here every
-//! object has been read, so there are more witnesses:
+//! [`last_stored`] has the rule (X2 in `docs/protocol.md`). Running processes give it the later
+//! slots of the log. Here every object has been read, so there are more witnesses:
 //!
-//! - for a tide, a segment whose replica had applied it, or a later term that has it in its lineage;
+//! - for a tide, a segment whose replica had applied it, or a later term that has it in its
+//!   lineage;
 //! - for a seal of the tide log, its copy, or any object of a later term.
 
-use tidemark_bucket::format::{Header, TideId};
+use tidemark_bucket::format::{TideHeader, TideId};
 use tidemark_bucket::log::{Witness, last_stored};
-use tidemark_bucket::{Key, Nonce};
+use tidemark_bucket::{Nonce, ObjectKey};
 use tidemark_crdt::{LogId, Position, Seq, TideNo};
 
 use super::{Content, History};
@@ -16,10 +17,10 @@ use super::{Content, History};
 impl History {
     /// The objects of `log` after the slot `after`, in order.
     pub fn slots_after(&self, log: LogId, after: Seq) -> impl Iterator<Item = (Seq, &Content)> {
-        let slot = |seq| Key::Segment(Position { log, seq });
+        let slot = |seq| ObjectKey::Segment(Position { log, seq });
         self.segments.range(slot(after + 1)..slot(Seq::MAX)).filter_map(
             |(key, content)| match key {
-                Key::Segment(position) => Some((position.seq, content)),
+                ObjectKey::Segment(position) => Some((position.seq, content)),
                 _ => None,
             },
         )
@@ -38,7 +39,7 @@ impl History {
     }
 
     /// The headers beyond the end of the walk that may continue its chain.
-    pub fn later_headers(&self) -> impl Iterator<Item = &Header> {
+    pub fn later_headers(&self) -> impl Iterator<Item = &TideHeader> {
         let (walk, all) = (&self.walk, self.tides.values().chain(self.copies.values()));
         all.filter_map(Content::header).filter(move |header| {
             let is_sealed = header.term != walk.term() && walk.terms.contains(&header.term);
@@ -60,9 +61,10 @@ impl History {
                 _ => None,
             });
         let head = self.walk.head.tide;
-        let later = self.tides.range(Key::Tide(term, head + 2)..=Key::Tide(term, TideNo::MAX));
+        let later =
+            self.tides.range(ObjectKey::Tide(term, head + 2)..=ObjectKey::Tide(term, TideNo::MAX));
         let seals = later.filter_map(|(key, content)| match *key {
-            Key::Tide(_, tide) if content.is_seal() => Some(Witness::Seal(tide)),
+            ObjectKey::Tide(_, tide) if content.is_seal() => Some(Witness::Seal(tide)),
             _ => None,
         });
         last_stored(by_headers.chain(by_others).map(Witness::Acknowledged).chain(seals)).max(head)
@@ -70,7 +72,7 @@ impl History {
 
     /// The term that the slot at which the walk ended leads to, if it has the copy of a seal.
     pub fn copied_successor(&self) -> Option<Nonce> {
-        match self.copies.get(&Key::SealCopy(self.walk.head.tide + 1, self.walk.term()))? {
+        match self.copies.get(&ObjectKey::SealCopy(self.walk.head.tide + 1, self.walk.term()))? {
             Content::Seal { successor } => Some(*successor),
             _ => None,
         }
@@ -80,8 +82,8 @@ impl History {
     pub fn end_was_filled(&self) -> bool {
         let walk = &self.walk;
         let is_unreached = |term: Nonce| !walk.terms.contains(&term);
-        let is_unreached_seal = |(key, content): (&Key, &Content)| match *key {
-            Key::Tide(term, tide) => {
+        let is_unreached_seal = |(key, content): (&ObjectKey, &Content)| match *key {
+            ObjectKey::Tide(term, tide) => {
                 tide == walk.head.tide + 1 && is_unreached(term) && content.is_seal()
             }
             _ => false,
@@ -94,7 +96,7 @@ impl History {
 
     /// The seals that ended the recent terms before that of the snapshot, each with a term that
     /// follows it. They are never swept, because they fence off the gatherers of those terms.
-    pub fn old_seals(&self) -> impl Iterator<Item = (Key, Nonce)> {
+    pub fn old_seals(&self) -> impl Iterator<Item = (ObjectKey, Nonce)> {
         let header = &self.walk.manifest.header;
         let successors = header.lineage.iter().skip(1).map(|end| end.term).chain([header.term]);
         header.lineage.iter().zip(successors).flat_map(|(&end, successor)| {
@@ -105,8 +107,8 @@ impl History {
 
     /// The seal after the tide `end`, and those of the terms without tides that came between it and
     /// `successor`. A lineage does not name such terms, so only the seal before each one does.
-    fn seals_between(&self, end: TideId, successor: Nonce) -> Vec<Key> {
-        let slot = |term| Key::Tide(term, end.tide + 1);
+    fn seals_between(&self, end: TideId, successor: Nonce) -> Vec<ObjectKey> {
+        let slot = |term| ObjectKey::Tide(term, end.tide + 1);
         let (mut seals, mut term) = (vec![slot(end.term)], end.term);
         while let Some(&Content::Seal { successor: next }) = self.tides.get(&slot(term))
             && next != successor

@@ -1,15 +1,15 @@
 //! Checking the logs and the tides.
 //!
-//! The order of the steps is what makes the verdict hold under load. Everything is listed and read
-//! *first*. What that shows must once have existed (see `evidence`) is then looked for, and a
-//! manifest read *last* excuses what was swept meanwhile.
+//! The order of the steps keeps the result correct under load. Everything is listed and read
+//! *first*. Then the check looks for the objects that must once have existed (see `evidence`). A
+//! manifest that is read *last* shows which missing objects were only swept meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use tidemark_bucket::format::{Header, Manifest, Seal, Tide};
-use tidemark_bucket::log::Log;
-use tidemark_bucket::{Bucket, Folder, Key, Listed};
+use tidemark_bucket::format::{Manifest, Tide, TideHeader, invariants};
+use tidemark_bucket::log::{Log, may_be_seal};
+use tidemark_bucket::{Bucket, Listed, ObjectKey, Prefix};
 use tidemark_crdt::{LogId, Position, Seq};
 
 use super::contents::{Content, read_all};
@@ -17,19 +17,19 @@ use super::{Damage, Problem, rules};
 use crate::walk::{Ancestry, Visitor, Walk};
 use crate::{Progress, Result};
 
-const SEGMENTS_AT_ONCE: usize = 256;
-const TIDES_AT_ONCE: usize = 32;
+const SEGMENT_CONCURRENCY: usize = 256;
+const TIDE_CONCURRENCY: usize = 32;
 /// The most missing slots to name in one log. After an old copy of the bucket is put back, a log
 /// can lack millions.
 pub(crate) const MAX_MISSING: usize = 1000;
 
 /// The logs and the tides, checked. The maps also have the objects that are missing.
 pub(crate) struct History {
-    /// Its `damage` also tells of a slot that is free though it was once filled.
+    /// The walk's `damage` also reports a slot that is free though it was once filled.
     pub walk: Walk,
-    pub tides: BTreeMap<Key, Content>,
-    pub copies: BTreeMap<Key, Content>,
-    pub segments: BTreeMap<Key, Content>,
+    pub tides: BTreeMap<ObjectKey, Content>,
+    pub copies: BTreeMap<ObjectKey, Content>,
+    pub segments: BTreeMap<ObjectKey, Content>,
     /// Tides first, and each log's slots in order.
     pub problems: Vec<Problem>,
 }
@@ -38,18 +38,18 @@ impl History {
     pub async fn check(bucket: &Bucket, progress: &dyn Progress) -> Result<Self> {
         let list = |folder| bucket.list(folder, usize::MAX);
         let (logs, tides, copies, joins) = futures::try_join!(
-            list(Folder::Logs),
-            list(Folder::Tides),
-            list(Folder::Copies),
-            list(Folder::Joins)
+            list(Prefix::Logs),
+            list(Prefix::Tides),
+            list(Prefix::Copies),
+            list(Prefix::Joins)
         )?;
         let listed = logs.iter().chain(&tides).chain(&copies).chain(&joins);
         progress.begin("history", Some(listed.map(|object| object.size).sum()));
         let (segments, tides, copies, joins) = futures::try_join!(
-            read_all(bucket, logs, SEGMENTS_AT_ONCE, progress),
-            read_all(bucket, tides, TIDES_AT_ONCE, progress),
-            read_all(bucket, copies, TIDES_AT_ONCE, progress),
-            read_all(bucket, joins, TIDES_AT_ONCE, progress),
+            read_all(bucket, logs, SEGMENT_CONCURRENCY, progress),
+            read_all(bucket, tides, TIDE_CONCURRENCY, progress),
+            read_all(bucket, copies, TIDE_CONCURRENCY, progress),
+            read_all(bucket, joins, TIDE_CONCURRENCY, progress),
         )?;
 
         let mut chain = Chain { checked: &tides, included: BTreeMap::new(), problems: Vec::new() };
@@ -71,7 +71,7 @@ impl History {
         let end = self.walk.end();
         match &self.walk.damage {
             Some(damage) => self.tides.insert(end, Content::Damaged(damage.clone())),
-            // Whatever was read there earlier has been mended, or it would have ended the walk.
+            // Whatever was read there earlier has been repaired, or it would have ended the walk.
             None => self.tides.remove(&end),
         };
     }
@@ -89,11 +89,11 @@ impl History {
             old_seals.iter().copied().filter(|key| !self.tides.contains_key(key)).collect();
         let mut expect = |log: Log, slots: RangeInclusive<u64>| {
             let is_unread =
-                |key: &Key| !self.tides.contains_key(key) && !self.segments.contains_key(key);
+                |key: &ObjectKey| !self.tides.contains_key(key) && !self.segments.contains_key(key);
             unread.extend(slots.map(|slot| log.slot(slot)).filter(is_unread).take(MAX_MISSING));
         };
         expect(Log::Term(self.walk.term()), head.tide + 1..=self.last_stored_tide());
-        // The tide that retires a log does not say where it ended, so only the log itself can.
+        // Retired logs are checked too, unless the snapshot has all of them.
         for log in covered.logs.keys().copied().chain(covered.next_log..head.vector.next_log) {
             let covered = covered.logs.get(&log).copied().unwrap_or(0);
             let included = included.get(&log).copied().unwrap_or(covered);
@@ -101,12 +101,14 @@ impl History {
         }
 
         let listed = unread.iter().map(|&key| Listed { key, size: 0 }).collect();
-        let mut found = read_all(bucket, listed, SEGMENTS_AT_ONCE, &()).await?;
+        let mut found = read_all(bucket, listed, SEGMENT_CONCURRENCY, &()).await?;
         let manifest = bucket.manifest().await?.value;
         for key in unread {
             let (objects, may_be_swept) = match key {
-                Key::Segment(slot) => (&mut self.segments, manifest.header.vector.includes(slot)),
-                Key::Tide(_, tide) => {
+                ObjectKey::Segment(slot) => {
+                    (&mut self.segments, manifest.header.vector.includes(slot))
+                }
+                ObjectKey::Tide(_, tide) => {
                     (&mut self.tides, tide <= manifest.header.tide && !old_seals.contains(&key))
                 }
                 _ => unreachable!("only slots are expected"),
@@ -118,7 +120,11 @@ impl History {
     }
 
     /// The objects that belong to another history. `manifest` is the newest.
-    async fn find_foreign(&self, bucket: &Bucket, manifest: &Manifest) -> Result<BTreeSet<Key>> {
+    async fn find_foreign(
+        &self,
+        bucket: &Bucket,
+        manifest: &Manifest,
+    ) -> Result<BTreeSet<ObjectKey>> {
         let head = &self.walk.head;
         let mut suspects: Vec<_> = (self.tides.iter().chain(&self.copies))
             .filter_map(|(&key, content)| match content {
@@ -128,18 +134,20 @@ impl History {
             .collect();
         // Any takeover can leave such tides behind its seal, which may be newer than the listing.
         if !suspects.is_empty() {
-            let listed = bucket.list(Folder::Tides, usize::MAX).await?;
-            let seals = listed.iter().filter(|it| it.size <= Seal::SIZE).map(|it| it.key);
+            let listed = bucket.list(Prefix::Tides, usize::MAX).await?;
+            let seals = listed.iter().filter(|it| may_be_seal(it.size)).map(|it| it.key);
             let seals: BTreeSet<_> = seals.chain(self.old_seals().map(|(key, _)| key)).collect();
-            suspects
-                .retain(|(_, id)| seals.range(Key::Tide(id.term, 0)..=id.key()).next().is_none());
+            suspects.retain(|(_, id)| {
+                seals.range(ObjectKey::Tide(id.term, 0)..=id.key()).next().is_none()
+            });
         }
 
-        // While a tide is lost, what seems to be from another history may only lie beyond that tide.
+        // While a tide is lost, what seems to be from another history may only lie beyond that
+        // tide.
         let is_blocked = self.walk.damage.is_some();
-        let is_foreign = |(&key, content): (&Key, &Content)| match (key, content) {
-            (Key::ManifestCopy(generation), _) => generation > manifest.generation,
-            (Key::Segment(slot), _) if slot.log >= head.vector.next_log => !is_blocked,
+        let is_foreign = |(&key, content): (&ObjectKey, &Content)| match (key, content) {
+            (ObjectKey::ManifestCopy(generation), _) => generation > manifest.generation,
+            (ObjectKey::Segment(slot), _) if slot.log >= head.vector.next_log => !is_blocked,
             (_, Content::Segment { applied, .. }) if is_blocked => {
                 head.conflicts_with(*applied) && self.is_needed(key)
             }
@@ -153,14 +161,14 @@ impl History {
     }
 
     /// Adds a problem for each damaged or foreign object that has none yet.
-    fn report(&mut self, joins: &BTreeMap<Key, Content>, foreign: &BTreeSet<Key>) {
+    fn report(&mut self, joins: &BTreeMap<ObjectKey, Content>, foreign: &BTreeSet<ObjectKey>) {
         let named: BTreeSet<_> = self.problems.iter().map(|problem| problem.key).collect();
         let objects = self.tides.iter().chain(&self.copies).chain(&self.segments).chain(joins);
         let problems =
             objects.filter(|(key, _)| !named.contains(key)).filter_map(|(&key, content)| {
                 let (damage, needed) = match content {
                     _ if foreign.contains(&key) => {
-                        (Damage::Foreign, matches!(key, Key::Segment(_)))
+                        (Damage::Foreign, matches!(key, ObjectKey::Segment(_)))
                     }
                     Content::Damaged(damage) => (damage.clone(), self.is_needed(key)),
                     _ => return None,
@@ -171,27 +179,27 @@ impl History {
         self.problems.extend(problems);
     }
 
-    fn is_needed(&self, key: Key) -> bool {
+    fn is_needed(&self, key: ObjectKey) -> bool {
         let head = &self.walk.head;
         match key {
-            Key::Tide(_, tide) => tide > head.tide && !self.is_behind_seal(key),
-            Key::Segment(slot) => !head.vector.includes(slot) && !self.is_behind_seal(key),
+            ObjectKey::Tide(_, tide) => tide > head.tide && !self.is_behind_seal(key),
+            ObjectKey::Segment(slot) => !head.vector.includes(slot) && !self.is_behind_seal(key),
             _ => false,
         }
     }
 
     /// Whether a seal that may be true lies before the slot `key` in its log.
-    fn is_behind_seal(&self, key: Key) -> bool {
-        let Header { term: current, tide, vector, .. } = &*self.walk.head;
+    fn is_behind_seal(&self, key: ObjectKey) -> bool {
+        let TideHeader { term: current, tide, vector, .. } = &*self.walk.head;
         let mut before = match key {
             // A seal in a slot that is known to have held an entry is a false one.
-            Key::Tide(term, slot) => {
+            ObjectKey::Tide(term, slot) => {
                 let first = if term == *current { slot.min(tide + 1) } else { 0 };
-                self.tides.range(Key::Tide(term, first)..key)
+                self.tides.range(ObjectKey::Tide(term, first)..key)
             }
-            Key::Segment(Position { log, seq }) => {
+            ObjectKey::Segment(Position { log, seq }) => {
                 let first = vector.logs.get(&log).map_or(0, |included| seq.min(included + 1));
-                self.segments.range(Key::Segment(Position { log, seq: first })..key)
+                self.segments.range(ObjectKey::Segment(Position { log, seq: first })..key)
             }
             _ => return false,
         };
@@ -201,7 +209,7 @@ impl History {
 
 /// Checks each tide against the one before.
 struct Chain<'a> {
-    checked: &'a BTreeMap<Key, Content>,
+    checked: &'a BTreeMap<ObjectKey, Content>,
     included: BTreeMap<LogId, Seq>,
     problems: Vec<Problem>,
 }
@@ -211,13 +219,13 @@ impl Visitor for Chain<'_> {
         self.included.clear();
     }
 
-    async fn visit(&mut self, before: &Header, tide: &Tide) -> Result<()> {
+    async fn visit(&mut self, before: &TideHeader, tide: &Tide) -> Result<()> {
         let key = tide.header.id().key();
         self.included.extend(&tide.header.vector.logs);
-        if let Err(why) = rules::succession(before, &tide.header) {
-            self.problems.push(Problem::corrupt(key, why));
+        if let Err(error) = invariants::check_succession(before, &tide.header) {
+            self.problems.push(Problem::of(error)?);
         } else if !matches!(self.checked.get(&key), Some(Content::Tide(_)))
-            && let Some(Err(error)) = tide.rows.as_deref().map(rules::table)
+            && let Some(Err(error)) = tide.rows.as_deref().map(rules::check_sst)
         {
             self.problems.push(Problem::of(error)?);
         }

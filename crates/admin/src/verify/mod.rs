@@ -1,10 +1,11 @@
 //! Looking for damage, in a database that may be in full use.
 //!
 //! - `rules` says what must hold of a manifest, of one header after another, and of a table.
-//! - `contents` reads each object of the logs and the tides, and `history` checks that they join
-//!   up with the snapshot. `evidence` says which other objects they show to have been stored.
+//! - `contents` reads each object of the logs and the tides, and `history` checks that they are
+//!   continuous with the snapshot. `evidence` says which other objects they show to have been
+//!   stored.
 //! - `snapshot` reads the snapshot's files, until it has seen all that one manifest names.
-//! - `problem` is what comes of all these.
+//! - `problem` describes what these checks find.
 
 mod contents;
 mod evidence;
@@ -16,7 +17,7 @@ mod snapshot;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_bucket::{Bucket, Error as BucketError, Folder, Key, Nonce};
+use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey, Prefix};
 use tidemark_crdt::TideNo;
 
 pub(crate) use self::contents::Content;
@@ -32,15 +33,17 @@ pub struct Report {
     pub tide: TideNo,
     /// Files checked.
     pub files: usize,
-    /// The rows in those files. One with changes in several runs counts once for each.
+    /// The rows in the files. A row with changes in several runs counts once for each.
     pub rows: u64,
-    /// The bytes in those files.
+    /// The receipts of idempotency keys in the files. They do not count as rows.
+    pub receipts: u64,
+    /// The total size of the files.
     pub bytes: u64,
     /// Slots of the tide log checked.
     pub tides: usize,
     /// Slots of replicas' logs checked.
     pub segments: usize,
-    /// The bad objects. The database is sound if there are none.
+    /// The bad objects. The database is intact if there are none.
     pub problems: Vec<Problem>,
     /// What earlier databases have left under the same prefix. It does no harm.
     pub other_databases: Vec<OtherDatabase>,
@@ -49,33 +52,35 @@ pub struct Report {
 /// The objects of a database that the manifest does not name.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct OtherDatabase {
-    /// Its id.
+    /// The database's id.
     pub id: Nonce,
-    /// The folders that hold its objects and nothing else, below the database's URL.
+    /// The folders that hold the database's objects and nothing else, below the database's URL.
     pub folders: Vec<String>,
     /// How many objects.
     pub objects: usize,
-    /// The bytes in those.
+    /// The total size of the objects.
     pub bytes: u64,
 }
 
-/// Checks every object, and that the snapshot, the tides and the logs join without gap or overlap.
+/// Checks every object, and that the snapshot, the tides and the logs follow each other without gap
+/// or overlap.
 pub async fn verify(bucket: &Bucket, progress: Arc<dyn Progress>) -> Result<Report> {
     if let Some(problem) = check_manifest(bucket).await? {
         return Ok(Report { problems: vec![problem], ..Report::default() });
     }
     let History { walk, tides, segments, mut problems, .. } =
         History::check(bucket, &*progress).await?;
-    let Snapshot { files, rows, bytes, damage } = Snapshot::check(bucket, &*progress).await?;
+    let Snapshot { files, rows, receipts, bytes, damage } =
+        Snapshot::check(bucket, &*progress).await?;
     problems.extend(damage.into_iter().map(|(problem, _)| problem));
     let database = walk.manifest.database;
     problems.iter_mut().for_each(|problem| problem.database = Some(database));
     let other_databases = other_databases(bucket, database).await?;
     let (tide, tides, segments) = (walk.head.tide, count_found(&tides), count_found(&segments));
-    Ok(Report { tide, files, rows, bytes, tides, segments, problems, other_databases })
+    Ok(Report { tide, files, rows, receipts, bytes, tides, segments, problems, other_databases })
 }
 
-fn count_found(objects: &BTreeMap<Key, Content>) -> usize {
+fn count_found(objects: &BTreeMap<ObjectKey, Content>) -> usize {
     objects.values().filter(|it| !matches!(it, Content::Damaged(Damage::Missing))).count()
 }
 
@@ -84,7 +89,7 @@ pub(crate) async fn check_manifest(bucket: &Bucket) -> Result<Option<Problem>> {
     match bucket.manifest().await {
         Ok(_) => Ok(None),
         Err(BucketError::NoDatabase) if !bucket.stored_databases().await?.is_empty() => {
-            Ok(Some(Problem::new(Key::Manifest, Damage::Missing)))
+            Ok(Some(Problem::new(ObjectKey::Manifest, Damage::Missing)))
         }
         Err(error) => Problem::of(error).map(Some),
     }
@@ -94,7 +99,7 @@ async fn other_databases(bucket: &Bucket, own: Nonce) -> Result<Vec<OtherDatabas
     let mut others = Vec::new();
     for id in bucket.stored_databases().await?.into_iter().filter(|&id| id != own) {
         let mut other = OtherDatabase { id, folders: Vec::new(), objects: 0, bytes: 0 };
-        for folder in Folder::OF_DATABASE {
+        for folder in Prefix::OF_DATABASE {
             let listed = bucket.for_database(id).list(folder, usize::MAX).await?;
             other.folders.extend(listed.first().map(|_| folder.stored_name(id) + "/"));
             other.objects += listed.len();

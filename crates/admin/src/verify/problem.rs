@@ -2,40 +2,40 @@
 
 use std::fmt;
 
-use tidemark_bucket::{Error as BucketError, Key, Nonce};
+use tidemark_bucket::{Error as BucketError, Nonce, ObjectKey};
 
 use crate::{Error, Result};
 
 /// A bad object.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Problem {
-    /// Which.
-    pub key: Key,
+    /// The object's key.
+    pub key: ObjectKey,
     /// The database's id, which is part of the object's name in the store.
     pub database: Option<Nonce>,
-    /// What is wrong with it.
+    /// What is wrong with the object.
     pub damage: Damage,
-    /// False if what it held is safe elsewhere, or never counted.
+    /// False if what the object held is safe elsewhere, or never counted.
     pub needed: bool,
 }
 
 /// What is wrong with an object.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Damage {
-    /// It cannot be decoded or breaks a rule, for this reason.
+    /// The object cannot be decoded or breaks a rule, for this reason.
     Corrupt(String),
-    /// Other objects show that it was stored, and it is not there.
+    /// Other objects show that the object was stored, and it is not there.
     Missing,
-    /// It is intact, but was written after tides that the database no longer has.
+    /// The object is intact, but was written after tides that the database no longer has.
     Foreign,
 }
 
 impl Problem {
-    pub(crate) fn new(key: Key, damage: Damage) -> Self {
+    pub(crate) fn new(key: ObjectKey, damage: Damage) -> Self {
         Self { key, database: None, damage, needed: true }
     }
 
-    pub(crate) fn corrupt(key: Key, why: impl ToString) -> Self {
+    pub(crate) fn corrupt(key: ObjectKey, why: impl ToString) -> Self {
         Self::new(key, Damage::Corrupt(why.to_string()))
     }
 

@@ -1,15 +1,15 @@
 //! Checking the manifest and the files that it names.
 
+use tidemark_bucket::Bucket;
 use tidemark_bucket::format::File;
-use tidemark_bucket::table::{KeyRange, Resident};
-use tidemark_bucket::{Bucket, Key};
+use tidemark_bucket::sst::{InMemorySst, KeyRange};
 
 use super::{Damage, Problem, rules};
-use crate::files::{Chase, Download, download};
+use crate::files::{Download, FileProgress, download};
 use crate::salvage::{lost_within, salvage};
 use crate::{LostRange, Progress, Result};
 
-/// Each holds a whole file in memory.
+/// Each check holds a whole file in memory.
 const MAX_CONCURRENT_FILES: usize = 12;
 
 /// The files of one manifest, checked.
@@ -17,6 +17,7 @@ const MAX_CONCURRENT_FILES: usize = 12;
 pub(crate) struct Snapshot {
     pub files: usize,
     pub rows: u64,
+    pub receipts: u64,
     pub bytes: u64,
     /// Each problem, and the keys that it costs.
     pub damage: Vec<(Problem, Vec<LostRange>)>,
@@ -24,24 +25,22 @@ pub(crate) struct Snapshot {
 
 impl Snapshot {
     pub async fn check(bucket: &Bucket, progress: &dyn Progress) -> Result<Self> {
-        let mut chase = Chase::new("snapshot", MAX_CONCURRENT_FILES);
+        let mut files = FileProgress::new("snapshot", MAX_CONCURRENT_FILES);
         let check = |file, missing| check_file(bucket.clone(), file, missing);
         let manifest = loop {
             let manifest = bucket.manifest().await?.value;
-            if chase.round(bucket, &manifest, progress, check).await? {
+            if files.round(bucket, &manifest, progress, check).await? {
                 break manifest;
             }
         };
         let mut snapshot = Self::default();
-        if let Err(why) = rules::manifest(&manifest) {
-            snapshot.damage.push((Problem::corrupt(Key::Manifest, why), Vec::new()));
-        }
         for run in &manifest.runs {
             for file in &run.files {
                 snapshot.files += 1;
-                snapshot.rows += u64::from(file.meta.rows);
+                snapshot.rows += u64::from(file.meta.data_rows());
+                snapshot.receipts += u64::from(file.meta.receipts);
                 snapshot.bytes += file.size();
-                if let Some((problem, lost)) = &chase.done[&file.name] {
+                if let Some((problem, lost)) = &files.done[&file.name] {
                     snapshot.damage.push((problem.clone(), lost_within(lost, &run.keys)));
                 }
             }
@@ -59,9 +58,9 @@ async fn check_file(
     let Download { bytes, checked } = download(&bucket, &file, missing).await?;
     bucket
         .env()
-        .spawn_bulk(async move {
-            let table = checked.and_then(|()| Resident::new(file.table(), bytes.clone()));
-            match table.and_then(|table| rules::table(&table)) {
+        .spawn_background(async move {
+            let table = checked.and_then(|()| InMemorySst::new(file.sst(), bytes.clone()));
+            match table.and_then(|table| rules::check_sst(&table)) {
                 Ok(()) => Ok(None),
                 Err(error) => {
                     let problem = match missing {

@@ -8,22 +8,22 @@ use tidemark_admin::export::{Exported, export_to_file};
 use tidemark_admin::import::{InvalidDeadlines, Options};
 use tidemark_admin::{Error, Result};
 
-use crate::stage::Stage;
+use crate::test_db::TestDb;
 
-async fn back_up(stage: &Stage, path: &Path) -> Result<Exported> {
-    export_to_file(&stage.bucket, path, &Default::default(), Arc::new(())).await
+async fn back_up(db: &TestDb, path: &Path) -> Result<Exported> {
+    export_to_file(&db.bucket, path, &Default::default(), Arc::new(())).await
 }
 
 /// The rows of a database that has `count` of them, and its backup.
 async fn rows_and_backup(count: usize) -> (String, String) {
-    let (stage, folder) = (Stage::new().await, tempfile::tempdir().unwrap());
+    let (db, folder) = (TestDb::new().await, tempfile::tempdir().unwrap());
     let line = |n| format!(r#"{{"table":"t","key":"k{n}","counters":{{"n":{n}}}}}"#) + "\n";
     if count > 0 {
-        stage.import(&(0..count).map(line).collect::<String>(), &small()).await.unwrap();
+        db.import(&(0..count).map(line).collect::<String>(), &small()).await.unwrap();
     }
     let path = folder.path().join("backup");
-    back_up(&stage, &path).await.unwrap();
-    (stage.export().await.unwrap(), fs::read_to_string(path).unwrap())
+    back_up(&db, &path).await.unwrap();
+    (db.export().await.unwrap(), fs::read_to_string(path).unwrap())
 }
 
 fn small() -> Options {
@@ -33,25 +33,25 @@ fn small() -> Options {
 #[tokio::test]
 async fn a_whole_backup_is_restored() {
     for count in [0, 1, 20_000] {
-        let ((rows, backup), stage) = (rows_and_backup(count).await, Stage::new().await);
-        assert_eq!(stage.import(&backup, &small()).await.unwrap().rows, count as u64);
-        assert!(stage.export().await.unwrap() == rows);
+        let ((rows, backup), db) = (rows_and_backup(count).await, TestDb::new().await);
+        assert_eq!(db.import(&backup, &small()).await.unwrap().rows, count as u64);
+        assert!(db.export().await.unwrap() == rows);
     }
 }
 
 #[tokio::test]
 async fn a_backup_that_is_cut_short_anywhere_is_refused() {
-    let ((_, backup), stage) = (rows_and_backup(4).await, Stage::new().await);
+    let ((_, backup), db) = (rows_and_backup(4).await, TestDb::new().await);
     for length in 0..backup.len() {
-        let error = stage.import(&backup[..length], &small()).await.unwrap_err();
+        let error = db.import(&backup[..length], &small()).await.unwrap_err();
         assert!(error.to_string().contains("cut short"), "{length}: {error}");
     }
-    assert_eq!(stage.export().await.unwrap(), "");
+    assert_eq!(db.export().await.unwrap(), "");
 }
 
 #[tokio::test]
 async fn a_backup_that_is_changed_anywhere_is_refused() {
-    let ((rows, backup), stage) = (rows_and_backup(4).await, Stage::new().await);
+    let ((rows, backup), db) = (rows_and_backup(4).await, TestDb::new().await);
     let lines: Vec<_> = backup.split_inclusive('\n').collect();
     let without_line = (0..lines.len()).map(|n| [&lines[..n], &lines[n + 1..]].concat().concat());
     let with_flipped_bit = (0..backup.len()).map(|at| {
@@ -61,41 +61,41 @@ async fn a_backup_that_is_changed_anywhere_is_refused() {
     });
     let extended = [backup.repeat(2), backup.clone() + &rows.replace("\"k", "\"other")];
     for changed in without_line.chain(with_flipped_bit).chain(extended) {
-        let result = stage.import(&changed, &small()).await;
+        let result = db.import(&changed, &small()).await;
         assert!(matches!(result, Err(Error::BadBackup(_) | Error::BadLine { .. })), "{changed}");
     }
-    assert_eq!(stage.export().await.unwrap(), "");
+    assert_eq!(db.export().await.unwrap(), "");
 }
 
 #[tokio::test]
 async fn a_failed_export_leaves_the_earlier_backup_and_nothing_else() {
-    let (stage, folder) = (Stage::in_use().await, tempfile::tempdir().unwrap());
+    let (db, folder) = (TestDb::in_use().await, tempfile::tempdir().unwrap());
     let path = folder.path().join("backup");
-    back_up(&stage, &path).await.unwrap();
+    back_up(&db, &path).await.unwrap();
     let earlier = fs::read(&path).unwrap();
 
-    stage.flip(stage.files().await[0].key(), |_| 20).await;
-    back_up(&stage, &path).await.unwrap_err();
+    db.flip(db.files().await[0].key(), |_| 20).await;
+    back_up(&db, &path).await.unwrap_err();
     assert!(fs::read(&path).unwrap() == earlier);
     assert_eq!(fs::read_dir(&folder).unwrap().count(), 1);
 }
 
 #[tokio::test]
 async fn a_socket_is_not_replaced_by_a_backup() {
-    let (stage, folder) = (Stage::new().await, tempfile::tempdir().unwrap());
+    let (db, folder) = (TestDb::new().await, tempfile::tempdir().unwrap());
     let path = folder.path().join("socket");
     let _listener = std::os::unix::net::UnixListener::bind(&path).unwrap();
-    let error = back_up(&stage, &path).await.unwrap_err();
+    let error = back_up(&db, &path).await.unwrap_err();
     assert!(error.to_string().contains("not a regular file"), "{error}");
 }
 
 #[tokio::test]
 async fn a_backup_from_an_earlier_version_is_restored_and_its_invalid_deadlines_never_fall_due() {
-    let (backup, stage) = (include_str!("../fixtures/942d316-backup.jsonl"), Stage::new().await);
-    let imported = stage.import(backup, &small()).await.unwrap();
+    let (backup, db) = (include_str!("../fixtures/942d316-backup.jsonl"), TestDb::new().await);
+    let imported = db.import(backup, &small()).await.unwrap();
     assert_eq!(imported.invalid_deadlines, Some(InvalidDeadlines { rows: 5, first_line: 2 }));
 
     let lines: Vec<_> = backup.split_inclusive('\n').collect();
-    assert_eq!(stage.export().await.unwrap(), lines[1..lines.len() - 1].concat());
-    assert_eq!(stage.files().await[0].meta.earliest_deadline_ms, 4_000_000_000_000);
+    assert_eq!(db.export().await.unwrap(), lines[1..lines.len() - 1].concat());
+    assert_eq!(db.files().await[0].meta.earliest_deadline_ms, 4_000_000_000_000);
 }

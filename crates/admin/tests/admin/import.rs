@@ -12,11 +12,11 @@ use rand::seq::SliceRandom;
 use tidemark_admin::Error;
 use tidemark_admin::import::{Options, import};
 use tidemark_bucket::format::Manifest;
-use tidemark_bucket::{Error as BucketError, FileName, Folder, Key, Nonce};
+use tidemark_bucket::{Error as BucketError, FileName, Nonce, ObjectKey, Prefix};
 use tokio::time::timeout;
 
-use crate::stage::{Meddler, Stage};
 use crate::store::{Action, Intercepted, Request};
+use crate::test_db::{StageHook, TestDb};
 
 /// Lines as an export prints them, in key order.
 fn lines(count: u64) -> Vec<String> {
@@ -36,51 +36,51 @@ fn shuffled(mut lines: Vec<String>) -> Vec<String> {
 }
 
 /// So little memory that there are many spills, which must be merged in several passes.
-fn cramped() -> Options {
+fn low_memory() -> Options {
     Options { memory: 256 << 10, file_size: 16 << 10, ..Options::default() }
 }
 
-async fn assert_empty(stage: &Stage) {
-    assert_eq!(stage.export().await.unwrap(), "");
-    assert_eq!(stage.bucket.list(Folder::Snapshots, usize::MAX).await.unwrap(), []);
+async fn assert_empty(db: &TestDb) {
+    assert_eq!(db.export().await.unwrap(), "");
+    assert_eq!(db.bucket.list(Prefix::Snapshots, usize::MAX).await.unwrap(), []);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn rows_in_any_order_come_back_sorted_whatever_the_memory() {
     let sorted = lines(100_000);
-    let roomy = Options { file_size: 64 << 10, threads: 3, ..Options::default() };
+    let high_memory = Options { file_size: 64 << 10, threads: 3, ..Options::default() };
     for input in [sorted.concat(), shuffled(sorted.clone()).concat()] {
-        for options in [cramped(), roomy.clone()] {
-            let stage = Stage::new().await;
-            let imported = stage.import(&input, &options).await.unwrap();
+        for options in [low_memory(), high_memory.clone()] {
+            let db = TestDb::new().await;
+            let imported = db.import(&input, &options).await.unwrap();
             assert_eq!(imported.rows, 100_000);
             assert!(imported.files > 5);
-            assert!(stage.export().await.unwrap() == sorted.concat());
-            assert_eq!(stage.problems().await, []);
+            assert!(db.export().await.unwrap() == sorted.concat());
+            assert_eq!(db.problems().await, []);
         }
     }
 }
 
 #[tokio::test]
-async fn loose_input_is_tidied() {
-    let stage = Stage::new().await;
+async fn loose_input_is_normalized() {
+    let db = TestDb::new().await;
     let input = [
         r#"{"table":"t","key":"b", "sets":{"s":["y","x","y"],"none":[]}}"#,
         "\r",
         r#"{"table":"t","key":"without fields"}"#,
         r#"{"key":"a","table":"t","counters":{"n":170141183460469231731687303715884105727}}"#,
     ];
-    assert_eq!(stage.import(&input.join("\n"), &cramped()).await.unwrap().rows, 2);
+    assert_eq!(db.import(&input.join("\n"), &low_memory()).await.unwrap().rows, 2);
     let expected = [
         r#"{"table":"t","key":"a","registers":{},"counters":{"n":170141183460469231731687303715884105727},"sets":{}}"#,
         r#"{"table":"t","key":"b","registers":{},"counters":{},"sets":{"s":["x","y"]}}"#,
     ];
-    assert_eq!(stage.export().await.unwrap().lines().collect::<Vec<_>>(), expected);
+    assert_eq!(db.export().await.unwrap().lines().collect::<Vec<_>>(), expected);
 }
 
 #[tokio::test]
 async fn the_first_bad_line_is_named_and_the_database_stays_empty() {
-    let stage = Stage::new().await;
+    let db = TestDb::new().await;
     for (bad, reason) in [
         ("{\"table\":\"t\",\n", "EOF"),
         ("[\"t\",\"k\"]\n", "JSON object"),
@@ -90,65 +90,65 @@ async fn the_first_bad_line_is_named_and_the_database_stays_empty() {
     ] {
         let mut input = lines(30_000);
         (input[17_000], input[25_000]) = (bad.into(), bad.into());
-        let error = stage.import(&input.concat(), &Options::default()).await.unwrap_err();
+        let error = db.import(&input.concat(), &Options::default()).await.unwrap_err();
         let error = error.to_string();
         assert!(error.starts_with("line 17001: ") && error.contains(reason), "{error}");
-        assert_empty(&stage).await;
+        assert_empty(&db).await;
     }
-    stage.import(&lines(10).concat(), &cramped()).await.unwrap();
+    db.import(&lines(10).concat(), &low_memory()).await.unwrap();
 }
 
 #[tokio::test]
 async fn a_duplicate_in_another_spill_is_found_and_the_files_so_far_are_deleted() {
     for memory in [256 << 10, 2 << 20] {
-        let (stage, mut input) = (Stage::new().await, lines(50_000));
+        let (db, mut input) = (TestDb::new().await, lines(50_000));
         input.insert(6, input[49_990].clone());
-        let error = stage.import(&input.concat(), &Options { memory, ..cramped() }).await;
+        let error = db.import(&input.concat(), &Options { memory, ..low_memory() }).await;
         let error = error.unwrap_err().to_string();
         assert!(
             error.starts_with("line 49992: the row a-b/k0049990 is already on line 7"),
             "{error}"
         );
-        assert_empty(&stage).await;
+        assert_empty(&db).await;
     }
 }
 
 #[tokio::test]
 async fn a_database_that_is_in_use_or_has_rows_is_refused() {
-    let (used, loaded) = (Stage::new().await, Stage::new().await);
+    let (used, loaded) = (TestDb::new().await, TestDb::new().await);
     used.bucket.open_manifest().await.unwrap();
-    loaded.import(&lines(10).concat(), &cramped()).await.unwrap();
-    for stage in [used, loaded] {
-        let before = stage.bytes(Key::Manifest).await;
-        let refused = stage.import(&lines(20).concat(), &cramped()).await;
+    loaded.import(&lines(10).concat(), &low_memory()).await.unwrap();
+    for db in [used, loaded] {
+        let before = db.bytes(ObjectKey::Manifest).await;
+        let refused = db.import(&lines(20).concat(), &low_memory()).await;
         assert!(matches!(refused, Err(Error::NotEmpty(_))));
-        assert_eq!(stage.bytes(Key::Manifest).await, before);
+        assert_eq!(db.bytes(ObjectKey::Manifest).await, before);
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_replica_that_starts_midway_wins() {
-    let stage = Stage::new().await;
-    let bucket = stage.bucket.clone();
-    let meddler = Meddler::with(async move |stage| {
-        if stage == "storing" {
+    let db = TestDb::new().await;
+    let bucket = db.bucket.clone();
+    let hook = StageHook::with(async move |name| {
+        if name == "storing" {
             bucket.open_manifest().await.unwrap();
         }
     });
     let input = Cursor::new(lines(5000).concat());
-    let result = import(&stage.bucket, input, None, &cramped(), meddler).await;
+    let result = import(&db.bucket, input, None, &low_memory(), hook).await;
     assert!(matches!(result, Err(Error::NotEmpty(_))));
-    assert_empty(&stage).await;
+    assert_empty(&db).await;
 }
 
 #[tokio::test]
 async fn what_a_killed_import_left_is_deleted_by_the_next() {
-    let stage = Stage::new().await;
-    stage.publish(|old| Manifest { epoch: 1, ..old }).await;
-    let orphan = Key::File(FileName { epoch: 1, id: Nonce(7) });
-    stage.bucket.put(orphan, "half".into()).await.unwrap();
-    stage.import(&lines(10).concat(), &cramped()).await.unwrap();
-    assert_eq!(stage.bucket.head(orphan).await.unwrap(), None);
+    let db = TestDb::new().await;
+    db.publish(|old| Manifest { epoch: 1, ..old }).await;
+    let orphan = ObjectKey::File(FileName { epoch: 1, id: Nonce(7) });
+    db.bucket.put(orphan, "half".into()).await.unwrap();
+    db.import(&lines(10).concat(), &low_memory()).await.unwrap();
+    assert_eq!(db.bucket.head(orphan).await.unwrap(), None);
 }
 
 fn has_files(body: &[u8]) -> bool {
@@ -157,17 +157,17 @@ fn has_files(body: &[u8]) -> bool {
 
 #[tokio::test]
 async fn a_swap_that_collides_with_itself_is_a_success() {
-    let stage = Stage::on(Arc::new(Intercepted::new(|request| match request {
+    let db = TestDb::on(Arc::new(Intercepted::new(|request| match request {
         Request::Put(body) if has_files(&body) => ready(Action::Duplicate),
         _ => ready(Action::Pass),
     })))
     .await;
-    stage.import(&lines(10).concat(), &cramped()).await.unwrap();
-    assert_eq!(stage.export().await.unwrap(), lines(10).concat());
+    db.import(&lines(10).concat(), &low_memory()).await.unwrap();
+    assert_eq!(db.export().await.unwrap(), lines(10).concat());
 }
 
 /// A database whose store rejects the first `count` swaps of the manifest that `chosen` picks.
-async fn rejecting(count: u32, chosen: fn(&Manifest) -> bool) -> Stage {
+async fn rejecting(count: u32, chosen: fn(&Manifest) -> bool) -> TestDb {
     let rejected = AtomicU32::new(0);
     let store = Intercepted::new(move |request| match request {
         Request::Put(body)
@@ -178,31 +178,31 @@ async fn rejecting(count: u32, chosen: fn(&Manifest) -> bool) -> Stage {
         }
         _ => ready(Action::Pass),
     });
-    Stage::on(Arc::new(store)).await
+    TestDb::on(Arc::new(store)).await
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_rejected_claim_is_retried_but_not_for_ever() {
     let is_claim = |manifest: &Manifest| manifest.epoch > 0;
-    rejecting(3, is_claim).await.import(&lines(10).concat(), &cramped()).await.unwrap();
+    rejecting(3, is_claim).await.import(&lines(10).concat(), &low_memory()).await.unwrap();
 
-    let (stage, input) = (rejecting(u32::MAX, is_claim).await, lines(10).concat());
-    let result = timeout(Duration::from_secs(60), stage.import(&input, &cramped())).await;
+    let (db, input) = (rejecting(u32::MAX, is_claim).await, lines(10).concat());
+    let result = timeout(Duration::from_secs(60), db.import(&input, &low_memory())).await;
     let error = result.expect("it gives up").unwrap_err();
     assert!(matches!(error, Error::Bucket(BucketError::Unreachable(_))), "{error}");
-    assert_empty(&stage).await;
+    assert_empty(&db).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_rejected_publication_is_retried_and_then_reported_as_unknown() {
     let is_publication = |manifest: &Manifest| manifest.files().next().is_some();
-    let (stage, input) = (rejecting(3, is_publication).await, lines(10).concat());
-    stage.import(&input, &cramped()).await.unwrap();
-    assert_eq!(stage.export().await.unwrap(), input);
+    let (db, input) = (rejecting(3, is_publication).await, lines(10).concat());
+    db.import(&input, &low_memory()).await.unwrap();
+    assert_eq!(db.export().await.unwrap(), input);
 
-    let stage = rejecting(u32::MAX, is_publication).await;
-    let result = timeout(Duration::from_secs(60), stage.import(&input, &cramped())).await;
+    let db = rejecting(u32::MAX, is_publication).await;
+    let result = timeout(Duration::from_secs(60), db.import(&input, &low_memory())).await;
     assert!(matches!(result.expect("it gives up"), Err(Error::Unknown(_))));
     // An attempt may still land, and would name these files.
-    assert_ne!(stage.bucket.list(Folder::Snapshots, usize::MAX).await.unwrap(), []);
+    assert_ne!(db.bucket.list(Prefix::Snapshots, usize::MAX).await.unwrap(), []);
 }

@@ -3,29 +3,34 @@
 use std::sync::Arc;
 
 use tidemark_admin::export::export_to_file;
-use tidemark_bucket::Key;
+use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::Segment;
-use tidemark_crdt::{Admission, Decision, Position, Receipt, Write, WriteKey};
+use tidemark_crdt::{CommitMode, Decision, Position, Receipt, Write, WriteKey};
 
-use crate::stage::{Stage, incr};
+use crate::test_db::{TestDb, incr};
 
 const BORN: u64 = 1_800_000_000;
 
 /// A database with a keyed write and a proposal in a segment that no tide includes.
-async fn with_ungathered_keyed_writes() -> Stage {
-    let stage = Stage::in_use().await;
+async fn with_ungathered_keyed_writes() -> TestDb {
+    let db = TestDb::in_use().await;
     let write = |name: &str, is_proposal| {
         let row = WriteKey::new(BORN, name).unwrap().receipt_row().clone();
-        let receipt = Receipt { decision: Decision::SavedInTide(0), checksum: 0, proposal: None };
-        let admission = Admission { is_proposal, receipt: Some((row, receipt)) };
-        let write = Write::new(stage.header.tide, BORN * 1000 + 500, vec![incr(name, 1)]);
-        Arc::new(Write { admission, ..write })
+        let receipt = Receipt {
+            decision: Decision::SavedInTide(0),
+            checksum: 0,
+            proposal: None,
+            until: None,
+        };
+        let commit_mode = CommitMode { is_proposal, receipt: Some((row, receipt)) };
+        let write = Write::new(db.header.tide, BORN * 1000 + 500, vec![incr(name, 1)]);
+        Arc::new(Write { commit_mode, ..write })
     };
-    let position = Position { log: 2, seq: stage.header.vector.logs[&2] + 1 };
+    let position = Position { log: 2, seq: db.header.vector.logs[&2] + 1 };
     let writes = vec![write("fast", false), write("proposed", true)];
-    let segment = Segment { writes, ..Segment::empty(stage.header.id()) };
-    stage.bucket.put(Key::Segment(position), segment.encode(position)).await.unwrap();
-    stage
+    let segment = Segment { writes, ..Segment::empty(db.header.id()) };
+    db.bucket.put(ObjectKey::Segment(position), segment.encode(position)).await.unwrap();
+    db
 }
 
 #[tokio::test]
@@ -35,13 +40,13 @@ async fn an_export_has_neither_receipts_nor_undecided_proposals() {
 }
 
 #[tokio::test]
-async fn a_restored_backup_turns_away_the_keys_whose_receipts_it_lacks() {
-    let (stage, folder) = (with_ungathered_keyed_writes().await, tempfile::tempdir().unwrap());
+async fn a_restored_backup_rejects_the_keys_whose_receipts_it_lacks() {
+    let (db, folder) = (with_ungathered_keyed_writes().await, tempfile::tempdir().unwrap());
     let path = folder.path().join("backup");
-    export_to_file(&stage.bucket, &path, &Default::default(), Arc::new(())).await.unwrap();
+    export_to_file(&db.bucket, &path, &Default::default(), Arc::new(())).await.unwrap();
 
-    let restored = Stage::new().await;
+    let restored = TestDb::new().await;
     restored.import(&std::fs::read_to_string(path).unwrap(), &Default::default()).await.unwrap();
-    let keys = restored.bucket.manifest().await.unwrap().value.settings.keys;
-    assert_eq!(keys.oldest_born(BORN * 1000), BORN + 1);
+    let keys = restored.bucket.manifest().await.unwrap().value.header.keys;
+    assert_eq!(keys.horizon, BORN + 1);
 }

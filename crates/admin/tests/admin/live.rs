@@ -1,4 +1,4 @@
-//! The commands beside real replicas and a real compactor that keeps nothing.
+//! The commands beside real replicas and a real compactor with a `keep` of zero.
 
 use std::collections::BTreeMap;
 use std::io::Cursor;
@@ -13,13 +13,14 @@ use tidemark_admin::status::status;
 use tidemark_admin::verify::verify;
 use tidemark_admin::{export, import};
 use tidemark_bucket::format::Settings;
-use tidemark_bucket::{Bucket, Env, Key};
-use tidemark_compactor::{Compactor, Effort};
+use tidemark_bucket::{Bucket, Env, ObjectKey};
+use tidemark_compactor::Compactor;
 use tidemark_crdt::{Batch, Position, RowValue};
-use tidemark_replica::{Call, Config, Hold, Pull, Replica};
+use tidemark_lsm::CompactionOptions;
+use tidemark_replica::{Config, Hold, Pull, Replica, RequestOptions};
 use tokio::time::sleep;
 
-use crate::stage::{export_with, incr, row};
+use crate::test_db::{export_with, incr, row};
 
 const ROWS: usize = 20_000;
 
@@ -50,8 +51,8 @@ impl Cluster {
     }
 
     pub async fn compactor(&self) -> Compactor {
-        let effort = Effort { file_size: 4 << 10, ..Effort::COMPACTOR };
-        let config = tidemark_compactor::Config { name: "c".into(), tide_gap: None, effort };
+        let compaction = CompactionOptions { file_size: 4 << 10, ..CompactionOptions::COMPACTOR };
+        let config = tidemark_compactor::Config { name: "c".into(), tide_gap: None, compaction };
         Compactor::start(self.connect(5), self.connect(5), config).await.unwrap()
     }
 
@@ -78,7 +79,7 @@ impl Cluster {
 pub async fn save(replica: &Replica, keys: &[String]) -> Option<Position> {
     let batch = Batch::new(keys.iter().map(|key| incr(key, 1)).collect()).unwrap();
     loop {
-        match replica.write(batch.clone(), false, &Call::default()).await {
+        match replica.write(batch.clone(), false, &RequestOptions::default()).await {
             Ok(saved) => return Some(saved.position),
             Err(failure) if failure.outcome == tidemark_replica::Outcome::Refused => {}
             Err(_) => return None,
@@ -138,14 +139,14 @@ async fn after_a_repair_only_the_bad_segment_is_lost_and_strong_reads_work_again
     let cluster = Cluster::new().await;
     let slots = cluster.leave_ungathered(&["k1", "k2", "k3"]).await;
     let bucket = cluster.connect(0);
-    bucket.put(Key::Segment(slots[1]), "not what was saved".into()).await.unwrap();
+    bucket.put(ObjectKey::Segment(slots[1]), "not what was saved".into()).await.unwrap();
 
     let (_compactor, reader) = (cluster.compactor().await, cluster.replica().await);
     let findings = repair(&bucket, true, Arc::new(())).await.unwrap();
     let bad = slots[1].seq..=slots[1].seq;
     assert!(matches!(&findings[0].remedy, Remedy::Skip { slots, .. } if *slots == bad));
 
-    let strong = Call { pull: Pull::Strong, ..Call::default() };
+    let strong = RequestOptions { pull: Pull::Strong, ..RequestOptions::default() };
     let rows = reader.read(&["k1", "k2", "k3"].map(row), &strong).await.unwrap().value;
     assert!(rows.iter().flatten().map(|row| row.counters["n"]).eq([1, 0, 1]));
     assert_eq!(verify(&bucket, Arc::new(())).await.unwrap().problems, []);

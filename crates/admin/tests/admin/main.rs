@@ -1,7 +1,7 @@
 //! The operator's commands, on a bucket in memory.
 //!
-//! Most tests build their history by hand on a `stage`, so that they can damage one chosen object.
-//! Those in `live` run beside real replicas and a real compactor.
+//! Most tests build their history by hand in a `test_db`, so that they can damage one chosen
+//! object. Those in `live` run beside real replicas and a real compactor.
 
 mod backup;
 mod export;
@@ -12,8 +12,8 @@ mod live;
 mod lost;
 mod repair;
 mod restored;
-mod stage;
 mod status;
 mod store;
+mod test_db;
 mod ungathered;
 mod verify;

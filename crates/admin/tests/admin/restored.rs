@@ -7,14 +7,18 @@ use futures::{StreamExt, TryStreamExt};
 use object_store::{ObjectStore, ObjectStoreExt};
 use tidemark_admin::repair::{Remedy, repair};
 use tidemark_admin::verify::verify;
-use tidemark_bucket::Key;
-use tidemark_replica::{Call, Pull, Replica};
+use tidemark_bucket::ObjectKey;
+use tidemark_replica::{Pull, Replica, RequestOptions};
 
 use crate::live::{Cluster, save};
-use crate::stage::row;
+use crate::test_db::row;
 
 async fn counts<const N: usize>(replica: &Replica, keys: [&str; N]) -> Vec<i128> {
-    let strong = Call { pull: Pull::Strong, timeout: Duration::from_secs(30), ..Call::default() };
+    let strong = RequestOptions {
+        pull: Pull::Strong,
+        timeout: Duration::from_secs(30),
+        ..RequestOptions::default()
+    };
     let rows = replica.read(&keys.map(row), &strong).await.unwrap().value;
     rows.iter().flatten().map(|row| row.counters["n"]).collect()
 }
@@ -24,7 +28,7 @@ async fn the_writes_after_a_lost_segment_are_gathered() {
     let cluster = Cluster::new().await;
     let slots = cluster.leave_ungathered(&["k1", "k2", "k3"]).await;
     let bucket = cluster.connect(0);
-    bucket.delete(&[Key::Segment(slots[1])]).await.unwrap();
+    bucket.delete(&[ObjectKey::Segment(slots[1])]).await.unwrap();
 
     let (_compactor, reader) = (cluster.compactor().await, cluster.replica().await);
     let findings = repair(&bucket, true, Arc::new(())).await.unwrap();
@@ -36,7 +40,7 @@ async fn the_writes_after_a_lost_segment_are_gathered() {
     assert_eq!(verify(&bucket, Arc::new(())).await.unwrap().problems, []);
 }
 
-/// The old objects replace all others, but for the last few that the processes go on to write.
+/// The old objects replace all others, except for the last few that the processes go on to write.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_database_runs_again_after_a_copy_was_put_back_under_running_processes() {
     let cluster = Cluster::new().await;

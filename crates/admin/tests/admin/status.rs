@@ -5,19 +5,19 @@ use std::time::Duration;
 use serde_json::json;
 use tidemark_admin::status::status;
 
-use crate::stage::{Stage, incr};
+use crate::test_db::{TestDb, incr};
 
 #[tokio::test(start_paused = true)]
 async fn a_new_database_has_nobody_at_work() {
-    let status = status(&Stage::new().await.bucket).await.unwrap();
+    let status = status(&TestDb::new().await.bucket).await.unwrap();
     assert!(status.gatherer.is_none() && status.compactor.is_none() && status.logs.is_empty());
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_silent_gatherer_and_what_waits_for_it_are_shown() {
-    let mut stage = Stage::in_use().await;
-    stage.push(2, vec![incr("a", 1)]).await;
-    let status = status(&stage.bucket).await.unwrap();
+    let mut db = TestDb::in_use().await;
+    db.push(2, vec![incr("a", 1)]).await;
+    let status = status(&db.bucket).await.unwrap();
 
     let json = serde_json::to_value(&status).unwrap();
     assert_eq!(json["compactor"], json!({"name": "compactor-0", "epoch": 1, "backlog_tides": 1}));
@@ -35,11 +35,11 @@ async fn a_silent_gatherer_and_what_waits_for_it_are_shown() {
 #[tokio::test(start_paused = true)]
 async fn a_new_tide_shows_a_live_gatherer_and_a_seal_does_not() {
     for sealed in [false, true] {
-        let mut stage = Stage::in_use().await;
-        let bucket = stage.bucket.clone();
+        let mut db = TestDb::in_use().await;
+        let bucket = db.bucket.clone();
         let fill_next_slot = async {
             tokio::time::sleep(Duration::from_secs(1)).await;
-            if sealed { stage.take_over().await } else { stage.tide().await }
+            if sealed { db.take_over().await } else { db.tide().await }
         };
         let (status, _) = tokio::join!(status(&bucket), fill_next_slot);
         assert_eq!(status.unwrap().gatherer.unwrap().alive, !sealed);

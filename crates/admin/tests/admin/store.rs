@@ -15,16 +15,16 @@ use object_store::{
 };
 
 pub enum Request {
-    /// With its path.
+    /// A GET, with its path.
     Get(String),
-    /// With its body.
+    /// A PUT, with its body.
     Put(Bytes),
 }
 
 /// What to do with a PUT. A GET is always served.
 pub enum Action {
     Pass,
-    /// Receive it twice, and report on the second time.
+    /// Apply the PUT twice, and return the second result.
     Duplicate,
     /// Store nothing, and report that its condition failed.
     Reject,

@@ -6,8 +6,8 @@
 //! strings  size of the dictionary  bytes(a code for each string)  bytes(length and text of each)
 //! ```
 //!
-//! Sizes and lengths are variable-length integers. Each column of bytes is compressed by itself, so
-//! that zstd fits its code to that column.
+//! Sizes and lengths are variable-length integers. Each column of bytes is compressed separately,
+//! so that zstd fits its entropy coding to that column.
 
 use std::borrow::Cow;
 use std::cmp::Reverse;
@@ -17,9 +17,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::frame;
 
-/// Fewer bytes than this do not pay for a zstd frame.
+/// For fewer bytes than this, a zstd frame costs more than it saves.
 const MIN_COMPRESSED_SIZE: usize = 32;
-/// A longer string stays out of the dictionary. That bounds what one code can stand for.
+/// A longer string stays out of the dictionary. That bounds the size to which one code can expand.
 const MAX_DICTIONARY_STRING: usize = 96;
 
 #[inline]
@@ -64,8 +64,8 @@ pub(crate) fn take_bytes<'a>(bytes: &mut &'a [u8]) -> Option<Cow<'a, [u8]>> {
     }
 }
 
-/// Appends a column of `numbers`. One that is absent is never read, and is stored as the least.
-/// Returns the memory of its [`Numbers`].
+/// Appends a column of `numbers`. An absent number is never read, and is stored as the minimum.
+/// Returns the memory that the column takes as [`Numbers`].
 pub(crate) fn put_numbers(
     out: &mut Vec<u8>,
     numbers: impl Iterator<Item = Option<u64>> + Clone,
@@ -104,8 +104,9 @@ impl Numbers {
     }
 }
 
-/// Builds a column of strings. The 255 most frequent go into a dictionary, and have the codes from
-/// 1. Each other string has the code 0, and follows the dictionary in its turn.
+/// Builds a dictionary-encoded column of strings. The 255 most frequent strings go into the
+/// dictionary, and have the codes from 1. Every other string has the code 0, and is stored after
+/// the dictionary, in order.
 #[derive(Default)]
 pub(crate) struct StringsWriter {
     text: Vec<u8>,
@@ -141,12 +142,13 @@ impl StringsWriter {
         self.pushed.len()
     }
 
-    /// Roughly its size before compression.
+    /// Roughly the column's size before compression.
     pub fn size(&self) -> usize {
         self.text.len() + self.pushed.len()
     }
 
-    /// Appends the column to `out`, and starts another. Returns the memory of its [`Strings`].
+    /// Appends the column to `out`, and starts another. Returns the memory that the column takes as
+    /// [`Strings`].
     pub fn finish(&mut self, level: i32, out: &mut Vec<u8>) -> usize {
         let times = |at: usize| self.distinct[at].1;
         let mut dictionary: Vec<_> = (0..self.distinct.len()).filter(|&at| times(at) > 1).collect();

@@ -1,4 +1,4 @@
-//! Format features, by which two versions of Tidemark run side by side.
+//! Feature flags for the stored format, which allow rolling upgrades.
 //!
 //! A feature is a change to the stored objects that an older program must not ignore. No process
 //! uses one until the manifest has it switched on, and every object names the features that its
@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Key, Result};
+use crate::{Error, ObjectKey, Result};
 
 static KNOWS_TEST: AtomicBool = AtomicBool::new(false);
 
@@ -20,7 +20,7 @@ pub struct Features(pub u64);
 impl Features {
     /// The format as first released.
     pub const NONE: Self = Self(0);
-    /// Proposals and receipts, on which keyed writes and expiry rest.
+    /// Proposals and receipts, which keyed writes and expiry need.
     pub const KEYED_WRITES: Self = Self(1);
     /// Changes nothing in the format. Only tests of upgrades switch it on.
     pub const TEST: Self = Self(1 << 63);
@@ -33,8 +33,8 @@ impl Features {
         Self::IMPLEMENTED.union(test)
     }
 
-    /// Makes this process understand [`Self::TEST`], so that it can stand for a later version.
-    /// Call it before anything else uses a bucket.
+    /// Makes this process understand [`Self::TEST`], so that it can act as a later version. Call
+    /// this before anything else uses a bucket.
     pub fn understand_test_feature() {
         KNOWS_TEST.store(true, Ordering::Relaxed);
     }
@@ -55,7 +55,7 @@ impl Features {
     }
 
     /// Fails unless this program can read the object at `key`, which needs these features.
-    pub(crate) fn check_known(self, key: Key) -> Result<()> {
+    pub(crate) fn check_known(self, key: ObjectKey) -> Result<()> {
         match self.without(Self::known()) {
             Self::NONE => Ok(()),
             unknown => Err(Error::Incompatible(format!(

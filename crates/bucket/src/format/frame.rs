@@ -1,4 +1,4 @@
-//! The wrapping around all stored bytes.
+//! The framing of all stored bytes: magic number, version, compression and checksum.
 //!
 //! ```text
 //! envelope    "TDMK"  kind:u8  version:u8  length:u32  payload  checksum:u32
@@ -17,22 +17,23 @@ use serde::de::DeserializeOwned;
 use zstd::bulk::{Compressor, Decompressor};
 
 use super::Features;
-use crate::{Error, Key, Result};
+use crate::{Error, ObjectKey, Result};
 
 const MAGIC: &[u8; 4] = b"TDMK";
-const VERSION: u8 = 2;
-const HEAD: usize = 10;
+const VERSION: u8 = 3;
+const HEADER_SIZE: usize = 10;
 /// The bytes that an envelope adds to its payload.
-pub(crate) const OVERHEAD: usize = HEAD + 4;
-const LARGEST_INFLATED: usize = 1 << 30;
-const NOT_COMPRESSED: &str = "it cannot be decompressed";
+pub(crate) const OVERHEAD: usize = HEADER_SIZE + 4;
+const MAX_DECOMPRESSED_SIZE: usize = 1 << 30;
+const CANNOT_DECOMPRESS: &str = "it cannot be decompressed";
 
-const MIGRATE_FROM_VERSION_ONE: &str = "this database has the format of Tidemark version one. To \
+const MIGRATE_FROM_EARLIER_FORMAT: &str = "this database has an earlier format of Tidemark. To \
     migrate it, stop its replicas and then its compactors, run `tidemark export` with the old \
     program, and run `tidemark init` and `tidemark import` with this one on an empty prefix. The \
     runbook has the steps";
 
-/// Optional additions to a packed value, each under a tag. A reader skips tags that it does not know.
+/// Optional additions to a packed value, each under a tag. A reader skips tags that it does not
+/// know.
 pub(crate) type Extensions = BTreeMap<u16, Vec<u8>>;
 
 /// Stores `value` under `tag`, unless it is the default.
@@ -46,9 +47,9 @@ pub(crate) fn put_extension<T: Serialize + Default + PartialEq>(
     }
 }
 
-/// What the object at `key` has under `tag`, or else the default.
+/// The extension of the object at `key` under `tag`, or else the default.
 pub(crate) fn get_extension<T: DeserializeOwned + Default>(
-    key: Key,
+    key: ObjectKey,
     extensions: &Extensions,
     tag: u16,
 ) -> Result<T> {
@@ -69,13 +70,13 @@ pub(crate) enum Kind {
 }
 
 impl Kind {
-    /// Whether `bytes` claim to be of this kind.
-    pub fn marks(self, bytes: &[u8]) -> bool {
+    /// Whether `bytes` have this kind's tag. Nothing else is checked.
+    pub fn is_tag_of(self, bytes: &[u8]) -> bool {
         bytes.get(MAGIC.len()) == Some(&(self as u8))
     }
 }
 
-pub(crate) fn wrap(key: Key, kind: Kind, payload: &[u8]) -> Vec<u8> {
+pub(crate) fn wrap(key: ObjectKey, kind: Kind, payload: &[u8]) -> Vec<u8> {
     let mut out = Vec::with_capacity(payload.len() + OVERHEAD);
     out.extend(MAGIC);
     out.extend([kind as u8, VERSION]);
@@ -86,26 +87,26 @@ pub(crate) fn wrap(key: Key, kind: Kind, payload: &[u8]) -> Vec<u8> {
 }
 
 /// The payload of the envelope at the start of `bytes`.
-pub(crate) fn unwrap(key: Key, kind: Kind, bytes: &[u8]) -> Result<&[u8]> {
+pub(crate) fn unwrap(key: ObjectKey, kind: Kind, bytes: &[u8]) -> Result<&[u8]> {
     let corrupt = |why| Error::corrupt(key, why);
-    let head = bytes.first_chunk::<HEAD>().ok_or_else(|| corrupt("it is truncated"))?;
+    let head = bytes.first_chunk::<HEADER_SIZE>().ok_or_else(|| corrupt("it is truncated"))?;
     let [.., version, a, b, c, d] = *head;
-    if !head.starts_with(MAGIC) || !kind.marks(head) {
+    if !head.starts_with(MAGIC) || !kind.is_tag_of(head) {
         return Err(corrupt("it is not the kind of object that belongs there"));
     }
     let length = u32::from_le_bytes([a, b, c, d]) as usize + OVERHEAD;
     let envelope = bytes.get(..length).ok_or_else(|| corrupt("it is truncated"))?;
     let checked = strip_checksum(envelope, key.salt()).map_err(corrupt)?;
     match version {
-        VERSION => Ok(&checked[HEAD..]),
-        1 => Err(Error::Incompatible(MIGRATE_FROM_VERSION_ONE.into())),
+        VERSION => Ok(&checked[HEADER_SIZE..]),
+        1 | 2 => Err(Error::Incompatible(MIGRATE_FROM_EARLIER_FORMAT.into())),
         _ => Err(Error::Incompatible(format!("{key} has format {version}; upgrade Tidemark"))),
     }
 }
 
-/// An envelope around `value`, compressed. Its reader must understand the features `required`.
+/// An envelope around `value`, compressed. A reader must understand the features `required`.
 pub(crate) fn pack(
-    key: Key,
+    key: ObjectKey,
     kind: Kind,
     required: Features,
     value: &impl Serialize,
@@ -128,12 +129,12 @@ pub(crate) struct Unpacked<T> {
 
 /// Opens the envelope at the start of `bytes`.
 pub(crate) fn unpack<T: DeserializeOwned>(
-    key: Key,
+    key: ObjectKey,
     kind: Kind,
     bytes: &[u8],
 ) -> Result<Unpacked<T>> {
     let payload = unwrap(key, kind, bytes)?;
-    let plain = inflate(payload).map_err(|why| Error::corrupt(key, why))?;
+    let plain = decompress(payload).map_err(|why| Error::corrupt(key, why))?;
     let malformed = |why| Error::corrupt(key, why);
     // A feature may change the layout of everything that follows the set of features.
     let (required, rest) = postcard::take_from_bytes::<Features>(&plain).map_err(malformed)?;
@@ -181,17 +182,17 @@ pub(crate) fn zstd(plain: &[u8], level: i32) -> Vec<u8> {
     compressed.expect("zstd can compress any bytes")
 }
 
-pub(crate) fn inflate(bytes: &[u8]) -> Result<Vec<u8>, &'static str> {
-    let (size, frame) = bytes.split_first_chunk().ok_or(NOT_COMPRESSED)?;
+pub(crate) fn decompress(bytes: &[u8]) -> Result<Vec<u8>, &'static str> {
+    let (size, frame) = bytes.split_first_chunk().ok_or(CANNOT_DECOMPRESS)?;
     unzstd(frame, u32::from_le_bytes(*size) as usize)
 }
 
-/// The inverse of [`zstd`], for bytes that had `size`.
+/// The inverse of [`zstd()`], for bytes whose size was `size`.
 pub(crate) fn unzstd(frame: &[u8], size: usize) -> Result<Vec<u8>, &'static str> {
     let mut plain = Vec::new();
-    plain.try_reserve_exact(size.min(LARGEST_INFLATED)).map_err(|_| NOT_COMPRESSED)?;
+    plain.try_reserve_exact(size.min(MAX_DECOMPRESSED_SIZE)).map_err(|_| CANNOT_DECOMPRESS)?;
     match DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress_to_buffer(frame, &mut plain)) {
         Ok(got) if got == size => Ok(plain),
-        _ => Err(NOT_COMPRESSED),
+        _ => Err(CANNOT_DECOMPRESS),
     }
 }

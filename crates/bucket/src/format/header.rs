@@ -1,14 +1,14 @@
-//! Where the database stands after a tide.
+//! A tide's header: the state of the database after that tide (rule G2 in `docs/protocol.md`).
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tidemark_crdt::{LogId, Text, TideNo, Timestamp, VersionVector};
+use tidemark_crdt::{KeyWindow, LogId, Text, TideNo, Timestamp, VersionVector};
 
-use super::{Features, Join};
-use crate::{Key, Nonce};
+use super::{Features, JoinRequest, Owners};
+use crate::{Nonce, ObjectKey};
 
-/// The earlier terms that a header remembers.
+/// The limit on the earlier terms that a header lists.
 const MAX_LINEAGE: usize = 16;
 
 /// Identifies a tide, and with it the whole chain of tides before it: a term has one writer, and
@@ -23,18 +23,18 @@ pub struct TideId {
 
 impl TideId {
     /// The tide's slot.
-    pub fn key(self) -> Key {
-        Key::Tide(self.term, self.tide)
+    pub fn key(self) -> ObjectKey {
+        ObjectKey::Tide(self.term, self.tide)
     }
 }
 
-/// All that a reader or a new gatherer needs in order to go on from a tide.
+/// All that a reader or a new gatherer needs in order to continue from a tide.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Header {
-    /// The reign in whose log the tide lies, and in which to look for the next.
+pub struct TideHeader {
+    /// The term in whose log the tide lies, and in which to look for the next tide.
     pub term: Nonce,
-    /// Whose reign that is.
-    pub gatherer: Gatherer,
+    /// The gatherer of that term.
+    pub gatherer: GathererInfo,
     /// The tide's number.
     pub tide: TideNo,
     /// The last tide of each recent term before this one, oldest first.
@@ -43,25 +43,31 @@ pub struct Header {
     pub acknowledged: TideNo,
     /// Whether the next tide may be so large that no reader should download it twice.
     pub next_may_be_large: bool,
-    /// The database's clock, in milliseconds since 1970. It never falls, and steps forward only to a
-    /// time that both the store's clock and some machine's have reached.
+    /// The database's clock, in milliseconds since 1970. It never goes back, and steps forward only
+    /// to a time that both the store's clock and some machine's clock have reached (rule T1).
     pub clock_ms: u64,
+    /// Which idempotency keys the database knows about.
+    pub keys: KeyWindow,
     /// The segments included in the tides so far.
     #[serde(with = "super::live_logs::vector")]
     pub vector: VersionVector,
     /// An entry for each live log.
-    #[serde(with = "super::live_logs::owners")]
-    pub owners: BTreeMap<LogId, Owner>,
+    pub owners: Owners,
     /// Every write in a later tide has seen all tides up to this one.
     pub tidemark: TideNo,
     /// The highest timestamp so far.
-    pub highest: Timestamp,
-    /// The newest tide that included a segment asking for a drain.
+    pub max_timestamp: Timestamp,
+    /// The newest tide that asked for a drain: one that began a term, admitted a log, or included a
+    /// segment with that request.
     pub drain_asked: TideNo,
-    /// Every write that was saved before this tide was cut is included by now.
+    /// The tide after which the last completed drain began. Every write that was saved before that
+    /// tide was cut is now included. Strong reads wait for this number to rise (rule R5).
     pub drained: TideNo,
-    /// The newest tide with which a new gatherer had read every log to its end, or to its damage.
+    /// Like `drained`, but ignoring the writes that lie after a lost or damaged segment.
+    /// A replica that has just started waits for this number to rise (rule R6).
     pub caught_up: TideNo,
+    /// The live logs whose next segment is lost or damaged. This field is only for operators.
+    pub damaged_logs: BTreeSet<LogId>,
 }
 
 /// The replica that owns a live log.
@@ -69,24 +75,24 @@ pub struct Header {
 pub struct Owner {
     /// No write of this log in a later tide has a smaller `seen`.
     pub floor: TideNo,
-    /// The nonce of its join, by which it finds itself.
+    /// The nonce of the replica's join request, by which the replica finds its log.
     pub nonce: Nonce,
-    /// What it said of itself.
-    pub join: Join,
+    /// The replica's join request.
+    pub join: JoinRequest,
 }
 
 /// The process that gathers in a term.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Gatherer {
-    /// What it is.
+pub struct GathererInfo {
+    /// The kind of process.
     pub role: Role,
-    /// Its name, for people.
+    /// The process's name, for operators.
     pub name: Text,
-    /// The format features that it understands.
+    /// The format features that the process understands.
     pub understands: Features,
 }
 
-impl Gatherer {
+impl GathererInfo {
     /// A process of this version of the program.
     pub fn new(role: Role, name: &str) -> Self {
         Self { role, name: name.into(), understands: Features::known() }
@@ -103,30 +109,32 @@ pub enum Role {
     Replica,
 }
 
-impl Header {
-    /// The header of a new database. Tide 1 is never stored: it stands for what was imported, so
-    /// that every write has seen it, and `term` has no gatherer, so that the first standby takes over.
+impl TideHeader {
+    /// The header of a new database. Tide 1 is never stored. It stands for the imported data, so
+    /// every write has seen that data. `term` has no gatherer, so the first standby takes over.
     pub fn first(term: Nonce) -> Self {
         Self {
             term,
-            gatherer: Gatherer::new(Role::Compactor, ""),
+            gatherer: GathererInfo::new(Role::Compactor, ""),
             tide: 1,
             lineage: Vec::new(),
             acknowledged: 1,
             next_may_be_large: false,
             clock_ms: 0,
+            keys: KeyWindow::new(KeyWindow::DEFAULT_REMEMBER),
             vector: VersionVector::default(),
-            owners: BTreeMap::new(),
+            owners: Owners::default(),
             tidemark: 1,
-            highest: 0,
+            max_timestamp: 0,
             drain_asked: 0,
             drained: 0,
             caught_up: 0,
+            damaged_logs: BTreeSet::new(),
         }
     }
 
     /// The header that the first tide of the new `term` starts from.
-    pub fn succeeded_by(&self, term: Nonce, gatherer: Gatherer) -> Self {
+    pub fn succeeded_by(&self, term: Nonce, gatherer: GathererInfo) -> Self {
         let forgotten = (self.lineage.len() + 1).saturating_sub(MAX_LINEAGE);
         let lineage = [&self.lineage[forgotten..], &[self.id()]].concat();
         Self {
@@ -173,7 +181,7 @@ impl Header {
         self.conflicts_with(other.id()) || other.conflicts_with(self.id())
     }
 
-    /// The live log that was admitted for the join `nonce`.
+    /// The live log that was admitted for the join request `nonce`.
     pub fn log_of(&self, nonce: Nonce) -> Option<LogId> {
         self.owners.iter().find(|(_, owner)| owner.nonce == nonce).map(|(&log, _)| log)
     }
@@ -183,9 +191,9 @@ impl Header {
 mod tests {
     use super::*;
 
-    /// Goes on from `header` in `term`, up to tide `last`.
-    fn continued(header: &Header, term: u64, last: TideNo) -> Header {
-        Header { tide: last, ..header.succeeded_by(Nonce(term), header.gatherer.clone()) }
+    /// Continues from `header` in `term`, up to tide `last`.
+    fn continued(header: &TideHeader, term: u64, last: TideNo) -> TideHeader {
+        TideHeader { tide: last, ..header.succeeded_by(Nonce(term), header.gatherer.clone()) }
     }
 
     fn id(term: u64, tide: TideNo) -> TideId {
@@ -194,7 +202,7 @@ mod tests {
 
     #[test]
     fn a_header_tells_its_own_chain_from_a_fork() {
-        let fork_point = continued(&Header::first(Nonce(1)), 2, 10);
+        let fork_point = continued(&TideHeader::first(Nonce(1)), 2, 10);
         let header = continued(&fork_point, 3, 20);
         for ancestor in [id(1, 1), id(2, 2), id(2, 10), id(3, 11), id(3, 20)] {
             assert!(header.descends_from(ancestor) && !header.conflicts_with(ancestor));
@@ -211,8 +219,8 @@ mod tests {
 
     #[test]
     fn nothing_is_claimed_about_tides_older_than_the_lineage() {
-        let next = |header: Header, term| continued(&header, term, 10 * term);
-        let header = (2..40).fold(Header::first(Nonce(1)), next);
+        let next = |header: TideHeader, term| continued(&header, term, 10 * term);
+        let header = (2..40).fold(TideHeader::first(Nonce(1)), next);
         assert_eq!(header.lineage.len(), MAX_LINEAGE);
         assert!(!header.descends_from(id(2, 15)) && !header.conflicts_with(id(2, 15)));
         assert!(header.descends_from(id(38, 375)));

@@ -1,4 +1,4 @@
-//! What a header says of each live log, stored in [columns](super::column).
+//! The version vector and the owners in a header, stored in [columns](super::column).
 //!
 //! ```text
 //! vector  next log  ids  numbers(last included segment)
@@ -14,7 +14,7 @@ use tidemark_crdt::{LogId, Text, VersionVector};
 use super::column::{
     Numbers, Strings, StringsWriter, put_bytes, put_integer, put_numbers, take_bytes, take_integer,
 };
-use super::{Join, Owner};
+use super::{JoinRequest, Owner};
 use crate::Nonce;
 
 const ZSTD_LEVEL: i32 = 1;
@@ -41,47 +41,37 @@ pub(super) mod vector {
     }
 }
 
-pub(super) mod owners {
-    use super::*;
-
-    type Owners = BTreeMap<LogId, Owner>;
-
-    pub fn serialize<S: Serializer>(owners: &Owners, to: S) -> Result<S::Ok, S::Error> {
-        let mut out = Vec::new();
-        put_ids(&mut out, owners);
-        put_numbers(&mut out, owners.values().map(|owner| Some(owner.floor)), ZSTD_LEVEL);
-        let nonces: Vec<_> = owners.values().map(|owner| owner.nonce.0.to_le_bytes()).collect();
-        put_bytes(&mut out, nonces.as_flattened(), ZSTD_LEVEL);
-        let [mut names, mut regions, mut features] = [(); 3].map(|()| StringsWriter::default());
-        for Owner { join: Join { name, region, understands }, .. } in owners.values() {
-            names.push(name.as_bytes());
-            regions.push(region.as_bytes());
-            let buffer = &mut [0; 16];
-            features.push(postcard::to_slice(understands, buffer).expect("64 bits fit"));
-        }
-        for mut column in [names, regions, features] {
-            column.finish(ZSTD_LEVEL, &mut out);
-        }
-        to.serialize_bytes(&out)
+pub(super) fn encode_owners(owners: &BTreeMap<LogId, Owner>) -> Vec<u8> {
+    let mut out = Vec::new();
+    put_ids(&mut out, owners);
+    put_numbers(&mut out, owners.values().map(|owner| Some(owner.floor)), ZSTD_LEVEL);
+    let nonces: Vec<_> = owners.values().map(|owner| owner.nonce.0.to_le_bytes()).collect();
+    put_bytes(&mut out, nonces.as_flattened(), ZSTD_LEVEL);
+    let [mut names, mut regions, mut features] = [(); 3].map(|()| StringsWriter::default());
+    for Owner { join: JoinRequest { name, region, understands }, .. } in owners.values() {
+        names.push(name.as_bytes());
+        regions.push(region.as_bytes());
+        let buffer = &mut [0; 16];
+        features.push(postcard::to_slice(understands, buffer).expect("64 bits fit"));
     }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Owners, D::Error> {
-        decode(<&[u8]>::deserialize(from)?).ok_or_else(|| de::Error::custom("malformed owners"))
+    for mut column in [names, regions, features] {
+        column.finish(ZSTD_LEVEL, &mut out);
     }
+    out
+}
 
-    fn decode(mut bytes: &[u8]) -> Option<Owners> {
-        let bytes = &mut bytes;
-        let (ids, floors, nonces) = (take_ids(bytes)?, Numbers::take(bytes)?, take_bytes(bytes)?);
-        let (names, regions) = (Strings::take(bytes)?, Strings::take(bytes)?);
-        let (features, (nonces, _)) = (Strings::take(bytes)?, nonces.as_chunks());
-        map_of(&ids, |at| {
-            let text = |column: &Strings| Text::from_utf8(column.get(at)?).ok();
-            let understands = postcard::from_bytes(features.get(at)?).ok()?;
-            let join = Join { name: text(&names)?, region: text(&regions)?, understands };
-            let nonce = Nonce(u64::from_le_bytes(*nonces.get(at)?));
-            Some(Owner { floor: floors.get(at)?, nonce, join })
-        })
-    }
+pub(super) fn decode_owners(mut bytes: &[u8]) -> Option<BTreeMap<LogId, Owner>> {
+    let bytes = &mut bytes;
+    let (ids, floors, nonces) = (take_ids(bytes)?, Numbers::take(bytes)?, take_bytes(bytes)?);
+    let (names, regions) = (Strings::take(bytes)?, Strings::take(bytes)?);
+    let (features, (nonces, _)) = (Strings::take(bytes)?, nonces.as_chunks());
+    map_of(&ids, |at| {
+        let text = |column: &Strings| Text::from_utf8(column.get(at)?).ok();
+        let understands = postcard::from_bytes(features.get(at)?).ok()?;
+        let join = JoinRequest { name: text(&names)?, region: text(&regions)?, understands };
+        let nonce = Nonce(u64::from_le_bytes(*nonces.get(at)?));
+        Some(Owner { floor: floors.get(at)?, nonce, join })
+    })
 }
 
 fn put_ids<T>(out: &mut Vec<u8>, by_log: &BTreeMap<LogId, T>) {

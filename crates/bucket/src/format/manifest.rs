@@ -8,29 +8,27 @@ use serde::{Deserialize, Serialize};
 use tidemark_crdt::{KeyWindow, Span, TideNo};
 
 use super::frame::{self, Extensions, Kind, Unpacked};
-use super::{Features, Header, Retention};
-use crate::table::{KeyRange, Table, TableMeta, TableWriter};
-use crate::{FileName, Key, Nonce, Result};
+use super::{Features, Retention, TideHeader, invariants};
+use crate::sst::{KeyRange, Sst, SstMeta, SstWriter};
+use crate::{FileName, Nonce, ObjectKey, Result};
 
 /// The tag of the extension that holds [`Manifest::retention`].
 const RETENTION: u16 = 1;
-/// The tag of the extension that holds [`Settings::keys`], if they are not the default.
-const KEY_WINDOW: u16 = 2;
-/// The tag of the extension that holds each file's [`TableMeta::earliest_deadline_ms`], in order.
+/// The tag of the extension that holds each file's [`SstMeta::earliest_deadline_ms`], in order.
 const DEADLINES: u16 = 3;
 
 /// What every process of a database agrees on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
-    /// How long a log's floor may stand still before the log is sealed.
+    /// How long a log's floor may stay unchanged before the log is sealed.
     pub retire_after: Duration,
     /// How often new tides are folded into the snapshot.
     pub snapshot_every: Duration,
-    /// How long absorbed tides and replaced files stay, to save readers work.
+    /// The retention period: how long folded tides and replaced files stay, to save readers work.
     pub keep: Duration,
-    /// Which idempotency keys it knows about.
-    #[serde(skip)]
-    pub keys: KeyWindow,
+    /// How long idempotency keys are remembered. This setting can be changed, so only the gatherer
+    /// acts on it. All other processes use [`TideHeader::keys`].
+    pub remember: Duration,
 }
 
 impl Settings {
@@ -39,7 +37,7 @@ impl Settings {
         retire_after: Duration::from_secs(60),
         snapshot_every: Duration::from_secs(10),
         keep: Duration::from_secs(300),
-        keys: KeyWindow::DEFAULT,
+        remember: KeyWindow::DEFAULT_REMEMBER,
     };
 }
 
@@ -52,15 +50,15 @@ impl Default for Settings {
 /// The root of the database. It changes only by compare-and-swap, and is never deleted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
-    /// Tells this database from every other.
+    /// The database's unique id.
     pub database: Nonce,
     /// The format features that are switched on. None is ever switched off.
     pub features: Features,
-    /// Rises with every swap.
+    /// The manifest's version, which rises with every swap.
     pub generation: u64,
-    /// Rises when a compactor takes over.
+    /// The compactor's fencing token, which rises when a compactor takes over.
     pub epoch: u64,
-    /// The name of the epoch's compactor, or nothing once it has stepped down.
+    /// The name of the epoch's compactor. It is empty once that compactor has stepped down.
     pub compactor: String,
     /// The format features that the epoch's compactor understands.
     pub compactor_understands: Features,
@@ -68,8 +66,8 @@ pub struct Manifest {
     pub opened: bool,
     /// The database's settings.
     pub settings: Settings,
-    /// That of the last tide in the snapshot.
-    pub header: Arc<Header>,
+    /// The header of the last tide in the snapshot.
+    pub header: Arc<TideHeader>,
     /// The snapshot, oldest first. For any one key, the spans of the runs whose `keys` contain it
     /// cover every tide up to the header's, with no gap or overlap.
     pub runs: Vec<Run>,
@@ -78,37 +76,39 @@ pub struct Manifest {
     pub retention: Retention,
 }
 
-/// One layer of the snapshot, as sorted files.
+/// A sorted run: one layer of the snapshot's LSM tree.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Run {
-    /// The tides in it.
+    /// The tides that the run holds.
     pub span: Span,
-    /// The tidemark of the newest of those tides.
+    /// The tidemark of the newest tide in `span`.
     pub tidemark: TideNo,
-    /// The keys for which it counts. That is all of them, except while a merge sweeps across the
-    /// key space: then the output holds the keys so far and the inputs hold the rest. Rows in its
-    /// files that lie outside this range must be ignored.
+    /// The keys for which the run is valid. Those are all keys, except while a merge advances
+    /// through the key space: then the output holds the keys so far and the inputs hold the rest.
+    /// Rows in the run's files that lie outside this range must be ignored.
     pub keys: KeyRange,
-    /// In key order. They do not overlap, except that a large row may go on in continuations.
+    /// The run's files, in key order. They do not overlap, except that a large row may continue in
+    /// later files.
     pub files: Vec<File>,
 }
 
-/// A snapshot file: an empty envelope, and then a table.
+/// A snapshot file: an empty envelope, and then an SST.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct File {
-    /// Where it is.
+    /// The file's name.
     pub name: FileName,
-    /// What it holds.
-    pub meta: TableMeta,
+    /// The description of the file's SST.
+    pub meta: SstMeta,
 }
 
 impl Manifest {
     /// What an import puts in place of a compactor's name.
     pub const IMPORTER: &str = "import";
 
-    /// That of an empty database.
+    /// The manifest of an empty database.
     pub fn new(database: Nonce, term: Nonce, settings: Settings) -> Self {
-        let header = Arc::new(Header::first(term));
+        let keys = KeyWindow::new(settings.remember);
+        let header = Arc::new(TideHeader { keys, ..TideHeader::first(term) });
         let span = Span { after: 0, upto: header.tide };
         let bottom = Run { span, tidemark: header.tidemark, keys: KeyRange::ALL, files: vec![] };
         Self {
@@ -126,7 +126,7 @@ impl Manifest {
         }
     }
 
-    /// Whether no compactor is at work in its epoch, so that a standby need not wait.
+    /// Whether no compactor holds the current epoch, so that a standby need not wait.
     pub fn is_vacant(&self) -> bool {
         self.compactor.is_empty() || self.compactor == Self::IMPORTER
     }
@@ -140,22 +140,27 @@ impl Manifest {
     pub fn encode(&self) -> Bytes {
         let mut extensions = Extensions::new();
         frame::put_extension(&mut extensions, RETENTION, &self.retention);
-        frame::put_extension(&mut extensions, KEY_WINDOW, &self.settings.keys);
         let deadlines: Vec<_> = self.files().map(|file| file.meta.earliest_deadline_ms).collect();
         if deadlines.iter().any(|&deadline| deadline > 0) {
             frame::put_extension(&mut extensions, DEADLINES, &deadlines);
         }
-        frame::pack(Key::Manifest, Kind::Manifest, self.features, self, &extensions)
+        frame::pack(ObjectKey::Manifest, Kind::Manifest, self.features, self, &extensions)
     }
 
-    /// Checks and decodes the object.
+    /// Decodes the object, and checks its checksum and its [invariants].
+    pub fn decode_valid(bytes: &[u8]) -> Result<Self> {
+        let manifest = Self::decode(bytes)?;
+        invariants::check_manifest(&manifest).map(|()| manifest)
+    }
+
+    /// Decodes the object, and checks only its checksum.
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         let Unpacked::<Self> { value: mut manifest, extensions, .. } =
-            frame::unpack(Key::Manifest, Kind::Manifest, bytes)?;
+            frame::unpack(ObjectKey::Manifest, Kind::Manifest, bytes)?;
         manifest.retention =
-            frame::get_extension(Key::Manifest, &extensions, RETENTION).unwrap_or_default();
-        manifest.settings.keys = frame::get_extension(Key::Manifest, &extensions, KEY_WINDOW)?;
-        let deadlines: Vec<u64> = frame::get_extension(Key::Manifest, &extensions, DEADLINES)?;
+            frame::get_extension(ObjectKey::Manifest, &extensions, RETENTION).unwrap_or_default();
+        let deadlines: Vec<u64> =
+            frame::get_extension(ObjectKey::Manifest, &extensions, DEADLINES)?;
         let files = manifest.runs.iter_mut().flat_map(|run| &mut run.files);
         files.zip(deadlines).for_each(|(file, ms)| file.meta.earliest_deadline_ms = ms);
         Ok(manifest)
@@ -163,22 +168,22 @@ impl Manifest {
 }
 
 impl File {
-    /// Finishes a table that was started for `Key::File(name)`, unless it has no rows.
-    pub fn encode(name: FileName, writer: TableWriter) -> Option<(Self, Bytes)> {
-        let (meta, table) = writer.finish()?;
-        let bytes = [frame::wrap(Key::File(name), Kind::File, &[]), table].concat();
+    /// Finishes an SST that was started for `ObjectKey::File(name)`, unless it has no rows.
+    pub fn encode(name: FileName, writer: SstWriter) -> Option<(Self, Bytes)> {
+        let (meta, sst) = writer.finish()?;
+        let bytes = [frame::wrap(ObjectKey::File(name), Kind::File, &[]), sst].concat();
         Some((Self { name, meta }, bytes.into()))
     }
 
     /// Checks every checksum in the whole object.
     pub fn check(&self, bytes: &Bytes) -> Result<()> {
         frame::unwrap(self.key(), Kind::File, bytes)?;
-        self.table().check(bytes)
+        self.sst().check(bytes)
     }
 
-    /// Where it is.
-    pub fn key(&self) -> Key {
-        Key::File(self.name)
+    /// The file's key in the bucket.
+    pub fn key(&self) -> ObjectKey {
+        ObjectKey::File(self.name)
     }
 
     /// The size of the object.
@@ -186,8 +191,8 @@ impl File {
         frame::OVERHEAD as u64 + self.meta.size()
     }
 
-    /// The table inside it.
-    pub fn table(&self) -> Table {
-        Table::new(self.key(), frame::OVERHEAD as u64, self.meta.clone())
+    /// The SST inside the file.
+    pub fn sst(&self) -> Sst {
+        Sst::new(self.key(), frame::OVERHEAD as u64, self.meta.clone())
     }
 }

@@ -1,4 +1,4 @@
-//! How much longer superseded objects are kept.
+//! The remaining retention time of superseded objects.
 
 use std::time::Duration;
 
@@ -9,11 +9,12 @@ use crate::FileName;
 
 /// The superseded objects whose `keep` had not passed when a manifest was written.
 ///
-/// It lets the next compactor go on counting where the last one stopped. It holds durations, so no
-/// two clocks need to agree. It only delays deletes that are safe anyway, so it may be dropped.
+/// The next compactor continues counting from these. They are durations, so no two clocks need to
+/// agree. They only delay deletes that are safe anyway, so they may be dropped.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retention {
-    /// In order. Each entry is for the tides after the entry before, up to the one that it names.
+    /// The folded tides, in order. Each entry is for the tides after the previous entry's, up to
+    /// the tide that it names.
     pub tides: Vec<Retained<TideNo>>,
     /// The files that have left the snapshot, each with its size.
     pub files: Vec<Retained<(FileName, u64)>>,
@@ -24,12 +25,12 @@ pub struct Retention {
 pub struct Retained<T> {
     /// What is kept.
     pub what: T,
-    /// For how many more milliseconds.
+    /// For how many more milliseconds it is kept.
     pub remaining_ms: u64,
 }
 
 impl Retention {
-    /// The same, `elapsed` later.
+    /// This retention as it will be after `elapsed`.
     pub fn after(&self, elapsed: Duration) -> Self {
         let mut later = self.clone();
         let tides = later.tides.iter_mut().map(|tides| &mut tides.remaining_ms);

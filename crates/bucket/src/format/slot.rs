@@ -4,38 +4,45 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::frame::{self, Kind};
-use crate::{Error, Key, Nonce, Result};
+use crate::{Error, Nonce, ObjectKey, Result};
 
 /// The data that a log carries: a segment or a tide.
 pub trait Entry: Sized + Send + 'static {
     /// Checks and decodes the object at `key`.
-    fn decode(key: Key, bytes: Bytes) -> Result<Self>;
-    /// When it was sent.
-    fn pulse(&self) -> Pulse;
+    fn decode(key: ObjectKey, bytes: Bytes) -> Result<Self>;
+    /// When the entry was sent, and when the next one is expected.
+    fn send_timing(&self) -> SendTiming;
 }
 
-/// The rhythm of a log, from which a reader works out when to ask for the next slot.
+/// The schedule of a log, from which a reader predicts when to ask for the next slot.
 ///
-/// It only ever affects timing, and the two ends need no common clock.
+/// The schedule affects only timing, and the owner and the reader need no common clock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pulse {
+pub struct SendTiming {
     /// When this entry was due to be sent, by its owner's monotonic clock.
     pub at_ms: u64,
-    /// How long after it a reader should first look for the next entry.
+    /// How long after this entry a reader should first look for the next one.
     pub gap_ms: u16,
     /// Whether entries are likely to keep coming at exactly that gap.
     pub steady: bool,
     /// How much later than usual the owner's slowest recent entries were stored.
-    pub spread_ms: u16,
-    /// In a segment, 1 while its replica is short of CPU. In a tide, how many times the gatherer has
-    /// doubled the gap, rounded up. Replicas then push no more often either.
+    pub jitter_ms: u16,
+    /// Backpressure flags. In a segment they report the replica's shortages. In a tide they say why
+    /// the gatherer has stretched the gap, and replicas then push no more often than that gap.
     pub pressure: u8,
 }
 
-/// Ends a log. Whatever lies behind it does not count.
+impl SendTiming {
+    /// The flag for a shortage of CPU.
+    pub const SHORT_OF_CPU: u8 = 1;
+    /// The flag for a store that keeps throttling tides or segments.
+    pub const THROTTLED: u8 = 2;
+}
+
+/// A fencing record that ends a log. Nothing after it counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Seal {
-    /// In a term's log, the term that goes on from this slot.
+    /// In a term's log, the term that continues from this slot.
     pub successor: Nonce,
 }
 
@@ -46,12 +53,12 @@ impl Seal {
     pub const FINAL: Self = Self { successor: Nonce(0) };
 
     /// The object to store at `key`.
-    pub fn encode(self, key: Key) -> Bytes {
+    pub fn encode(self, key: ObjectKey) -> Bytes {
         frame::wrap(key, Kind::Seal, &self.successor.0.to_le_bytes()).into()
     }
 
     /// Checks and decodes the object at `key`.
-    pub fn decode(key: Key, bytes: &[u8]) -> Result<Self> {
+    pub fn decode(key: ObjectKey, bytes: &[u8]) -> Result<Self> {
         let payload = frame::unwrap(key, Kind::Seal, bytes)?.try_into();
         let successor = u64::from_le_bytes(payload.map_err(|why| Error::corrupt(key, why))?);
         Ok(Self { successor: Nonce(successor) })
@@ -61,7 +68,7 @@ impl Seal {
 /// A slot that is not free.
 #[derive(Debug)]
 pub enum Slot<T> {
-    /// Its owner filled it.
+    /// The log's owner filled the slot.
     Filled(T),
     /// Someone ended the log here.
     Sealed(Seal),
@@ -69,8 +76,8 @@ pub enum Slot<T> {
 
 impl<T: Entry> Slot<T> {
     /// Checks and decodes the object at `key`.
-    pub fn decode(key: Key, bytes: Bytes) -> Result<Self> {
-        if Kind::Seal.marks(&bytes) {
+    pub fn decode(key: ObjectKey, bytes: Bytes) -> Result<Self> {
+        if Kind::Seal.is_tag_of(&bytes) {
             Seal::decode(key, &bytes).map(Self::Sealed)
         } else {
             T::decode(key, bytes).map(Self::Filled)

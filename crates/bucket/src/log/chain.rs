@@ -1,20 +1,32 @@
-//! Reading the tides once, from term to term. For one-off readers, which do not wait for more.
+//! Reads the tides that exist now, with readahead, and follows each seal to the next term. This is
+//! for readers that do not wait for new tides.
 //!
-//! The stream ends at the first free slot. That slot may be free because it was swept: only a
-//! manifest read afterwards can tell.
+//! A stream ends at the first free slot. That slot may be free because it was swept, which only a
+//! manifest that is read afterwards can tell.
+
+use std::sync::Arc;
 
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 
 use super::read_slot;
-use crate::format::{Header, Slot, Tide, TideId};
+use crate::format::{Slot, Tide, TideHeader, TideId, invariants};
 use crate::{Bucket, Error, Nonce, Result};
 
 const READ_CONCURRENCY: usize = 32;
 
-/// The tides after `header`.
-pub fn tides_after(bucket: &Bucket, header: &Header) -> impl Stream<Item = Result<Tide>> + use<> {
-    tides_from(bucket, TideId { term: header.term, tide: header.tide + 1 })
+/// The tides after `header`. A tide that cannot follow the one before it is corrupt.
+pub fn tides_after(
+    bucket: &Bucket,
+    header: &TideHeader,
+) -> impl Stream<Item = Result<Tide>> + use<> {
+    let mut before = Arc::new(header.clone());
+    tides_from(bucket, TideId { term: header.term, tide: header.tide + 1 }).map(move |tide| {
+        let tide = tide?;
+        invariants::check_monotonic(&before, &tide.header)?;
+        before = tide.header.clone();
+        Ok(tide)
+    })
 }
 
 /// The tides from the slot `first` on.
@@ -52,8 +64,8 @@ pub fn slots_from(
     })
 }
 
-/// What the slots of one term hold, from `first` on and without end. Each is read by a task of its
-/// own, so that no request times out while the consumer is busy.
+/// The contents of the slots of one term, from `first` on and without end. Each slot is read by a
+/// task of its own, so that no request times out while the consumer is busy.
 fn read_term(bucket: &Bucket, first: TideId) -> BoxStream<'static, Result<Option<Slot<Tide>>>> {
     let bucket = bucket.clone();
     let read = move |tide| {

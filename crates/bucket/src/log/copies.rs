@@ -1,34 +1,50 @@
-//! The second copies of tides and of the seals between terms, and putting them in their slots.
+//! Redundancy for the tides: second copies of tides and of the seals between terms, and restoring a
+//! slot from them (rule X3 in `docs/protocol.md`).
 //!
-//! A tide's copy is sent together with the tide. It shows what the gatherer tried to store in the
-//! slot, and not that it succeeded. A seal is copied only after it has won its slot.
+//! A tide's copy is sent together with the tide. So the copy shows what the gatherer tried to store
+//! in the slot, but not that the PUT succeeded. A seal is copied only after it has won its slot.
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 
-use super::{FreeSlot, fill};
-use crate::format::{Entry, Header, Seal, Slot, Tide, TideId};
-use crate::{Bucket, Error, Key, Result};
+use super::retry::{probe_size, retry_throttled};
+use super::{FreeSlot, may_be_seal, put_slot};
+use crate::format::{Entry, Seal, Slot, Tide, TideHeader, TideId};
+use crate::{Bucket, Error, ObjectKey, Result};
 
 /// An object that fails its checksum is read until the same bytes come twice, at most this often.
 const MAX_READS: usize = 4;
 
 /// The header and bytes of the copy of the tide `id`, if there is an intact one.
-pub async fn read_tide_copy(bucket: &Bucket, id: TideId) -> Result<Option<(Header, Bytes)>> {
-    let decode = |bytes| Ok(Header::clone(&Tide::decode(id.key(), bytes)?.header));
-    read_intact(bucket, Key::TideCopy(id.tide, id.term), decode).await
+pub async fn read_tide_copy(bucket: &Bucket, id: TideId) -> Result<Option<(TideHeader, Bytes)>> {
+    let decode = |bytes| Ok(TideHeader::clone(&Tide::decode(id.key(), bytes)?.header));
+    read_intact(bucket, ObjectKey::TideCopy(id.tide, id.term), decode).await
 }
 
 /// The seal that won `slot`, and its bytes, if there is an intact copy of one.
 pub(super) async fn read_seal_copy(bucket: &Bucket, slot: TideId) -> Result<Option<(Seal, Bytes)>> {
     let decode = |bytes: Bytes| Seal::decode(slot.key(), &bytes);
-    read_intact(bucket, Key::SealCopy(slot.tide, slot.term), decode).await
+    read_intact(bucket, ObjectKey::SealCopy(slot.tide, slot.term), decode).await
 }
 
 /// The decoded object at `key` and its bytes, unless it is missing or is damaged in the bucket.
 pub(super) async fn read_intact<T>(
     bucket: &Bucket,
-    key: Key,
+    key: ObjectKey,
+    decode: impl Fn(Bytes) -> Result<T>,
+) -> Result<Option<(T, Bytes)>> {
+    match read_confirmed(bucket, key, decode).await {
+        Err(Error::Corrupt { .. }) => Ok(None),
+        result => result,
+    }
+}
+
+/// The decoded object at `key` and its bytes. Fails with [`Error::Corrupt`] only if the same
+/// damaged bytes come twice and are the whole object, so that damage in transit is not mistaken for
+/// damage in the bucket.
+pub async fn read_confirmed<T>(
+    bucket: &Bucket,
+    key: ObjectKey,
     decode: impl Fn(Bytes) -> Result<T>,
 ) -> Result<Option<(T, Bytes)>> {
     let mut damaged = None;
@@ -36,9 +52,13 @@ pub(super) async fn read_intact<T>(
         let Some(bytes) = bucket.get(key).await? else { return Ok(None) };
         match decode(bytes.clone()) {
             Ok(decoded) => return Ok(Some((decoded, bytes))),
-            // Without this object a slot may be sealed, so damage on the way must not hide it.
-            Err(Error::Corrupt { .. }) if damaged.as_ref() == Some(&bytes) => return Ok(None),
-            Err(Error::Corrupt { .. }) => damaged = Some(bytes),
+            // Two answers can be truncated at the same place, so the size is compared too.
+            Err(Error::Corrupt { .. })
+                if damaged.as_ref() != Some(&bytes)
+                    || bucket.head(key).await? != Some(bytes.len() as u64) =>
+            {
+                damaged = Some(bytes);
+            }
             Err(error) => return Err(error),
         }
     }
@@ -47,14 +67,15 @@ pub(super) async fn read_intact<T>(
 
 /// Returns once `seal`, which has been found in `slot`, has a copy.
 pub async fn store_seal_copy(bucket: &Bucket, slot: TideId, seal: Seal) {
-    fill(bucket, Key::SealCopy(slot.tide, slot.term), seal.encode(slot.key())).await;
+    put_slot(bucket, ObjectKey::SealCopy(slot.tide, slot.term), seal.encode(slot.key())).await;
 }
 
 /// Stores the copies of `tides` in those of their slots that are free, and says of each slot
 /// whether it is filled now. A gatherer whose own PUTs are only slow will find its own bytes there.
 pub async fn store_from_copies(bucket: &Bucket, tides: &[TideId]) -> Result<Vec<bool>> {
     let store = |&id: &TideId| async move {
-        match futures::try_join!(bucket.head(id.key()), read_tide_copy(bucket, id))? {
+        let copy = retry_throttled(bucket, || read_tide_copy(bucket, id));
+        match futures::try_join!(probe_size(bucket, id.key()), copy)? {
             (None, Some((_, bytes))) => bucket.create_or_get(id.key(), &bytes).await.map(|_| true),
             (size, _) => Ok(size.is_some()),
         }
@@ -74,14 +95,14 @@ pub async fn restore_slot(bucket: &Bucket, slot: TideId, held_tide: bool) -> Res
         None | Some(Err(Error::Corrupt { .. })) => {}
         Some(intact) => return intact.map(|_| FreeSlot::Filled),
     }
-    let is_large = old.as_ref().is_some_and(|old| old.value.len() as u64 > Seal::SIZE);
+    let is_large = old.as_ref().is_some_and(|old| !may_be_seal(old.value.len() as u64));
     let seal_copy = if held_tide { None } else { read_seal_copy(bucket, slot).await? };
     let copy = match seal_copy {
         Some((_, bytes)) => Some(bytes),
         None if held_tide || is_large => read_tide_copy(bucket, slot).await?.map(|it| it.1),
         None => None,
     };
-    // This is read last, because the slot and its copy may have been swept.
+    // The manifest is read last, because the slot and its copy may have been swept meanwhile.
     let manifest = bucket.manifest().await?.value;
     if manifest.header.tide >= slot.tide {
         return Ok(FreeSlot::Covered(manifest));
@@ -96,4 +117,31 @@ pub async fn restore_slot(bucket: &Bucket, slot: TideId, held_tide: bool) -> Res
         None => bucket.create_or_get(key, &bytes).await? == bytes,
     };
     Ok(if is_restored { FreeSlot::Restored } else { FreeSlot::Filled })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::sync::Arc;
+
+    use futures::FutureExt;
+    use object_store::memory::InMemory;
+
+    use super::*;
+    use crate::Env;
+
+    #[tokio::test]
+    async fn two_answers_that_are_truncated_at_the_same_place_do_not_show_damage() {
+        let bucket = Bucket::local(Arc::new(InMemory::new()), Env::system(0));
+        let (key, answers) = (ObjectKey::Scratch(1), Cell::new(0));
+        bucket.put(key, "wh".into()).await.unwrap();
+        let decode = |bytes: Bytes| {
+            // From now on the store answers with the whole object.
+            if answers.replace(answers.get() + 1) == 1 {
+                bucket.put(key, "whole".into()).now_or_never().unwrap().unwrap();
+            }
+            if bytes == "whole" { Ok(()) } else { Err(Error::corrupt(key, "it is truncated")) }
+        };
+        assert!(read_confirmed(&bucket, key, decode).await.unwrap().is_some());
+    }
 }

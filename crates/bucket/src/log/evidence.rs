@@ -1,4 +1,5 @@
-//! Evidence that a slot of a log once held an entry.
+//! Evidence that a slot of a log once held an entry, from cumulative acknowledgements in later
+//! entries (rule X2 in `docs/protocol.md`).
 //!
 //! A later object alone proves nothing, because a log has several PUTs in flight and its owner may
 //! have died between them. So each entry says which earlier slots its owner knew to be stored.
@@ -9,25 +10,26 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 
 use super::copies::read_intact;
+use super::may_be_seal;
+use super::retry::{probe_size, retry_throttled};
 use crate::format::{Seal, Segment, Slot, Tide};
-use crate::{Bucket, Error, Key, Result};
+use crate::timing::EVIDENCE_WINDOW;
+use crate::{Bucket, Error, ObjectKey, Result};
 
-/// No log has more PUTs in flight, so an entry this many slots later knows about the first.
-pub(super) const MAX_IN_FLIGHT: u64 = 32;
 /// The header of a tide with a few thousand logs lies within this many bytes of its start.
 const HEADER_READ_SIZE: u64 = 128 << 10;
 
 /// What an object shows about the slots of one log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Witness {
-    /// Its writer knew that the slots up to this one held entries.
+    /// The object is an entry, whose writer knew that the slots up to this one held entries.
     Acknowledged(u64),
-    /// It is a seal in this slot. Whoever seals a log has read every slot before the seal.
+    /// The object is a seal in this slot. Whoever seals a log has read every slot before the seal.
     Seal(u64),
 }
 
-/// The last slot that `witnesses` show to have held an entry that counts, or 0. Those in the log
-/// itself must come in order, since nothing behind a seal counts.
+/// The last slot that `witnesses` show to have held an entry that counts, or 0. Witnesses from the
+/// log itself must come in slot order, since nothing after a seal counts.
 pub fn last_stored(witnesses: impl IntoIterator<Item = Witness>) -> u64 {
     let mut last = 0;
     for witness in witnesses {
@@ -48,7 +50,7 @@ pub(super) struct LaterObjects<'a, K> {
     probed: Vec<(u64, Option<u64>)>,
 }
 
-impl<'a, K: Fn(u64) -> Key> LaterObjects<'a, K> {
+impl<'a, K: Fn(u64) -> ObjectKey> LaterObjects<'a, K> {
     /// Probes the slots at these `distances` after `slot`.
     pub async fn probe(
         bucket: &'a Bucket,
@@ -63,7 +65,8 @@ impl<'a, K: Fn(u64) -> Key> LaterObjects<'a, K> {
     async fn probe_more(&mut self, distances: Vec<u64>) -> Result<()> {
         let mut slots = Vec::from_iter(distances.into_iter().map(|distance| self.slot + distance));
         slots.retain(|slot| self.probed.iter().all(|(probed, _)| probed != slot));
-        let heads: Vec<_> = slots.iter().map(|&it| self.bucket.head((self.key_of)(it))).collect();
+        let heads: Vec<_> =
+            slots.iter().map(|&it| probe_size(self.bucket, (self.key_of)(it))).collect();
         let sizes = try_join_all(heads).await?;
         self.probed.extend(slots.into_iter().zip(sizes));
         self.probed.sort_unstable();
@@ -75,32 +78,43 @@ impl<'a, K: Fn(u64) -> Key> LaterObjects<'a, K> {
         self.probed.iter().filter_map(|&(slot, size)| Some((slot, size?))).collect()
     }
 
-    /// Whether the slot is shown to have held an entry. If the first probes found anything, this
-    /// looks at all slots that can have been in flight.
+    /// Whether the later objects show that the slot held an entry. If the first probes found
+    /// anything, this probes all slots that can have been in flight.
     pub async fn show_stored(&mut self) -> Result<bool> {
         if self.found().is_empty() {
             return Ok(false);
         }
-        self.probe_more((1..=MAX_IN_FLIGHT).collect()).await?;
-        let mut witnesses = Vec::new();
-        for (slot, size) in self.found().into_iter().rev() {
-            // The newest intact entry knows all that the earlier ones did.
-            if witnesses.is_empty() || size <= Seal::SIZE {
-                witnesses.extend(read_witness(self.bucket, (self.key_of)(slot), slot, size).await?);
-            }
-        }
-        Ok(last_stored(witnesses.into_iter().rev()) >= self.slot)
+        self.probe_more((1..=EVIDENCE_WINDOW).collect()).await?;
+        let read = |(slot, size)| {
+            let (bucket, key) = (self.bucket, (self.key_of)(slot));
+            retry_throttled(bucket, move || read_witness(bucket, key, slot, size))
+        };
+        let mut earlier = self.found();
+        let Some(last) = earlier.pop() else { return Ok(false) };
+        // The last entry, if intact, acknowledges all that the earlier ones do. Then only those
+        // that may be seals need to be read.
+        let last = read(last).await?;
+        earlier.retain(|&(_, size)| last.is_none() || may_be_seal(size));
+        let earlier = try_join_all(Vec::from_iter(earlier.into_iter().map(read))).await?;
+        Ok(last_stored(earlier.into_iter().flatten().chain(last)) >= self.slot)
     }
 }
 
-/// Reads the object of `size` bytes at `key`, which is `slot` or its copy, if that is intact.
-async fn read_witness(bucket: &Bucket, key: Key, slot: u64, size: u64) -> Result<Option<Witness>> {
+/// What the object of `size` bytes at `key` shows, if it is intact. `key` is `slot` or its copy.
+async fn read_witness(
+    bucket: &Bucket,
+    key: ObjectKey,
+    slot: u64,
+    size: u64,
+) -> Result<Option<Witness>> {
     let tide_key = match key {
-        Key::Tide(term, tide) | Key::TideCopy(tide, term) => Some(Key::Tide(term, tide)),
+        ObjectKey::Tide(term, tide) | ObjectKey::TideCopy(tide, term) => {
+            Some(ObjectKey::Tide(term, tide))
+        }
         _ => None,
     };
     let decode = |bytes: Bytes| match tide_key {
-        _ if bytes.len() as u64 <= Seal::SIZE => {
+        _ if may_be_seal(bytes.len() as u64) => {
             Seal::decode(key, &bytes).map(|_| Witness::Seal(slot))
         }
         Some(key) => Ok(Witness::Acknowledged(Tide::decode_header(key, &bytes)?.0.acknowledged)),
@@ -109,7 +123,7 @@ async fn read_witness(bucket: &Bucket, key: Key, slot: u64, size: u64) -> Result
             Slot::Sealed(_) => Witness::Seal(slot),
         }),
     };
-    // Every reader asks for this while no tide comes, so the rows of a large tide are not fetched.
+    // Every reader does this while no tide comes, so the rows of a large tide are not fetched.
     if tide_key.is_some() && size > HEADER_READ_SIZE {
         match bucket.get_range(key, 0..HEADER_READ_SIZE).await.and_then(decode) {
             Err(Error::Gone(_) | Error::Corrupt { .. }) => {}
@@ -122,27 +136,51 @@ async fn read_witness(bucket: &Bucket, key: Key, slot: u64, size: u64) -> Result
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
+    use std::time::Duration;
 
     use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+    use tokio::time::Instant;
 
     use super::Witness::*;
     use super::*;
-    use crate::format::{Header, Pulse};
+    use crate::format::{SendTiming, TideHeader};
     use crate::{Env, Nonce};
 
     #[tokio::test]
     async fn a_damaged_answer_to_a_probe_does_not_hide_a_witness() {
         let bucket = Bucket::new(Arc::new(InMemory::new()), Env::system(0));
         crate::init(&bucket, Default::default()).await.unwrap();
-        let header = Header { tide: 3, acknowledged: 2, ..Header::first(Nonce(1)) };
+        let header = TideHeader { tide: 3, acknowledged: 2, ..TideHeader::first(Nonce(1)) };
         let key = header.id().key();
-        bucket.put(key, Tide::encode(&header, Pulse::default(), [].into_iter())).await.unwrap();
+        bucket
+            .put(key, Tide::encode(&header, SendTiming::default(), [].into_iter()))
+            .await
+            .unwrap();
         let wrong_size = 5;
         assert_eq!(read_witness(&bucket, key, 3, wrong_size).await.unwrap(), Some(Acknowledged(2)));
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn later_objects_that_show_nothing_do_not_take_a_round_trip_each() {
+        let store = Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default()));
+        let bucket = Bucket::new(store.clone(), Env::system(0));
+        crate::init(&bucket, Default::default()).await.unwrap();
+        let key_of = |tide| ObjectKey::Tide(Nonce(1), tide);
+        let keys = Vec::from_iter((2..=1 + EVIDENCE_WINDOW).map(key_of));
+        try_join_all(keys.iter().map(|&key| bucket.put(key, vec![0; 100].into()))).await.unwrap();
+        let distances = (1..=EVIDENCE_WINDOW).collect();
+        let mut later = LaterObjects::probe(&bucket, key_of, 1, distances).await.unwrap();
+        bucket.delete(&keys).await.unwrap();
+
+        let (round_trip, began) = (Duration::from_millis(300), Instant::now());
+        store.config_mut(|config| config.wait_get_per_call = round_trip);
+        assert!(!later.show_stored().await.unwrap());
+        assert!(began.elapsed() < 3 * round_trip, "{:?}", began.elapsed());
+    }
+
     #[test]
-    fn a_seal_vouches_for_every_slot_before_it_and_hides_all_behind_it() {
+    fn a_seal_is_evidence_for_every_slot_before_it_and_hides_all_after_it() {
         assert_eq!(last_stored([]), 0);
         assert_eq!(last_stored([Acknowledged(4), Acknowledged(3)]), 4);
         assert_eq!(last_stored([Acknowledged(4), Seal(8), Acknowledged(9), Seal(11)]), 7);

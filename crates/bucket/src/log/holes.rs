@@ -1,38 +1,54 @@
-//! Telling the end of a log from a hole in it.
+//! Hole detection: tells the end of a log from a slot whose object the bucket has lost.
 //!
 //! A free slot normally means that nothing has been stored there yet. If the bucket has lost an
-//! object, the slot looks the same, and a seal there would drop or fork all that came after it.
-//! So a free slot is compared with the `evidence` in later slots. The last tide of a dead gatherer
-//! has no later slot, and nor has a seal, so those are known by their `copies`.
+//! object, the slot looks the same, and a seal there would drop or fork all that came after it. So
+//! a free slot is compared with the `evidence` in later slots. A seal, and the last tide of a dead
+//! gatherer, have no later slot. Only their `copies` show that they were stored.
 
 use std::sync::Arc;
 
 use tidemark_crdt::Position;
 
 use super::copies::restore_slot;
-use super::evidence::{LaterObjects, MAX_IN_FLIGHT};
-use super::{Log, read_slot};
-use crate::format::{Header, Manifest, Seal, Slot, Tide, TideId};
-use crate::{Bucket, Error, Key, Nonce, Result};
+use super::evidence::LaterObjects;
+use super::retry::{probe_size, retry_throttled};
+use super::{Log, may_be_seal, read_slot};
+use crate::format::{Manifest, Slot, Tide, TideHeader, TideId};
+use crate::timing::EVIDENCE_WINDOW;
+use crate::{Bucket, Error, Nonce, ObjectKey, Result};
 
-/// How far after a free slot of the tides to look. Every reader does so whenever no tide comes, so
-/// the probes are few. The far ones find a log that goes on after a long hole.
+/// Which slots after a free slot of the tides are probed. Every reader probes them whenever no tide
+/// comes, so they are few. The far probes find a log that continues after a long hole.
 const TIDE_PROBE_DISTANCES: [u64; 4] = [1, 4, 16, 64];
-/// Segments have no copies, so every slot that can have been in flight is probed, and these too.
+/// Segments have no copies, so every slot that can have been in flight is probed, and also the
+/// slots at these distances.
 const FAR_SEGMENT_PROBE_DISTANCES: [u64; 2] = [64, 256];
 
-/// Whether the free slot at `position` once held a segment that no snapshot covers.
+/// What is known about a slot of a replica's log that was found free.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FreeSegmentSlot {
+    /// Nothing shows that the slot has held a segment. Only such a slot may be sealed.
+    End,
+    /// The slot has been filled since it was found free, or its segment has been swept.
+    Filled,
+    /// The slot once held a segment that no snapshot covers.
+    Lost,
+}
+
+/// Examines the slot at `position`, which was found free.
 ///
-/// The last few segments of an owner that died before it heard that they were stored leave no
-/// evidence.
-pub async fn is_lost_segment(bucket: &Bucket, position: Position) -> Result<bool> {
+/// If an owner died before its last few PUTs were acknowledged, those segments leave no evidence.
+pub async fn examine_segment_slot(bucket: &Bucket, position: Position) -> Result<FreeSegmentSlot> {
     let key_of = |seq| Log::Replica(position.log).slot(seq);
-    let distances = (1..=MAX_IN_FLIGHT).chain(FAR_SEGMENT_PROBE_DISTANCES).collect();
+    let distances = (1..=EVIDENCE_WINDOW).chain(FAR_SEGMENT_PROBE_DISTANCES).collect();
     let mut later = LaterObjects::probe(bucket, key_of, position.seq, distances).await?;
-    // In this order: the segment may have been stored, or swept, since it was last asked for.
-    Ok(later.show_stored().await?
-        && bucket.head(Key::Segment(position)).await?.is_none()
-        && !bucket.manifest().await?.value.header.vector.includes(position))
+    if !later.show_stored().await? {
+        return Ok(FreeSegmentSlot::End);
+    }
+    // The order matters: the segment may have been stored, or swept, since its last 404.
+    let is_lost = bucket.head(ObjectKey::Segment(position)).await?.is_none()
+        && !bucket.manifest().await?.value.header.vector.includes(position);
+    Ok(if is_lost { FreeSegmentSlot::Lost } else { FreeSegmentSlot::Filled })
 }
 
 /// What is known about a slot of the tide log that was found free or damaged.
@@ -44,8 +60,9 @@ pub enum FreeSlot {
     Filled,
     /// The slot has just been given the tide or the seal that it had lost.
     Restored,
-    /// The gatherer has copied this slot's tide, and these later ones. Nothing shows whether it
-    /// stored them too, so they must be [stored](super::store_from_copies) before the term is sealed.
+    /// The gatherer has stored copies of these tides, of which the first is for this slot. Nothing
+    /// shows whether it stored the tides themselves, so they must be
+    /// [stored](super::store_from_copies) before the term is sealed.
     Unconfirmed(Vec<TideId>),
     /// This manifest covers the slot, so it may have been swept.
     Covered(Arc<Manifest>),
@@ -57,41 +74,48 @@ pub enum FreeSlot {
 /// this call, and fills it if the copies show that it has lost its tide or seal.
 ///
 /// Fails with [`Error::Diverged`] if `last` is not in the bucket's chain of tides.
-pub async fn examine_free_slot(bucket: &Bucket, last: &Header, term: Nonce) -> Result<FreeSlot> {
-    let examination = Examination { bucket, last, slot: TideId { term, tide: last.tide + 1 } };
-    examination.run().await.inspect_err(|error| bucket.halt_if_fatal(error))
+pub async fn examine_free_slot(
+    bucket: &Bucket,
+    last: &TideHeader,
+    term: Nonce,
+) -> Result<FreeSlot> {
+    let check = FreeSlotCheck { bucket, last, slot: TideId { term, tide: last.tide + 1 } };
+    check.run().await.inspect_err(|error| bucket.halt_if_fatal(error))
 }
 
-/// Puts a copy into the damaged `slot`, if it can be told whether that held a tide or a seal.
+/// Puts a copy into the damaged `slot`, if the evidence shows whether the slot held a tide or a
+/// seal.
 pub(super) async fn examine_damaged_slot(bucket: &Bucket, slot: TideId) -> Result<FreeSlot> {
     let held_tide = later_slots(bucket, slot).await?.show_stored().await?;
     restore_slot(bucket, slot, held_tide).await
 }
 
+/// Probes a few of the slots after `slot`, in the same term.
 pub(super) async fn later_slots(
     bucket: &Bucket,
     slot: TideId,
-) -> Result<LaterObjects<'_, impl Fn(u64) -> Key>> {
-    let key_of = move |tide| Key::Tide(slot.term, tide);
+) -> Result<LaterObjects<'_, impl Fn(u64) -> ObjectKey>> {
+    let key_of = move |tide| ObjectKey::Tide(slot.term, tide);
     LaterObjects::probe(bucket, key_of, slot.tide, TIDE_PROBE_DISTANCES.into()).await
 }
 
-struct Examination<'a> {
+/// One call of [`examine_free_slot`].
+struct FreeSlotCheck<'a> {
     bucket: &'a Bucket,
-    last: &'a Header,
+    last: &'a TideHeader,
     slot: TideId,
 }
 
-impl Examination<'_> {
+impl FreeSlotCheck<'_> {
     async fn run(&self) -> Result<FreeSlot> {
         let Self { bucket, last, slot } = *self;
         let (mut later, tide_copy, seal_copy, size_of_last, size, manifest) = futures::try_join!(
             later_slots(bucket, slot),
-            bucket.head(Key::TideCopy(slot.tide, slot.term)),
-            bucket.head(Key::SealCopy(slot.tide, slot.term)),
-            bucket.head(last.id().key()),
-            bucket.head(slot.key()),
-            self.manifest(),
+            probe_size(bucket, ObjectKey::TideCopy(slot.tide, slot.term)),
+            probe_size(bucket, ObjectKey::SealCopy(slot.tide, slot.term)),
+            probe_size(bucket, last.id().key()),
+            probe_size(bucket, slot.key()),
+            retry_throttled(bucket, || self.manifest()),
         )?;
         if manifest.header.tide >= slot.tide {
             return Ok(FreeSlot::Covered(manifest));
@@ -99,28 +123,32 @@ impl Examination<'_> {
         if size.is_some() {
             return Ok(FreeSlot::Filled);
         }
-        if size_of_last.is_none_or(|size| size <= Seal::SIZE) && manifest.header.tide < last.tide {
+        if size_of_last.is_none_or(may_be_seal) && manifest.header.tide < last.tide {
             self.restore_last().await?;
         }
-        let held_tide = later.show_stored().await?;
+        let examine_copies = async {
+            let key_of = |tide| ObjectKey::TideCopy(tide, slot.term);
+            // Any of the copies may be missing, and probing them one by one would delay a takeover.
+            let in_flight = (1..=EVIDENCE_WINDOW).filter(|_| tide_copy.is_some()).collect();
+            let mut copies = LaterObjects::probe(bucket, key_of, slot.tide, in_flight).await?;
+            Ok((copies.show_stored().await?, copies.found()))
+        };
+        let (held_tide, (copies_show_tide, later_copies)) =
+            futures::try_join!(later.show_stored(), examine_copies)?;
         if held_tide || seal_copy.is_some() {
             return restore_slot(bucket, slot, held_tide).await;
         }
         if tide_copy.is_none() {
             return Ok(FreeSlot::End);
         }
-        let key_of = |tide| Key::TideCopy(tide, slot.term);
-        // Any of them may be missing, and a standby that found them one by one would be late.
-        let in_flight = (1..=MAX_IN_FLIGHT).collect();
-        let mut copies = LaterObjects::probe(bucket, key_of, slot.tide, in_flight).await?;
-        if copies.show_stored().await? {
+        if copies_show_tide {
             return restore_slot(bucket, slot, true).await;
         }
-        let later_copies = copies.found().into_iter().map(|(tide, _)| TideId { tide, ..slot });
+        let later_copies = later_copies.into_iter().map(|(tide, _)| TideId { tide, ..slot });
         Ok(FreeSlot::Unconfirmed([slot].into_iter().chain(later_copies).collect()))
     }
 
-    /// Puts the tide `last` back. Without it, another process could go on from the tide before.
+    /// Restores the tide `last`. Without it, another process could continue from the tide before.
     async fn restore_last(&self) -> Result<()> {
         let (id, key) = (self.last.id(), self.last.id().key());
         if let FreeSlot::Restored | FreeSlot::Covered(_) =
@@ -133,7 +161,8 @@ impl Examination<'_> {
             Ok(Some(Slot::Sealed(_)) | None) => true,
             Err(error) => return Err(error),
         };
-        // If the chain has gone on from that tide meanwhile, it is only lost.
+        // If the next slot has been filled meanwhile, the tide is lost but the history has not
+        // forked.
         if is_gone
             && self.bucket.head(self.slot.key()).await?.is_none()
             && self.manifest().await?.header.tide < id.tide
@@ -152,7 +181,7 @@ impl Examination<'_> {
 }
 
 /// Fails if the tide `known` and the last tide of the bucket's snapshot are in different chains.
-pub(super) fn check_same_chain(known: &Header, snapshot: &Header) -> Result<()> {
+pub(super) fn check_same_chain(known: &TideHeader, snapshot: &TideHeader) -> Result<()> {
     if !known.diverges_from(snapshot) {
         return Ok(());
     }
@@ -166,6 +195,7 @@ mod tests {
 
     use super::*;
     use crate::Env;
+    use crate::format::Seal;
 
     #[tokio::test]
     async fn every_unconfirmed_copy_is_found_at_once_although_one_between_them_is_missing() {
@@ -174,9 +204,9 @@ mod tests {
         let first = bucket.manifest().await.unwrap().value.header.clone();
         let copied = [2, 4].map(|tide| TideId { tide, ..first.id() });
         for TideId { term, tide } in copied {
-            let header = Header { tide, ..Header::clone(&first) };
-            let bytes = Tide::encode(&header, crate::format::Pulse::default(), [].into_iter());
-            bucket.put(Key::TideCopy(tide, term), bytes).await.unwrap();
+            let header = TideHeader { tide, ..TideHeader::clone(&first) };
+            let bytes = Tide::encode(&header, crate::format::SendTiming::default(), [].into_iter());
+            bucket.put(ObjectKey::TideCopy(tide, term), bytes).await.unwrap();
         }
         let found = examine_free_slot(bucket, &first, first.term).await;
         assert!(
@@ -190,12 +220,12 @@ mod tests {
         let bucket = &Bucket::new(Arc::new(InMemory::new()), Env::system(0));
         crate::init(bucket, Default::default()).await.unwrap();
         let first = bucket.manifest().await.unwrap().value.header.clone();
-        let last = &Header { tide: 2, ..Header::clone(&first) };
+        let last = &TideHeader { tide: 2, ..TideHeader::clone(&first) };
         let slot = TideId { tide: 3, ..last.id() };
-        let examination = Examination { bucket, last, slot };
-        assert!(matches!(examination.restore_last().await, Err(Error::Diverged(_))));
+        let check = FreeSlotCheck { bucket, last, slot };
+        assert!(matches!(check.restore_last().await, Err(Error::Diverged(_))));
 
         bucket.put(slot.key(), Seal { successor: Nonce(1) }.encode(slot.key())).await.unwrap();
-        examination.restore_last().await.unwrap();
+        check.restore_last().await.unwrap();
     }
 }

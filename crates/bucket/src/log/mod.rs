@@ -1,76 +1,77 @@
-//! The sealed log, which carries both a replica's segments and a gatherer's tides.
+//! The sealed log: a single-writer log in an object store, with fencing by seals. It carries both a
+//! replica's segments and a gatherer's tides.
 //!
-//! A log has one owner, who [`fill`]s slots 1, 2, 3… with create-if-absent, several at a time. A
-//! slot counts only when all before it do. Anyone who has read up to a slot may put a seal in the
-//! next, which ends the log: that is how a frozen owner is fenced off without any lease.
+//! A log has one owner, which fills slots 1, 2, 3… with create-if-absent, several at a time
+//! ([`put_slot`]). A slot counts only when all before it do (rules L1 to L3 in `docs/protocol.md`).
+//! Anyone who has read up to a slot may end the log with a seal in the next slot. `seal` has the
+//! rules for that.
 //!
-//! Create-if-absent succeeds on a deleted key, which has two consequences:
+//! A 404 for a slot can mean three things. The slot may not be filled yet. It may have been swept,
+//! which only a manifest read after the 404 can tell. Or the bucket may have lost the object, which
+//! `holes` rules out before anyone seals the slot.
 //!
-//! - A seal must outlive its log, or the owner could wake and "save" into a log that nobody reads.
-//! - A frozen *sealer* can wake and put a false seal in a slot that was absorbed and swept. A seal
-//!   is *shown true* by a manifest, read after it, that does not cover its slot. Likewise only such
-//!   a manifest tells whether a 404 means "not yet" or "long gone".
-//!
-//! Nobody seals a slot before `holes` has ruled out that the bucket has lost what it held.
-//!
-//! A [`Tail`] reads one log in order. A [`Follower`] reads the tides, from term to term.
+//! A [`Tail`] reads one log in order. A [`TideReader`] reads the tides, from term to term.
 
 mod chain;
 mod copies;
+mod cut_time;
 mod delay;
 mod evidence;
-mod fences;
-mod follower;
 mod holes;
+mod retry;
 mod rollback;
 mod schedule;
+mod seal;
 mod tail;
-
-use std::time::Duration;
+mod tide_reader;
 
 use bytes::Bytes;
 
 pub use self::chain::{slots_from, tides_after};
-pub use self::copies::{read_tide_copy, restore_slot, store_from_copies, store_seal_copy};
+pub use self::copies::{
+    read_confirmed, read_tide_copy, restore_slot, store_from_copies, store_seal_copy,
+};
 pub use self::evidence::{Witness, last_stored};
-pub use self::fences::check_seal_stands;
-pub use self::follower::{CatchUp, Follower, Progress, Step};
-pub use self::holes::{FreeSlot, examine_free_slot, is_lost_segment};
+pub use self::holes::{FreeSegmentSlot, FreeSlot, examine_free_slot, examine_segment_slot};
 pub use self::rollback::check_reachable;
+pub use self::seal::{delete_seals, is_exactly_seal, is_true_seal, may_be_seal, seal_term};
 pub use self::tail::{Found, Log, Tail, read_slot};
+pub use self::tide_reader::{CatchUp, Progress, Step, TideReader};
 use crate::format::Seal;
-use crate::{Bucket, Key};
+use crate::{Backoff, Bucket, ObjectKey};
 
-const RETRY_AFTER: Duration = Duration::from_millis(200);
+const PUT_BACKOFF: Backoff = Backoff::from_millis(200);
 
-/// What holds a slot that we tried to fill.
+/// What a slot holds after [`put_slot`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Holder {
-    /// Our bytes.
-    Us,
+pub enum PutOutcome {
+    /// The caller's bytes.
+    Ours,
     /// Someone else's seal, which may be false.
-    Seal(Seal),
-    /// The owner's entry, if we are sealing. If we are the owner, bytes damaged beyond telling.
+    Sealed(Seal),
+    /// Neither of these. A sealer has lost the slot to the owner's entry. An owner has found
+    /// damaged bytes.
     Other,
 }
 
-/// Tries to put `bytes` in the slot `key`, for as long as it takes to learn what holds it.
+/// Tries to put `bytes` in the slot `key`, and retries until it knows what the slot holds.
 ///
-/// A slot must only ever be tried with the same bytes, which is what makes retrying safe.
-pub async fn fill(bucket: &Bucket, key: Key, bytes: Bytes) -> Holder {
-    let mut doubted = false;
+/// The caller must always try a slot with the same bytes, which makes retries idempotent.
+pub async fn put_slot(bucket: &Bucket, key: ObjectKey, bytes: Bytes) -> PutOutcome {
+    let mut has_reread = false;
     loop {
         match bucket.create_or_get(key, &bytes).await {
-            Ok(held) if held == bytes => return Holder::Us,
-            Ok(held) => match Seal::decode(key, &held) {
-                Ok(seal) => return Holder::Seal(seal),
-                // They may be our own bytes, damaged on their way back.
-                Err(_) if !doubted && bytes.len() as u64 != Seal::SIZE => doubted = true,
-                Err(_) => return Holder::Other,
+            Ok(stored) if stored == bytes => return PutOutcome::Ours,
+            Ok(stored) => match Seal::decode(key, &stored) {
+                Ok(seal) => return PutOutcome::Sealed(seal),
+                // These may be the caller's own bytes, damaged in transit, so they are read once
+                // more.
+                Err(_) if !has_reread && !is_exactly_seal(bytes.len() as u64) => has_reread = true,
+                Err(_) => return PutOutcome::Other,
             },
             Err(error) => {
-                tracing::debug!(%key, %error, "still filling a slot");
-                tokio::time::sleep(bucket.env().jittered(RETRY_AFTER)).await;
+                tracing::debug!(%key, %error, "retrying the PUT of a slot");
+                PUT_BACKOFF.wait(bucket.env()).await;
             }
         }
     }

@@ -1,54 +1,89 @@
-//! Noticing that the bucket no longer leads from its snapshot to a tide that a process holds.
+//! Rollback detection: checks that the bucket still leads from its snapshot to a tide that a
+//! process holds (rule X4 in `docs/protocol.md`).
 //!
 //! After a rollback, a process can hold tides that the bucket lacks, in memory or on its disk. A
 //! process that starts from the bucket finds the end of the log where those tides were, and starts
 //! another chain there. A snapshot of the old tides would replace that chain, and the sweeper would
 //! then delete the writes that were saved in it. So the chain that the bucket leads to must win.
 //!
-//! One listing of the copies shows which slots need no further look. The check is left out if the
-//! bucket does not answer in time, so that nothing depends on LIST.
+//! If there are many slots, one listing of the copies shows which slots need no probe. If the
+//! listing fails or is slow, every slot is probed, so nothing depends on LIST.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tokio::time::{Instant, timeout};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use tokio::time::{Instant, timeout_at};
 
 use super::copies::read_seal_copy;
 use super::holes::later_slots;
+use super::may_be_seal;
 use super::read_slot;
-use crate::format::{Header, Seal, Slot, Tide, TideId};
-use crate::{Bucket, Error, Folder, Key, Nonce, Result};
+use crate::format::{Slot, Tide, TideHeader, TideId};
+use crate::{Bucket, Error, Nonce, ObjectKey, Prefix, Result};
 
-const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
-/// A check during which the process was paused is repeated, up to this many checks in all.
-const MAX_ATTEMPTS: usize = 3;
+const LIST_TIMEOUT: Duration = Duration::from_secs(1);
 /// The listing has room for this many copies of tides that lost their slots.
 const MAX_OTHER_COPIES: usize = 64;
+const PROBE_CONCURRENCY: usize = 32;
 
 /// Fails with [`Error::Diverged`] if a reader who starts after the tide `snapshot` would come to
 /// the end of the log, or to another chain, before it comes to the tide `last`.
-pub async fn check_reachable(bucket: &Bucket, snapshot: &Header, last: &Header) -> Result<()> {
+pub async fn check_reachable(
+    bucket: &Bucket,
+    snapshot: &TideHeader,
+    last: &TideHeader,
+) -> Result<()> {
     if last.tide <= snapshot.tide {
         return Ok(());
     }
-    for _ in 0..MAX_ATTEMPTS {
-        let began = Instant::now();
-        if let Ok(Ok(Some(tide))) =
-            timeout(CHECK_TIMEOUT, first_unreachable(bucket, snapshot, last)).await
-        {
-            let key = tide.key();
-            return Err(Error::Diverged(format!("its tides no longer lead to {key}")));
-        }
-        if began.elapsed() < CHECK_TIMEOUT + CHECK_TIMEOUT / 4 {
-            break;
+    let copies = list_copies(bucket, snapshot, last).await.unwrap_or_default();
+    let check_slot = |tide| {
+        let (previous, term) = (last.term_of(tide - 1)?, last.term_of(tide)?);
+        let expected = TideId { term, tide };
+        let needs_probe = previous != term || !copies.contains(&ObjectKey::TideCopy(tide, term));
+        needs_probe.then(|| find_next(bucket, previous, expected).map_ok(move |it| (expected, it)))
+    };
+    let checks: Vec<_> = (snapshot.tide + 1..=last.tide).filter_map(check_slot).collect();
+    let mut checks = stream::iter(checks).buffered(PROBE_CONCURRENCY);
+    while let Some((expected, next)) = checks.try_next().await? {
+        match next {
+            Next::Expected => {}
+            Next::Blocked => break,
+            // The slot may have been swept after a newer snapshot.
+            Next::Other if bucket.manifest().await?.value.header.tide >= expected.tide => break,
+            Next::Other => {
+                let key = expected.key();
+                return Err(Error::Diverged(format!("its tides no longer lead to {key}")));
+            }
         }
     }
     Ok(())
 }
 
-/// What a reader finds when it looks for the next tide of a chain.
+/// The copies of the tides after `snapshot`, up to `last`. Returns `None` if the listing fails or
+/// is slow, or if one round trip is enough to probe all their slots.
+async fn list_copies(
+    bucket: &Bucket,
+    snapshot: &TideHeader,
+    last: &TideHeader,
+) -> Option<BTreeSet<ObjectKey>> {
+    let slots = (last.tide - snapshot.tide) as usize;
+    if slots <= PROBE_CONCURRENCY {
+        return None;
+    }
+    let (before, limit) =
+        (ObjectKey::TideCopy(snapshot.tide, Nonce(u64::MAX)), slots + MAX_OTHER_COPIES);
+    let deadline = Instant::now() + LIST_TIMEOUT;
+    let listed = timeout_at(deadline, bucket.list_after(Prefix::Copies, before, limit)).await;
+    // If this process was paused, the listing may be from before a rollback.
+    let listed = listed.ok()?.ok().filter(|_| Instant::now() <= deadline)?;
+    Some(listed.into_iter().map(|copy| copy.key).collect())
+}
+
+/// What a reader finds when it checks for the next tide of a chain.
 enum Next {
-    /// That tide.
+    /// The expected tide.
     Expected,
     /// A slot that is known to be lost or damaged. Nobody seals it or reads past it.
     Blocked,
@@ -56,45 +91,17 @@ enum Next {
     Other,
 }
 
-async fn first_unreachable(
-    bucket: &Bucket,
-    snapshot: &Header,
-    last: &Header,
-) -> Result<Option<TideId>> {
-    let before = Key::TideCopy(snapshot.tide, Nonce(u64::MAX));
-    let limit = (last.tide - snapshot.tide) as usize + MAX_OTHER_COPIES;
-    let listed = bucket.list_after(Folder::Copies, before, limit).await?;
-    let copies: BTreeSet<_> = listed.into_iter().map(|copy| copy.key).collect();
-    for tide in snapshot.tide + 1..=last.tide {
-        let (Some(previous), Some(term)) = (last.term_of(tide - 1), last.term_of(tide)) else {
-            continue;
-        };
-        if previous == term && copies.contains(&Key::TideCopy(tide, term)) {
-            continue;
-        }
-        let expected = TideId { term, tide };
-        match find_next(bucket, previous, expected).await? {
-            Next::Expected => {}
-            Next::Blocked => return Ok(None),
-            // The slot may have been swept after a newer snapshot.
-            Next::Other if bucket.manifest().await?.value.header.tide >= tide => return Ok(None),
-            Next::Other => return Ok(Some(expected)),
-        }
-    }
-    Ok(None)
-}
-
 /// Follows the seals from the slot of `term` that has the number of the tide `expected`.
 async fn find_next(bucket: &Bucket, mut term: Nonce, expected: TideId) -> Result<Next> {
-    let mut passed = BTreeSet::new();
+    let mut visited = BTreeSet::new();
     while term != expected.term {
-        if !passed.insert(term) {
+        if !visited.insert(term) {
             return Ok(Next::Blocked);
         }
         let slot = TideId { term, ..expected };
         term = match read_slot::<Tide>(bucket, slot.key()).await {
             Ok(Some(Slot::Sealed(seal))) => seal.successor,
-            // A seal that has a copy is put back, even in place of a late tide.
+            // A seal that has a copy will be restored, even in place of a late tide.
             Ok(_) => match read_seal_copy(bucket, slot).await? {
                 Some((seal, _)) => seal.successor,
                 None => return Ok(Next::Other),
@@ -104,7 +111,7 @@ async fn find_next(bucket: &Bucket, mut term: Nonce, expected: TideId) -> Result
         };
     }
     match bucket.head(expected.key()).await? {
-        Some(size) if size > Seal::SIZE => return Ok(Next::Expected),
+        Some(size) if !may_be_seal(size) => return Ok(Next::Expected),
         // The size alone does not tell a seal from a truncated tide.
         Some(_) => match read_slot::<Tide>(bucket, expected.key()).await {
             Ok(Some(Slot::Filled(_))) => return Ok(Next::Expected),
@@ -115,7 +122,7 @@ async fn find_next(bucket: &Bucket, mut term: Nonce, expected: TideId) -> Result
         },
         None => {}
     }
-    if bucket.head(Key::TideCopy(expected.tide, term)).await?.is_some() {
+    if bucket.head(ObjectKey::TideCopy(expected.tide, term)).await?.is_some() {
         return Ok(Next::Expected);
     }
     let is_known_lost = later_slots(bucket, expected).await?.show_stored().await?;

@@ -1,34 +1,44 @@
-//! When to ask for which slot. No I/O: the caller reports the time and the answers.
+//! Predictive polling with readahead: decides when a reader asks for which slot of a log. No I/O:
+//! the caller reports the time and the answers.
 //!
-//! A bucket cannot tell anyone that an object has arrived, and a request that comes too early costs
-//! a round trip. So each entry carries a [`Pulse`], which says when it was sent, when the next will
-//! be, and how much its owner's PUTs vary. The reader adds the median [delay](super::delay).
+//! A bucket sends no notifications, and a request that comes too early wastes a round trip. So each
+//! entry carries a [`SendTiming`], which says when the entry was sent, when the next will be, and
+//! how much the owner's PUTs vary. The reader adds the median [delay](super::delay) that it has
+//! measured.
 //!
-//! - A slot is *due* at that median plus the owner's jitter, and gets one GET then. The reader does
-//!   not wait for the answers about earlier slots, because a round trip may be many gaps long.
-//! - One slot in eight also gets a HEAD near the median. Half of those miss at no cost in time, and
-//!   they keep the estimate right.
-//! - While the median is unknown, every slot in the window is due, which is how a reader catches up.
-//! - When the log is not steady, or has stopped, only its first free slot is probed, once a gap.
+//! A *probe* is a GET or HEAD of a slot. It *hits* if the slot is filled, and *misses* on a 404.
+//! The *head* is the first slot that the reader has not delivered, and the *window* is the slots
+//! from the head on that may be probed. A log is *steady* while its owner sends an entry after
+//! every gap.
+//!
+//! - A slot is *due* at its expected send time, plus the median delay and the owner's jitter. It
+//!   gets one GET then. The reader does not wait for the answers about earlier slots, because a
+//!   round trip may be many gaps long.
+//! - One slot in eight also gets a *calibration probe*, a HEAD near the median. Half of those miss,
+//!   which delays no entry and keeps the estimate right.
+//! - While the median is unknown, every slot in the window is due. That is how a reader catches up.
+//! - When the log is not steady, or has stopped, only the head is probed, once in each gap.
 
 use std::collections::BTreeMap;
 
 use super::delay::{DelayEstimator, Ms};
-use crate::format::Pulse;
+use crate::format::SendTiming;
 
-/// Assumed until a pulse has been seen.
+/// The gap that is assumed until an entry has been read.
 const DEFAULT_GAP: Ms = 80.0;
 const MIN_GAP: Ms = 8.0;
-/// Added to the owner's jitter, for the reader's own.
+/// An allowance for the variation of the reader's own requests. It is added to the owner's jitter.
 const READER_JITTER: Ms = 6.0;
+/// The limit on the GETs in flight for one slot.
 const MAX_PROBES_IN_FLIGHT: usize = 6;
 const MIN_CONGESTION_WINDOW: f64 = 2.0;
 const SLOTS_PER_CALIBRATION: u64 = 8;
-/// After this many calibration probes in a row have found their entries, the next is sent so early
-/// that it must miss, unless the reader has fallen behind.
+/// After this many calibration probes in a row have hit, the next is a *lag check*. It is sent so
+/// early that it must miss, unless the reader has fallen behind without noticing.
 const HITS_BEFORE_LAG_CHECK: u32 = 3;
-/// A miss from more than this and a gap before the hit was only a look far ahead. As the estimate's
-/// lower bound, it would make a reader that is up to date believe that it is seconds behind.
+/// A miss is ignored if it came more than this and one gap before the hit, because it was only
+/// readahead. As a lower bound of the delay, it would make a reader that is up to date believe that
+/// it is seconds behind.
 const MAX_MISS_AGE: Ms = 500.0;
 
 /// A request to send.
@@ -36,49 +46,59 @@ const MAX_MISS_AGE: Ms = 500.0;
 pub(super) enum Probe {
     /// A GET of this slot.
     Fetch(u64),
-    /// A HEAD of this slot, whose only purpose is to improve the estimate.
+    /// A HEAD of this slot, whose only purpose is to improve the estimate of the delay.
     Calibrate(u64),
 }
 
-/// What has been asked about one slot. All times are those at which probes were sent.
+/// The probes of one slot. All times are those at which probes were sent.
 #[derive(Debug, Default)]
 struct SlotProbes {
-    /// The last two GETs, newest first.
+    /// When the last two GETs were sent, newest first.
     sent: [Option<Ms>; 2],
+    /// The GETs that have no answer yet.
     in_flight: usize,
+    /// Whether a calibration probe has been sent.
     is_calibrated: bool,
+    /// Whether a GET has hit.
     is_fetched: bool,
     last_miss: Option<Ms>,
     first_hit: Option<Ms>,
 }
 
+/// The polling state of one reader of one log.
 #[derive(Debug)]
 pub(super) struct Schedule {
-    /// The first slot not yet handed to the reader.
+    /// The first slot that has not been delivered.
     head: u64,
     /// The send timing of the last entry delivered.
-    pulse: Option<Pulse>,
-    /// When the probe that found that entry was sent.
+    send_timing: Option<SendTiming>,
+    /// When the probe that found the last delivered entry was sent.
     last_found: Ms,
     delay: DelayEstimator,
+    /// How many calibration probes in a row have hit.
     calibration_hits: u32,
-    /// Whether a calibration probe has missed since the estimate was begun. Until then it may rest
-    /// on entries that were read late or held up, so every slot gets a lag check.
-    is_confirmed: bool,
+    /// Whether a calibration probe has missed since the estimate was last reset. Until then the
+    /// estimate may be based on entries that were read or stored late, so every slot gets a lag
+    /// check.
+    has_calibration_miss: bool,
     slots: BTreeMap<u64, SlotProbes>,
+    /// How many slots, from `head` on, may be probed.
     window: u64,
     max_window: u64,
-    /// Halves the window after a failure and widens it gradually, as TCP's congestion window does.
+    /// How many of the window's unfetched slots may be probed. As in TCP, the limit is halved after
+    /// a failure, and grows by a step with each entry.
     congestion_window: f64,
     paused_until: Ms,
-    /// The end of the log must be seen by a probe sent after this.
+    /// The latest time at which [`Self::find_end`] was called.
     end_wanted_at: Ms,
+    /// See [`Self::end_seen_at`].
     end_seen_at: Ms,
-    /// The least time between two probes of a quiet log.
+    /// The minimum time between two probes of a log that is not steady or has stopped.
     pub min_interval: Ms,
-    /// Whether each slot gets a second GET soon after the first, without waiting for its answer.
-    pub sends_backups: bool,
-    /// Whether a slot gets only one GET at a time, since each that finds the entry downloads it.
+    /// Whether GETs are hedged: each slot gets a second GET soon after the first, without waiting
+    /// for an answer.
+    pub hedges: bool,
+    /// Whether a slot gets only one GET at a time, because each GET that hits downloads the entry.
     pub expects_large_entries: bool,
 }
 
@@ -86,11 +106,11 @@ impl Schedule {
     pub fn new(head: u64, max_window: u64) -> Self {
         Self {
             head,
-            pulse: None,
+            send_timing: None,
             last_found: Ms::NEG_INFINITY,
             delay: DelayEstimator::default(),
             calibration_hits: 0,
-            is_confirmed: false,
+            has_calibration_miss: false,
             slots: BTreeMap::new(),
             window: 1,
             max_window,
@@ -99,7 +119,7 @@ impl Schedule {
             end_wanted_at: Ms::NEG_INFINITY,
             end_seen_at: Ms::NEG_INFINITY,
             min_interval: 0.0,
-            sends_backups: false,
+            hedges: false,
             expects_large_entries: false,
         }
     }
@@ -109,12 +129,20 @@ impl Schedule {
         Self { window, max_window, congestion_window, ..self }
     }
 
+    pub fn with_window(self, slots: u64) -> Self {
+        Self { window: slots.min(self.max_window), ..self }
+    }
+
+    pub fn with_slow_start(self, slots: u64) -> Self {
+        Self { congestion_window: slots as f64, ..self }
+    }
+
     pub fn head(&self) -> u64 {
         self.head
     }
 
-    /// Every slot that was acknowledged before this time has been handed over: a probe sent then
-    /// found nothing at or before `head`.
+    /// The latest time at which the end of the log was seen: a probe sent then missed at or before
+    /// `head`. Every entry that was acknowledged before this time has been delivered.
     pub fn end_seen_at(&self) -> Ms {
         self.end_seen_at
     }
@@ -128,20 +156,25 @@ impl Schedule {
         (self.max_window, self.window) = (slots, self.window.min(slots));
     }
 
-    /// Asks that `end_seen_at` reach `now` as soon as it can.
+    /// Requests extra probes, so that `end_seen_at` reaches `now` as soon as possible.
     pub fn find_end(&mut self, now: Ms) {
         self.end_wanted_at = now;
     }
 
-    /// Calls `send` for each request that is due, and returns when the next will be.
+    /// Calls `send` for each probe that is due, and returns when the next one will be.
     pub fn poll(&mut self, now: Ms, mut send: impl FnMut(Probe)) -> Option<Ms> {
         if now < self.paused_until {
             return Some(self.paused_until);
         }
         let mut wake = Ms::INFINITY;
-        let window =
-            if self.has_stopped() { 1 } else { self.window.min(self.congestion_window as u64) };
+        let window = if self.has_stopped() { 1 } else { self.window };
+        let mut allowed = self.congestion_window as u64;
         for slot in self.head..self.head + window {
+            if self.slots.get(&slot).is_some_and(|probes| probes.is_fetched) {
+                continue;
+            }
+            let Some(left) = allowed.checked_sub(1) else { break };
+            allowed = left;
             match self.next_calibration(slot, now) {
                 Some(at) if at > now => wake = wake.min(at),
                 Some(_) => {
@@ -162,33 +195,36 @@ impl Schedule {
     }
 
     fn gap(&self) -> Ms {
-        self.pulse.map_or(DEFAULT_GAP, |pulse| Ms::from(pulse.gap_ms).max(MIN_GAP))
+        self.send_timing.map_or(DEFAULT_GAP, |timing| Ms::from(timing.gap_ms).max(MIN_GAP))
     }
 
     fn jitter(&self) -> Ms {
-        self.pulse.map_or(0.0, |pulse| Ms::from(pulse.spread_ms)) + READER_JITTER
+        self.send_timing.map_or(0.0, |timing| Ms::from(timing.jitter_ms)) + READER_JITTER
     }
 
     fn is_steady(&self) -> bool {
-        self.pulse.is_some_and(|pulse| pulse.steady)
+        self.send_timing.is_some_and(|timing| timing.steady)
     }
 
-    /// When the owner sends `slot`, by its own clock, if it keeps to its gap.
+    /// When the owner will send `slot`, by the owner's clock, if the gap stays the same.
     fn expected_send(&self, slot: u64) -> Option<Ms> {
-        Some(self.pulse?.at_ms as Ms + (slot + 1 - self.head) as Ms * self.gap())
+        Some(self.send_timing?.at_ms as Ms + (slot + 1 - self.head) as Ms * self.gap())
     }
 
+    /// When `slot` should get its first GET, if the delay is known.
     fn due(&self, slot: u64) -> Option<Ms> {
-        let due = self.expected_send(slot)? + self.delay.wait()? + self.jitter();
-        // Only a steady log is calibrated, so the estimate must not hold up any other for long, and
-        // not at all while the reader is catching up.
+        let due = self.expected_send(slot)? + self.delay.fetch_delay()? + self.jitter();
+        // Only a steady log is calibrated. For any other log the estimate may be too high, so it
+        // may delay a GET by at most one gap for each slot, and not at all while the reader is
+        // catching up.
         let latest = self.last_found
             + if self.window > 2 { 0.0 } else { (slot + 1 - self.head) as Ms * self.gap() };
         Some(if self.is_steady() { due } else { due.min(latest) })
     }
 
-    /// Whether the slot was still free when the last entry delivered was found. An older miss was
-    /// only a look ahead, and the log may have grown by any number of entries since.
+    /// Whether a slot was still free when the last delivered entry was found, so that the reader is
+    /// at the end of the log. An older miss was only readahead, and the log may have grown by any
+    /// number of entries since.
     fn is_awaited(&self, probes: &SlotProbes) -> bool {
         probes.last_miss >= Some(self.last_found)
     }
@@ -200,33 +236,38 @@ impl Schedule {
         head.is_some_and(|head| !head.is_fetched && head.last_miss >= Some(overdue))
     }
 
+    /// When to send a calibration probe for `slot`, if it should get one and it is not too late.
     fn next_calibration(&self, slot: u64, now: Ms) -> Option<Ms> {
         let median = self.delay.median().filter(|_| self.is_steady())?;
-        let is_rough = median.end() - median.start() > self.jitter();
+        let is_imprecise = median.end() - median.start() > self.jitter();
         let probes = self.slots.get(&slot);
-        if !(is_rough || !self.is_confirmed || slot.is_multiple_of(SLOTS_PER_CALIBRATION))
+        if !(is_imprecise
+            || !self.has_calibration_miss
+            || slot.is_multiple_of(SLOTS_PER_CALIBRATION))
             || probes.is_some_and(|probes| probes.is_calibrated || probes.is_fetched)
         {
             return None;
         }
-        // Probes at one fixed time would never show where else the median may lie, and the answer
-        // to one that is far from the median is known beforehand.
+        // Probes at one fixed delay would never show where else the median may lie, so the time is
+        // varied. It stays near the median, because the answer to any other probe is predictable.
+        // An irrational step spreads the times evenly without a random number generator.
         let dither =
             ((slot as Ms * std::f64::consts::FRAC_1_PI).fract() - 0.5) * self.jitter() / 2.0;
-        let is_trusted = self.is_confirmed && self.calibration_hits < HITS_BEFORE_LAG_CHECK;
-        let lead = if is_trusted { 0.0 } else { self.lag_lead() };
+        let is_trusted = self.has_calibration_miss && self.calibration_hits < HITS_BEFORE_LAG_CHECK;
+        let lead = if is_trusted { 0.0 } else { self.lag_check_lead() };
         let at = self.expected_send(slot)? + median.start().midpoint(*median.end()) + dither - lead;
         (now < at + READER_JITTER).then_some(at)
     }
 
-    /// No entry can be fetched this much sooner than the median.
-    fn lag_lead(&self) -> Ms {
+    /// How long before the median a lag check is sent. No entry can be fetched that early.
+    fn lag_check_lead(&self) -> Ms {
         self.gap() + 2.0 * self.jitter()
     }
 
+    /// When to send the next GET for `slot`, or `None` if that must wait for an answer.
     fn next_fetch(&self, slot: u64) -> Option<Ms> {
-        let untouched = SlotProbes::default();
-        let probes = self.slots.get(&slot).unwrap_or(&untouched);
+        let unprobed = SlotProbes::default();
+        let probes = self.slots.get(&slot).unwrap_or(&unprobed);
         let max_in_flight = if self.expects_large_entries { 1 } else { MAX_PROBES_IN_FLIGHT };
         if probes.is_fetched || probes.in_flight >= max_in_flight {
             return None;
@@ -234,35 +275,53 @@ impl Schedule {
         let due = self.due(slot).unwrap_or(Ms::NEG_INFINITY);
         // To see the end of the log, ask for every slot that may exist, and for one more.
         if self.end_seen_at < self.end_wanted_at && probes.sent[0] < Some(self.end_wanted_at) {
-            return Some(if slot == self.head { Ms::NEG_INFINITY } else { due - self.lag_lead() });
+            return Some(if slot == self.head {
+                Ms::NEG_INFINITY
+            } else {
+                due - self.lag_check_lead()
+            });
         }
-        // The estimate moves a little all the time, and that must not repeat a probe in flight.
-        // Without an estimate, a probe is out of date once a later one has found an earlier entry.
+        // GETs that were sent before `oldest` were too early, and do not count. The estimate moves
+        // a little all the time, so the jitter is allowed for, or a GET in flight would be
+        // repeated. Without an estimate, a GET is too early once a later one has found an earlier
+        // entry.
         let oldest = if due.is_finite() { due } else { self.last_found } - self.jitter();
         let [last, earlier] = probes.sent.map(|at| at.filter(|&at| at >= oldest));
         let Some(last) = last else { return Some(due) };
         let interval = self.gap().max(self.min_interval);
-        let is_timed = self.is_steady() && due.is_finite();
-        if is_timed && !self.has_stopped() {
-            return if self.sends_backups && earlier.is_none() && last < due + self.gap() {
+        let is_predictable = self.is_steady() && due.is_finite();
+        if is_predictable && !self.has_stopped() {
+            return if self.hedges && earlier.is_none() && last < due + self.gap() {
+                // This is the hedged GET.
                 Some(last + self.jitter() / 2.0)
             } else {
-                (probes.in_flight == 0).then(|| last + (last - due).clamp(MIN_GAP, interval))
+                // Two free slots in a row suggest that the log has stopped, and that a seal is
+                // coming.
+                let has_missed = |slot| {
+                    self.slots
+                        .get(&slot)
+                        .is_some_and(|it| !it.is_fetched && it.last_miss >= Some(due))
+                };
+                let is_urgent = slot == self.head && has_missed(slot) && has_missed(slot + 1);
+                // The interval doubles with each miss, up to one gap.
+                (probes.in_flight == 0 || is_urgent)
+                    .then(|| last + (last - due).clamp(MIN_GAP, interval))
             };
         }
-        // Until a probe has missed, the reader is probably behind, and the one in flight will do.
-        let is_free = probes.last_miss.is_some() || probes.in_flight == 0;
-        let is_current = due.is_finite() && last < due + interval;
-        (slot == self.head && (is_free || is_current)).then_some(last + interval)
+        // The log is not steady or has stopped, so only the head is probed again. Until a probe has
+        // missed, the reader is probably behind, and the GET in flight is enough.
+        let may_repeat = probes.last_miss.is_some() || probes.in_flight == 0;
+        let is_recently_due = due.is_finite() && last < due + interval;
+        (slot == self.head && (may_repeat || is_recently_due)).then_some(last + interval)
     }
 
-    /// Takes in the answer to `probe`, which was sent at `sent`. For a hit, `sent` should be moved
-    /// later by any time that the request may have spent waiting for a connection.
-    pub fn answered(&mut self, probe: Probe, sent: Ms, is_present: bool) {
+    /// Records the answer to `probe`, which was sent at `sent`. For a hit, the caller should move
+    /// `sent` later by any time that the request may have spent waiting for a connection.
+    pub fn on_answer(&mut self, probe: Probe, sent: Ms, is_present: bool) {
         let (Probe::Fetch(slot) | Probe::Calibrate(slot)) = probe;
         if probe == Probe::Calibrate(slot) {
             self.calibration_hits = if is_present { self.calibration_hits + 1 } else { 0 };
-            self.is_confirmed |= !is_present;
+            self.has_calibration_miss |= !is_present;
         }
         let Some(probes) = self.slots.get_mut(&slot) else { return };
         if probe == Probe::Fetch(slot) {
@@ -273,12 +332,12 @@ impl Schedule {
             probes.first_hit = Some(probes.first_hit.map_or(sent, |hit| hit.min(sent)));
         } else {
             probes.last_miss = Some(probes.last_miss.map_or(sent, |miss| miss.max(sent)));
-            self.note_end();
+            self.update_end_seen();
         }
     }
 
-    /// A GET of `slot` got no usable answer. Nothing more is sent until `retry_at`.
-    pub fn failed(&mut self, slot: u64, retry_at: Ms) {
+    /// Records that a GET of `slot` got no usable answer. Nothing more is sent until `retry_at`.
+    pub fn on_failure(&mut self, slot: u64, retry_at: Ms) {
         if let Some(probes) = self.slots.get_mut(&slot) {
             (probes.sent, probes.in_flight) = ([None; 2], probes.in_flight - 1);
             self.paused_until = retry_at;
@@ -286,39 +345,57 @@ impl Schedule {
         }
     }
 
-    fn note_end(&mut self) {
+    /// Sends nothing before the time `at`.
+    pub fn pause_until(&mut self, at: Ms) {
+        self.paused_until = at;
+    }
+
+    fn update_end_seen(&mut self) {
         let missed = self.slots.get(&self.head).and_then(|head| head.last_miss);
         self.end_seen_at = missed.map_or(self.end_seen_at, |at| at.max(self.end_seen_at));
     }
 
-    /// Moves on from `head`, which was fetched and had `pulse`. Returns when it was first found.
-    pub fn advance(&mut self, pulse: Pulse) -> Ms {
+    /// Delivers `head`, which was fetched and had `send_timing`, and moves to the next slot.
+    /// Returns when the first probe that hit was sent.
+    pub fn advance(&mut self, send_timing: SendTiming) -> Ms {
         let probes = self.slots.remove(&self.head).unwrap_or_default();
-        let found = probes.first_hit.expect("only a slot that was fetched is handed over");
+        let found = probes.first_hit.expect("only a fetched slot is delivered");
         let was_awaited = self.is_awaited(&probes);
-        (self.head, self.pulse, self.last_found) = (self.head + 1, Some(pulse), found);
+        (self.head, self.send_timing, self.last_found) = (self.head + 1, Some(send_timing), found);
 
-        let sent = pulse.at_ms as Ms;
-        let earliest = self.delay.median().map(|median| median.start() - self.lag_lead() / 2.0);
-        let usual_hits = if self.is_confirmed { HITS_BEFORE_LAG_CHECK } else { 0 };
+        let sent = send_timing.at_ms as Ms;
+        // A hit this early means that the estimate is too high, so it is reset.
+        let earliest =
+            self.delay.median().map(|median| median.start() - self.lag_check_lead() / 2.0);
+        let usual_hits = if self.has_calibration_miss { HITS_BEFORE_LAG_CHECK } else { 0 };
         if self.calibration_hits > usual_hits && Some(found - sent) < earliest {
-            (self.delay, self.calibration_hits, self.is_confirmed) = Default::default();
+            (self.delay, self.calibration_hits, self.has_calibration_miss) = Default::default();
         }
-        let missed = probes.last_miss.filter(|&missed| found - missed <= self.gap() + MAX_MISS_AGE);
+        let missed = probes.last_miss.or_else(|| self.implied_miss());
+        let missed = missed.filter(|&missed| found - missed <= self.gap() + MAX_MISS_AGE);
         self.delay.record(missed.map(|missed| missed - sent), found - sent);
 
         self.congestion_window = (self.congestion_window + 0.5).min(self.max_window as f64);
         let is_behind = self.head_absent_until().is_none_or(|until| until + self.gap() <= found);
-        self.window = match (pulse.steady, is_behind && !was_awaited) {
+        self.window = match (send_timing.steady, is_behind && !was_awaited) {
             (true, _) => self.max_window,
             (false, true) => (2 * self.window).min(self.max_window),
             (false, false) => 1,
         };
-        self.note_end();
+        self.update_end_seen();
         found
     }
 
-    /// Goes on from another slot, remembering only the delay.
+    /// A time at which a probe for the entry just delivered would have missed, inferred from a miss
+    /// of the next slot. This gives a reader its first estimate one round trip sooner.
+    ///
+    /// A miss of any later slot shows nothing, because a seal may lie before that slot.
+    fn implied_miss(&self) -> Option<Ms> {
+        let missed = self.slots.get(&self.head)?.last_miss?;
+        (self.is_steady() && self.delay.median().is_none()).then_some(missed - self.gap())
+    }
+
+    /// Continues from the slot `head`, and keeps only the estimate of the delay and the limits.
     pub fn skip_to(&mut self, head: u64) {
         let (delay, min_interval) = (std::mem::take(&mut self.delay), self.min_interval);
         *self = Self { delay, min_interval, ..Self::new(head, self.max_window) };

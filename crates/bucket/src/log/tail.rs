@@ -1,4 +1,5 @@
-//! Reading one log in order, as it grows.
+//! Tails one log: reads its slots in order as it grows. [`Schedule`] decides when to probe, and
+//! this module sends the requests and puts the answers in order.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,12 +16,13 @@ use super::delay::Ms;
 use super::schedule::{Probe, Schedule};
 use crate::error::twice_if_corrupt;
 use crate::format::{Entry, Seal, Slot};
-use crate::{Bucket, Error, Key, Nonce, Result};
+use crate::timing::MAX_STRETCHED_GAP;
+use crate::{Backoff, Bucket, Error, Nonce, ObjectKey, Result};
 
-const RETRY_UNREACHABLE: Duration = Duration::from_millis(200);
-const RETRY_CORRUPT: Ms = 1000.0;
+const UNREACHABLE_BACKOFF: Backoff = Backoff::from_millis(200);
+const CORRUPT_BACKOFF: Backoff = Backoff::from_millis(1000);
 
-/// Names a sealed log.
+/// Identifies a sealed log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Log {
     /// A replica's segments.
@@ -30,25 +32,25 @@ pub enum Log {
 }
 
 impl Log {
-    /// The key of one of its slots.
-    pub fn slot(self, slot: u64) -> Key {
+    /// The key of one of this log's slots.
+    pub fn slot(self, slot: u64) -> ObjectKey {
         match self {
-            Self::Replica(log) => Key::Segment(Position { log, seq: slot }),
-            Self::Term(term) => Key::Tide(term, slot),
+            Self::Replica(log) => ObjectKey::Segment(Position { log, seq: slot }),
+            Self::Term(term) => ObjectKey::Tide(term, slot),
         }
     }
 }
 
-/// News from a [`Tail`].
+/// What a [`Tail`] has found.
 pub enum Found<T> {
-    /// The next entry, and the time until which it is known to have been the last.
+    /// The next entry, and a time until which it was probably the last entry of the log.
     Entry(T, Option<Instant>),
-    /// The log ends here, unless the seal is false. The tail has nothing more to say.
+    /// The log ends here, unless the seal is false. The tail returns nothing after this.
     Seal(Seal),
     /// Every entry that was acknowledged before this time has been returned, or else was swept.
     Nothing(Instant),
-    /// The next slot is damaged. The tail keeps trying it, in case someone mends it.
-    Corrupt(Key),
+    /// The next slot is damaged. The tail keeps reading the slot, in case it is repaired.
+    Corrupt(ObjectKey),
 }
 
 enum Answer<T> {
@@ -60,13 +62,17 @@ enum Answer<T> {
 pub struct Tail<T> {
     bucket: Bucket,
     log: Log,
-    turns: Option<Arc<Semaphore>>,
+    permits: Option<Arc<Semaphore>>,
+    /// The time from which the schedule's milliseconds are counted.
     origin: Instant,
     schedule: Schedule,
     requests: FuturesUnordered<BoxFuture<'static, (Ms, Answer<T>)>>,
-    /// Found, but not yet next.
-    early: BTreeMap<u64, Slot<T>>,
+    /// The slots that were fetched and have not been delivered.
+    fetched: BTreeMap<u64, Slot<T>>,
+    /// The time in the last [`Found::Nothing`].
     reported_end_at: Ms,
+    /// See [`Self::set_quiet_interval`].
+    quiet_interval: Duration,
 }
 
 impl<T: Entry> Tail<T> {
@@ -75,19 +81,20 @@ impl<T: Entry> Tail<T> {
         Self {
             bucket,
             log,
-            turns: None,
+            permits: None,
             origin: Instant::now(),
             schedule: Schedule::new(head, max_window),
             requests: FuturesUnordered::new(),
-            early: BTreeMap::new(),
+            fetched: BTreeMap::new(),
             reported_end_at: Ms::NEG_INFINITY,
+            quiet_interval: Duration::ZERO,
         }
     }
 
-    /// Has each request wait for one of `turns`, so that many tails that fall behind together do
-    /// not open thousands of connections.
-    pub fn taking_turns(self, turns: Arc<Semaphore>) -> Self {
-        Self { turns: Some(turns), ..self }
+    /// Makes each request wait for one of `permits`, so that many tails that fall behind together
+    /// do not open thousands of connections.
+    pub fn with_permits(self, permits: Arc<Semaphore>) -> Self {
+        Self { permits: Some(permits), ..self }
     }
 
     /// Begins by asking for as many slots at once as `earlier` does, instead of one.
@@ -95,14 +102,24 @@ impl<T: Entry> Tail<T> {
         Self { schedule: self.schedule.with_window_of(&earlier.schedule), ..self }
     }
 
+    /// Begins by asking for this many `slots` at once, instead of one.
+    pub fn with_window(self, slots: u64) -> Self {
+        Self { schedule: self.schedule.with_window(slots), ..self }
+    }
+
+    /// Limits the window to this many `slots` at first. The limit grows with each entry.
+    pub fn with_slow_start(self, slots: u64) -> Self {
+        Self { schedule: self.schedule.with_slow_start(slots), ..self }
+    }
+
     /// The first slot not yet returned.
     pub fn head(&self) -> u64 {
         self.schedule.head()
     }
 
-    /// Asks for a [`Found::Nothing`], which a steady log would never give, from now or later.
-    /// Returns the time that it will have reached.
-    pub fn hurry(&mut self) -> Instant {
+    /// Requests a [`Found::Nothing`], which the tail of a steady log would otherwise never return.
+    /// Its time will be at least the one returned here.
+    pub fn find_end(&mut self) -> Instant {
         let now = self.now();
         self.schedule.find_end(now);
         self.instant(now).unwrap_or(self.origin)
@@ -110,7 +127,7 @@ impl<T: Entry> Tail<T> {
 
     /// Probes no more often than every `interval` while the log is quiet.
     pub fn set_quiet_interval(&mut self, interval: Duration) {
-        self.schedule.min_interval = interval.as_secs_f64() * 1000.0;
+        self.quiet_interval = interval;
     }
 
     /// Says whether the next entries may be so large that none should be downloaded twice.
@@ -123,17 +140,24 @@ impl<T: Entry> Tail<T> {
         self.schedule.set_max_window(slots);
     }
 
-    /// Goes on from the slot `head`.
+    /// Continues from the slot `head`.
     pub fn skip_to(&mut self, head: u64) {
         self.requests.clear();
-        self.early.clear();
+        self.fetched.clear();
         self.schedule.skip_to(head);
     }
 
-    /// Waits for news. Safe to cancel, but probes go out only while it is being awaited.
+    /// Goes back to `slot`, whose entry the caller found invalid, and reads it again after a pause.
+    pub(super) fn reject(&mut self, slot: u64) {
+        self.skip_to(slot);
+        self.schedule.pause_until(self.retry_at(CORRUPT_BACKOFF));
+    }
+
+    /// Waits for the next result. Safe to cancel, but probes are sent only while this is being
+    /// awaited.
     pub async fn next(&mut self) -> Found<T> {
         loop {
-            if let Some(found) = self.news() {
+            if let Some(found) = self.take_ready() {
                 return found;
             }
             let wake = self.send_due();
@@ -142,23 +166,25 @@ impl<T: Entry> Tail<T> {
                 Some(answer) = self.requests.next() => answer,
                 () = sleep_until(wake) => continue,
             };
-            if let Some(corrupt) = self.note(sent, answer) {
+            if let Some(corrupt) = self.on_answer(sent, answer) {
                 return Found::Corrupt(corrupt);
             }
         }
     }
 
-    fn news(&mut self) -> Option<Found<T>> {
-        match self.early.remove(&self.head()) {
+    /// The next result, if it needs no further answer.
+    fn take_ready(&mut self) -> Option<Found<T>> {
+        match self.fetched.remove(&self.head()) {
             Some(Slot::Sealed(seal)) => Some(Found::Seal(seal)),
             Some(Slot::Filled(entry)) => {
-                let sent = self.schedule.advance(entry.pulse());
-                // Every write waits for the last replica to have its tide. One that is far away
-                // cannot afford to learn first that its GET was early, slow or lost.
-                self.schedule.sends_backups = matches!(self.log, Log::Term(_))
+                let sent = self.schedule.advance(entry.send_timing());
+                // A write is visible everywhere only once the last replica has its tide. For a far
+                // replica, a GET that is early, slow or lost would add a long round trip, so it
+                // hedges.
+                self.schedule.hedges = matches!(self.log, Log::Term(_))
                     && self.bucket.is_far()
                     && self.bucket.is_erratic()
-                    && entry.pulse().pressure == 0;
+                    && entry.send_timing().pressure == 0;
                 let absent_until = self.schedule.head_absent_until();
                 let last_until = absent_until.and_then(|until| self.instant(until.min(sent)));
                 Some(Found::Entry(entry, last_until))
@@ -171,13 +197,16 @@ impl<T: Entry> Tail<T> {
         }
     }
 
-    /// Sends what is due, and says when to look again.
+    /// Sends the probes that are due, and returns when to call this again.
     fn send_due(&mut self) -> Instant {
+        // A log that has stopped cannot announce a longer gap, so its reader assumes one.
+        let floor = if self.bucket.limits_reads() { MAX_STRETCHED_GAP } else { Duration::ZERO };
+        self.schedule.min_interval = self.quiet_interval.max(floor).as_secs_f64() * 1000.0;
         let sent = self.now();
         let wake = self.schedule.poll(sent, |probe| {
-            let (bucket, log, turns) = (self.bucket.clone(), self.log, self.turns.clone());
+            let (bucket, log, permits) = (self.bucket.clone(), self.log, self.permits.clone());
             let request = async move {
-                let _turn = OptionFuture::from(turns.map(Semaphore::acquire_owned)).await;
+                let _permit = OptionFuture::from(permits.map(Semaphore::acquire_owned)).await;
                 let answer = match probe {
                     Probe::Fetch(slot) => {
                         Answer::Fetched { slot, result: read_slot(&bucket, log.slot(slot)).await }
@@ -194,45 +223,50 @@ impl<T: Entry> Tail<T> {
         Instant::now() + Duration::from_secs_f64(wait / 1000.0)
     }
 
-    /// Takes in the answer to a probe sent at `sent`. Returns the next slot if that is damaged.
-    fn note(&mut self, sent: Ms, answer: Answer<T>) -> Option<Key> {
+    /// Records the answer to a probe sent at `sent`. Returns the head's key if that slot is
+    /// damaged.
+    fn on_answer(&mut self, sent: Ms, answer: Answer<T>) -> Option<ObjectKey> {
         match answer {
             Answer::Calibrated { slot, result: Ok(size) } => {
-                self.note_presence(Probe::Calibrate(slot), sent, size.is_some());
+                self.record_presence(Probe::Calibrate(slot), sent, size.is_some());
             }
             Answer::Calibrated { .. } => {}
             Answer::Fetched { slot, .. } if slot < self.head() => {}
             Answer::Fetched { slot, result: Ok(held) } => {
-                self.note_presence(Probe::Fetch(slot), sent, held.is_some());
-                self.early.extend(held.map(|held| (slot, held)));
+                self.record_presence(Probe::Fetch(slot), sent, held.is_some());
+                self.fetched.extend(held.map(|held| (slot, held)));
             }
             Answer::Fetched { slot, result: Err(error @ Error::Corrupt { key, .. }) }
                 if slot == self.head() =>
             {
                 error.raise_alarm();
-                self.schedule.failed(slot, self.now() + RETRY_CORRUPT);
+                self.schedule.on_failure(slot, self.retry_at(CORRUPT_BACKOFF));
                 return Some(key);
             }
             Answer::Fetched { slot, result: Err(error) } => {
                 tracing::debug!(log = ?self.log, slot, %error, "a probe failed");
-                let pause = self.bucket.env().jittered(RETRY_UNREACHABLE);
-                self.schedule.failed(slot, self.now() + pause.as_secs_f64() * 1000.0);
+                self.schedule.on_failure(slot, self.retry_at(UNREACHABLE_BACKOFF));
             }
         }
         None
     }
 
-    fn note_presence(&mut self, probe: Probe, sent: Ms, is_present: bool) {
+    fn record_presence(&mut self, probe: Probe, sent: Ms, is_present: bool) {
         // A request that was unusually slow may have reached the store late, for example after
-        // opening a connection. It does not show that the entry could be had when it was sent.
+        // opening a connection. Its hit does not show that the entry was stored when the request
+        // was sent.
         let usual = self.bucket.slow_read_time(self.log.slot(0)).as_secs_f64() * 1000.0;
         let is_slow_hit = is_present && self.now() - sent > usual;
-        let latest = self.now() - self.bucket.distance().as_secs_f64() * 1000.0;
-        self.schedule.answered(
+        let latest = self.now() - self.bucket.min_rtt().as_secs_f64() * 1000.0;
+        self.schedule.on_answer(
             probe,
             if is_slow_hit { latest.max(sent) } else { sent },
             is_present,
         );
+    }
+
+    fn retry_at(&self, backoff: Backoff) -> Ms {
+        self.now() + backoff.next_pause(self.bucket.env()).as_secs_f64() * 1000.0
     }
 
     fn now(&self) -> Ms {
@@ -244,8 +278,8 @@ impl<T: Entry> Tail<T> {
     }
 }
 
-/// What is in the slot `key`. Bytes that fail their checksum are fetched once more.
-pub async fn read_slot<T: Entry>(bucket: &Bucket, key: Key) -> Result<Option<Slot<T>>> {
+/// Reads and decodes the slot `key`. Bytes that fail their checksum are fetched once more.
+pub async fn read_slot<T: Entry>(bucket: &Bucket, key: ObjectKey) -> Result<Option<Slot<T>>> {
     let attempt =
         || async { bucket.get(key).await?.map(|bytes| Slot::decode(key, bytes)).transpose() };
     twice_if_corrupt(attempt).await.inspect_err(|error| bucket.halt_if_fatal(error))

@@ -1,19 +1,22 @@
 //! What the feature "keyed writes and expiry" adds to a segment, a tide and the manifest.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_bucket::Key;
-use tidemark_bucket::format::{Entry, Features, Header, Manifest, Pulse, Segment, Tide, Timing};
+use tidemark_bucket::ObjectKey;
+use tidemark_bucket::format::{
+    Announcements, Entry, Features, Manifest, Segment, SendTiming, Tide, TideHeader,
+};
 use tidemark_crdt::{
-    Admission, Decision, Dot, ElementRange, KeyWindow, Position, Receipt, Write, WriteKey, gather,
+    CommitMode, Decision, Dot, ElementRange, Position, Receipt, Write, WriteKey, gather,
 };
 
 use crate::objects::MANIFEST;
 
 const POSITION: Position = Position { log: 2, seq: 17 };
 const RECEIPT: Receipt =
-    Receipt { decision: Decision::SavedAtHome(17), checksum: 0xbeef, proposal: None };
+    Receipt { decision: Decision::SavedAtHome(17), checksum: 0xbeef, proposal: None, until: None };
 
 /// The fixture called `name`. With `SAMPLES_TO` set, `fresh` is written there under that name.
 fn fixture(name: &str, fresh: Bytes) -> [Bytes; 2] {
@@ -24,37 +27,38 @@ fn fixture(name: &str, fresh: Bytes) -> [Bytes; 2] {
     [std::fs::read(path).unwrap().into(), fresh]
 }
 
-fn header() -> Header {
-    Header::clone(&Manifest::decode(MANIFEST.1).unwrap().header)
+fn header() -> TideHeader {
+    TideHeader::clone(&Manifest::decode(MANIFEST.1).unwrap().header)
 }
 
 fn keyed_write(key: &str, is_proposal: bool) -> Write {
     let row = key.parse::<WriteKey>().unwrap().receipt_row().clone();
     let proposal = is_proposal.then_some(Dot { position: POSITION, index: 1 });
-    let admission =
-        Admission { is_proposal, receipt: Some((row, Receipt { proposal, ..RECEIPT })) };
-    Write { admission, ..Write::new(39, 1_800_000_000_039, Vec::new()) }
+    let commit_mode =
+        CommitMode { is_proposal, receipt: Some((row, Receipt { proposal, ..RECEIPT })) };
+    Write { commit_mode, ..Write::new(39, 1_800_000_000_039, Vec::new()) }
 }
 
 #[test]
 fn a_segment_keeps_its_receipts_proposals_and_awaited_homes() {
-    let writes = [keyed_write("1800000000.a@2", false), keyed_write("1800000000.b", true)];
+    let writes =
+        [keyed_write("tidemark:1800000000.a@2", false), keyed_write("tidemark:1800000000.b", true)];
     let writes = writes.map(Into::into).into();
     let segment = Segment { writes, awaited_homes: vec![5], ..Segment::empty(header().id()) };
-    for bytes in fixture("v2-keyed-segment", segment.encode(POSITION)) {
-        assert_eq!(Segment::decode(Key::Segment(POSITION), bytes).unwrap(), segment);
+    for bytes in fixture("v3-keyed-segment", segment.encode(POSITION)) {
+        assert_eq!(Segment::decode(ObjectKey::Segment(POSITION), bytes).unwrap(), segment);
     }
 }
 
 #[test]
 fn a_tide_keeps_its_receipts_and_says_what_it_dropped() {
-    let (header, write) = (header(), keyed_write("1800000000.a@2", false));
-    let mut timing = Timing::from(Pulse::default());
+    let (header, write) = (header(), keyed_write("tidemark:1800000000.a@2", false));
+    let mut timing = Announcements::from(SendTiming::default());
     (timing.awaited_homes, timing.dropped) = (vec![5], vec![Dot { position: POSITION, index: 1 }]);
     let fresh = Tide::encode(&header, timing.clone(), gather(header.tide, [(2, &write)]));
-    for bytes in fixture("v2-keyed-tide", fresh) {
+    for bytes in fixture("v3-keyed-tide", fresh) {
         let tide = Tide::decode(header.id().key(), bytes).unwrap();
-        assert_eq!(tide.timing, timing);
+        assert_eq!(tide.announcements, timing);
         let rows = tide.rows.unwrap();
         let block = rows.decode_all().unwrap().remove(0);
         let row =
@@ -64,13 +68,28 @@ fn a_tide_keeps_its_receipts_and_says_what_it_dropped() {
 }
 
 #[test]
-fn a_manifest_keeps_its_key_window_and_the_deadlines_of_its_files() {
+fn a_tide_keeps_the_receipt_of_a_plain_key_with_its_expiry() {
+    let (header, mut write) = (header(), Arc::new(keyed_write("order@17", true)));
+    write.set_receipt_expiry(&header.keys);
+    let fresh = Tide::encode(&header, SendTiming::default(), gather(header.tide, [(2, &*write)]));
+    for bytes in fixture("v3-plain-key-tide", fresh) {
+        let rows = Tide::decode(header.id().key(), bytes).unwrap().rows.unwrap();
+        let block = rows.decode_all().unwrap().remove(0);
+        let row = rows.row(&block.get(b"~\0!order@17").unwrap(), &ElementRange::ALL).unwrap();
+        let proposal = Some(Dot { position: POSITION, index: 1 });
+        let expected = Receipt { proposal, until: Some(155), ..RECEIPT };
+        assert_eq!(Receipt::from_row(&row), Some(expected));
+    }
+}
+
+#[test]
+fn a_manifest_keeps_remember_and_the_deadlines_of_its_files() {
     let mut manifest = Manifest::decode(MANIFEST.1).unwrap();
-    assert_eq!(manifest.settings.keys, KeyWindow::DEFAULT);
     manifest.features = Features::KEYED_WRITES;
-    manifest.settings.keys = KeyWindow { remember: Duration::from_secs(90), first_born: 1_800 };
+    manifest.settings.remember = Duration::from_secs(90);
+    manifest.runs[1].files[0].meta.latest_until = Some(4_000);
     manifest.runs[1].files[0].meta.earliest_deadline_ms = 1_800_000_000_000;
-    for bytes in fixture("v2-keyed-manifest", manifest.encode()) {
+    for bytes in fixture("v3-keyed-manifest", manifest.encode()) {
         assert_eq!(Manifest::decode(&bytes).unwrap(), manifest);
     }
 }

@@ -1,10 +1,10 @@
-//! Stored bytes are a contract, and they are hostile.
+//! Stored bytes are a contract with later versions, and are untrusted input.
 //!
-//! - `tests/fixtures` has one of each object as format 2 wrote it, and `samples` what they mean.
+//! - `tests/fixtures` has one of each object as format 3 wrote it, and `samples` what they mean.
 //!   The files must never change: a new format gets new ones beside them.
 //! - `objects` reads each kind of object to the last row.
-//! - `hostile` wraps any bytes in valid checksums, so that they reach the decoders behind those.
-//!   The coverage-guided fuzzer in `fuzz/` uses it too.
+//! - `hostile` wraps any bytes in valid checksums, so that they reach the decoders behind the
+//!   checksums. The coverage-guided fuzzer in `testing/fuzz/` uses it too.
 
 mod hostile;
 mod keyed;
@@ -13,8 +13,8 @@ mod samples;
 
 use proptest::prelude::*;
 use proptest::sample::Index;
-use tidemark_bucket::format::{Header, Manifest, Segment};
-use tidemark_bucket::{Error, FileName, Key, Nonce};
+use tidemark_bucket::format::{Manifest, Segment, TideHeader};
+use tidemark_bucket::{Error, FileName, Nonce, ObjectKey};
 use tidemark_crdt::{Change, Op, Position, RowKey, Write};
 
 use self::hostile::Decoder;
@@ -30,9 +30,9 @@ fn every_fixture_still_means_what_it_did() {
         }
     }
     for ((path, stored), fresh) in FIXTURES.into_iter().zip(&samples) {
-        let key = Key::parse(path).unwrap();
-        let meant = objects::read_with(&samples[0], key, fresh).unwrap();
-        assert_eq!(read(key, stored).unwrap(), meant, "{path}");
+        let key = ObjectKey::parse(path).unwrap();
+        let expected = objects::read_with(&samples[0], key, fresh).unwrap();
+        assert_eq!(read(key, stored).unwrap(), expected, "{path}");
     }
 }
 
@@ -42,7 +42,7 @@ fn any_flipped_bit_is_an_error() {
         for bit in 0..stored.len() * 8 {
             let mut damaged = stored.to_vec();
             damaged[bit / 8] ^= 1 << (bit % 8);
-            assert_corrupt(Key::parse(path).unwrap(), &damaged, format_args!("bit {bit}"));
+            assert_corrupt(ObjectKey::parse(path).unwrap(), &damaged, format_args!("bit {bit}"));
         }
     }
 }
@@ -52,7 +52,7 @@ fn any_truncation_is_an_error() {
     for (path, stored) in FIXTURES {
         for size in 0..stored.len() {
             assert_corrupt(
-                Key::parse(path).unwrap(),
+                ObjectKey::parse(path).unwrap(),
                 &stored[..size],
                 format_args!("{size} bytes"),
             );
@@ -63,11 +63,11 @@ fn any_truncation_is_an_error() {
 #[test]
 fn good_bytes_in_the_wrong_place_are_an_error() {
     for (path, stored) in FIXTURES {
-        let elsewhere = match Key::parse(path).unwrap() {
-            Key::Join(_) => Key::Join(Nonce(1)),
-            Key::Segment(at) => Key::Segment(Position { log: at.log + 1, ..at }),
-            Key::Tide(_, tide) => Key::Tide(Nonce(1), tide),
-            Key::File(name) => Key::File(FileName { epoch: name.epoch + 1, ..name }),
+        let elsewhere = match ObjectKey::parse(path).unwrap() {
+            ObjectKey::Join(_) => ObjectKey::Join(Nonce(1)),
+            ObjectKey::Segment(at) => ObjectKey::Segment(Position { log: at.log + 1, ..at }),
+            ObjectKey::Tide(_, tide) => ObjectKey::Tide(Nonce(1), tide),
+            ObjectKey::File(name) => ObjectKey::File(FileName { epoch: name.epoch + 1, ..name }),
             _ => continue,
         };
         assert_corrupt(elsewhere, stored, format_args!("{path}"));
@@ -76,7 +76,7 @@ fn good_bytes_in_the_wrong_place_are_an_error() {
 
 #[test]
 fn a_later_format_asks_for_an_upgrade_and_is_not_called_corrupt() {
-    let later = hostile::envelope(Key::Manifest, b'M', hostile::VERSION + 1, b"anything");
+    let later = hostile::envelope(ObjectKey::Manifest, b'M', hostile::VERSION + 1, b"anything");
     assert_incompatible(&later, "upgrade Tidemark");
 }
 
@@ -84,13 +84,14 @@ fn a_later_format_asks_for_an_upgrade_and_is_not_called_corrupt() {
 fn an_object_that_needs_an_unknown_feature_asks_for_an_upgrade() {
     // The features come first, as a variable-length integer. This one has only bit 20.
     let payload = hostile::deflate(b"\x80\x80\x40 any layout");
-    let later = hostile::envelope(Key::Manifest, b'M', hostile::VERSION, &payload);
+    let later = hostile::envelope(ObjectKey::Manifest, b'M', hostile::VERSION, &payload);
     assert_incompatible(&later, "(feature 20); upgrade Tidemark");
 }
 
 #[test]
-fn a_database_of_version_one_is_told_how_to_migrate() {
+fn a_database_of_an_earlier_format_is_told_how_to_migrate() {
     assert_incompatible(include_bytes!("../fixtures/v1-manifest"), "`tidemark export`");
+    assert_incompatible(include_bytes!("../fixtures/v2-manifest"), "`tidemark export`");
 }
 
 fn assert_incompatible(manifest: &[u8], advice: &str) {
@@ -101,21 +102,27 @@ fn assert_incompatible(manifest: &[u8], advice: &str) {
 #[test]
 fn a_stored_name_has_the_id_of_its_database() {
     for (name, _) in FIXTURES {
-        let (key, database) = (Key::parse(name).unwrap(), Nonce(0xdb));
-        let expected = (key != Key::Manifest).then_some(database);
-        assert_eq!(Key::parse_stored(&key.stored_name(database)), Some((expected, key)));
+        let (key, database) = (ObjectKey::parse(name).unwrap(), Nonce(0xdb));
+        let expected = (key != ObjectKey::Manifest).then_some(database);
+        assert_eq!(ObjectKey::parse_stored(&key.stored_name(database)), Some((expected, key)));
     }
 }
 
 #[test]
-fn a_segment_with_a_key_that_no_table_can_hold_is_corrupt() {
+fn a_segment_with_a_key_that_no_sst_can_hold_is_corrupt() {
     for size in [0, 70_000] {
         let row = RowKey::from_bytes(&vec![b'k'; size]).unwrap();
         let write = Write::new(1, 1, vec![Op { row, change: Change::Delete }]);
         let position = Position { log: 1, seq: 1 };
-        let segment =
-            Segment { writes: vec![write.into()], ..Segment::empty(Header::first(Nonce(1)).id()) };
-        assert_corrupt(Key::Segment(position), &segment.encode(position), format_args!("{size}"));
+        let segment = Segment {
+            writes: vec![write.into()],
+            ..Segment::empty(TideHeader::first(Nonce(1)).id())
+        };
+        assert_corrupt(
+            ObjectKey::Segment(position),
+            &segment.encode(position),
+            format_args!("{size}"),
+        );
     }
 }
 
@@ -126,13 +133,13 @@ fn the_seeds_get_past_every_check() {
     }
 }
 
-fn assert_corrupt(key: Key, bytes: &[u8], what: std::fmt::Arguments) {
+fn assert_corrupt(key: ObjectKey, bytes: &[u8], what: std::fmt::Arguments) {
     let result = read(key, bytes);
     let is_named = matches!(&result, Err(Error::Corrupt { key: named, .. }) if *named == key);
     assert!(is_named, "{key}, {what}: {result:?}");
 }
 
-/// Replaces a few bytes with a few others, which are often ones that mean much in a length.
+/// Replaces a few bytes with a few others, which are often boundary values for a length.
 fn edits() -> impl Strategy<Value = Vec<(Index, usize, Vec<u8>)>> {
     let byte = prop_oneof![any::<u8>(), 0..4u8, Just(0x7f), Just(0xff)];
     let replace = (any::<Index>(), Just(1), prop::collection::vec(byte.clone(), 1));

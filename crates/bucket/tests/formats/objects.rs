@@ -3,30 +3,32 @@
 use std::fmt::Write;
 
 use bytes::Bytes;
-use tidemark_bucket::format::{File, Join, Manifest, Segment, Signal, Slot, Tide, Timing};
-use tidemark_bucket::table::{KeyHash, Resident, Source, Value};
-use tidemark_bucket::{Error, Key, Result};
+use tidemark_bucket::format::{
+    Announcements, File, JoinRequest, Manifest, Segment, Signal, Slot, Tide,
+};
+use tidemark_bucket::sst::{InMemorySst, KeyHash, Source, Value};
+use tidemark_bucket::{Error, ObjectKey, Result};
 use tidemark_crdt::{ElementRange, RowKey, gather};
 
 /// The key of an object, and its bytes.
 pub type Fixture = (&'static str, &'static [u8]);
 
-pub const MANIFEST: Fixture = ("manifest", include_bytes!("../fixtures/v2-manifest"));
-pub const JOIN: Fixture = ("joins/00000000000000b2", include_bytes!("../fixtures/v2-join"));
-pub const SEGMENT: Fixture = ("logs/2/000000000017", include_bytes!("../fixtures/v2-segment"));
-pub const LOG_SEAL: Fixture = ("logs/2/000000000018", include_bytes!("../fixtures/v2-log-seal"));
+pub const MANIFEST: Fixture = ("manifest", include_bytes!("../fixtures/v3-manifest"));
+pub const JOIN: Fixture = ("joins/00000000000000b2", include_bytes!("../fixtures/v3-join"));
+pub const SEGMENT: Fixture = ("logs/2/000000000017", include_bytes!("../fixtures/v3-segment"));
+pub const LOG_SEAL: Fixture = ("logs/2/000000000018", include_bytes!("../fixtures/v3-log-seal"));
 pub const TIDE: Fixture =
-    ("tides/1/00000000000000a1/000000000041", include_bytes!("../fixtures/v2-tide"));
+    ("tides/1/00000000000000a1/000000000041", include_bytes!("../fixtures/v3-tide"));
 pub const EMPTY_TIDE: Fixture =
-    ("tides/2/00000000000000a1/000000000042", include_bytes!("../fixtures/v2-empty-tide"));
+    ("tides/2/00000000000000a1/000000000042", include_bytes!("../fixtures/v3-empty-tide"));
 pub const TERM_SEAL: Fixture =
-    ("tides/3/00000000000000a1/000000000043", include_bytes!("../fixtures/v2-term-seal"));
+    ("tides/3/00000000000000a1/000000000043", include_bytes!("../fixtures/v3-term-seal"));
 pub const BOTTOM_FILE: Fixture =
-    ("snapshots/00/3/00000000000000f0", include_bytes!("../fixtures/v2-bottom-file"));
+    ("snapshots/00/3/00000000000000f0", include_bytes!("../fixtures/v3-bottom-file"));
 pub const UPPER_FILE: Fixture =
-    ("snapshots/00/3/00000000000000f1", include_bytes!("../fixtures/v2-upper-file"));
+    ("snapshots/00/3/00000000000000f1", include_bytes!("../fixtures/v3-upper-file"));
 pub const SIGNAL: Fixture =
-    ("copies/alive-000000000043-00000000000000a1", include_bytes!("../fixtures/v2-signal"));
+    ("copies/alive-000000000043-00000000000000a1", include_bytes!("../fixtures/v3-signal"));
 
 pub const FIXTURES: [Fixture; 10] = [
     MANIFEST,
@@ -42,28 +44,35 @@ pub const FIXTURES: [Fixture; 10] = [
 ];
 
 /// All that the object at `key` means, as text. A file is described by `manifest`.
-pub fn read_with(manifest: &[u8], key: Key, bytes: &[u8]) -> Result<String> {
+pub fn read_with(manifest: &[u8], key: ObjectKey, bytes: &[u8]) -> Result<String> {
     let bytes = Bytes::copy_from_slice(bytes);
     Ok(match key {
-        Key::Join(nonce) => format!("{:?}", Join::decode(nonce, &bytes)?),
-        Key::SignOfLife(..) => format!("{:?}", Signal::decode(key, &bytes)?),
-        Key::Segment(position) => {
+        ObjectKey::Join(nonce) => format!("{:?}", JoinRequest::decode(nonce, &bytes)?),
+        ObjectKey::Heartbeat(..) => format!("{:?}", Signal::decode(key, &bytes)?),
+        ObjectKey::Segment(position) => {
             let slot = Slot::<Segment>::decode(key, bytes)?;
             if let Slot::Filled(segment) = &slot {
-                // Whatever passes for a segment goes on to the gatherer.
+                // The gatherer will encode any segment that decodes, so that must not panic either.
                 let header = Manifest::decode(MANIFEST.1)?.header;
                 let writes = segment.writes.iter().map(|write| (position.log, &**write));
-                Tide::encode(&header, segment.pulse, gather(header.tide, writes));
+                Tide::encode(&header, segment.send_timing, gather(header.tide, writes));
             }
             format!("{slot:?}")
         }
-        Key::Tide(..) => match Slot::<Tide>::decode(key, bytes)? {
+        ObjectKey::Tide(..) => match Slot::<Tide>::decode(key, bytes)? {
             Slot::Sealed(seal) => format!("{seal:?}"),
-            Slot::Filled(Tide { header, timing: Timing { pulse, .. }, rows }) => {
-                format!("{header:?} {pulse:?} {:?}", rows.as_deref().map(read_table).transpose()?)
+            Slot::Filled(Tide {
+                header,
+                announcements: Announcements { send_timing, .. },
+                rows,
+            }) => {
+                format!(
+                    "{header:?} {send_timing:?} {:?}",
+                    rows.as_deref().map(read_sst).transpose()?
+                )
             }
         },
-        Key::File(name) => {
+        ObjectKey::File(name) => {
             let manifest = Manifest::decode(manifest)?;
             let described = manifest.files().find(|file| file.name.id == name.id);
             let meta = described.ok_or(Error::Gone(key))?.meta.clone();
@@ -81,31 +90,31 @@ pub fn read_with(manifest: &[u8], key: Key, bytes: &[u8]) -> Result<String> {
 }
 
 /// All that the object at `key` means, as text.
-pub fn read(key: Key, bytes: &[u8]) -> Result<String> {
+pub fn read(key: ObjectKey, bytes: &[u8]) -> Result<String> {
     read_with(MANIFEST.1, key, bytes)
 }
 
 pub fn read_file(file: &File, bytes: Bytes) -> Result<String> {
     // A replica reads parts of a file without checking the whole, so that must be safe too.
-    let rows = Resident::new(file.table(), bytes.clone()).and_then(|table| read_table(&table));
+    let rows = InMemorySst::new(file.sst(), bytes.clone()).and_then(|sst| read_sst(&sst));
     file.check(&bytes).and(rows)
 }
 
-fn read_table(table: &Resident) -> Result<String> {
-    let corrupt = |why| Error::corrupt(table.table().key, why);
-    let (index, filter, mut text) = (table.resident_index(), table.filter()?, String::new());
-    for (number, block) in table.decode_all()?.iter().enumerate() {
+fn read_sst(sst: &InMemorySst) -> Result<String> {
+    let corrupt = |why| Error::corrupt(sst.sst().key, why);
+    let (index, filter, mut text) = (sst.index_in_memory(), sst.filter()?, String::new());
+    for (number, block) in sst.decode_all()?.iter().enumerate() {
         for (key, encoded) in block.entries() {
             let is_found = index.find(key) == number
-                && *index.divider(number) <= *key
+                && *index.separator(number) <= *key
                 && block.get(key).is_some()
                 && filter.as_ref().is_none_or(|filter| filter.may_contain(KeyHash::of(key)));
             let key = RowKey::from_bytes(key).map_err(corrupt)?;
-            let row = table.row(&encoded, &ElementRange::ALL)?;
+            let row = sst.row(&encoded, &ElementRange::ALL)?;
             assert_eq!(Value::decode_tombstone(&encoded), Ok(row.tombstone()));
             let mut joined = row.clone();
             joined.join(row.clone(), 0);
-            joined.trim(u64::MAX, true);
+            joined.drop_stable_metadata(u64::MAX, true);
             writeln!(text, "{key:?} {is_found} {row:?} {:?}", joined.value(&key)).unwrap();
         }
     }

@@ -1,22 +1,24 @@
-//! What the fixtures were made from. Neighbouring fields differ, so that none can pass for another.
+//! The values that the fixtures were made from. Neighbouring fields differ, so a decoder that swaps
+//! two of them fails.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_bucket::format::{
-    Features, File, Gatherer, Header, Join, Manifest, Owner, Pulse, Role, Run, Seal, Segment,
-    Settings, Signal, Tide, TideId,
+    Features, File, GathererInfo, JoinRequest, Manifest, Owner, Role, Run, Seal, Segment,
+    SendTiming, Settings, Signal, Tide, TideHeader, TideId,
 };
-use tidemark_bucket::table::{KeyRange, TableOptions, TableWriter};
-use tidemark_bucket::{FileName, Key, Nonce};
+use tidemark_bucket::sst::{KeyRange, SstOptions, SstWriter};
+use tidemark_bucket::{FileName, Nonce, ObjectKey};
 use tidemark_crdt::{
-    Change, Json, Op, Position, Row, RowKey, RowValue, Span, VersionVector, Write, gather,
+    Change, Json, KeyWindow, Op, Position, Row, RowKey, RowValue, Span, VersionVector, Write,
+    gather,
 };
 
 const TERM: Nonce = Nonce(0xa1);
-const PULSE: Pulse =
-    Pulse { at_ms: 123_456, gap_ms: 100, steady: true, spread_ms: 35, pressure: 1 };
+const SEND_TIMING: SendTiming =
+    SendTiming { at_ms: 123_456, gap_ms: 100, steady: true, jitter_ms: 35, pressure: 1 };
 
 /// Each object as this version writes it, in the order of the fixtures.
 pub fn encoded() -> [Bytes; 10] {
@@ -25,8 +27,7 @@ pub fn encoded() -> [Bytes; 10] {
     let shared = writes.iter().cloned().map(Arc::new).collect();
     let segment = Segment {
         awaited_homes: Vec::new(),
-        report: Default::default(),
-        pulse: PULSE,
+        send_timing: SEND_TIMING,
         wall_clock_ms: 1_800_000_000_050,
         acknowledged: 15,
         applied: TideId { term: TERM, tide: 39 },
@@ -36,32 +37,32 @@ pub fn encoded() -> [Bytes; 10] {
     };
 
     // The last of these rows is stored in parts.
-    let small_blocks = TableOptions { block_size: 100, part_size: 80, ..TableOptions::BOTTOM };
-    let (bottom, bottom_bytes) = file(0xf0, small_blocks, (0..6).map(bare_row));
+    let small_blocks = SstOptions { block_size: 100, part_size: 80, ..SstOptions::BOTTOM };
+    let (bottom, bottom_bytes) = file(0xf0, small_blocks, (0..6).map(value_only_row));
     let (upper, upper_bytes) =
-        file(0xf1, TableOptions::UPPER, rows(40).map(|(key, row)| (key.clone(), row)));
+        file(0xf1, SstOptions::UPPER, rows(40).map(|(key, row)| (key.clone(), row)));
     [
         manifest(bottom, upper).encode(),
-        join().encode(Nonce(0xb2), 1_800_000_000_007),
+        join_request().encode(Nonce(0xb2), 1_800_000_000_007),
         segment.encode(position),
-        Seal::FINAL.encode(Key::Segment(Position { seq: 18, ..position })),
-        Tide::encode(&header(41), PULSE, rows(41)),
-        Tide::encode(&header(42), PULSE, [].into_iter()),
-        Seal { successor: Nonce(0xa2) }.encode(Key::Tide(TERM, 43)),
+        Seal::FINAL.encode(ObjectKey::Segment(Position { seq: 18, ..position })),
+        Tide::encode(&header(41), SEND_TIMING, rows(41)),
+        Tide::encode(&header(42), SEND_TIMING, [].into_iter()),
+        Seal { successor: Nonce(0xa2) }.encode(ObjectKey::Tide(TERM, 43)),
         bottom_bytes,
         upper_bytes,
-        Signal(350).encode(Key::SignOfLife(43, TERM)),
+        Signal(350).encode(ObjectKey::Heartbeat(43, TERM)),
     ]
 }
 
-fn join() -> Join {
-    Join { name: "dispatch-7".into(), region: "sydney".into(), understands: Features(3) }
+fn join_request() -> JoinRequest {
+    JoinRequest { name: "dispatch-7".into(), region: "sydney".into(), understands: Features(3) }
 }
 
-fn header(tide: u64) -> Header {
-    Header {
+fn header(tide: u64) -> TideHeader {
+    TideHeader {
         term: TERM,
-        gatherer: Gatherer {
+        gatherer: GathererInfo {
             role: Role::Replica,
             name: "dispatch-1".into(),
             understands: Features(5),
@@ -71,13 +72,19 @@ fn header(tide: u64) -> Header {
         acknowledged: 38,
         next_may_be_large: true,
         clock_ms: 1_800_000_000_077,
+        keys: KeyWindow {
+            remember: Duration::from_secs(90),
+            uptime: Duration::from_millis(4_321),
+            horizon: 1_799_999_911,
+        },
         vector: VersionVector { next_log: 6, logs: [(2, 17)].into() },
-        owners: [(2, Owner { floor: 37, nonce: Nonce(0xb2), join: join() })].into(),
+        owners: [(2, Owner { floor: 37, nonce: Nonce(0xb2), join: join_request() })].into(),
         tidemark: 36,
-        highest: 1_800_000_000_099,
+        max_timestamp: 1_800_000_000_099,
         drain_asked: 33,
         drained: 31,
         caught_up: 29,
+        damaged_logs: [2].into(),
     }
 }
 
@@ -107,21 +114,17 @@ fn manifest(bottom: File, upper: File) -> Manifest {
     }
 }
 
-fn file(
-    id: u64,
-    options: TableOptions,
-    rows: impl Iterator<Item = (RowKey, Row)>,
-) -> (File, Bytes) {
+fn file(id: u64, options: SstOptions, rows: impl Iterator<Item = (RowKey, Row)>) -> (File, Bytes) {
     let name = FileName { epoch: 3, id: Nonce(id) };
-    let mut writer = TableWriter::new(Key::File(name), options);
+    let mut writer = SstWriter::new(ObjectKey::File(name), options);
     rows.for_each(|(key, row)| writer.push(key.as_bytes(), &row));
     let (mut file, bytes) = File::encode(name, writer).unwrap();
-    // It came with a later feature, whose fixtures are in `keyed`.
+    // This field came with a later feature, whose fixtures are in `keyed`.
     file.meta.earliest_deadline_ms = 0;
     (file, bytes)
 }
 
-fn bare_row(number: i128) -> (RowKey, Row) {
+fn value_only_row(number: i128) -> (RowKey, Row) {
     let mut tags = vec!["fragile".into(), "größer".into()];
     tags.extend((0..12).filter(|_| number == 5).map(|n| format!("pallet-{n}").into()));
     let row = RowValue {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use reqwest::header::RETRY_AFTER;
 use reqwest::{Method, RequestBuilder, Response};
 use serde::Deserialize;
+use tidemark_api::Outcome;
 use tokio::time::timeout;
 
 use super::Fleet;
@@ -12,10 +13,11 @@ use crate::health::Condition;
 use crate::keys::Hints;
 use crate::{Code, Error};
 
-/// A replica answers at its deadline, with an outcome. That is worth waiting a little longer for.
-const GRACE: Duration = Duration::from_secs(1);
+/// Added to the timeout. A replica answers at its deadline with an outcome, which is worth the
+/// wait.
+const RESPONSE_MARGIN: Duration = Duration::from_secs(1);
 
-/// One try at one replica.
+/// One request to one replica.
 #[derive(Clone, Copy)]
 pub(crate) struct Attempt<'a> {
     pub(super) fleet: &'a Fleet,
@@ -38,15 +40,25 @@ pub(crate) struct Failure {
 impl Attempt<'_> {
     /// A request for `path` on this replica, within a session.
     pub fn request(self, method: Method, path: &str, session: Option<&str>) -> RequestBuilder {
-        self.with_terms(self.fleet.connections.shared().request(method, self.url() + path), session)
+        self.with_timeout_and_session(
+            self.fleet.connections.shared().request(method, self.url() + path),
+            session,
+        )
     }
 
     /// A GET whose answer is a stream, and so has a connection to itself.
     pub fn stream(self, path: &str, session: Option<&str>) -> RequestBuilder {
-        self.with_terms(self.fleet.connections.exclusive.get(self.url() + path), session)
+        self.with_timeout_and_session(
+            self.fleet.connections.exclusive.get(self.url() + path),
+            session,
+        )
     }
 
-    fn with_terms(self, request: RequestBuilder, session: Option<&str>) -> RequestBuilder {
+    fn with_timeout_and_session(
+        self,
+        request: RequestBuilder,
+        session: Option<&str>,
+    ) -> RequestBuilder {
         let request = request.query(&[("timeout_ms", self.timeout.as_millis())]);
         match session {
             Some(token) => request.header("Tidemark-Session", token),
@@ -56,12 +68,13 @@ impl Attempt<'_> {
 
     /// Sends the request, and returns the answer if it is a success.
     pub async fn send(self, request: RequestBuilder) -> Result<Response, Failure> {
-        // A short timeout is for leaving a frozen replica, so it does not cover a long body.
+        // A short timeout is for failing over from a paused replica, so it does not cover a long
+        // body.
         let limit = match self.timeout < self.fleet.options.timeout {
-            true => self.timeout + GRACE.min(self.timeout / 4),
+            true => self.timeout + RESPONSE_MARGIN.min(self.timeout / 4),
             false => Duration::MAX,
         };
-        match timeout(limit, request.send()).await.map_err(|_| self.silent_for(limit))? {
+        match timeout(limit, request.send()).await.map_err(|_| self.timed_out(limit))? {
             Ok(response) if response.status().is_success() => Ok(response),
             Ok(response) => Err(self.read_problem(response).await),
             Err(error) if error.is_builder() => {
@@ -87,7 +100,7 @@ impl Attempt<'_> {
         }
     }
 
-    fn silent_for(self, limit: Duration) -> Failure {
+    fn timed_out(self, limit: Duration) -> Failure {
         self.unanswered(format!("nothing came for {limit:?}"))
     }
 
@@ -96,21 +109,21 @@ impl Attempt<'_> {
     /// One request can cause some errors by itself, for example with a forged session token. Those
     /// count only if the replica also says that it is not ready.
     pub(super) async fn condition_after(self, error: &Error) -> Option<Condition> {
-        let is_unfit = match error.code() {
-            None => return Some(Condition::Silent),
+        let is_degraded = match error.code() {
+            None => return Some(Condition::Unresponsive),
             Some(Code::NotReady | Code::BucketUnreachable) => true,
             Some(Code::Overloaded) => false,
             Some(_) => self.fleet.replicas.len() > 1 && !self.fleet.is_ready(self.replica).await,
         };
-        is_unfit.then_some(Condition::Unfit)
+        is_degraded.then_some(Condition::Degraded)
     }
 
-    pub(super) async fn within_time<T>(
+    pub(super) async fn with_timeout<T>(
         self,
         exchange: impl Future<Output = Result<T, Failure>>,
     ) -> Result<T, Failure> {
-        let limit = self.fleet.options.timeout.saturating_add(GRACE);
-        timeout(limit, exchange).await.unwrap_or_else(|_| Err(self.silent_for(limit)))
+        let limit = self.fleet.options.timeout.saturating_add(RESPONSE_MARGIN);
+        timeout(limit, exchange).await.unwrap_or_else(|_| Err(self.timed_out(limit)))
     }
 
     async fn read_problem(self, response: Response) -> Failure {
@@ -118,17 +131,17 @@ impl Attempt<'_> {
         struct Problem {
             code: Code,
             detail: String,
-            outcome: Option<String>,
+            outcome: Option<Outcome>,
             #[serde(flatten)]
             hints: Hints,
         }
         let (status, retry_after) = (response.status(), retry_after(&response));
-        // Only a replica's own word makes a write refused. A proxy's 502 proves nothing.
+        // Only a replica's own answer makes a write refused. A proxy's 502 proves nothing.
         let Ok(Problem { code, detail, outcome, hints }) = response.json().await else {
             return self.unanswered(format!("something else answered {status}"));
         };
         let error = Error::Answered { replica: self.url(), code, detail };
-        let refused = outcome.as_deref() == Some("refused");
+        let refused = outcome == Some(Outcome::Refused);
         Failure { refused, hints, retry_after, ..Failure::unsent(error) }
     }
 

@@ -11,7 +11,8 @@ use super::attempt::root_cause;
 use crate::{Error, Options};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// Less than a replica keeps an idle connection, so that it never closes one under a write.
+/// Below a replica's idle timeout, so that a replica never closes a connection while a write is
+/// being sent.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Chooses the version of HTTP.
@@ -20,9 +21,11 @@ type Version = fn(ClientBuilder) -> ClientBuilder;
 #[derive(Debug)]
 pub(crate) struct Connections {
     /// HTTP/1.1, for a request that needs a connection to itself. A watch that is not being read
-    /// would fill a shared connection's window, and a probe must not depend on an old connection.
+    /// would fill a shared connection's window, and a health check must not depend on an old
+    /// connection.
     pub exclusive: reqwest::Client,
-    /// For all other calls, unless [`Options::http1`] is set. The time is when it was made.
+    /// For all other calls, unless [`Options::http1`] is set. With the time at which the pool was
+    /// created.
     shared: Mutex<Option<(reqwest::Client, Instant)>>,
     version: Version,
 }
@@ -45,10 +48,11 @@ impl Connections {
         self.lock().as_ref().map_or(&self.exclusive, |(pool, _)| pool).clone()
     }
 
-    /// Notes that a request that was `sent` then got no answer. Its connection may be dead without
-    /// anybody having said so, so later requests get new ones. Those in flight keep theirs.
+    /// Replaces the shared pool, because a request that was `sent` at that time got no answer. Its
+    /// connection may be dead without any error, so later requests get new ones. Requests in flight
+    /// keep their connections.
     pub fn renew(&self, sent: Instant, options: &Options) {
-        if let Some(shared) = self.lock().as_mut().filter(|(_, made)| *made <= sent)
+        if let Some(shared) = self.lock().as_mut().filter(|(_, created_at)| *created_at <= sent)
             && let Ok(pool) = pool(options, self.version)
         {
             *shared = (pool, Instant::now());
@@ -64,7 +68,7 @@ fn pool(options: &Options, version: Version) -> Result<reqwest::Client, Error> {
         value.set_sensitive(true);
         headers.insert(AUTHORIZATION, value);
     }
-    // Nothing beneath this crate may send a request a second time, or to somewhere else.
+    // The HTTP library must not send a request a second time, or to somewhere else.
     let mut builder = reqwest::Client::builder()
         .retry(reqwest::retry::never())
         .redirect(reqwest::redirect::Policy::none())

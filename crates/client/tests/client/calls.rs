@@ -2,9 +2,21 @@
 
 use anyhow::Result;
 use futures::TryStreamExt;
-use tidemark_client::{Client, Code, Error, Json, Pull, Scan, WriteError};
+use tidemark_client::{Client, Code, Error, Json, Pull, Scan, WriteError, WriteOptions};
 
-use crate::{FIRST, SECOND, client, shipment, start};
+use crate::{FIRST, SECOND, client, scans, shipment, start};
+
+#[tokio::test]
+async fn the_first_write_of_a_client_does_not_wait_for_the_gatherer() -> Result<()> {
+    let cluster = start(1).await?;
+    // A busy machine can make a client give up asking for its home.
+    for _ in 0..10 {
+        if client(&cluster)?.write([shipment("S1").incr("scans", 1)]).await?.log != 0 {
+            return Ok(());
+        }
+    }
+    anyhow::bail!("every first write was saved in a tide");
+}
 
 #[tokio::test]
 async fn every_operation_reads_back() -> Result<()> {
@@ -46,7 +58,31 @@ async fn every_operation_reads_back() -> Result<()> {
 }
 
 #[tokio::test]
-async fn a_scan_walks_over_pages_and_awkward_keys() -> Result<()> {
+async fn any_text_is_an_idempotency_key() -> Result<()> {
+    let cluster = start(1).await?;
+    let (mut db, row) = (client(&cluster)?, shipment("S1"));
+    let mut scan = async |key: &str| {
+        let options = WriteOptions { key: Some(key.into()), ..WriteOptions::default() };
+        db.write_with([row.incr("scans", 1)], options).await
+    };
+    let longest = format!(" {}", "é".repeat(127));
+    let keys = ["a", " a", "a ", "\"a\"", "1042.3", "scans@3", &longest];
+    for is_repeat in [false, true] {
+        for key in keys {
+            assert_eq!(scan(key).await?.replayed, is_repeat, "{key:?}");
+        }
+    }
+    for key in ["", "a\nb", &"x".repeat(256)] {
+        assert!(matches!(scan(key).await, Err(WriteError::Refused(Error::Usage(_)))), "{key:?}");
+    }
+    let late = scan("tidemark:1000000000.long-ago").await;
+    assert!(matches!(late, Err(WriteError::KeyExpired(_))), "{late:?}");
+    assert_eq!(scans(&mut db, &row).await?, 7);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_scan_covers_every_page_and_unusual_keys() -> Result<()> {
     let cluster = start(1).await?;
     let mut db = client(&cluster)?;
     let keys = [" ", "%2F", ".", "..", "a b&c=d", "a+b", "a/../b", "a?#", "é\n☃"];

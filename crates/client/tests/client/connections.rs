@@ -11,7 +11,7 @@ use tidemark_lab::cluster::Cluster;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
 
-use crate::{FIRST, impatient, scans, shipment, start};
+use crate::{FIRST, scans, shipment, start, without_retries};
 
 /// A proxy for the first replica.
 #[derive(Default)]
@@ -56,7 +56,7 @@ async fn many_waiting_writes_share_one_connection() -> Result<()> {
 async fn a_dead_connection_costs_one_attempt() -> Result<()> {
     let cluster = start(1).await?;
     let (url, proxy) = proxy(&cluster).await?;
-    let (mut db, row) = (Client::with_options([url], impatient())?, shipment("S1"));
+    let (mut db, row) = (Client::with_options([url], without_retries())?, shipment("S1"));
     db.write([row.incr("scans", 1)]).await?;
 
     proxy.silence.notify_waiters();

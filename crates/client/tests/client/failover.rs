@@ -9,7 +9,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 use tokio::time::sleep;
 
-use crate::{FIRST, SECOND, THIRD, client, impatient, scans, shipment, start};
+use crate::{FIRST, SECOND, THIRD, client, scans, shipment, start, without_retries};
 
 #[tokio::test]
 async fn a_session_outlives_its_replica() -> Result<()> {
@@ -27,7 +27,7 @@ async fn a_session_outlives_its_replica() -> Result<()> {
 #[tokio::test]
 async fn a_write_that_never_connected_is_refused() -> Result<()> {
     let nobody = Port::reserve()?;
-    let mut db = Client::with_options([format!("http://{}", nobody.address())], impatient())?;
+    let mut db = Client::with_options([format!("http://{}", nobody.address())], without_retries())?;
     let outcome = db.write([shipment("S1").incr("scans", 1)]).await;
     assert!(matches!(outcome, Err(WriteError::Refused(Error::Unreachable { .. }))), "{outcome:?}");
     Ok(())
@@ -42,19 +42,19 @@ async fn a_refused_write_goes_elsewhere_or_waits() -> Result<()> {
         sleep(Duration::from_millis(50)).await;
     }
 
-    let mut alone = Client::with_options([cluster.url(FIRST)], impatient())?;
+    let mut alone = Client::with_options([cluster.url(FIRST)], without_retries())?;
     let outcome = alone.write([row.incr("scans", 100)]).await;
     assert!(matches!(outcome, Err(WriteError::Refused(Error::Answered { .. }))), "{outcome:?}");
 
     let mut db = client(&cluster)?;
     db.write([row.incr("scans", 1)]).await?;
 
-    let mut patient = Client::new([cluster.url(FIRST)])?;
+    let mut with_retries = Client::new([cluster.url(FIRST)])?;
     let heal = async {
         sleep(Duration::from_millis(500)).await;
         cluster.heal(FIRST).await
     };
-    let (saved, healed) = tokio::join!(patient.write([row.incr("scans", 1)]), heal);
+    let (saved, healed) = tokio::join!(with_retries.write([row.incr("scans", 1)]), heal);
     healed?;
     saved?;
     assert_eq!(scans(&mut db, &row).await?, 2);
@@ -81,11 +81,11 @@ async fn a_reader_leaves_a_stale_replica_and_returns_when_that_is_ready() -> Res
 }
 
 #[tokio::test]
-async fn a_frozen_replica_costs_no_write_and_no_read() -> Result<()> {
+async fn a_paused_replica_fails_no_write_and_no_read() -> Result<()> {
     let cluster = start(2).await?;
     let (mut writer, mut reader, row) = (client(&cluster)?, client(&cluster)?, shipment("S1"));
-    // From its second write on, a client names the replica as the home of its keys.
-    assert_eq!(writer.write([row.incr("scans", 1)]).await?.log, 0);
+    // By its second write at the latest, a client names the replica as the home of its keys.
+    writer.write([row.incr("scans", 1)]).await?;
     assert_ne!(writer.write([row.incr("scans", 10)]).await?.log, 0);
     cluster.pause(FIRST)?;
 
@@ -167,7 +167,8 @@ async fn count(mut db: Client, index: usize) -> Result<()> {
     Ok(())
 }
 
-/// An HTTP/1.1 server that is ready, and answers a request with a session token as if that were forged.
+/// An HTTP/1.1 server that is ready, and answers a request with a session token as if that were
+/// forged.
 async fn behind_every_session() -> Result<String> {
     let listener = TcpListener::bind("127.0.0.1:0").await?;
     let url = format!("http://{}", listener.local_addr()?);

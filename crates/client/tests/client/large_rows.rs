@@ -9,7 +9,7 @@ use tidemark_client::{Client, Code, Error, Event, Options, Pull, Scan};
 use crate::{FIRST, shipment, start};
 
 #[tokio::test]
-async fn it_is_named_by_scans_and_watches_and_read_in_pages() -> Result<()> {
+async fn a_large_row_is_named_by_scans_and_watches_and_read_in_pages() -> Result<()> {
     let cluster = start(1).await?;
     let minute = Duration::from_secs(60);
     let options = Options { timeout: minute, retry_for: 2 * minute, ..Options::default() };

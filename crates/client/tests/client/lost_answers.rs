@@ -9,7 +9,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
 
-use crate::{FIRST, SECOND, impatient, scans, shipment, start};
+use crate::{FIRST, SECOND, scans, shipment, start, without_retries};
 
 /// What the client gets in place of its answer.
 #[derive(Clone, Copy, Debug)]
@@ -32,7 +32,8 @@ async fn a_saved_write_whose_answer_is_lost_is_sent_again_and_counts_once() -> R
         let options = Options { http1, ..Options::default() };
         let mut db = Client::with_options([url, cluster.url(SECOND)], options)?;
 
-        db.write([row.incr("scans", 1)]).await?;
+        let saved = db.write([row.incr("scans", 1)]).await?;
+        assert!(saved.replayed, "the proxy did not pass the write on: {loss:?}, http1: {http1}");
         assert_eq!(scans(&mut db, &row).await?, 1, "{loss:?}, http1: {http1}");
         drop(db);
         proxy.await??;
@@ -46,14 +47,14 @@ async fn an_unknown_write_carries_the_key_with_which_to_send_it_again() -> Resul
     let cases = [(true, Loss::HangUp), (false, Loss::HangUp), (false, Loss::StreamReset)];
     for (index, (http1, loss)) in cases.into_iter().enumerate() {
         let (url, proxy) = lose_one_answer(&cluster, http1, loss).await?;
-        let mut alone = Client::with_options([url], Options { http1, ..impatient() })?;
+        let mut alone = Client::with_options([url], Options { http1, ..without_retries() })?;
         let (mut db, row) = (Client::new([cluster.url(SECOND)])?, shipment(&format!("S{index}")));
         let outcome = alone.write([row.incr("scans", 1)]).await;
         let Err(WriteError::Unknown { key, .. }) = outcome else { panic!("{outcome:?}") };
         proxy.await??;
 
         let options = WriteOptions { key: Some(key), ..WriteOptions::default() };
-        // The proxy has gone, so this copy is never sent. That says nothing of the first.
+        // The proxy has gone, so this attempt is never sent. That says nothing of the first.
         let resent = alone.write_with([row.incr("scans", 1)], options.clone()).await;
         assert!(matches!(resent, Err(WriteError::Unknown { .. })), "{resent:?}");
         for token in ["malformed".into(), "x".repeat(1 << 20)] {
@@ -72,7 +73,7 @@ async fn an_unknown_write_carries_the_key_with_which_to_send_it_again() -> Resul
     Ok(())
 }
 
-/// A proxy that passes one request to the first replica, loses its answer, and hangs up. Its task
+/// A proxy that passes one write to the first replica, loses its answer, and disconnects. Its task
 /// fails unless the replica has answered.
 async fn lose_one_answer(
     cluster: &Cluster,
@@ -83,6 +84,8 @@ async fn lose_one_answer(
     let url = format!("http://{}", listener.local_addr()?);
     let replica = TcpStream::connect(cluster.address(FIRST)).await?;
     let proxy = tokio::spawn(async move {
+        // The client's first request is not its write, but the question for its key's home.
+        drop(listener.accept().await?);
         let client = listener.accept().await?.0;
         drop(listener);
         match http1 {
@@ -96,7 +99,7 @@ async fn lose_one_answer(
 async fn lose_over_http1(mut client: TcpStream, replica: TcpStream, loss: Loss) -> Result<()> {
     let (mut answer, mut request) = replica.into_split();
     tokio::select! {
-        _ = tokio::io::copy(&mut client, &mut request) => anyhow::bail!("the client hung up"),
+        _ = tokio::io::copy(&mut client, &mut request) => anyhow::bail!("the client disconnected"),
         first_byte = answer.read_u8() => first_byte?,
     };
     let instead = match loss {

@@ -1,4 +1,4 @@
-//! The client against real replicas, which are killed, frozen and cut off under it.
+//! The client against real replicas, which are killed, paused and cut off while it runs.
 //!
 //! They run the `tidemark` program that was built with the workspace, so run `cargo build` first
 //! when testing this crate alone.
@@ -30,7 +30,7 @@ fn client(cluster: &Cluster) -> Result<Client> {
 }
 
 /// Tries each replica once.
-fn impatient() -> Options {
+fn without_retries() -> Options {
     Options { retry_for: Duration::ZERO, ..Options::default() }
 }
 

@@ -4,10 +4,10 @@ use anyhow::Result;
 use tidemark_client::{Client, Code, Error, Options, Pull, WriteError};
 use tidemark_lab::cluster::Extras;
 
-use crate::{FIRST, impatient, shipment, start};
+use crate::{FIRST, shipment, start, without_retries};
 
 #[tokio::test]
-async fn a_guarded_replica_needs_a_token_and_a_trusted_certificate() -> Result<()> {
+async fn a_secured_replica_needs_a_token_and_a_trusted_certificate() -> Result<()> {
     let cluster = start(1).await?;
     let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()])?;
     let mut args = Vec::new();
@@ -41,7 +41,7 @@ async fn a_guarded_replica_needs_a_token_and_a_trusted_certificate() -> Result<(
     let stranger = with_token("guess")?.get(&row, Pull::Recent).await;
     assert_eq!(stranger.unwrap_err().code(), Some(Code::Unauthenticated));
 
-    let untrusting = Client::with_options([&url], impatient())?.write([row.delete()]).await;
+    let untrusting = Client::with_options([&url], without_retries())?.write([row.delete()]).await;
     assert!(matches!(untrusting, Err(WriteError::Refused(Error::Unreachable { .. }))));
     Ok(())
 }

@@ -50,7 +50,7 @@ async fn a_watch_misses_nothing_when_its_replica_dies() -> Result<()> {
 }
 
 #[tokio::test]
-async fn a_watch_leaves_a_frozen_replica() -> Result<()> {
+async fn a_watch_leaves_a_paused_replica() -> Result<()> {
     let cluster = start(2).await?;
     let mut writer = Client::new([cluster.url(SECOND)])?;
     let mut watch = client(&cluster)?.watch("shipments", "S").await?;
@@ -63,7 +63,7 @@ async fn a_watch_leaves_a_frozen_replica() -> Result<()> {
 }
 
 #[tokio::test]
-async fn a_watch_gets_past_a_frozen_replica_however_often_its_waits_are_cancelled() -> Result<()> {
+async fn a_watch_gets_past_a_paused_replica_however_often_its_waits_are_cancelled() -> Result<()> {
     let cluster = start(3).await?;
     let mut writer = Client::new([cluster.url(THIRD)])?;
     let mut watch = client(&cluster)?.watch("shipments", "S").await?;

@@ -1,7 +1,7 @@
 //! The tides that wait to be folded.
 //!
-//! The follower has read them all already, so it leaves the newest here. A backlog that does not
-//! fit is read from the bucket again, a batch at a time.
+//! The tide reader has read them all already, so it keeps the newest in a buffer here. A backlog
+//! that does not fit is read from the bucket again, a batch at a time.
 
 use std::collections::VecDeque;
 use std::pin::pin;
@@ -9,20 +9,20 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use parking_lot::Mutex;
-use tidemark_bucket::format::{Header, Tide};
+use tidemark_bucket::format::{Tide, TideHeader};
 use tidemark_bucket::log::tides_after;
-use tidemark_bucket::table::TideInterval;
+use tidemark_bucket::sst::TideInterval;
 use tidemark_bucket::{Bucket, Result};
 use tidemark_crdt::TideNo;
 
-const RECENT_MEMORY: usize = 256 << 20;
-const BATCH_MEMORY: usize = 128 << 20;
+const MAX_BUFFER_MEMORY: usize = 256 << 20;
+const MAX_BATCH_MEMORY: usize = 128 << 20;
 /// A fold holds a decoded block of each tide, and compares each row with a share of them.
-const BATCH_TIDES: usize = 1024;
+const MAX_BATCH_TIDES: usize = 1024;
 
-/// The last tides that the follower has read, without a gap.
+/// The newest tides that the tide reader has read. They are consecutive.
 #[derive(Clone)]
-pub(crate) struct Recent(Arc<Mutex<Window>>);
+pub(crate) struct TideBuffer(Arc<Mutex<Window>>);
 
 struct Window {
     tides: VecDeque<Tide>,
@@ -33,13 +33,13 @@ struct Window {
 /// The input of one fold.
 pub(super) struct Batch {
     pub tides: TideInterval,
-    /// That of the last tide.
-    pub header: Arc<Header>,
+    /// The header of the last tide.
+    pub header: Arc<TideHeader>,
     memory: usize,
 }
 
-impl Recent {
-    pub fn new(header: &Header) -> Self {
+impl TideBuffer {
+    pub fn new(header: &TideHeader) -> Self {
         let window = Window { tides: VecDeque::new(), memory: 0, newest: header.tide };
         Self(Arc::new(Mutex::new(window)))
     }
@@ -49,12 +49,12 @@ impl Recent {
         window.newest = tide.header.tide;
         window.memory += memory(&tide);
         window.tides.push_back(tide);
-        while window.memory > RECENT_MEMORY {
+        while window.memory > MAX_BUFFER_MEMORY {
             window.forget_oldest();
         }
     }
 
-    pub fn leap_to(&self, header: &Header) {
+    pub fn resync_to(&self, header: &TideHeader) {
         *self.0.lock() = Window { tides: VecDeque::new(), memory: 0, newest: header.tide };
     }
 
@@ -69,9 +69,13 @@ impl Recent {
         unfolded.filter_map(|it| it.rows.as_ref()).map(|rows| rows.object().len() as u64).sum()
     }
 
-    /// The next tides after `header`, as many as suit one fold. The caller must be the one who
-    /// folds, for then they cannot have been swept.
-    pub(super) async fn batch_after(self, bucket: Bucket, header: Arc<Header>) -> Result<Batch> {
+    /// The next tides after `header`, as many as suit one fold. The caller must hold the epoch,
+    /// because only then can the tides not have been swept.
+    pub(super) async fn batch_after(
+        self,
+        bucket: Bucket,
+        header: Arc<TideHeader>,
+    ) -> Result<Batch> {
         let mut batch = Batch { tides: TideInterval::after(header.tide), header, memory: 0 };
         if !self.fill(&mut batch) {
             batch.read(&bucket).await?;
@@ -79,10 +83,11 @@ impl Recent {
         Ok(batch)
     }
 
-    /// Says whether the tides that `batch` needs were here.
+    /// Fills `batch` from the buffer. Returns `false` if the buffer lacks the first tide that it
+    /// needs.
     fn fill(&self, batch: &mut Batch) -> bool {
-        // The follower may be behind the snapshot, and still be adding tides that are folded already.
-        // So the lock is held from removing those until the rest has been copied.
+        // The tide reader may be behind the snapshot, and still be adding tides that are folded
+        // already. So the lock is held from removing those until the rest has been copied.
         let mut window = self.0.lock();
         window.forget_up_to(batch.header.tide);
         let oldest = window.tides.front().map_or(window.newest + 1, |tide| tide.header.tide);
@@ -112,9 +117,9 @@ impl Window {
 }
 
 impl Batch {
-    /// Whether there may be more tides than it could take.
+    /// Whether the batch has reached its limit, so that more tides may be waiting.
     pub fn is_full(&self) -> bool {
-        self.memory >= BATCH_MEMORY || self.tides.layers().len() >= BATCH_TIDES
+        self.memory >= MAX_BATCH_MEMORY || self.tides.layers().len() >= MAX_BATCH_TIDES
     }
 
     fn push(&mut self, tide: &Tide) {
@@ -129,7 +134,7 @@ impl Batch {
             match tides.next().await {
                 Some(Ok(tide)) => self.push(&tide),
                 Some(Err(error)) if self.memory == 0 => return Err(error),
-                // What lies before a bad tide can be folded. The next batch meets it again.
+                // The tides before an unreadable one can be folded. The next batch tries it again.
                 Some(Err(_)) | None => break,
             }
         }
@@ -137,7 +142,7 @@ impl Batch {
     }
 }
 
-/// Roughly what `tide` takes. With hundreds of live logs, its header is no small part.
+/// About how much memory `tide` takes. With hundreds of live logs, its header is a large part.
 fn memory(tide: &Tide) -> usize {
     let rows = tide.rows.as_ref().map_or(0, |rows| rows.object().len());
     rows + 1024 + 160 * tide.header.owners.len()

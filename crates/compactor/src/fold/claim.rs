@@ -1,4 +1,5 @@
-//! Waiting for the manifest to go quiet, and claiming an epoch.
+//! Leader election for compaction: a standby waits until the manifest stops changing, and then
+//! claims a new epoch by compare-and-swap (rule C2 in `docs/protocol.md`).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,17 +8,17 @@ use tidemark_bucket::format::{Features, Manifest};
 use tidemark_bucket::{Error, Versioned};
 use tokio::time::{Instant, sleep};
 
-use super::Folding;
+use super::FoldTask;
 
-/// Added to twice `snapshot_every`, so that a short beat still leaves time for slow requests.
-const SLACK: Duration = Duration::from_secs(1);
-const LOOK_EVERY: Duration = Duration::from_millis(400);
+/// Added to twice `snapshot_every`, so that a short interval still leaves time for slow requests.
+const TIMEOUT_MARGIN: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_millis(400);
 
-impl Folding {
-    /// Returns the first manifest of an epoch that is certainly ours. Before `not_before`, it only
-    /// follows the manifest.
+impl FoldTask {
+    /// Returns the first manifest of an epoch that is certainly ours. Before `not_before`, this
+    /// only polls the manifest.
     ///
-    /// Rivals do not duel: each claim is a new generation, and so restarts everyone's wait.
+    /// Standbys cannot livelock: each claim is a new generation, and so restarts every timeout.
     pub(super) async fn claim(&self, not_before: Instant) -> Versioned<Arc<Manifest>> {
         let mut unchanged: Option<(u64, Instant)> = None;
         let mut last_claim: Option<Manifest> = None;
@@ -26,17 +27,19 @@ impl Folding {
             match self.bucket.manifest().await {
                 Ok(manifest) => {
                     let Manifest { generation, header, .. } = &*manifest.value;
-                    self.board.saw_manifest(&manifest.value);
-                    self.recent.forget_up_to(header.tide);
+                    self.status.record_manifest(&manifest.value);
+                    self.tide_buffer.forget_up_to(header.tide);
                     unchanged.take_if(|(known, _)| known != generation);
                     let (_, since) = *unchanged.get_or_insert((*generation, Instant::now()));
-                    // If a lost claim has landed after all, nobody is at work in its epoch.
+                    // If our last claim took effect although it seemed to fail, nobody works in its
+                    // epoch.
                     let abandoned = last_claim.as_ref() == Some(&*manifest.value);
-                    let is_quiet = asked - since >= patience(&manifest.value);
+                    let is_quiet = asked - since >= takeover_timeout(&manifest.value);
                     if asked >= not_before && (abandoned || is_quiet) {
                         let claim = self.next_epoch(&manifest.value, since.elapsed());
                         last_claim = Some(claim.clone());
-                        // Only a clear success counts: a rival's claim can be the very same bytes.
+                        // Only a clear success counts: another compactor's claim can have the same
+                        // bytes.
                         if let Ok(Some(won)) = self.bucket.swap_manifest(&manifest, claim).await {
                             self.store_manifest_copy(&won.value).await;
                             return won;
@@ -44,14 +47,14 @@ impl Folding {
                     }
                 }
                 Err(error) => {
-                    // In an outage nobody can publish, so that time says nothing of the holder.
+                    // In an outage nobody can publish, so that time does not count as silence.
                     unchanged = None;
                     if !matches!(error, Error::Unreachable(_)) {
                         tracing::error!(%error, "cannot read the manifest");
                     }
                 }
             }
-            sleep(LOOK_EVERY).await;
+            sleep(POLL_INTERVAL).await;
         }
     }
 
@@ -59,7 +62,7 @@ impl Folding {
     pub(super) async fn store_manifest_copy(&self, manifest: &Manifest) {
         while let Err(error) = self.bucket.store_manifest_copy(manifest).await {
             tracing::warn!(%error, "cannot store the manifest's second copy");
-            sleep(LOOK_EVERY).await;
+            sleep(POLL_INTERVAL).await;
         }
     }
 
@@ -72,7 +75,11 @@ impl Folding {
     }
 }
 
-/// How long `manifest` must stay as it is before its compactor is taken for dead.
-fn patience(manifest: &Manifest) -> Duration {
-    if manifest.is_vacant() { Duration::ZERO } else { 2 * manifest.settings.snapshot_every + SLACK }
+/// How long `manifest` must stay unchanged before its compactor is presumed dead.
+fn takeover_timeout(manifest: &Manifest) -> Duration {
+    if manifest.is_vacant() {
+        Duration::ZERO
+    } else {
+        2 * manifest.settings.snapshot_every + TIMEOUT_MARGIN
+    }
 }

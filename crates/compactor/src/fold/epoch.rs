@@ -1,10 +1,11 @@
 //! One epoch of folding and publishing.
 //!
-//! Every replica fetches every manifest, so there is one for each beat, and it brings whatever the
-//! merges have done since the last. It comes even if nothing has changed: it is also the sign of
-//! life that keeps the standbys waiting. So a compactor that cannot fold must give the epoch up.
+//! Every replica fetches every manifest, so only one is published at each tick, with whatever the
+//! merges have done since the last. It is published even if nothing has changed, because it is also
+//! the heartbeat that keeps the standbys waiting. So a compactor that cannot fold must give up the
+//! epoch.
 //!
-//! Replicas keep the tides in memory until a manifest covers them. So under heavy traffic a beat
+//! Replicas keep the tides in memory until a manifest covers them. So under heavy traffic a tick
 //! comes early, and every fold is published as soon as it ends.
 
 use std::sync::Arc;
@@ -13,33 +14,34 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use tidemark_bucket::format::{Manifest, Retention};
 use tidemark_bucket::log::check_reachable;
-use tidemark_bucket::{Error, Result, Task, Versioned};
+use tidemark_bucket::{Backoff, Error, Result, Task, Versioned};
+use tidemark_lsm::{FOLD_SIZE, Totals, Tree};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
-use super::Folding;
+use super::FoldTask;
 use super::backlog::Batch;
 use super::stall::Stall;
 use crate::sweep::Sweeper;
-use crate::tree::{FOLD_SIZE, Totals, Tree};
 
-const RETRY_AFTER: Duration = Duration::from_millis(200);
-/// With this many runs, a backlog is folded only at the beat, so that merges can keep pace.
-const CROWDED: usize = 48;
+const PUBLISH_BACKOFF: Backoff = Backoff::from_millis(200);
+/// With this many runs, a backlog is folded only at each tick, so that merges can keep up.
+const MAX_RUNS_WHILE_CATCHING_UP: usize = 48;
 /// Google Cloud Storage accepts one write a second to an object.
 const MIN_PUBLISH_INTERVAL: Duration = Duration::from_secs(1);
 const SIZE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) struct Epoch<'a> {
-    process: &'a Folding,
+    process: &'a FoldTask,
     published: Versioned<Arc<Manifest>>,
     tree: Tree,
+    /// The tree's totals when they were last added to the status.
     counted: Totals,
     sweeper: Sweeper,
-    next_beat: Instant,
+    next_tick: Instant,
     next_size_check: Instant,
-    /// When the next manifest is due. While a beat's manifest waits for its fold, this is the time
-    /// at which to go without it.
+    /// When the next manifest is due. While a tick's manifest waits for its fold, this is the time
+    /// at which it is published without the fold.
     publish_by: Option<Instant>,
     /// No manifest is published before this time.
     publish_from: Instant,
@@ -53,7 +55,7 @@ pub(super) struct Epoch<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum End {
     /// Another compactor has swapped the manifest.
-    Deposed,
+    Replaced,
     /// The process is shutting down.
     Stopped,
     /// No tide could be folded for too long.
@@ -62,22 +64,27 @@ pub(super) enum End {
 
 impl<'a> Epoch<'a> {
     pub fn new(
-        process: &'a Folding,
+        process: &'a FoldTask,
         claimed: Versioned<Arc<Manifest>>,
         stall: &'a mut Stall,
     ) -> Self {
         stall.on_claim();
-        let Folding { bulk_bucket, effort, board, .. } = process;
-        let Manifest { epoch, header, runs, settings, .. } = &*claimed.value;
-        let tree = Tree::new(bulk_bucket.clone(), *epoch, header.clone(), runs.clone(), *effort)
-            .dropping_receipts(settings.keys);
+        let FoldTask { background_bucket, compaction, status, .. } = process;
+        let Manifest { epoch, header, runs, .. } = &*claimed.value;
+        let tree =
+            Tree::new(background_bucket.clone(), *epoch, header.clone(), runs.clone(), *compaction);
         Self {
             process,
-            sweeper: Sweeper::start(bulk_bucket, claimed.value.clone(), tree.holdings(), board),
+            sweeper: Sweeper::start(
+                background_bucket,
+                claimed.value.clone(),
+                tree.live_files(),
+                status,
+            ),
             published: claimed,
             tree,
             counted: Totals::default(),
-            next_beat: Instant::now(),
+            next_tick: Instant::now(),
             next_size_check: Instant::now(),
             publish_by: None,
             publish_from: Instant::now(),
@@ -87,7 +94,8 @@ impl<'a> Epoch<'a> {
         }
     }
 
-    /// Works until a rival has swapped the manifest, folding has stalled, or `stopping` is true.
+    /// Works until another compactor has swapped the manifest, folding has stalled, or `stopping`
+    /// is true.
     pub async fn run(mut self, stopping: &mut watch::Receiver<bool>) -> End {
         let end = loop {
             let publish_by = self.publish_by.map(|due| sleep_until(due.max(self.publish_from)));
@@ -97,37 +105,39 @@ impl<'a> Epoch<'a> {
                 Some(()) = OptionFuture::from(publish_by) => {
                     self.publish_by = None;
                     if !self.publish(&self.process.name).await {
-                        return End::Deposed;
+                        return End::Replaced;
                     }
                     if self.stall.has_timed_out(self.published.value.settings) {
                         break End::Stalled;
                     }
                 }
-                () = sleep_until(self.next_beat) => self.on_beat(),
+                () = sleep_until(self.next_tick) => self.on_tick(),
                 Some(batch) = OptionFuture::from(self.fetching.as_mut()) => self.on_batch(batch),
                 change = self.tree.changed() => self.on_change(change),
                 () = sleep_until(self.next_size_check) => self.check_size(),
             }
         };
+        // A manifest without a compactor's name lets a standby claim the next epoch at once.
         self.publish("").await;
         end
     }
 
-    fn on_beat(&mut self) {
-        let every = self.published.value.settings.snapshot_every;
-        self.next_beat = (self.next_beat + every).max(Instant::now() + every / 2);
-        self.publish_by.get_or_insert(Instant::now() + every / 2);
+    fn on_tick(&mut self) {
+        let interval = self.published.value.settings.snapshot_every;
+        self.next_tick = (self.next_tick + interval).max(Instant::now() + interval / 2);
+        self.publish_by.get_or_insert(Instant::now() + interval / 2);
         self.fetch();
     }
 
-    /// Brings the next beat forward if enough tides wait to be folded.
+    /// Moves the next tick to now if enough tides wait to be folded.
     fn check_size(&mut self) {
         self.next_size_check = Instant::now() + SIZE_CHECK_INTERVAL;
         // A stall is measured in manifests, so failures must not make them more frequent.
-        let may_fold =
-            !self.is_busy() && !self.stall.has_failed() && self.tree.runs().len() < CROWDED;
-        if may_fold && self.process.recent.size_after(self.tree.header().tide) >= FOLD_SIZE {
-            self.next_beat = Instant::now();
+        let may_fold = !self.is_busy()
+            && !self.stall.has_failed()
+            && self.tree.runs().len() < MAX_RUNS_WHILE_CATCHING_UP;
+        if may_fold && self.process.tide_buffer.size_after(self.tree.header().tide) >= FOLD_SIZE {
+            self.next_tick = Instant::now();
         }
     }
 
@@ -137,9 +147,11 @@ impl<'a> Epoch<'a> {
 
     fn fetch(&mut self) {
         if !self.is_busy() {
-            let Folding { bulk_bucket, recent, .. } = self.process;
-            let batch = recent.clone().batch_after(bulk_bucket.clone(), self.tree.header().clone());
-            self.fetching = Some(bulk_bucket.env().spawn_bulk(batch));
+            let FoldTask { background_bucket, tide_buffer, .. } = self.process;
+            let batch = tide_buffer
+                .clone()
+                .batch_after(background_bucket.clone(), self.tree.header().clone());
+            self.fetching = Some(background_bucket.env().spawn_background(batch));
         }
     }
 
@@ -149,40 +161,40 @@ impl<'a> Epoch<'a> {
         match batch {
             Ok(batch) => self.tree.fold(batch.tides, batch.header),
             Err(error) => {
-                complain(&error);
+                log_failure(&error);
                 self.stall.on_failure();
             }
         }
-        self.go_on();
+        self.continue_after_fold();
     }
 
     fn on_change(&mut self, change: Result<()>) {
-        change.inspect_err(complain).ok();
+        change.inspect_err(log_failure).ok();
         if self.tree.fold_has_failed() {
             self.stall.on_failure();
         }
-        self.process.board.count_work(self.counted, self.tree.totals());
+        self.process.status.count_work(self.counted, self.tree.totals());
         self.counted = self.tree.totals();
-        self.go_on();
+        self.continue_after_fold();
     }
 
     /// Once a fold is over, publishes it, and starts on any backlog.
-    fn go_on(&mut self) {
+    fn continue_after_fold(&mut self) {
         if self.is_busy() {
             return;
         }
         if self.publish_by.is_some() || self.tree.header().tide > self.published.value.header.tide {
             self.publish_by = Some(Instant::now());
         }
-        if self.behind && self.tree.runs().len() < CROWDED {
+        if self.behind && self.tree.runs().len() < MAX_RUNS_WHILE_CATCHING_UP {
             self.fetch();
         }
     }
 
-    /// Publishes the tree under the name `compactor`, and says whether the epoch is still ours.
+    /// Publishes the tree under the name `compactor`, and returns whether the epoch is still ours.
     ///
-    /// The tree stands still meanwhile. So whatever a swap in flight names is among its holdings,
-    /// and safe from the sweeper, however the swap ends.
+    /// The tree does not change meanwhile. So every file that a swap in flight names is live, and
+    /// safe from the sweeper, however the swap ends.
     async fn publish(&mut self, compactor: &str) -> bool {
         let mut new = Manifest {
             generation: self.published.value.generation + 1,
@@ -192,12 +204,15 @@ impl<'a> Epoch<'a> {
             retention: Retention::default(),
             ..*self.published.value
         };
+        assert!(new.header.tide >= self.published.value.header.tide, "the snapshot would go back");
+        let live = self.tree.live_files().names();
+        assert!(new.files().all(|file| live.contains(&file.name)), "a named file could be swept");
         new.retention = self.sweeper.retention_for(&new);
         let Some(published) = self.swap(new).await else { return false };
-        let every = published.value.settings.snapshot_every;
-        self.publish_from = Instant::now() + MIN_PUBLISH_INTERVAL.min(every / 4);
+        let interval = published.value.settings.snapshot_every;
+        self.publish_from = Instant::now() + MIN_PUBLISH_INTERVAL.min(interval / 4);
         self.process.store_manifest_copy(&published.value).await;
-        self.process.board.saw_manifest(&published.value);
+        self.process.status.record_manifest(&published.value);
         let covers_new_tides = published.value.header.tide > self.published.value.header.tide;
         self.stall.on_publish(covers_new_tides, self.is_busy());
         self.sweeper.published(published.value.clone());
@@ -205,29 +220,32 @@ impl<'a> Epoch<'a> {
         true
     }
 
-    /// Keeps at it until `new` is known to have been published, or a rival's manifest is found.
+    /// Retries until `new` is known to be published, or another compactor's manifest is found.
     /// Halts the process instead if the bucket has been rolled back to before the tides in `new`.
     async fn swap(&self, new: Manifest) -> Option<Versioned<Arc<Manifest>>> {
         let bucket = &self.process.bucket;
         loop {
-            let reachable = check_reachable(bucket, &self.published.value.header, &new.header);
-            reachable.await.inspect_err(|error| bucket.halt_if_fatal(error)).ok()?;
-            if let Ok(Some(swapped)) = bucket.swap_manifest(&self.published, new.clone()).await {
+            let checked = check_reachable(bucket, &self.published.value.header, &new.header).await;
+            if checked.inspect_err(|error| bucket.halt_if_fatal(error)).is_ok()
+                && let Ok(Some(swapped)) = bucket.swap_manifest(&self.published, new.clone()).await
+            {
                 return Some(swapped);
             }
-            // It may have collided with itself. Unlike a claim, this can be proven: nobody else
-            // publishes in an epoch that was clearly won.
+            bucket.check_not_halted().ok()?;
+            // The swap may have conflicted with its own earlier attempt. Unlike for a claim,
+            // comparing the contents proves that: nobody else publishes in an epoch that was
+            // clearly won.
             match bucket.manifest().await {
                 Ok(found) if *found.value == new => return Some(found),
                 Ok(found) if found.value.generation >= new.generation => return None,
-                Ok(_) | Err(_) => sleep(RETRY_AFTER).await,
+                Ok(_) | Err(_) => PUBLISH_BACKOFF.wait(bucket.env()).await,
             }
         }
     }
 }
 
-/// Nothing is skipped: the job that failed is tried again, and the others go on.
-fn complain(error: &Error) {
+/// Reports a failed job. Nothing is skipped: that job is retried, and the others continue.
+fn log_failure(error: &Error) {
     metrics::counter!("tidemark_compaction_failures_total").increment(1);
     match error {
         Error::Corrupt { .. } => error.raise_alarm(),

@@ -1,13 +1,14 @@
 //! Folding tides into the published snapshot, which one compactor does at a time.
 //!
-//! The right to publish is an *epoch*, and it is no lease: it lasts exactly until someone else
-//! swaps the manifest. Two compactors that both believe that they hold it waste work and nothing
-//! more, since only one swap can succeed and a file counts only once a manifest names it.
+//! The right to publish is an *epoch*. It is a fencing token and not a lease: it lasts exactly
+//! until another process swaps the manifest. Two compactors that both believe that they hold it
+//! only waste work, since only one swap can succeed and a file counts only once a manifest names it
+//! (rule C1 in `docs/protocol.md`).
 //!
-//! - `claim` stands by, and takes an epoch when the manifest has gone quiet.
-//! - `epoch` is one epoch's work: folding and publishing at each beat.
+//! - `claim` stands by, and claims an epoch when the manifest stops changing.
+//! - `epoch` is one epoch's work: folding and publishing at each tick.
 //! - `backlog` supplies the tides, from memory when it can.
-//! - `stall` decides when to give the epoch up, because no fold succeeds.
+//! - `stall` decides when to give up the epoch, because no fold succeeds.
 
 mod backlog;
 mod claim;
@@ -16,28 +17,29 @@ mod stall;
 
 use tidemark_bucket::Bucket;
 use tidemark_bucket::format::Manifest;
+use tidemark_lsm::CompactionOptions;
 use tokio::sync::watch;
 use tokio::time::Instant;
+use tracing::Instrument;
 
-pub(crate) use self::backlog::Recent;
+pub(crate) use self::backlog::TideBuffer;
 use self::epoch::{End, Epoch};
 use self::stall::Stall;
-use crate::Effort;
-use crate::status::Board;
+use crate::status::StatusTracker;
 
-/// A process's readiness to fold.
-pub(crate) struct Folding {
-    /// For the manifest.
+/// The task that stands by for an epoch, and folds while it holds one.
+pub(crate) struct FoldTask {
+    /// The client for the manifest.
     pub bucket: Bucket,
-    /// For everything else.
-    pub bulk_bucket: Bucket,
+    /// The client for tides, SSTs and sweeping, which is used from the background threads.
+    pub background_bucket: Bucket,
     pub name: String,
-    pub effort: Effort,
-    pub recent: Recent,
-    pub board: Board,
+    pub compaction: CompactionOptions,
+    pub tide_buffer: TideBuffer,
+    pub status: StatusTracker,
 }
 
-impl Folding {
+impl FoldTask {
     /// Stands by and holds epochs in turn, until `stopping` is true.
     pub async fn run(self, mut stopping: watch::Receiver<bool>) {
         let (mut claim_from, mut stall) = (Instant::now(), Stall::default());
@@ -50,10 +52,11 @@ impl Folding {
             let Manifest { epoch, settings, .. } = *claimed.value;
             tracing::info!(epoch, after_tide = claimed.value.header.tide, "compacting");
             metrics::counter!("tidemark_epochs_claimed_total").increment(1);
-            self.board.saw_manifest(&claimed.value);
-            self.board.set_compacting(true);
-            let end = Epoch::new(&self, claimed, &mut stall).run(&mut stopping).await;
-            self.board.set_compacting(false);
+            self.status.record_manifest(&claimed.value);
+            self.status.set_compacting(true);
+            let work = async { Epoch::new(&self, claimed, &mut stall).run(&mut stopping).await };
+            let end = work.instrument(tracing::info_span!("epoch", number = epoch)).await;
+            self.status.set_compacting(false);
             tracing::info!(epoch, ?end, "no longer compacting");
             if end == End::Stalled {
                 let claim_delay = stall.on_yield(settings);

@@ -51,7 +51,7 @@ impl Stall {
         *self = Self { yields: self.yields, ..Self::default() };
     }
 
-    /// Whether the epoch should be given up. The timeout doubles with each epoch that was.
+    /// Whether the epoch should be given up. The timeout doubles with each epoch that was given up.
     pub fn has_timed_out(&self, settings: Settings) -> bool {
         let factor = 2u32.saturating_pow(self.yields).min(MAX_TIMEOUT_FACTOR);
         settings.snapshot_every * self.manifests >= first_timeout(settings) * factor

@@ -1,18 +1,18 @@
-//! The sweeper: deletes what the snapshot has absorbed.
+//! The sweeper is the garbage collector: it deletes the objects that the snapshot has replaced.
 //!
-//! It belongs to an epoch, and learns only of manifests that were certainly published. It needs
-//! no fencing: what it deletes stays safe to delete if it has been deposed without knowing.
-//! That is no longer true once an operator has put an older copy of the bucket back, so it reads the
+//! It belongs to an epoch, and learns only of manifests that were certainly published. It needs no
+//! fencing: what it deletes stays safe to delete if its epoch has ended without its knowledge. That
+//! is no longer true once an operator has restored the bucket from a backup, so it reads the
 //! manifest before each delete.
 //!
 //! Nearly all garbage is segments, and the manifest's vector says exactly which, so those are
-//! deleted unseen. Everything else is found by listing now and then, which also makes up for any
-//! delete that failed and any object that landed late. So there is no queue to lose in a crash.
-//! A listing is worked off page by page, so the sweeper's memory does not follow the bucket's size.
+//! deleted without a listing. Everything else is found by periodic listings, which also find any
+//! object whose delete failed or that was stored late. So there is no queue to lose in a crash. A
+//! listing is processed page by page, so the sweeper's memory does not grow with the bucket.
 //!
-//! - `rules` says what may be deleted, and `history` whether it has been kept for long enough.
+//! `rules` says what may be deleted, and `retention` whether it has been kept for long enough.
 
-mod history;
+mod retention;
 mod rules;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,80 +21,99 @@ use std::time::Duration;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tidemark_bucket::format::{Manifest, Retention, Settings};
-use tidemark_bucket::{Bucket, Error, Folder, Key, Listed, Result, Task};
+use tidemark_bucket::timing::REQUEST_TTL;
+use tidemark_bucket::{Backoff, Bucket, Error, Listed, ObjectKey, Prefix, Result, Task};
 use tidemark_crdt::{Position, VersionVector};
+use tidemark_lsm::LiveFiles;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tracing::Instrument;
 
-use self::history::History;
-use self::rules::{Judge, Verdict};
-use crate::status::Board;
-use crate::tree::Holdings;
+use self::retention::RetentionTracker;
+use self::rules::{SweepRules, Verdict};
+use crate::status::StatusTracker;
 
 /// S3's limit on keys in one bulk delete.
-const BATCH: usize = 1000;
-const BATCHES_AT_ONCE: usize = 8;
-/// Covered segments get a further batch at once for each so many live logs. These fill a batch in
-/// about four seconds, so the sweeper keeps up even if a delete takes that long.
-const LOGS_PER_BATCH_AT_ONCE: usize = 25;
+const MAX_BATCH: usize = 1000;
+const DELETE_CONCURRENCY: usize = 8;
+/// Covered segments are deleted with one more concurrent batch for each this many live logs. These
+/// logs fill a batch in about four seconds, so the sweeper keeps up even if a delete takes that
+/// long.
+const LOGS_PER_EXTRA_DELETE: usize = 25;
 /// The segments that a manifest covers go in about this many batches, unless they would be tiny.
 const PACED_BATCHES: usize = 40;
 const MIN_PACED_BATCH: usize = 64;
-/// A gatherer lists joins several times a second, so a request this old has had its chance.
-const REQUEST_LIFE: Duration = Duration::from_secs(4);
-const RETRY_AFTER: Duration = Duration::from_secs(1);
+const BACKOFF: Backoff = Backoff::from_millis(1000);
 
-/// An epoch's sweeping. Dropping it stops it.
+/// The sweeping tasks of one epoch. Dropping the sweeper stops them.
 pub(crate) struct Sweeper {
-    history: watch::Sender<History>,
+    tracker: watch::Sender<RetentionTracker>,
     _tasks: [Task<()>; 5],
 }
 
 impl Sweeper {
-    /// Starts on the bulk threads, for the epoch of the manifest `claimed`.
-    pub fn start(bucket: &Bucket, claimed: Arc<Manifest>, held: Holdings, board: &Board) -> Self {
-        let (history, receiver) = watch::channel(History::new(claimed, Instant::now()));
-        let broom = Broom { bucket: bucket.clone(), history: receiver, held, board: board.clone() };
-        let env = bucket.env();
+    /// Starts on the background threads, for the epoch of the manifest `claimed`.
+    pub fn start(
+        bucket: &Bucket,
+        claimed: Arc<Manifest>,
+        live_files: LiveFiles,
+        status: &StatusTracker,
+    ) -> Self {
+        let (tracker, receiver) = watch::channel(RetentionTracker::new(claimed, Instant::now()));
+        let task = SweepTask {
+            bucket: bucket.clone(),
+            tracker: receiver,
+            manifest_wait: Arc::default(),
+            live_files,
+            status: status.clone(),
+        };
         let tasks = [
-            env.spawn_bulk(broom.clone().sweep_logs()),
-            env.spawn_bulk(broom.clone().sweep_requests_and_garbage(Folder::Joins)),
-            env.spawn_bulk(broom.clone().sweep_requests_and_garbage(Folder::Copies)),
-            env.spawn_bulk(broom.clone().sweep_superseded(Folder::Tides)),
-            env.spawn_bulk(broom.sweep_superseded(Folder::Snapshots)),
+            spawn(bucket, task.clone().sweep_logs()),
+            spawn(bucket, task.clone().sweep_requests_and_garbage(Prefix::Joins)),
+            spawn(bucket, task.clone().sweep_requests_and_garbage(Prefix::Copies)),
+            spawn(bucket, task.clone().sweep_superseded(Prefix::Tides)),
+            spawn(bucket, task.sweep_superseded(Prefix::Snapshots)),
         ];
-        Self { history, _tasks: tasks }
+        Self { tracker, _tasks: tasks }
     }
 
     /// The [`Manifest::retention`] for `next`, which is about to be published.
     pub fn retention_for(&self, next: &Manifest) -> Retention {
-        let (mut history, now) = (self.history.borrow().clone(), Instant::now());
-        history.record(Arc::new(next.clone()), now);
-        history.retention(now)
+        let (mut tracker, now) = (self.tracker.borrow().clone(), Instant::now());
+        tracker.record(Arc::new(next.clone()), now);
+        tracker.retention(now)
     }
 
-    /// Must be told of each manifest before the tree changes again.
+    /// Must be called with each published manifest before the tree changes again.
     pub fn published(&self, manifest: Arc<Manifest>) {
-        self.history.send_modify(|history| history.record(manifest, Instant::now()));
+        self.tracker.send_modify(|tracker| tracker.record(manifest, Instant::now()));
     }
+}
+
+/// Runs `work` on a background thread, in the caller's `tracing` span.
+fn spawn(bucket: &Bucket, work: impl Future<Output = ()> + Send + 'static) -> Task<()> {
+    bucket.env().spawn_background(work.in_current_span())
 }
 
 #[derive(Clone)]
-struct Broom {
+struct SweepTask {
     bucket: Bucket,
-    history: watch::Receiver<History>,
-    held: Holdings,
-    board: Board,
+    tracker: watch::Receiver<RetentionTracker>,
+    /// Concurrent deletes wait for a manifest one at a time. A `watch` channel wakes several
+    /// waiters in a random order, which the simulator cannot replay.
+    manifest_wait: Arc<tokio::sync::Mutex<()>>,
+    live_files: LiveFiles,
+    status: StatusTracker,
 }
 
-impl Broom {
+impl SweepTask {
     fn manifest(&self) -> Arc<Manifest> {
-        self.history.borrow().manifest.clone()
+        self.tracker.borrow().manifest.clone()
     }
 
     /// Waits for the next manifest, but not beyond `deadline`.
     async fn next_manifest(&mut self, deadline: Instant) {
-        if let Ok(Err(_)) = timeout_at(deadline, self.history.changed()).await {
+        if let Ok(Err(_)) = timeout_at(deadline, self.tracker.changed()).await {
             // The epoch is over, and this task is being stopped.
             std::future::pending().await
         }
@@ -113,13 +132,13 @@ impl Broom {
         swept: &watch::Sender<Arc<Manifest>>,
         listing_wanted: &Notify,
     ) {
-        while self.history.changed().await.is_ok() {
+        while self.tracker.changed().await.is_ok() {
             let (before, manifest) = (swept.borrow().clone(), self.manifest());
             let (old, new) = (&before.header.vector, &manifest.header.vector);
             let covered = newly_covered(old, new);
             let batches = paced(covered, count_newly_covered(old, new), manifest.settings).map(Ok);
-            let at_once = BATCHES_AT_ONCE + new.logs.len() / LOGS_PER_BATCH_AT_ONCE;
-            let deleted = batches.try_for_each_concurrent(at_once, |it| self.delete(it)).await;
+            let concurrency = DELETE_CONCURRENCY + new.logs.len() / LOGS_PER_EXTRA_DELETE;
+            let deleted = batches.try_for_each_concurrent(concurrency, |it| self.delete(it)).await;
             swept.send_replace(manifest.clone());
             // Only a listing tells where a retired log's seal lies.
             let mut logs = old.logs.keys().copied().chain(old.next_log..new.next_log);
@@ -134,30 +153,33 @@ impl Broom {
             // The manifest is older than the listing, so a slot cannot have become its log's true
             // seal between being listed and being judged.
             let manifest = swept.borrow().clone();
-            let judge = Judge::new(&manifest, BTreeSet::new());
+            let rules = SweepRules::new(&manifest, BTreeSet::new());
             let garbage = |page: Vec<Listed>| {
-                let garbage = page.iter().filter(|&&it| judge.verdict(it) == Verdict::Garbage);
+                let garbage = page.iter().filter(|&&it| rules.verdict(it) == Verdict::Garbage);
                 garbage.map(|object| object.key).collect()
             };
-            let complete = self.sweep_folder(Folder::Logs, garbage).await;
-            let pause = listing_gap(manifest.settings).max(3 * manifest.settings.snapshot_every);
-            timeout(if complete { pause } else { RETRY_AFTER }, wanted.notified()).await.ok();
+            let complete = self.sweep_folder(Prefix::Logs, garbage).await;
+            let pause =
+                listing_interval(manifest.settings).max(3 * manifest.settings.snapshot_every);
+            let pause = if complete { pause } else { BACKOFF.next_pause(self.bucket.env()) };
+            timeout(pause, wanted.notified()).await.ok();
         }
     }
 
-    /// A join whose log was retired before any manifest listed it is never covered, and would be
-    /// admitted again by every new gatherer. So every request is deleted in the end.
-    async fn sweep_requests_and_garbage(mut self, folder: Folder) {
+    /// Deletes garbage, and every request once it is old. Otherwise a join request whose log was
+    /// retired before any manifest listed it would stay, and every new gatherer would admit it
+    /// again.
+    async fn sweep_requests_and_garbage(mut self, folder: Prefix) {
         let mut first_seen = BTreeMap::new();
         loop {
             let mut waiting = BTreeMap::new();
             let due = |page: Vec<Listed>| {
                 let (manifest, now) = (self.manifest(), Instant::now());
-                let judge = Judge::new(&manifest, BTreeSet::new());
-                let is_due = |object: &Listed| match judge.verdict(*object) {
+                let rules = SweepRules::new(&manifest, BTreeSet::new());
+                let is_due = |object: &Listed| match rules.verdict(*object) {
                     Verdict::Request => {
                         let since = first_seen.get(&object.key).copied().unwrap_or(now);
-                        let is_old = now - since >= REQUEST_LIFE;
+                        let is_old = now - since >= REQUEST_TTL;
                         waiting.extend((!is_old).then_some((object.key, since)));
                         is_old
                     }
@@ -171,66 +193,68 @@ impl Broom {
         }
     }
 
-    async fn sweep_superseded(self, folder: Folder) {
+    async fn sweep_superseded(self, folder: Prefix) {
         loop {
-            self.sweep_folder(folder, |page| self.kept_long_enough(page)).await;
-            sleep(listing_gap(self.manifest().settings)).await;
+            self.sweep_folder(folder, |page| self.expired_among(page)).await;
+            sleep(listing_interval(self.manifest().settings)).await;
         }
     }
 
-    fn kept_long_enough(&self, listing: Vec<Listed>) -> Vec<Key> {
-        // In this order: a file may be published, and then leave the tree, at any moment.
-        let held = self.held.names();
-        let history = self.history.borrow();
-        let (judge, now) = (Judge::new(&history.manifest, held), Instant::now());
-        let superseded = listing.into_iter().filter(|&it| judge.verdict(it) == Verdict::Superseded);
-        superseded.map(|object| object.key).filter(|&key| history.has_kept(key, now)).collect()
+    fn expired_among(&self, listing: Vec<Listed>) -> Vec<ObjectKey> {
+        // The live files must be read before the manifest: a file may be published, and then leave
+        // the tree, at any moment.
+        let live_files = self.live_files.names();
+        let tracker = self.tracker.borrow();
+        let (rules, now) = (SweepRules::new(&tracker.manifest, live_files), Instant::now());
+        let superseded = listing.into_iter().filter(|&it| rules.verdict(it) == Verdict::Superseded);
+        superseded.map(|object| object.key).filter(|&key| tracker.is_expired(key, now)).collect()
     }
 
     /// Deletes what `choose` picks from each page of `folder`. Says whether every delete succeeded.
     async fn sweep_folder(
         &self,
-        folder: Folder,
-        choose: impl FnMut(Vec<Listed>) -> Vec<Key>,
+        folder: Prefix,
+        choose: impl FnMut(Vec<Listed>) -> Vec<ObjectKey>,
     ) -> bool {
         let deletes = self.pages(folder).map(choose).map(|keys| self.delete(keys));
-        let results = deletes.buffer_unordered(BATCHES_AT_ONCE);
+        let results = deletes.buffer_unordered(DELETE_CONCURRENCY);
         results.fold(true, |all, result| std::future::ready(all && result.is_ok())).await
     }
 
-    /// Every page of `folder`. A page that fails is reported, and asked for again until it comes.
-    fn pages(&self, folder: Folder) -> impl Stream<Item = Vec<Listed>> + use<> {
-        stream::unfold(self.bucket.listing(folder), move |mut listing| async move {
+    /// Every page of `folder`. A page that fails is reported, and retried until it succeeds.
+    fn pages(&self, folder: Prefix) -> impl Stream<Item = Vec<Listed>> + use<> {
+        let start = (self.bucket.listing(folder), self.bucket.env().clone());
+        stream::unfold(start, |(mut listing, env)| async move {
             loop {
                 match listing.next_page().await {
-                    Ok(page) => return Some((page?, listing)),
+                    Ok(page) => return Some((page?, (listing, env))),
                     Err(error) => report_failure("list", &error),
                 }
-                sleep(RETRY_AFTER).await;
+                BACKOFF.wait(&env).await;
             }
         })
     }
 
-    async fn delete(&self, keys: Vec<Key>) -> Result<()> {
+    async fn delete(&self, keys: Vec<ObjectKey>) -> Result<()> {
         if keys.is_empty() {
             return Ok(());
         }
         self.check_manifest().await.inspect_err(|error| report_failure("manifest", error))?;
         self.bucket.delete(&keys).await.inspect_err(|error| report_failure("delete", error))?;
-        self.board.count_swept(&keys);
+        self.status.count_swept(&keys);
         Ok(())
     }
 
     /// Returns `Ok` once the bucket's manifest is known to be this epoch's own.
     ///
-    /// The read fails if the bucket was rolled back or replaced. But an older copy of the bucket may
-    /// since have gone past this epoch's last manifest, on the same tides and with other files. So a
+    /// The read fails if the bucket was rolled back or replaced. But a restored bucket may since
+    /// have gone past this epoch's last manifest, on the same tides and with other files. So a
     /// later generation counts only if this epoch then turns out to have published it. If it has
     /// not, the epoch is over and this task is stopped.
     async fn check_manifest(&self) -> Result<()> {
         let found = self.bucket.manifest().await?.value.generation;
-        let mut history = self.history.clone();
-        if history.wait_for(|history| history.manifest.generation >= found).await.is_err() {
+        let (_turn, mut tracker) = (self.manifest_wait.lock().await, self.tracker.clone());
+        if tracker.wait_for(|tracker| tracker.manifest.generation >= found).await.is_err() {
             std::future::pending().await
         }
         Ok(())
@@ -242,19 +266,19 @@ fn report_failure(request: &'static str, error: &Error) {
     tracing::warn!(request, %error, "a request of the sweeper failed; the sweep is repeated later");
 }
 
-/// Objects outstay `keep` by at most this.
-fn listing_gap(settings: Settings) -> Duration {
+/// The time between listings. An object stays at most this much longer than `keep`.
+fn listing_interval(settings: Settings) -> Duration {
     (settings.keep / 10).clamp(Duration::from_millis(500), Duration::from_secs(60))
 }
 
 /// Spreads `count` keys over most of the time until the next manifest. A store counts each deleted
 /// key as a write, so deleting them all at once would make it throttle the replicas' segments.
 fn paced(
-    keys: impl Iterator<Item = Key>,
+    keys: impl Iterator<Item = ObjectKey>,
     count: usize,
     settings: Settings,
-) -> impl Stream<Item = Vec<Key>> {
-    let size = count.div_ceil(PACED_BATCHES).clamp(MIN_PACED_BATCH, BATCH);
+) -> impl Stream<Item = Vec<ObjectKey>> {
+    let size = count.div_ceil(PACED_BATCHES).clamp(MIN_PACED_BATCH, MAX_BATCH);
     let interval = settings.snapshot_every.mul_f64(0.8 * size as f64 / count.max(size) as f64);
     let began = Instant::now();
     stream::iter(keys).chunks(size).enumerate().then(move |(number, batch)| async move {
@@ -268,10 +292,13 @@ fn count_newly_covered(old: &VersionVector, new: &VersionVector) -> usize {
 }
 
 /// The slots of live logs that `new` covers and `old` does not. None can hold a true seal.
-fn newly_covered(old: &VersionVector, new: &VersionVector) -> impl Iterator<Item = Key> + use<> {
+fn newly_covered(
+    old: &VersionVector,
+    new: &VersionVector,
+) -> impl Iterator<Item = ObjectKey> + use<> {
     let slots = |(&log, &last)| {
         let first = old.logs.get(&log).map_or(1, |covered| covered + 1);
-        (first..=last).map(move |seq| Key::Segment(Position { log, seq }))
+        (first..=last).map(move |seq| ObjectKey::Segment(Position { log, seq }))
     };
     new.logs.iter().map(slots).collect::<Vec<_>>().into_iter().flatten()
 }

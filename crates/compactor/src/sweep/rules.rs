@@ -1,69 +1,80 @@
-//! May this be deleted? No I/O, and no clock.
+//! Which objects may be deleted (rules S1 and S2 in `docs/protocol.md`). No I/O, and no clock.
 //!
-//! A delete can land at any time after it is sent, even after its sender has been replaced. So an
-//! object is garbage only if nothing that can still happen would make it needed again.
+//! A delete can take effect at any time after it is sent, even after its sender has been replaced.
+//! So an object is garbage only if nothing that can still happen would make it needed again.
 
 use std::collections::BTreeSet;
 
-use tidemark_bucket::format::{Manifest, Seal};
-use tidemark_bucket::{FileName, Key, Listed, Nonce};
+use tidemark_bucket::format::Manifest;
+use tidemark_bucket::log::may_be_seal;
+use tidemark_bucket::{FileName, Listed, Nonce, ObjectKey};
 
-/// What is to become of an object. All but the first are safe to delete at once.
+/// The decision about an object. All but `Needed` are safe to delete at once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Verdict {
-    /// It must stay.
+    /// The object must stay.
     Needed,
-    /// Nobody will ask for it.
+    /// Nobody will read the object.
     Garbage,
-    /// The snapshot has what it holds, but a reader who is behind would rather have it.
+    /// The snapshot has the object's contents, but keeping it saves work for a reader that is
+    /// behind.
     Superseded,
-    /// Its sender repeats it until it is answered, so deleting it only costs time.
+    /// The object's sender repeats it until it is answered, so deleting it only costs time.
     Request,
 }
 
-/// All that a verdict rests on.
-pub(super) struct Judge<'a> {
+/// Everything that a verdict depends on.
+pub(super) struct SweepRules<'a> {
     manifest: &'a Manifest,
     files: BTreeSet<FileName>,
-    /// The joins of the live logs.
+    /// The nonces of the live logs' join requests.
     admitted: BTreeSet<Nonce>,
 }
 
-impl<'a> Judge<'a> {
-    /// `manifest` must have been published. To judge a file of its epoch, `held` must be the
-    /// tree's holdings from after the file was seen, and `manifest` the latest after that.
-    pub fn new(manifest: &'a Manifest, mut held: BTreeSet<FileName>) -> Self {
-        held.extend(manifest.files().map(|file| file.name));
+impl<'a> SweepRules<'a> {
+    /// `manifest` must have been published. To judge a file of its epoch, `live_files` must have
+    /// been read after the file was listed, and `manifest` must be the latest one after that.
+    pub fn new(manifest: &'a Manifest, mut live_files: BTreeSet<FileName>) -> Self {
+        live_files.extend(manifest.files().map(|file| file.name));
         let admitted = manifest.header.owners.values().map(|owner| owner.nonce).collect();
-        Self { manifest, files: held, admitted }
+        Self { manifest, files: live_files, admitted }
     }
 
     pub fn verdict(&self, object: Listed) -> Verdict {
         let Manifest { header, epoch, generation, .. } = self.manifest;
-        let may_be_seal = object.size <= Seal::SIZE;
+        let may_be_seal = may_be_seal(object.size);
         match object.key {
-            Key::Segment(position) if !header.vector.includes(position) => Verdict::Needed,
-            // Its owner may yet wake. In a covered slot of a live log, though, a seal is false.
-            Key::Segment(position) if may_be_seal && header.vector.is_retired(position.log) => {
+            ObjectKey::Segment(position) if !header.vector.includes(position) => Verdict::Needed,
+            // The log's owner may be paused, and the seal must stop it when it resumes (rule L5). A
+            // seal in a covered slot of a live log is false, and may be deleted.
+            ObjectKey::Segment(position)
+                if may_be_seal && header.vector.is_retired(position.log) =>
+            {
                 Verdict::Needed
             }
-            Key::Segment(_) => Verdict::Garbage,
-            Key::Tide(_, tide) if may_be_seal || tide > header.tide => Verdict::Needed,
-            Key::Tide(..) => Verdict::Superseded,
-            Key::TideCopy(tide, _) | Key::SealCopy(tide, _) if tide > header.tide => {
+            ObjectKey::Segment(_) => Verdict::Garbage,
+            ObjectKey::Tide(_, tide) if may_be_seal || tide > header.tide => Verdict::Needed,
+            ObjectKey::Tide(..) => Verdict::Superseded,
+            ObjectKey::TideCopy(tide, _) | ObjectKey::SealCopy(tide, _) if tide > header.tide => {
                 Verdict::Needed
             }
-            Key::ManifestCopy(copied) if copied >= *generation => Verdict::Needed,
-            Key::TideCopy(..) | Key::SealCopy(..) | Key::ManifestCopy(_) => Verdict::Garbage,
-            Key::SignOfLife(tide, _) if tide > header.tide => Verdict::Needed,
-            Key::FalseTakeovers(caught_up) if caught_up >= header.caught_up => Verdict::Needed,
-            Key::SignOfLife(..) | Key::FalseTakeovers(_) => Verdict::Garbage,
-            // A later epoch's file may be about to be published, for all that we know.
-            Key::File(name) if name.epoch > *epoch || self.files.contains(&name) => Verdict::Needed,
-            Key::File(_) => Verdict::Superseded,
-            Key::Join(nonce) if self.admitted.contains(&nonce) => Verdict::Garbage,
-            Key::Join(_) | Key::Mailbox(_) | Key::Handover(_) => Verdict::Request,
-            Key::Manifest | Key::Scratch(_) => Verdict::Needed,
+            ObjectKey::ManifestCopy(copied) if copied >= *generation => Verdict::Needed,
+            ObjectKey::TideCopy(..) | ObjectKey::SealCopy(..) | ObjectKey::ManifestCopy(_) => {
+                Verdict::Garbage
+            }
+            ObjectKey::Heartbeat(tide, _) if tide > header.tide => Verdict::Needed,
+            ObjectKey::FalseTakeovers(caught_up) if caught_up >= header.caught_up => {
+                Verdict::Needed
+            }
+            ObjectKey::Heartbeat(..) | ObjectKey::FalseTakeovers(_) => Verdict::Garbage,
+            // A later epoch may be about to publish its file.
+            ObjectKey::File(name) if name.epoch > *epoch || self.files.contains(&name) => {
+                Verdict::Needed
+            }
+            ObjectKey::File(_) => Verdict::Superseded,
+            ObjectKey::Join(nonce) if self.admitted.contains(&nonce) => Verdict::Garbage,
+            ObjectKey::Join(_) | ObjectKey::Mailbox(_) | ObjectKey::Handover(_) => Verdict::Request,
+            ObjectKey::Manifest | ObjectKey::Scratch(_) => Verdict::Needed,
         }
     }
 }
@@ -72,11 +83,12 @@ impl<'a> Judge<'a> {
 mod tests {
     use std::sync::Arc;
 
-    use tidemark_bucket::format::{File, Header, Join, Owner, Settings};
-    use tidemark_bucket::table::TableMeta;
+    use tidemark_bucket::format::{File, JoinRequest, Owner, Seal, Settings, TideHeader};
+    use tidemark_bucket::sst::SstMeta;
     use tidemark_crdt::{Position, VersionVector};
 
     use super::Verdict::*;
+
     use super::*;
 
     const DATA: u64 = Seal::SIZE + 1;
@@ -89,23 +101,24 @@ mod tests {
     }
 
     /// Epoch 5, up to tide 100. Log 1 is retired, log 2 is covered up to 10, and log 3 is to come.
-    fn verdict(key: Key, size: u64) -> Verdict {
+    fn verdict(key: ObjectKey, size: u64) -> Verdict {
         let mut manifest = Manifest::new(Nonce(0), Nonce(0), Settings::default());
         (manifest.epoch, manifest.generation) = (5, 7);
-        manifest.runs[0].files.push(File { name: name(4, NAMED), meta: TableMeta::default() });
-        manifest.header = Arc::new(Header {
+        manifest.runs[0].files.push(File { name: name(4, NAMED), meta: SstMeta::default() });
+        manifest.header = Arc::new(TideHeader {
             tide: 100,
             caught_up: 80,
             vector: VersionVector { next_log: 3, logs: [(2, 10)].into() },
-            owners: [(2, Owner { floor: 90, nonce: Nonce(22), join: Join::default() })].into(),
-            ..Header::first(Nonce(0))
+            owners: [(2, Owner { floor: 90, nonce: Nonce(22), join: JoinRequest::default() })]
+                .into(),
+            ..TideHeader::first(Nonce(0))
         });
-        Judge::new(&manifest, [name(5, HELD)].into()).verdict(Listed { key, size })
+        SweepRules::new(&manifest, [name(5, HELD)].into()).verdict(Listed { key, size })
     }
 
     #[test]
     fn segments_go_once_covered_and_only_a_false_seal_goes_with_them() {
-        let slot = |log, seq, size| verdict(Key::Segment(Position { log, seq }), size);
+        let slot = |log, seq, size| verdict(ObjectKey::Segment(Position { log, seq }), size);
         assert_eq!([slot(2, 10, DATA), slot(2, 10, SEAL)], [Garbage, Garbage]);
         assert_eq!([slot(2, 11, DATA), slot(2, 11, SEAL)], [Needed, Needed]);
         assert_eq!([slot(3, 1, DATA), slot(3, 1, SEAL)], [Needed, Needed]);
@@ -115,37 +128,37 @@ mod tests {
 
     #[test]
     fn tides_go_once_covered_and_their_seals_never() {
-        let slot = |tide, size| verdict(Key::Tide(Nonce(9), tide), size);
+        let slot = |tide, size| verdict(ObjectKey::Tide(Nonce(9), tide), size);
         assert_eq!([slot(100, DATA), slot(101, DATA), slot(3, SEAL)], [Superseded, Needed, Needed]);
     }
 
     #[test]
     fn a_copy_goes_once_the_snapshot_has_replaced_it() {
-        let tide = |number| verdict(Key::TideCopy(number, Nonce(9)), DATA);
-        let manifest = |generation| verdict(Key::ManifestCopy(generation), DATA);
+        let tide = |number| verdict(ObjectKey::TideCopy(number, Nonce(9)), DATA);
+        let manifest = |generation| verdict(ObjectKey::ManifestCopy(generation), DATA);
         assert_eq!([tide(100), manifest(6)], [Garbage; 2]);
         assert_eq!([tide(101), manifest(7), manifest(8)], [Needed; 3]);
     }
 
     #[test]
     fn a_signal_goes_once_no_standby_will_read_it() {
-        let sign = |tide| verdict(Key::SignOfLife(tide, Nonce(9)), DATA);
-        let count = |caught_up| verdict(Key::FalseTakeovers(caught_up), DATA);
-        assert_eq!([sign(100), count(79)], [Garbage; 2]);
-        assert_eq!([sign(101), count(80)], [Needed; 2]);
+        let heartbeat = |tide| verdict(ObjectKey::Heartbeat(tide, Nonce(9)), DATA);
+        let count = |caught_up| verdict(ObjectKey::FalseTakeovers(caught_up), DATA);
+        assert_eq!([heartbeat(100), count(79)], [Garbage; 2]);
+        assert_eq!([heartbeat(101), count(80)], [Needed; 2]);
     }
 
     #[test]
     fn a_file_goes_once_nobody_can_publish_it() {
-        let file = |epoch, id| verdict(Key::File(name(epoch, id)), DATA);
+        let file = |epoch, id| verdict(ObjectKey::File(name(epoch, id)), DATA);
         assert_eq!([file(4, NAMED), file(5, HELD), file(6, 9)], [Needed; 3]);
         assert_eq!([file(4, 9), file(5, 9)], [Superseded; 2]);
     }
 
     #[test]
     fn a_join_is_garbage_once_admitted_and_the_manifest_never() {
-        assert_eq!(verdict(Key::Join(Nonce(22)), DATA), Garbage);
-        assert_eq!(verdict(Key::Join(Nonce(23)), DATA), Request);
-        assert_eq!(verdict(Key::Manifest, DATA), Needed);
+        assert_eq!(verdict(ObjectKey::Join(Nonce(22)), DATA), Garbage);
+        assert_eq!(verdict(ObjectKey::Join(Nonce(23)), DATA), Request);
+        assert_eq!(verdict(ObjectKey::Manifest, DATA), Needed);
     }
 }

@@ -1,15 +1,15 @@
-//! A tree that is fed made-up tides, beside rows that are never merged or trimmed.
+//! A tree that is given generated tides, and an oracle that keeps every change with all its
+//! metadata.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidemark_bucket::format::{Entry, File, Header, Manifest, Pulse, Run, Settings, Tide};
-use tidemark_bucket::table::TideInterval;
-use tidemark_bucket::{Bucket, FileName, Folder, Key, Nonce};
-use tidemark_compactor::Effort;
-use tidemark_compactor::tree::Tree;
+use tidemark_bucket::format::{Entry, File, Manifest, Run, SendTiming, Settings, Tide, TideHeader};
+use tidemark_bucket::sst::TideInterval;
+use tidemark_bucket::{Bucket, FileName, Nonce, ObjectKey, Prefix};
 use tidemark_crdt::{Change, Json, LogId, Op, Row, RowKey, TideNo, Write, gather};
+use tidemark_lsm::{CompactionOptions, Tree};
 use tokio::time::timeout;
 
 use crate::rig::{Faults, Rig, secs};
@@ -29,7 +29,7 @@ pub struct History {
     pub tree: Tree,
     pub faults: Arc<Mutex<Faults>>,
     link: Bucket,
-    effort: Effort,
+    options: CompactionOptions,
     /// The last tide that each log has seen.
     pub seen: [TideNo; 3],
     writes: Vec<(LogId, Write)>,
@@ -40,14 +40,14 @@ pub struct History {
 }
 
 impl History {
-    pub fn new(effort: Effort) -> Self {
+    pub fn new(options: CompactionOptions) -> Self {
         let rig = Rig::new(1);
         let (link, faults) = rig.link();
         let link = link.for_database(Bucket::PRIVATE);
         let Manifest { header, runs, .. } = Manifest::new(Nonce(0), Nonce(0), Settings::default());
-        let tree = Tree::new(link.clone(), 1, header, runs, effort);
+        let tree = Tree::new(link.clone(), 1, header, runs, options);
         let (writes, tides, changes) = Default::default();
-        Self { rig, tree, faults, link, effort, seen: [1; 3], writes, tides, changes }
+        Self { rig, tree, faults, link, options, seen: [1; 3], writes, tides, changes }
     }
 
     pub fn newest(&self) -> TideNo {
@@ -63,12 +63,12 @@ impl History {
 
     pub fn cut_tide(&mut self) {
         let (tide, tidemark) = (self.newest() + 1, self.seen.into_iter().min().unwrap());
-        let header = Header { tide, tidemark, ..Header::first(Nonce(0)) };
+        let header = TideHeader { tide, tidemark, ..TideHeader::first(Nonce(0)) };
         let writes = std::mem::take(&mut self.writes);
         let rows: Vec<_> = gather(tide, writes.iter().map(|(log, write)| (*log, write))).collect();
         self.changes.extend(rows.iter().map(|(key, row)| (tide, (*key).clone(), row.clone())));
-        let bytes = Tide::encode(&header, Pulse::default(), rows.into_iter());
-        self.tides.push(Tide::decode(Key::Tide(header.term, tide), bytes).unwrap());
+        let bytes = Tide::encode(&header, SendTiming::default(), rows.into_iter());
+        self.tides.push(Tide::decode(ObjectKey::Tide(header.term, tide), bytes).unwrap());
     }
 
     pub fn start_fold(&mut self) {
@@ -98,19 +98,20 @@ impl History {
     pub async fn change(&mut self, rows: impl Iterator<Item = usize>, change: fn(usize) -> Change) {
         rows.for_each(|row| self.write(0, row, change(row)));
         self.fold().await;
-        self.rest().await;
+        self.run_until_idle().await;
     }
 
-    /// Lets every log catch up, and the tree hear of it.
+    /// Lets every log catch up, and folds a tide with the new tidemark.
     pub async fn raise_tidemark(&mut self) {
         self.seen = [self.newest(); 3];
         self.fold().await;
-        self.rest().await;
+        self.run_until_idle().await;
     }
 
-    /// Raises the tidemark until all trimming is done, and checks the tree. It waits longer than
-    /// [`Self::rest`], because a slice that holds a large row stores many files.
-    pub async fn settle(&mut self) {
+    /// Raises the tidemark until all stable metadata is dropped, and checks the tree. This waits
+    /// longer than [`Self::run_until_idle`], because a subcompaction with a large row stores many
+    /// files.
+    pub async fn quiesce(&mut self) {
         for _ in 0..3 {
             self.raise_tidemark().await;
             while let Ok(change) = timeout(secs(60), self.tree.changed()).await {
@@ -121,20 +122,20 @@ impl History {
     }
 
     /// Drives the tree until it has had nothing to do for a second.
-    pub async fn rest(&mut self) {
+    pub async fn run_until_idle(&mut self) {
         while let Ok(change) = timeout(secs(1), self.tree.changed()).await {
             change.unwrap();
         }
     }
 
-    /// Starts over from the runs alone, as another process would.
+    /// Builds a new tree from the runs alone, as another process would.
     pub fn restart(&mut self) {
         let (header, runs) = (self.tree.header().clone(), self.tree.runs().to_vec());
-        self.tree = Tree::new(self.link.clone(), 2, header, runs, self.effort);
+        self.tree = Tree::new(self.link.clone(), 2, header, runs, self.options);
     }
 
-    pub fn restart_with(&mut self, effort: Effort) {
-        self.effort = effort;
+    pub fn restart_with(&mut self, options: CompactionOptions) {
+        self.options = options;
         self.restart();
     }
 
@@ -146,12 +147,13 @@ impl History {
         self.files().map(|file| file.name).collect()
     }
 
-    /// Deletes every file that the tree does not hold, and then checks all that it says.
+    /// Deletes every file that is not live, and then compares the tree's rows with the oracle's.
     pub async fn check(&self) {
-        let listing = self.rig.list(Folder::Snapshots).await;
-        let held: Vec<_> = self.tree.holdings().names().into_iter().map(Key::File).collect();
-        let unheld = listing.iter().map(|object| object.key).filter(|key| !held.contains(key));
-        self.rig.bucket.delete(&unheld.collect::<Vec<_>>()).await.unwrap();
+        let listing = self.rig.list(Prefix::Snapshots).await;
+        let live: Vec<_> =
+            self.tree.live_files().names().into_iter().map(ObjectKey::File).collect();
+        let dead = listing.iter().map(|object| object.key).filter(|key| !live.contains(key));
+        self.rig.bucket.delete(&dead.collect::<Vec<_>>()).await.unwrap();
 
         let upto = self.tree.header().tide;
         check_shape(self.tree.runs(), upto);

@@ -4,9 +4,8 @@ use std::collections::BTreeSet;
 
 use tidemark_bucket::FileName;
 use tidemark_bucket::format::File;
-use tidemark_compactor::Effort;
-use tidemark_compactor::tree::Policy;
 use tidemark_crdt::Change;
+use tidemark_lsm::{CompactionOptions, Policy};
 
 use crate::history::{History, key, set};
 use crate::rig::TINY;
@@ -21,7 +20,7 @@ async fn with_a_large_row() -> History {
         history.write(0, LARGE, Change::Add { field: "s".into(), member });
     }
     history.change(0..100, set).await;
-    history.settle().await;
+    history.quiesce().await;
     history
 }
 
@@ -43,7 +42,7 @@ async fn a_merge_that_changes_its_neighbours_does_not_rewrite_it() {
     let mut history = with_a_large_row().await;
     let before = files_of_the_large_row(&history);
     history.change((0..100).filter(|row| *row != LARGE), |row| set(row + 1)).await;
-    history.settle().await;
+    history.quiesce().await;
     assert!(history.tree.runs()[1..].iter().all(|run| run.files.is_empty()));
     assert_eq!(files_of_the_large_row(&history), before);
 }
@@ -55,7 +54,10 @@ async fn once_it_is_deleted_nobody_reads_its_parts_and_its_space_is_freed() {
         history.rig.bucket.put(file.key(), "unreadable".into()).await.unwrap();
     }
     // Only the size of what is deleted calls for a merge, not the time that has passed.
-    history.restart_with(Effort { policy: Policy { tidy_rate: 0, ..TINY.policy }, ..TINY });
+    history.restart_with(CompactionOptions {
+        policy: Policy { full_compaction_rate: 0, ..TINY.policy },
+        ..TINY
+    });
     let with_neighbours = |row| if row == LARGE { Change::Delete } else { set(0) };
     history.change(LARGE - 1..=LARGE + 1, with_neighbours).await;
     history.check().await;

@@ -6,7 +6,7 @@ mod large_rows;
 mod oracle;
 mod process;
 mod rig;
-mod scribe;
 mod stall;
 mod sweeping;
 mod tree;
+mod writer;

@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use proptest::prelude::*;
-use tidemark_compactor::Effort;
 use tidemark_crdt::Change;
+use tidemark_lsm::CompactionOptions;
 use tokio::time::{Duration, timeout};
 
 use crate::history::{History, set};
@@ -117,47 +117,47 @@ async fn take(history: &mut History, step: Step) {
 }
 
 #[tokio::main(flavor = "current_thread", start_paused = true)]
-async fn run(steps: Vec<Step>, effort: Effort) {
-    let mut history = History::new(effort);
+async fn run(steps: Vec<Step>, options: CompactionOptions) {
+    let mut history = History::new(options);
     for step in steps {
         take(&mut history, step).await;
     }
     take(&mut history, Step::LoseAnswers(false)).await;
     take(&mut history, Step::Work(30_000)).await;
     history.fold().await;
-    // The first merge to the bottom may have begun before the tidemark allowed all trimming.
+    // The first merge to the bottom may have begun before all metadata was stable.
     for _ in 0..2 {
         history.raise_tidemark().await;
     }
     history.check().await;
     assert!(history.tree.runs()[1..].iter().all(|run| run.files.is_empty()));
-    assert!(history.files().all(|file| file.meta.unsettled == 0));
+    assert!(history.files().all(|file| file.meta.rows_with_metadata == 0));
 }
 
 #[tokio::main(flavor = "current_thread", start_paused = true)]
-async fn run_with_large_rows(steps: Vec<Step>, effort: Effort) {
-    let mut history = History::new(effort);
+async fn run_with_large_rows(steps: Vec<Step>, options: CompactionOptions) {
+    let mut history = History::new(options);
     for step in steps.into_iter().chain([Step::LoseAnswers(false), Step::Work(60_000)]) {
         take(&mut history, step).await;
     }
     history.fold().await;
-    history.settle().await;
+    history.quiesce().await;
     assert!(history.tree.runs()[1..].iter().all(|run| run.files.is_empty()));
-    assert!(history.files().all(|file| file.meta.unsettled == 0));
+    assert!(history.files().all(|file| file.meta.rows_with_metadata == 0));
 }
 
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(128))]
 
     #[test]
-    fn a_tree_reads_as_its_tides_do_and_ends_bare(
+    fn a_tree_reads_as_its_tides_do_and_ends_without_metadata(
         steps in prop::collection::vec(step(), 0..250),
         file_size in 60..800usize,
         jobs in 1..4usize,
     ) {
-        let mut effort = Effort { file_size, jobs, ..TINY };
-        effort.policy.tidy_rate = 64 << 10;
-        run(steps, effort);
+        let mut options = CompactionOptions { file_size, jobs, ..TINY };
+        options.policy.full_compaction_rate = 64 << 10;
+        run(steps, options);
     }
 
     #[test]
@@ -165,8 +165,8 @@ proptest! {
         steps in prop::collection::vec(step_with_large_rows(), 0..200),
         file_size in 200..2000usize,
     ) {
-        let mut effort = Effort { file_size, ..TINY };
-        effort.policy.tidy_rate = 1 << 20;
-        run_with_large_rows(steps, effort);
+        let mut options = CompactionOptions { file_size, ..TINY };
+        options.policy.full_compaction_rate = 1 << 20;
+        run_with_large_rows(steps, options);
     }
 }

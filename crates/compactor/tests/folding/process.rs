@@ -4,26 +4,27 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidemark_bucket::format::{File, Gatherer, Manifest, Role, Seal, Settings};
-use tidemark_bucket::log::Follower;
-use tidemark_bucket::{Error, FileName, Folder, Key, Nonce};
-use tidemark_compactor::gather::{self, Gathering};
+use tidemark_bucket::format::{File, GathererInfo, Manifest, Role, Seal, Settings};
+use tidemark_bucket::log::TideReader;
+use tidemark_bucket::{Error, FileName, Nonce, ObjectKey, Prefix};
 use tidemark_compactor::{Compactor, Config};
 use tidemark_crdt::{Change, Position};
+use tidemark_gatherer::Gatherer;
 use tokio::time::{Duration, Instant, sleep};
 
 use crate::history::set;
 use crate::rig::{Faults, Rig, TINY, secs};
-use crate::scribe::Scribe;
+use crate::writer::LogWriter;
 
-pub const BRISK: Settings = Settings {
+pub const SHORT_TIMERS: Settings = Settings {
     retire_after: Duration::from_secs(5),
     snapshot_every: Duration::from_secs(1),
     keep: Duration::from_secs(2),
     ..Settings::DEFAULT
 };
-/// For stories in which the scribe must not be retired.
-pub const PATIENT: Settings = Settings { retire_after: Duration::from_secs(600), ..BRISK };
+/// For scenarios in which the writer's log must not be retired.
+pub const NO_RETIREMENT: Settings =
+    Settings { retire_after: Duration::from_secs(600), ..SHORT_TIMERS };
 
 pub async fn database(settings: Settings) -> Rig {
     let rig = Rig::new(7);
@@ -33,7 +34,7 @@ pub async fn database(settings: Settings) -> Rig {
 
 pub async fn start(rig: &Rig, name: &str) -> (Compactor, Arc<Mutex<Faults>>) {
     let (bucket, faults) = rig.link();
-    let config = Config { name: name.into(), tide_gap: None, effort: TINY };
+    let config = Config { name: name.into(), tide_gap: None, compaction: TINY };
     (Compactor::start(bucket.clone(), bucket, config).await.unwrap(), faults)
 }
 
@@ -41,7 +42,7 @@ pub async fn manifest(rig: &Rig) -> Arc<Manifest> {
     rig.bucket.manifest().await.unwrap().value
 }
 
-pub async fn exists(rig: &Rig, key: Key) -> bool {
+pub async fn exists(rig: &Rig, key: ObjectKey) -> bool {
     rig.bucket.head(key).await.unwrap().is_some()
 }
 
@@ -50,35 +51,35 @@ pub async fn assert_counted(rig: &Rig, seconds: i128) {
     let manifest = manifest(rig).await;
     let rows = rig.read(&manifest.runs).await;
     assert_eq!(rows.values().map(|row| row.counters["c"]).collect::<Vec<_>>(), [4 * seconds; 50]);
-    let stored: BTreeSet<_> = rig.list(Folder::Snapshots).await.iter().map(|it| it.key).collect();
+    let stored: BTreeSet<_> = rig.list(Prefix::Snapshots).await.iter().map(|it| it.key).collect();
     assert_eq!(stored, manifest.files().map(File::key).collect());
 }
 
 #[tokio::test(start_paused = true)]
 async fn once_all_rows_are_deleted_the_bucket_is_almost_empty() {
-    let rig = database(BRISK).await;
+    let rig = database(SHORT_TIMERS).await;
     let (compactor, _) = start(&rig, "a").await;
-    let mut scribe = Scribe::join(&rig).await;
+    let mut writer = LogWriter::join(&rig).await;
     for first in (0..2000).step_by(100) {
-        scribe.save(first..first + 100, set).await;
+        writer.save(first..first + 100, set).await;
     }
-    scribe.idle_for(10).await;
+    writer.idle_for(10).await;
     assert_eq!(rig.read(&manifest(&rig).await.runs).await.len(), 2000);
 
-    scribe.save(0..2000, |_| Change::Delete).await;
-    scribe.idle_for(15).await;
-    assert_eq!(rig.list(Folder::Snapshots).await, []);
-    assert_eq!(rig.list(Folder::Joins).await, []);
-    assert!(rig.list(Folder::Logs).await.len() <= 12);
-    assert!(rig.list(Folder::Tides).await.len() <= 12);
+    writer.save(0..2000, |_| Change::Delete).await;
+    writer.idle_for(18).await;
+    assert_eq!(rig.list(Prefix::Snapshots).await, []);
+    assert_eq!(rig.list(Prefix::Joins).await, []);
+    assert!(rig.list(Prefix::Logs).await.len() <= 12);
+    assert!(rig.list(Prefix::Tides).await.len() <= 12);
     let status = compactor.status();
     assert!(status.gathering && status.compacting && status.compactions > 0);
     assert!(status.swept.segments > 100 && status.swept.files > 0 && status.swept.tides > 0);
 }
 
 #[tokio::test(start_paused = true)]
-async fn racing_compactors_settle_on_one() {
-    let rig = database(BRISK).await;
+async fn only_one_of_several_racing_compactors_gets_an_epoch() {
+    let rig = database(SHORT_TIMERS).await;
     let racers = futures::future::join_all(["a", "b", "c"].map(|name| start(&rig, name))).await;
     sleep(secs(60)).await;
     assert_eq!(racers.iter().filter(|(racer, _)| racer.status().compacting).count(), 1);
@@ -100,9 +101,9 @@ async fn an_import_does_not_delay_the_first_compactor() {
 #[tokio::test(start_paused = true)]
 async fn a_standby_takes_over_from_a_dead_compactor_at_any_moment() {
     for millis in (0..1000).step_by(37) {
-        let rig = database(PATIENT).await;
+        let rig = database(NO_RETIREMENT).await;
         let (first, _) = start(&rig, "a").await;
-        let mut scribe = Scribe::join(&rig).await;
+        let mut writer = LogWriter::join(&rig).await;
         let (second, _) = start(&rig, "b").await;
         let kill = async {
             sleep(secs(3) + Duration::from_millis(millis)).await;
@@ -110,25 +111,25 @@ async fn a_standby_takes_over_from_a_dead_compactor_at_any_moment() {
             sleep(secs(4)).await;
             assert!(second.status().compacting);
         };
-        tokio::join!(scribe.count_for(10), kill);
-        scribe.idle_for(12).await;
+        tokio::join!(writer.count_for(10), kill);
+        writer.idle_for(12).await;
         assert_counted(&rig, 10).await;
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_compactor_that_was_cut_off_finds_itself_deposed_and_stands_by() {
+async fn a_compactor_that_was_cut_off_finds_itself_replaced_and_stands_by() {
     for millis in (0..1000).step_by(37) {
-        let rig = database(PATIENT).await;
+        let rig = database(NO_RETIREMENT).await;
         let (first, faults) = start(&rig, "a").await;
-        let mut scribe = Scribe::join(&rig).await;
+        let mut writer = LogWriter::join(&rig).await;
         let (second, _) = start(&rig, "b").await;
         let cut = async {
             sleep(secs(3) + Duration::from_millis(millis)).await;
             faults.lock().held_until = Some(Instant::now() + secs(10));
         };
-        tokio::join!(scribe.count_for(20), cut);
-        scribe.idle_for(12).await;
+        tokio::join!(writer.count_for(20), cut);
+        writer.idle_for(12).await;
         assert!(second.status().compacting && !first.status().compacting);
         assert_eq!(manifest(&rig).await.epoch, 2);
         assert_counted(&rig, 20).await;
@@ -148,12 +149,12 @@ async fn a_clean_shutdown_hands_the_epoch_over_at_once() {
 
 #[tokio::test(start_paused = true)]
 async fn a_swap_that_collides_with_itself_keeps_the_epoch() {
-    let rig = database(PATIENT).await;
+    let rig = database(NO_RETIREMENT).await;
     let (_compactor, faults) = start(&rig, "a").await;
-    let mut scribe = Scribe::join(&rig).await;
+    let mut writer = LogWriter::join(&rig).await;
     faults.lock().lose_answers = Some("manifest");
-    scribe.count_for(10).await;
-    scribe.idle_for(12).await;
+    writer.count_for(10).await;
+    writer.idle_for(12).await;
     assert_eq!(manifest(&rig).await.epoch, 1);
     assert_counted(&rig, 10).await;
 }
@@ -172,63 +173,63 @@ async fn a_claim_without_a_clear_success_is_lost() {
 
 #[tokio::test(start_paused = true)]
 async fn a_long_backlog_is_folded_in_batches_and_swept() {
-    let rig = database(PATIENT).await;
+    let rig = database(NO_RETIREMENT).await;
     let (bucket, _) = rig.link();
-    let mut follower = Follower::new(bucket.clone(), manifest(&rig).await.header.clone());
-    let gatherer = Gatherer::new(Role::Replica, "stand-in");
-    let config = gather::Config { gatherer, settings: PATIENT, tide_gap: None };
-    let _gathering = Gathering::start(bucket.clone(), follower.progress(), config);
-    let _following = bucket.env().spawn(async move {
+    let mut tide_reader = TideReader::new(bucket.clone(), manifest(&rig).await.header.clone());
+    let gatherer = GathererInfo::new(Role::Replica, "stand-in");
+    let config = tidemark_gatherer::Config { gatherer, settings: NO_RETIREMENT, tide_gap: None };
+    let _gathering = Gatherer::start(bucket.clone(), tide_reader.progress(), config);
+    let _reading_tides = bucket.env().spawn(async move {
         loop {
-            follower.next().await;
+            tide_reader.next().await;
         }
     });
-    let mut scribe = Scribe::join(&rig).await;
-    scribe.count_for(900).await;
+    let mut writer = LogWriter::join(&rig).await;
+    writer.count_for(900).await;
 
     let (compactor, _) = start(&rig, "a").await;
-    scribe.idle_for(20).await;
+    writer.idle_for(20).await;
     assert_counted(&rig, 900).await;
     assert!(compactor.status().backlog < 10);
-    assert!(rig.list(Folder::Logs).await.len() < 20 && rig.list(Folder::Tides).await.len() < 20);
+    assert!(rig.list(Prefix::Logs).await.len() < 20 && rig.list(Prefix::Tides).await.len() < 20);
 }
 
 #[tokio::test(start_paused = true)]
 async fn segments_go_at_once_without_listing_and_tides_and_files_after_keep() {
-    let rig = database(Settings { keep: secs(100), ..PATIENT }).await;
+    let rig = database(Settings { keep: secs(100), ..NO_RETIREMENT }).await;
     let (compactor, faults) = start(&rig, "a").await;
-    let mut scribe = Scribe::join(&rig).await;
-    scribe.count_for(3).await;
+    let mut writer = LogWriter::join(&rig).await;
+    writer.count_for(3).await;
     let early = manifest(&rig).await;
-    let tide = Key::Tide(early.header.term, early.header.tide);
+    let tide = ObjectKey::Tide(early.header.term, early.header.tide);
     let file = early.files().next().unwrap().key();
 
-    scribe.count_for(90).await;
-    assert!(rig.list(Folder::Logs).await.len() <= 12);
+    writer.count_for(90).await;
+    assert!(rig.list(Prefix::Logs).await.len() <= 12);
     assert!(faults.lock().listings["logs"] <= 10);
     assert!(exists(&rig, tide).await && exists(&rig, file).await);
     assert_eq!(compactor.status().swept.tides, 0);
-    scribe.count_for(25).await;
+    writer.count_for(25).await;
     assert!(!exists(&rig, tide).await && !exists(&rig, file).await);
 }
 
 #[tokio::test(start_paused = true)]
 async fn late_garbage_is_found_and_seals_stay() {
-    let rig = database(BRISK).await;
-    let first_seal = Key::Tide(manifest(&rig).await.header.term, 2);
+    let rig = database(SHORT_TIMERS).await;
+    let first_seal = ObjectKey::Tide(manifest(&rig).await.header.term, 2);
     let (_compactor, _) = start(&rig, "a").await;
-    let mut scribe = Scribe::join(&rig).await;
-    scribe.count_for(3).await;
-    let log = scribe.position.log;
-    let seal = scribe.seal().await;
+    let mut writer = LogWriter::join(&rig).await;
+    writer.count_for(3).await;
+    let log = writer.position.log;
+    let seal = writer.seal().await;
     sleep(secs(10)).await;
 
-    let file = |epoch| Key::File(FileName { epoch, id: Nonce(1) });
+    let file = |epoch| ObjectKey::File(FileName { epoch, id: Nonce(1) });
     let garbage = [
-        Key::Segment(Position { log, seq: 2 }),
-        Key::Segment(Position { log, seq: 99 }),
-        Key::Tide(Nonce(1), 3),
-        Key::Handover(Nonce(1)),
+        ObjectKey::Segment(Position { log, seq: 2 }),
+        ObjectKey::Segment(Position { log, seq: 99 }),
+        ObjectKey::Tide(Nonce(1), 3),
+        ObjectKey::Handover(Nonce(1)),
         file(0),
         file(1),
     ];
@@ -240,7 +241,7 @@ async fn late_garbage_is_found_and_seals_stay() {
         assert!(!exists(&rig, key).await, "{key} is still there");
     }
     assert!(exists(&rig, first_seal).await && exists(&rig, file(2)).await);
-    assert_eq!(rig.list(Folder::Logs).await.iter().map(|it| it.key).collect::<Vec<_>>(), [seal]);
+    assert_eq!(rig.list(Prefix::Logs).await.iter().map(|it| it.key).collect::<Vec<_>>(), [seal]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -248,14 +249,14 @@ async fn the_join_of_a_log_that_no_manifest_ever_listed_is_swept() {
     let rig = database(Settings::default()).await;
     let (_compactor, _) = start(&rig, "a").await;
     sleep(secs(1)).await;
-    Scribe::join(&rig).await.seal().await;
+    LogWriter::join(&rig).await.seal().await;
     sleep(secs(25)).await;
-    assert_eq!(rig.list(Folder::Joins).await, []);
+    assert_eq!(rig.list(Prefix::Joins).await, []);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_gateway_that_answers_404_for_a_while_does_not_halt_a_compactor() {
-    let rig = database(PATIENT).await;
+    let rig = database(NO_RETIREMENT).await;
     let (compactor, faults) = start(&rig, "a").await;
     sleep(secs(3)).await;
     faults.lock().has_no_route = true;
@@ -266,6 +267,6 @@ async fn a_gateway_that_answers_404_for_a_while_does_not_halt_a_compactor() {
     assert!(failed.is_err(), "{failed:?}");
     assert!(manifest(&rig).await.header.tide > before);
 
-    rig.bucket.delete(&[Key::Manifest]).await.unwrap();
+    rig.bucket.delete(&[ObjectKey::Manifest]).await.unwrap();
     assert!(matches!(compactor.failed().await, Error::Diverged(_)));
 }

@@ -20,17 +20,17 @@ use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tidemark_bucket::format::Run;
-use tidemark_bucket::table::{Joined, KeyRange, Layer, Merge, Readahead};
-use tidemark_bucket::{Bucket, Env, Folder, Host, Listed};
-use tidemark_compactor::Effort;
+use tidemark_bucket::sst::{Joined, KeyRange, Layer, Merge, Readahead};
+use tidemark_bucket::{Bucket, Env, Host, Listed, Prefix};
 use tidemark_crdt::{Row, RowKey, RowValue};
+use tidemark_lsm::CompactionOptions;
 use tokio::time::{Instant, sleep, sleep_until};
 
-/// Files of a few dozen rows, so that a few hundred make a tree of many files and slices.
-pub const TINY: Effort = Effort {
+/// Files of a few dozen rows, so that a few hundred make a tree of many files and subcompactions.
+pub const TINY: CompactionOptions = CompactionOptions {
     file_size: 600,
-    readahead: Readahead { first: 2, most: 2, depth: 2 },
-    ..Effort::COMPACTOR
+    readahead: Readahead { first: 2, max: 2, depth: 2 },
+    ..CompactionOptions::COMPACTOR
 };
 
 const ONE_WAY: Duration = Duration::from_millis(10);
@@ -39,10 +39,10 @@ pub fn secs(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
 }
 
-struct Dice(Mutex<SmallRng>);
+struct SeededHost(Mutex<SmallRng>);
 
 #[allow(clippy::disallowed_methods, reason = "this is the tests' machine")]
-impl Host for Dice {
+impl Host for SeededHost {
     fn wall_clock_ms(&self) -> u64 {
         0
     }
@@ -55,7 +55,7 @@ impl Host for Dice {
         tokio::spawn(task);
     }
 
-    fn spawn_bulk(&self, task: BoxFuture<'static, ()>) {
+    fn spawn_background(&self, task: BoxFuture<'static, ()>) {
         tokio::spawn(task);
     }
 }
@@ -68,7 +68,7 @@ pub struct Rig {
 
 impl Rig {
     pub fn new(seed: u64) -> Self {
-        let env = Env::new(Arc::new(Dice(Mutex::new(SmallRng::seed_from_u64(seed)))));
+        let env = Env::new(Arc::new(SeededHost(Mutex::new(SmallRng::seed_from_u64(seed)))));
         let store = Arc::new(InMemory::new());
         Self { bucket: Bucket::local(store.clone(), env), store }
     }
@@ -81,7 +81,7 @@ impl Rig {
     }
 
     /// Every object, as an operator would copy them.
-    pub async fn copy_out(&self) -> BTreeMap<Path, Bytes> {
+    pub async fn backup(&self) -> BTreeMap<Path, Bytes> {
         let mut objects = BTreeMap::new();
         for object in self.store.list(None).map(Result::unwrap).collect::<Vec<_>>().await {
             let bytes = self.store.get(&object.location).await.unwrap().bytes().await;
@@ -91,8 +91,8 @@ impl Rig {
     }
 
     /// Makes the store hold exactly `objects`.
-    pub async fn put_back(&self, objects: &BTreeMap<Path, Bytes>) {
-        for path in self.copy_out().await.keys() {
+    pub async fn restore(&self, objects: &BTreeMap<Path, Bytes>) {
+        for path in self.backup().await.keys() {
             self.store.delete(path).await.unwrap();
         }
         for (path, bytes) in objects {
@@ -100,7 +100,7 @@ impl Rig {
         }
     }
 
-    pub async fn list(&self, folder: Folder) -> Vec<Listed> {
+    pub async fn list(&self, folder: Prefix) -> Vec<Listed> {
         self.bucket.list(folder, usize::MAX).await.unwrap()
     }
 
@@ -228,9 +228,9 @@ impl ObjectStore for Link {
         }
         let limit = self.faults.lock().break_listings_after;
         let list = move |store: Arc<InMemory>| store.list_with_offset(Some(&prefix), &after);
-        let held = sleep_until(self.faults.lock().listings_held_until.unwrap_or(Instant::now()));
+        let live = sleep_until(self.faults.lock().listings_held_until.unwrap_or(Instant::now()));
         let link = self.clone();
-        let objects = held.then(|()| link.travel()).map(list).flatten_stream().enumerate();
+        let objects = live.then(|()| link.travel()).map(list).flatten_stream().enumerate();
         let or_break = move |(given, object)| match limit {
             Some(limit) if given >= limit => Err(failure("the listing broke off")),
             _ => object,

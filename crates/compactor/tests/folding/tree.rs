@@ -1,9 +1,8 @@
-//! What a tree's upkeep costs, and what it leaves behind.
+//! What a tree's folds and merges cost, and what they leave behind.
 
-use tidemark_bucket::{Error, Folder};
-use tidemark_compactor::Effort;
-use tidemark_compactor::tree::Policy;
+use tidemark_bucket::{Error, Prefix};
 use tidemark_crdt::Change;
+use tidemark_lsm::{CompactionOptions, Policy};
 use tokio::time::{sleep, timeout};
 
 use crate::history::{History, set};
@@ -11,21 +10,25 @@ use crate::rig::{TINY, secs};
 
 const ROWS: usize = 3000;
 /// Merges only when sizes call for it.
-const NEVER_TIDY: Effort = Effort { policy: Policy { tidy_rate: 0, ..Policy::DEFAULT }, ..TINY };
+const NO_FULL_COMPACTION: CompactionOptions =
+    CompactionOptions { policy: Policy { full_compaction_rate: 0, ..Policy::DEFAULT }, ..TINY };
 
-/// One run of bare rows, in many files.
-async fn loaded(effort: Effort) -> History {
+/// One run of value-only rows, in many files.
+async fn loaded(options: CompactionOptions) -> History {
     let mut history = History::new(TINY);
     history.change(0..ROWS, set).await;
     history.raise_tidemark().await;
-    assert!(history.files().count() > 30 && history.files().all(|file| file.meta.unsettled == 0));
-    history.restart_with(effort);
+    assert!(
+        history.files().count() > 30
+            && history.files().all(|file| file.meta.rows_with_metadata == 0)
+    );
+    history.restart_with(options);
     history
 }
 
-/// Changes every row, and stops a few slices into the merge that this calls for.
+/// Changes every row, and stops after a few subcompactions of the merge that this causes.
 async fn half_merged() -> History {
-    let mut history = loaded(NEVER_TIDY).await;
+    let mut history = loaded(NO_FULL_COMPACTION).await;
     (0..ROWS).for_each(|row| history.write(0, row, set(row + 1)));
     history.fold().await;
     for _ in 0..5 {
@@ -36,26 +39,26 @@ async fn half_merged() -> History {
 }
 
 #[tokio::test(start_paused = true)]
-async fn files_that_no_newer_key_falls_into_are_carried_over() {
+async fn files_that_no_newer_key_falls_into_are_not_rewritten() {
     let mut history = loaded(TINY).await;
     let before = history.names();
     history.change([100, 2900].into_iter(), |_| set(7)).await;
     history.raise_tidemark().await;
 
     assert_eq!(history.tree.runs().len(), 1);
-    // Two files were touched, and the last may be too small to carry over.
+    // Two files were touched, and the last may be too small for a trivial move.
     assert!((2..=3).contains(&before.difference(&history.names()).count()));
     history.check().await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn appending_row_by_row_leaves_no_dust() {
+async fn appending_row_by_row_leaves_at_most_one_small_file() {
     let mut history = loaded(TINY).await;
     for row in ROWS..ROWS + 100 {
         history.change([row].into_iter(), set).await;
         history.raise_tidemark().await;
-        let dust = history.files().filter(|file| file.size() < TINY.file_size as u64 / 4);
-        assert!(dust.count() <= 1);
+        let small = history.files().filter(|file| file.size() < TINY.file_size as u64 / 4);
+        assert!(small.count() <= 1);
     }
     history.check().await;
 }
@@ -66,7 +69,7 @@ async fn another_process_resumes_a_merge_where_it_stopped() {
     let done = history.tree.runs()[0].files.clone();
     history.restart();
     history.check().await;
-    history.rest().await;
+    history.run_until_idle().await;
 
     assert_eq!(history.tree.runs().len(), 1);
     assert!(history.tree.runs()[0].files.starts_with(&done));
@@ -76,7 +79,7 @@ async fn another_process_resumes_a_merge_where_it_stopped() {
 #[tokio::test(start_paused = true)]
 async fn folds_and_small_merges_overtake_a_big_merge() {
     let mut history = half_merged().await;
-    history.restart_with(Effort { jobs: 1, ..NEVER_TIDY });
+    history.restart_with(CompactionOptions { jobs: 1, ..NO_FULL_COMPACTION });
     for value in 0..8 {
         history.write(0, 1, set(value));
         history.fold().await;
@@ -89,8 +92,8 @@ async fn folds_and_small_merges_overtake_a_big_merge() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn tombstones_weigh_as_much_as_the_rows_they_kill() {
-    let mut history = loaded(NEVER_TIDY).await;
+async fn tombstones_count_with_the_size_of_the_rows_they_delete() {
+    let mut history = loaded(NO_FULL_COMPACTION).await;
     history.change(0..ROWS, |_| Change::Delete).await;
     assert_eq!(history.tree.runs().len(), 1);
     history.raise_tidemark().await;
@@ -124,15 +127,18 @@ async fn a_stuck_tidemark_keeps_tombstones_and_causes_no_work() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn tidying_a_large_database_waits_until_it_has_been_quiet_for_long() {
-    let mut history =
-        loaded(Effort { policy: Policy { tidy_rate: 100, ..TINY.policy }, ..TINY }).await;
+async fn a_full_compaction_of_a_large_database_waits_until_it_has_been_quiet_for_long() {
+    let mut history = loaded(CompactionOptions {
+        policy: Policy { full_compaction_rate: 100, ..TINY.policy },
+        ..TINY
+    })
+    .await;
     history.change((0..ROWS).step_by(20), |_| set(7)).await;
-    let earned_in = secs(history.files().map(|file| file.size()).sum::<u64>() / 100);
-    sleep(earned_in * 9 / 10).await;
+    let due_in = secs(history.files().map(|file| file.size()).sum::<u64>() / 100);
+    sleep(due_in * 9 / 10).await;
     history.raise_tidemark().await;
     assert!(history.tree.runs().len() > 1);
-    sleep(earned_in / 10).await;
+    sleep(due_in / 10).await;
     history.raise_tidemark().await;
     assert_eq!(history.tree.runs().len(), 1);
 }
@@ -161,7 +167,7 @@ async fn a_corrupt_file_stops_its_own_merge_and_nothing_else() {
 
     history.rig.bucket.put(key, good).await.unwrap();
     sleep(secs(10)).await;
-    history.rest().await;
+    history.run_until_idle().await;
     assert_eq!(history.tree.runs()[0].keys.until, None);
     history.check().await;
 }
@@ -175,7 +181,7 @@ async fn a_failed_fold_deletes_its_files_and_is_tried_again() {
     history.start_fold();
     assert!(matches!(history.tree.changed().await, Err(Error::Unreachable(_))));
     assert!(history.tree.is_folding() && history.tree.header().tide == 1);
-    assert!(history.rig.list(Folder::Snapshots).await.is_empty());
+    assert!(history.rig.list(Prefix::Snapshots).await.is_empty());
 
     history.faults.lock().lose_answers = None;
     history.tree.changed().await.unwrap();
@@ -187,7 +193,7 @@ async fn a_failed_fold_deletes_its_files_and_is_tried_again() {
 async fn a_large_fold_stores_the_files_of_several_key_ranges_at_once() {
     let mut times = Vec::new();
     for jobs in [1, 3] {
-        let mut history = History::new(Effort { jobs, ..TINY });
+        let mut history = History::new(CompactionOptions { jobs, ..TINY });
         (0..4 * ROWS).for_each(|row| history.write(0, row, set(row)));
         let began = tokio::time::Instant::now();
         history.fold().await;

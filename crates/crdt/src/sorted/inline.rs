@@ -11,7 +11,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use super::tree::Iter;
 use super::{Keyed, SortedList};
 
-/// Has the methods of [`SortedList`], with the same meaning.
+/// A list of usually one item. It has the methods of [`SortedList`], with the same meaning.
 #[derive(Clone)]
 pub(crate) enum InlineList<T> {
     One(T),

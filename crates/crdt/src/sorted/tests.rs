@@ -1,4 +1,4 @@
-//! The lists against a `BTreeMap`.
+//! Model-based tests of the lists against a `BTreeMap`.
 
 use std::collections::BTreeMap;
 

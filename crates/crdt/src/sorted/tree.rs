@@ -9,13 +9,14 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use super::Keyed;
 
-/// The most items in a leaf, and the most children of a branch.
+/// The maximum number of items in a leaf, and of children in a branch.
 pub(crate) const NODE_CAPACITY: usize = 32;
 
 /// Items in key order. Clones share all nodes below the root until one of them is changed.
 ///
-/// Nodes split when they are full and go when they are empty, but are never merged: the height is
-/// at most logarithmic in the number of insertions, and a row is rebuilt whenever it is decoded.
+/// Nodes split when they are full and are removed when they are empty, but are never merged: the
+/// height is at most logarithmic in the number of insertions, and a row is rebuilt whenever it is
+/// decoded.
 #[derive(Clone)]
 pub(crate) enum SortedList<T> {
     Leaf(Vec<T>),
@@ -50,6 +51,8 @@ impl<T> SortedList<T> {
     }
 
     fn branch(children: Vec<Arc<Self>>) -> Self {
+        debug_assert!((1..=NODE_CAPACITY).contains(&children.len()));
+        debug_assert!(children.iter().all(|child| !child.is_empty()));
         let len = children.iter().map(|child| child.len()).sum();
         Self::Branch(Box::new(Branch { len, children }))
     }
@@ -182,7 +185,7 @@ impl<T: Keyed> SortedList<T> {
         }
     }
 
-    /// Hands each item to `take`, in order.
+    /// Passes each item to `take`, in order.
     pub fn consume(self, take: &mut impl FnMut(T)) {
         match self {
             Self::Leaf(items) => items.into_iter().for_each(take),

@@ -62,17 +62,18 @@ fn many_tides_with_one_field_each_while_readers_hold_the_row() {
 }
 
 #[test]
-fn a_counter_with_many_guards() {
+fn a_counter_with_many_causal_contexts() {
     let increment = || Change::Incr { field: "n".into(), by: 1 };
     let row = gathered(9, (1..=2 * MANY).rev().map(|log| (log, write(1, 1, increment()))));
     assert_eq!(read(row).counters["n"], (2 * MANY).into());
 }
 
 #[test]
-fn a_register_with_many_guards_that_all_outrank_many_unguarded_writes() {
-    let guarded = (1..=MANY).rev().map(|log| (log, write(1, MANY + log, set("r".into(), log))));
-    let unguarded = (0..MANY).map(|n| (MANY + 1, write(8, n, set("r".into(), 0))));
-    let row = gathered(9, guarded.chain(unguarded));
+fn a_register_with_many_candidates_that_outrank_many_writes_without_context() {
+    let with_context =
+        (1..=MANY).rev().map(|log| (log, write(1, MANY + log, set("r".into(), log))));
+    let without_context = (0..MANY).map(|n| (MANY + 1, write(8, n, set("r".into(), 0))));
+    let row = gathered(9, with_context.chain(without_context));
     assert_eq!(read(row).registers["r"], Json::of(&MANY).unwrap());
 }
 

@@ -1,4 +1,5 @@
-//! The join's laws, and its agreement with an oracle that forgets nothing.
+//! Property tests of the join: its algebraic laws, and its agreement with an oracle that keeps
+//! every operation.
 
 mod cost;
 mod oracle;
@@ -6,9 +7,9 @@ mod world;
 
 use proptest::prelude::*;
 use tidemark_crdt::{Change, Json, Row};
-use world::{Layer, Step, World, fold, keys};
+use world::{Layer, Step, World, join_all, keys};
 
-/// Each history sticks to a few kinds of change, so that they collide often.
+/// Each history uses only a few kinds of change, so that they collide often.
 fn change(mix: [u32; 4]) -> impl Strategy<Value = Change> {
     let member = || prop_oneof![Just("x"), Just("y")].prop_map(Into::into);
     let set =
@@ -49,7 +50,7 @@ fn history() -> impl Strategy<Value = ([u64; 3], Vec<Step>)> {
     ([skew(), skew(), skew()], steps)
 }
 
-fn played((skews, steps): ([u64; 3], Vec<Step>)) -> World {
+fn run_history((skews, steps): ([u64; 3], Vec<Step>)) -> World {
     let mut world = World::new(skews);
     steps.iter().for_each(|step| world.step(step));
     world
@@ -59,7 +60,7 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(6000))]
 
     #[test]
-    fn any_gathering_merging_and_trimming_reads_like_the_oracle((skews, steps) in history()) {
+    fn reads_match_the_oracle_after_any_gathering_and_merging((skews, steps) in history()) {
         let mut world = World::new(skews);
         for step in &steps {
             world.step(step);
@@ -69,19 +70,19 @@ proptest! {
 
     #[test]
     fn the_join_is_associative(history in history(), cuts: [prop::sample::Index; 3]) {
-        let layers: Vec<_> = played(history).tides.into_iter().map(|tide| tide.layer).collect();
+        let layers: Vec<_> = run_history(history).tides.into_iter().map(|tide| tide.layer).collect();
         let mut cuts = cuts.map(|cut| cut.index(layers.len()));
         cuts.sort_unstable();
         let [i, j, k] = cuts;
         if i < j && j < k {
-            let (a, b, c) = (fold(&layers[i..j]), fold(&layers[j..k]), fold(&layers[k..]));
+            let (a, b, c) = (join_all(&layers[i..j]), join_all(&layers[j..k]), join_all(&layers[k..]));
             prop_assert_eq!(a.clone().join(&b).join(&c), a.join(&b.join(&c)));
         }
     }
 
     #[test]
-    fn the_order_in_which_logs_are_gathered_does_not_show(history in history()) {
-        let world = played(history);
+    fn reads_do_not_depend_on_the_order_in_which_logs_are_gathered(history in history()) {
+        let world = run_history(history);
         let (mut forward, mut backward) = (Vec::new(), Vec::new());
         for tide in &world.tides {
             let mut events = tide.events.clone();
@@ -90,22 +91,22 @@ proptest! {
             backward.push(Layer::of(tide.layer.span.upto, events.iter()));
         }
         let read = |layer: Layer| keys().map(|key| layer.rows.get(&key)?.value(&key));
-        prop_assert_eq!(read(fold(&forward)), read(fold(&backward)));
+        prop_assert_eq!(read(join_all(&forward)), read(join_all(&backward)));
     }
 
     #[test]
-    fn an_empty_layer_and_a_second_trim_change_nothing(history in history(), tidemark in 0..20u64) {
-        let layers: Vec<_> = played(history).tides.into_iter().map(|tide| tide.layer).collect();
-        let state = fold(&layers).trim(tidemark);
+    fn an_empty_layer_is_the_identity_and_dropping_metadata_is_idempotent(history in history(), tidemark in 0..20u64) {
+        let layers: Vec<_> = run_history(history).tides.into_iter().map(|tide| tide.layer).collect();
+        let state = join_all(&layers).drop_stable_metadata(tidemark);
         let empty = Layer::of(state.span.upto + 1, [].iter());
         prop_assert_eq!(&state.clone().join(&empty).rows, &state.rows);
-        prop_assert_eq!(&state.clone().trim(tidemark), &state);
+        prop_assert_eq!(&state.clone().drop_stable_metadata(tidemark), &state);
     }
 
     #[test]
-    fn a_quiet_row_ends_as_bare_values(history in history()) {
-        for (key, row) in played(history).settle().rows {
-            prop_assert!(row.is_bare());
+    fn a_quiescent_row_ends_value_only(history in history()) {
+        for (key, row) in run_history(history).quiesce().rows {
+            prop_assert!(row.is_value_only());
             prop_assert_eq!(Some(row.clone()), row.value(&key).map(Row::from));
         }
     }
@@ -117,7 +118,7 @@ proptest! {
         if let Ok(row) = Row::decode(&bytes) {
             let mut state = row.clone();
             state.join(row, 1);
-            state.trim(1, true);
+            state.drop_stable_metadata(1, true);
             state.value(&keys()[0]);
         }
     }

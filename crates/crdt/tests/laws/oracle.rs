@@ -34,15 +34,16 @@ impl Event {
 pub fn read<'a>(events: impl Iterator<Item = &'a Event>, key: &RowKey) -> Option<RowValue> {
     let all: Vec<_> = events.filter(|event| event.write.ops[0].row == *key).collect();
     let deletes = || all.iter().filter(|event| *event.change() == Change::Delete);
-    let counting: Vec<_> = all.iter().filter(|event| deletes().all(|d| event.saw(d))).collect();
+    let surviving: Vec<_> = all.iter().filter(|event| deletes().all(|d| event.saw(d))).collect();
 
     let (mut registers, mut counters) = (BTreeMap::new(), BTreeMap::new());
     let mut sets: BTreeMap<Text, BTreeSet<Text>> = BTreeMap::new();
-    for event in &counting {
+    for event in &surviving {
         match event.change() {
             Change::Set { field, value } => {
-                let rivals = || counting.iter().filter(|other| other.register() == Some(field));
-                let concurrent = rivals().filter(|a| !rivals().any(|b| b.saw(a)));
+                let same_register =
+                    || surviving.iter().filter(|other| other.register() == Some(field));
+                let concurrent = same_register().filter(|a| !same_register().any(|b| b.saw(a)));
                 let winner =
                     concurrent.max_by_key(|event| (event.write.timestamp, event.log, event.id));
                 if winner.is_some_and(|winner| winner.id == event.id) {
@@ -54,7 +55,7 @@ pub fn read<'a>(events: impl Iterator<Item = &'a Event>, key: &RowKey) -> Option
             }
             Change::Add { field, member } => {
                 let remove = Change::Remove { field: field.clone(), member: member.clone() };
-                if !counting.iter().any(|other| *other.change() == remove && other.saw(event)) {
+                if !surviving.iter().any(|other| *other.change() == remove && other.saw(event)) {
                     sets.entry(field.clone()).or_default().insert(member.clone());
                 }
             }

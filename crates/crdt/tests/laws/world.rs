@@ -23,7 +23,7 @@ impl Layer {
         Self { span: Span { after: tide - 1, upto: tide }, rows }
     }
 
-    /// The upper layer goes through its stored form, as it would in life.
+    /// The upper layer goes through its stored form, as in production.
     pub fn join(mut self, upper: &Self) -> Self {
         assert_eq!(self.span.upto, upper.span.after);
         self.span.upto = upper.span.upto;
@@ -37,16 +37,16 @@ impl Layer {
         self
     }
 
-    pub fn trim(mut self, tidemark: TideNo) -> Self {
+    pub fn drop_stable_metadata(mut self, tidemark: TideNo) -> Self {
         self.rows.retain(|_, row| {
-            row.trim(tidemark, self.span.is_bottom());
+            row.drop_stable_metadata(tidemark, self.span.is_bottom());
             !row.is_empty()
         });
         self
     }
 }
 
-pub fn fold(layers: &[Layer]) -> Layer {
+pub fn join_all(layers: &[Layer]) -> Layer {
     layers[1..].iter().fold(layers[0].clone(), Layer::join)
 }
 
@@ -82,7 +82,7 @@ pub struct Tide {
     pub layer: Layer,
     pub events: Vec<Event>,
     tidemark: TideNo,
-    highest: u64,
+    max_timestamp: u64,
 }
 
 struct Replica {
@@ -106,7 +106,7 @@ pub struct World {
 impl World {
     pub fn new(skews: [u64; 3]) -> Self {
         let layer = Layer::of(1, [].iter());
-        let first = Tide { layer: layer.clone(), events: vec![], tidemark: 1, highest: 0 };
+        let first = Tide { layer: layer.clone(), events: vec![], tidemark: 1, max_timestamp: 0 };
         let mut world =
             Self { tides: vec![first], runs: vec![layer], replicas: vec![], next_log: 1, now: 0 };
         world.replicas = skews.map(|skew| world.start(skew)).into();
@@ -130,7 +130,7 @@ impl World {
 
     fn start(&mut self, skew: u64) -> Replica {
         self.next_log += 1;
-        let (clock, cache) = (HybridClock::default(), fold(&self.layers(self.newest())));
+        let (clock, cache) = (HybridClock::default(), join_all(&self.layers(self.newest())));
         Replica { log: self.next_log, skew, clock, events: vec![], gathered: 0, cache }
     }
 
@@ -161,10 +161,10 @@ impl World {
                 let mut layers = self.layers(self.newest());
                 let from = from % layers.len().min(self.runs.len() + 1);
                 let to = layers.len().min(from + count);
-                let merged = fold(&layers[from..to]);
+                let merged = join_all(&layers[from..to]);
                 let tidemark = self.tide(merged.span.upto).tidemark;
                 layers.truncate(to.max(self.runs.len()));
-                layers.splice(from..to, [merged.trim(tidemark)]);
+                layers.splice(from..to, [merged.drop_stable_metadata(tidemark)]);
                 self.runs = layers;
             }
         }
@@ -174,20 +174,21 @@ impl World {
         let (pulled, own) = self.known(&self.replicas[index]);
         let past = pulled.iter().chain(&own).map(|event| event.id).collect();
         let seen = self.replicas[index].cache.span.upto;
-        let highest = self.tide(seen).highest;
+        let max_timestamp = self.tide(seen).max_timestamp;
         let replica = &mut self.replicas[index];
         // The wall clock is coarse, so that timestamps tie.
-        let timestamp = replica.clock.stamp(self.now as u64 / 8 + replica.skew, seen, highest);
+        let timestamp =
+            replica.clock.stamp(self.now as u64 / 8 + replica.skew, seen, max_timestamp);
         let batch = Batch::new(vec![Op { row: keys()[row].clone(), change }]).unwrap();
         let mut write = batch.stamp(seen, timestamp);
-        write.admission.is_proposal = is_proposal;
+        write.commit_mode.is_proposal = is_proposal;
         replica.events.push(Event { id: self.now, log: replica.log, write, past });
     }
 
     fn pull(&mut self, index: usize) {
         let cache = &mut self.replicas[index].cache;
         if let Some(tide) = self.tides.get(cache.span.upto as usize) {
-            *cache = cache.clone().join(&tide.layer).trim(tide.tidemark);
+            *cache = cache.clone().join(&tide.layer).drop_stable_metadata(tide.tidemark);
         }
     }
 
@@ -202,9 +203,9 @@ impl World {
             tidemark = tidemark.min(floor.unwrap_or(replica.cache.span.upto));
         }
         let stamps = events.iter().map(|event| event.write.timestamp);
-        let highest = stamps.fold(self.tide(self.newest()).highest, u64::max);
+        let max_timestamp = stamps.fold(self.tide(self.newest()).max_timestamp, u64::max);
         let layer = Layer::of(self.newest() + 1, events.iter());
-        self.tides.push(Tide { layer, events, tidemark, highest });
+        self.tides.push(Tide { layer, events, tidemark, max_timestamp });
     }
 
     /// Every replica reads every row, from its cache and from the snapshot, as the oracle does.
@@ -212,7 +213,7 @@ impl World {
         for replica in &self.replicas {
             let (pulled, own) = self.known(replica);
             let seen = replica.cache.span.upto;
-            let cold = fold(&self.layers(seen));
+            let cold = join_all(&self.layers(seen));
             for below in [&replica.cache, &cold].into_iter().filter(|l| l.span.upto == seen) {
                 let state = below.clone().join(&Layer::of(seen + 1, own.iter()));
                 for key in keys() {
@@ -223,13 +224,14 @@ impl World {
         }
     }
 
-    /// Lets everyone catch up, and compacts everything into one layer.
-    pub fn settle(&mut self) -> Layer {
+    /// Lets every replica catch up, and compacts everything into one layer.
+    pub fn quiesce(&mut self) -> Layer {
         self.gather([usize::MAX; 3], 0);
         for replica in 0..3 {
             self.step(&Step::Pull { replica, tides: self.tides.len() });
         }
         self.gather([0; 3], 0);
-        fold(&self.layers(self.newest())).trim(self.tide(self.newest()).tidemark)
+        join_all(&self.layers(self.newest()))
+            .drop_stable_metadata(self.tide(self.newest()).tidemark)
     }
 }

@@ -1,44 +1,50 @@
-//! Deleting the rows whose deadline has passed.
+//! TTL expiry: a background task, the *reaper*, deletes the rows whose deadline has passed.
 //!
 //! The reaper is a replica that the active compactor runs for this purpose alone. It repeats:
 //!
-//! 1. Note a tide and its clock, or the store's if that is earlier, and wait for the tidemark to reach
-//!    that tide. Every write that was stamped before that time is now gathered, so no timely
-//!    extension can be missed.
+//! 1. Note a tide and its clock, or the store's if that is earlier, and wait for the tidemark to
+//!    reach that tide. Every write that was stamped before that time is now gathered, so no timely
+//!    extension can be missed (rule E1 in `docs/protocol.md`).
 //! 2. `scan` a snapshot file that may have a deadline up to that time. This only finds candidates.
-//! 3. Read each candidate again and, in the same step, propose its delete (`write::purge`). The
-//!    gatherer drops that if anyone has touched the row since.
+//! 3. Read each candidate again and, in the same step, propose its delete (`purge`). The gatherer
+//!    drops the proposal if the row has changed since (rule E2 in `docs/protocol.md`).
 //!
-//! It works in passes. A pass visits once each file that was due when the pass began, so no file and
-//! no row can keep the others waiting. A row that cannot be deleted yet is left for a later pass.
+//! The reaper works in passes. A pass visits once each file that was due when the pass began, so no
+//! file and no row can starve the others. A row that cannot be deleted yet is left for a later
+//! pass.
 //!
-//! Safety does not depend on there being only one reaper, or on its being quick.
+//! Safety does not depend on there being only one reaper, or on its speed.
 
+mod purge;
 mod scan;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use object_store::memory::InMemory;
-use tidemark_bucket::format::{Features, Header};
-use tidemark_bucket::table::{Source, Table};
-use tidemark_bucket::{Bucket, Key, Task};
+use tidemark_bucket::format::{Features, TideHeader};
+use tidemark_bucket::sst::{Source, Sst};
+use tidemark_bucket::{Backoff, Bucket, ObjectKey, Task};
 use tidemark_crdt::TideNo;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use crate::state::Shared;
-use crate::{Config, Hold, Replica, SHUTDOWN_PATIENCE};
+use crate::shared::Shared;
+use crate::{Config, Hold, Replica, SHUTDOWN_TIMEOUT};
 
-/// How often it looks for work, and whether its compactor is the active one.
+/// How often the reaper looks for work, and checks whether its compactor is the active one.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// How soon it tries again if it cannot start.
-const RESTART_INTERVAL: Duration = Duration::from_secs(2);
+/// The pause before a reaper that failed to start tries again.
+const RESTART: Backoff = Backoff::from_millis(2000);
 /// A file that still has due rows after a visit waits this long for the next.
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+const OVERDUE_METRIC: &str = "tidemark_expiry_overdue_seconds";
 
-/// Deletes due rows while its compactor is the active one. Dropping it stops it as a crash would.
+/// Deletes due rows while its compactor is the active one. Dropping a reaper stops it as a crash
+/// would.
 pub struct Reaper {
     stop: watch::Sender<bool>,
     task: Task<()>,
@@ -53,10 +59,13 @@ impl Reaper {
     ) -> Self {
         let config = Config {
             name: format!("{name}/reaper"),
+            // Every other replica has a region, so this is how a status recognises a reaper's log.
+            region: String::new(),
             hold: Hold::Hot,
             disk: 0,
             ..Config::default()
         };
+        metrics::gauge!(OVERDUE_METRIC).set(0);
         let (env, (stop, stopping)) = (bucket.env().clone(), watch::channel(false));
         Self { stop, task: env.spawn(supervise(bucket, config, is_active, stopping)) }
     }
@@ -68,7 +77,7 @@ impl Reaper {
     }
 }
 
-/// Runs a replica for as long as the compactor is active, each time that it is.
+/// Runs the reaper's replica whenever the compactor is active.
 async fn supervise(
     bucket: Bucket,
     config: Config,
@@ -93,19 +102,22 @@ async fn supervise(
         };
         let Ok(replica) = replica.inspect_err(|error| tracing::warn!(%error, "no reaper yet"))
         else {
-            sleep(RESTART_INTERVAL).await;
+            RESTART.wait(bucket.env()).await;
             continue;
         };
+        let earliest_ms = AtomicU64::new(u64::MAX);
         tokio::select! {
             biased;
             _ = stopping.changed() => {}
             () = until_active_is(false) => {}
-            () = reap_for_ever(&replica.shared) => {}
+            () = run_reaper(&replica.shared, &earliest_ms) => {}
+            () = run_overdue_metric(&replica, &earliest_ms) => {}
         }
+        metrics::gauge!(OVERDUE_METRIC).set(0);
         // Only this replica can delete its log's seal, so it stays for as long as the process does.
         let process_ends = async {
             stopping.wait_for(|&is_stopping| is_stopping).await.ok();
-            sleep(SHUTDOWN_PATIENCE).await;
+            sleep(SHUTDOWN_TIMEOUT).await;
         };
         tokio::select! {
             biased;
@@ -115,20 +127,35 @@ async fn supervise(
     }
 }
 
+/// Reports how long ago `earliest_ms` was. This runs concurrently with the reaper, so the metric
+/// rises while the reaper is stuck.
+async fn run_overdue_metric(replica: &Replica, earliest_ms: &AtomicU64) {
+    loop {
+        let now_ms = replica.clock_ms().min(*replica.shared.bucket.store_time_ms().start());
+        let overdue_ms = now_ms.saturating_sub(earliest_ms.load(Relaxed));
+        metrics::gauge!(OVERDUE_METRIC).set(Duration::from_millis(overdue_ms));
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
 /// When a file needs its next visit.
 #[derive(Clone, Copy)]
 struct Visit {
     /// No row that is left in the file has an earlier deadline.
     deadline_ms: u64,
-    /// By this process's timer, since the time by which rows are due can be wrong and fall again.
+    /// The earliest time of the visit, by the monotonic clock. The time by which rows are due can
+    /// be too high, and then decrease.
     not_before: Instant,
 }
 
-async fn reap_for_ever(shared: &Arc<Shared>) {
-    let (mut clock, mut next_visits) = (SettledClock::default(), BTreeMap::<Key, Visit>::new());
+/// Keeps `earliest_ms` at the earliest deadline that a row in the snapshot may still have.
+async fn run_reaper(shared: &Arc<Shared>, earliest_ms: &AtomicU64) {
+    let (mut clock, mut next_visits) =
+        (StableClock::default(), BTreeMap::<ObjectKey, Visit>::new());
     let mut pass = BTreeSet::new();
-    while let Err(error) =
-        shared.require(Features::KEYED_WRITES, Instant::now() + Duration::from_secs(10)).await
+    while let Err(error) = shared
+        .require_feature(Features::KEYED_WRITES, Instant::now() + Duration::from_secs(10))
+        .await
     {
         tracing::warn!(%error, "no row expires yet");
         sleep(Duration::from_secs(10)).await;
@@ -136,15 +163,17 @@ async fn reap_for_ever(shared: &Arc<Shared>) {
     loop {
         let (due_by_ms, snapshot) = {
             let (store_ms, state) = (*shared.bucket.store_time_ms().start(), shared.lock());
-            (clock.update(&state.header, store_ms), state.layers.snapshot().clone())
+            (clock.update(state.header(), store_ms), state.layers().snapshot().clone())
         };
         // A file never changes, so a visit tells when the next is needed.
         let now = Instant::now();
-        let visit_of = |table: &Table| {
-            let first = Visit { deadline_ms: table.meta.earliest_deadline_ms, not_before: now };
-            (table.key, *next_visits.get(&table.key).unwrap_or(&first))
+        let visit_of = |sst: &Sst| {
+            let first = Visit { deadline_ms: sst.meta.earliest_deadline_ms, not_before: now };
+            (sst.key, *next_visits.get(&sst.key).unwrap_or(&first))
         };
-        next_visits = snapshot.files().map(|file| visit_of(file.table())).collect();
+        next_visits = snapshot.files().map(|file| visit_of(file.sst())).collect();
+        let deadlines = next_visits.values().map(|visit| visit.deadline_ms);
+        earliest_ms.store(deadlines.min().unwrap_or(u64::MAX), Relaxed);
         if pass.is_empty() {
             let is_due = |it: &Visit| Some(it.deadline_ms) <= due_by_ms && it.not_before <= now;
             let due = next_visits.iter().filter(|(_, visit)| is_due(visit));
@@ -155,10 +184,10 @@ async fn reap_for_ever(shared: &Arc<Shared>) {
             sleep(POLL_INTERVAL).await;
             continue;
         };
-        let Some(file) = snapshot.files().find(|file| file.table().key == key) else { continue };
+        let Some(file) = snapshot.files().find(|file| file.sst().key == key) else { continue };
         let left_ms = scan::reap_file(shared, file, due_by_ms).await.unwrap_or_else(|error| {
             tracing::warn!(%key, %error, "cannot delete the due rows of this file yet");
-            shared.upkeep_wanted.notify_one();
+            shared.request_snapshot_check();
             due_by_ms
         });
         let next_visit = match left_ms > due_by_ms {
@@ -169,23 +198,25 @@ async fn reap_for_ever(shared: &Arc<Shared>) {
     }
 }
 
-/// The latest time on the database's clock before which every write that was stamped is gathered.
+/// Causal stability in terms of time: the latest time on the database's clock such that all writes
+/// stamped before it are gathered.
 #[derive(Default)]
-struct SettledClock {
-    settled_ms: Option<u64>,
+struct StableClock {
+    stable_ms: Option<u64>,
     /// A tide that the tidemark has yet to reach, and the time that was noted with it.
     noted: Option<(TideNo, u64)>,
 }
 
-impl SettledClock {
+impl StableClock {
     /// Takes in the last tide applied, and a time that the store's clock has reached. Returns the
-    /// settled time if there is one yet.
-    fn update(&mut self, header: &Header, store_ms: u64) -> Option<u64> {
+    /// stable time if there is one yet.
+    fn update(&mut self, header: &TideHeader, store_ms: u64) -> Option<u64> {
         if let Some((_, clock_ms)) = self.noted.take_if(|(tide, _)| header.tidemark >= *tide) {
-            self.settled_ms = Some(clock_ms);
+            self.stable_ms = Some(clock_ms);
         }
-        // The database's clock cannot fall again if it was ever carried ahead. The store's can.
+        // If the database's clock was ever too far ahead, it cannot be set back (rule T1 in
+        // `docs/protocol.md`). The store's clock can, so the lower of the two is used.
         self.noted.get_or_insert((header.tide, header.clock_ms.min(store_ms)));
-        self.settled_ms.map(|settled_ms| settled_ms.min(store_ms))
+        self.stable_ms.map(|stable_ms| stable_ms.min(store_ms))
     }
 }

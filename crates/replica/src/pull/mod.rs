@@ -1,69 +1,67 @@
-//! Pulling tides, all the time, so that a read finds the pull already done.
+//! Replication: a background task that applies each tide as it arrives, so that reads need not
+//! pull.
 //!
-//! A tide is not applied row by row. It goes on the stack of layers as it came, and only the rows
-//! that are cached here are joined with it, so the work follows this replica's reads and not the
-//! world's writes. A small tide is applied in one step, and a large one through `staging`.
+//! A tide is not applied row by row. It becomes the newest layer as it is, and only the rows that
+//! are cached here are joined with it, so the work follows this replica's reads and not the fleet's
+//! writes. A small tide is applied in one step, and a large one through `staging`.
 
 mod staging;
+mod startup;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_bucket::Error;
 use tidemark_bucket::format::{Manifest, Tide};
-use tidemark_bucket::log::{CatchUp, Follower, Step};
-use tidemark_bucket::table::{Block, Resident};
+use tidemark_bucket::log::{CatchUp, Progress, Step, TideReader};
+use tidemark_bucket::sst::{InMemorySst, KeyHash};
 use tidemark_crdt::RowKey;
+use tokio::time::Instant;
 
-use self::staging::Staged;
+use self::staging::stage;
+use self::startup::Startup;
 use crate::Hold;
-use crate::layers::{Handle, Snapshot};
-use crate::state::{Shared, State};
-use crate::write::OwnLog;
+use crate::cache::{CachedSst, KeySummary, Snapshot};
+use crate::shared::Shared;
+use crate::state::TideRows;
 
-/// A tide whose blocks take more memory than this is staged on a bulk thread. A smaller one is not
-/// worth the change of threads.
-const MAX_INLINE_TIDE: usize = 1 << 20;
+/// Other tasks run after this many bytes of decoded blocks. A tide that has more is staged.
+const BYTES_PER_STEP: usize = 1 << 20;
 
-/// A tide's rows, ready to be applied under the lock.
-enum Prepared {
-    Inline(Vec<Arc<Block>>),
-    Staged(Staged),
-}
-
-pub(crate) fn follower(shared: &Shared) -> Follower {
-    // A leap costs a cache, or a whole copy of the database.
+/// A reader of the tides after the last one applied.
+pub(crate) fn tide_reader(shared: &Shared) -> TideReader {
+    // A resync discards the caches, or the whole local snapshot.
     let catch_up = match shared.config.hold {
-        Hold::Hot => CatchUp { shortcut_tides: 128, longest_replay: Duration::from_secs(10) },
+        Hold::Hot => CatchUp { min_skipped_tides: 128, max_replay: Duration::from_secs(10) },
         Hold::Auto | Hold::All => {
-            CatchUp { shortcut_tides: 512, longest_replay: Duration::from_secs(60) }
+            CatchUp { min_skipped_tides: 512, max_replay: Duration::from_secs(60) }
         }
     };
-    Follower::catching_up(shared.bucket.clone(), shared.lock().header.clone(), catch_up)
+    TideReader::catching_up(shared.bucket.clone(), shared.lock().header().clone(), catch_up)
 }
 
-pub(crate) async fn pull_for_ever(shared: Arc<Shared>, mut follower: Follower) {
-    let progress = follower.progress();
+pub(crate) async fn run_pull(shared: Arc<Shared>, mut tide_reader: TideReader) {
+    let progress = tide_reader.progress();
+    let mut startup = Startup::new(&progress.borrow().header.vector);
     loop {
-        let step = follower.next().await;
+        let step = tide_reader.next().await;
         if let Err(error) = check_own_log(&shared, &step) {
             return shared.bucket.halt_if_fatal(&error);
         }
         match step {
             Step::Tide(tide) => apply(&shared, tide).await,
-            Step::Leap(manifest) => leap(&shared, &manifest),
+            Step::Resync(manifest) => resync(&shared, &manifest),
             Step::Current => {}
         }
-        shared.caches.limiter.set_interval(progress.borrow().fetch_interval);
-        let wakes_pusher = {
-            let mut state = shared.lock();
-            state.health.pulled(progress.borrow().current_at);
-            state.own.as_ref().is_none_or(OwnLog::is_awaited)
-        };
-        shared.announce();
-        if wakes_pusher {
-            shared.push_wanted.notify_one();
+        {
+            let Progress { header, send_timing, .. } = &*progress.borrow();
+            shared
+                .caches
+                .limiter
+                .share_among(startup.sharing_replicas(&header.vector, *send_timing));
         }
+        let current_at = progress.borrow().current_at;
+        shared.lock().record_pull(current_at);
         tokio::task::consume_budget().await;
     }
 }
@@ -73,81 +71,70 @@ pub(crate) async fn pull_for_ever(shared: Arc<Shared>, mut follower: Follower) {
 fn check_own_log(shared: &Shared, step: &Step) -> tidemark_bucket::Result<()> {
     let header = match step {
         Step::Tide(tide) => &tide.header,
-        Step::Leap(manifest) => &manifest.header,
+        Step::Resync(manifest) => &manifest.header,
         Step::Current => return Ok(()),
     };
-    match shared.lock().own.as_ref().filter(|own| own.is_contradicted_by(header)) {
+    match shared.lock().own_log().filter(|own| own.is_contradicted_by(header)) {
         Some(own) => Err(Error::Diverged(format!("another process writes to log {}", own.id()))),
         None => Ok(()),
     }
 }
 
-async fn apply(shared: &Arc<Shared>, tide: Tide) {
-    let prepared = match &tide.rows {
-        Some(rows) => prepare(shared, rows).await,
-        None => Ok(Prepared::Inline(Vec::new())),
-    };
-    let handle = tide.rows.clone().map(|rows| Handle::of_tide(rows, &shared.caches));
-
-    let mut state = shared.lock();
-    if state.layers.push(tide.header.tide, handle) > shared.budget.tides {
-        state.layers.shed(shared.budget.tides);
-    }
-    if let Some(own) = &mut state.own {
-        own.hear(&tide);
-    }
-    match prepared {
-        Ok(Prepared::Inline(blocks)) => blocks.iter().for_each(|it| apply_block(&mut state, it)),
-        Ok(Prepared::Staged(staged)) => staged.commit(&mut state),
-        // With nothing cached, whoever needs those rows meets the error for themselves.
-        Err(error) => {
-            error.raise_alarm();
-            state.rows.clear();
-            state.barrens = Default::default();
+/// Decodes `tide` without the lock, and then applies it.
+async fn apply(shared: &Shared, tide: Tide) {
+    let (sst, rows) = match &tide.rows {
+        None => (None, TideRows::Decoded(Vec::new())),
+        Some(stored) => {
+            let prepared = prepare(shared, stored).await;
+            let sst = CachedSst::of_tide(stored.clone(), &shared.caches);
+            let rows = match prepared {
+                Ok((rows, summary)) => {
+                    sst.set_summary(summary);
+                    rows
+                }
+                Err(error) => {
+                    error.raise_alarm();
+                    TideRows::Undecodable
+                }
+            };
+            (Some(sst), rows)
         }
-    }
-    state.move_to(tide.header);
+    };
+    shared.lock().apply_tide(&tide, sst, rows, Instant::now());
 }
 
-/// Only decoding tells how large a tide is, since it may be compressed a thousand times over.
-async fn prepare(shared: &Arc<Shared>, rows: &Arc<Resident>) -> tidemark_bucket::Result<Prepared> {
+/// Decompresses a tide's rows, and summarises their keys. Only decoding tells how large a tide is,
+/// since it may be compressed a thousand times over.
+async fn prepare(
+    shared: &Shared,
+    rows: &InMemorySst,
+) -> tidemark_bucket::Result<(TideRows, KeySummary)> {
     let (mut blocks, mut memory) = (Vec::new(), 0);
     for number in blocks_of_rows(rows) {
         let block = rows.decode(number..number + 1)?.remove(0);
         memory += block.memory();
-        if memory > MAX_INLINE_TIDE {
-            let staging = Staged::prepare(shared.clone(), rows.clone());
-            return shared.bucket.env().spawn_bulk(staging).await.map(Prepared::Staged);
-        }
         blocks.push(block);
+        if memory > BYTES_PER_STEP {
+            return Box::pin(stage(shared, rows, blocks)).await;
+        }
     }
-    Ok(Prepared::Inline(blocks))
+    let mut hashes = Vec::with_capacity(blocks.iter().map(|it| it.count()).sum());
+    blocks.iter().for_each(|block| hashes.extend(block.keys().map(KeyHash::of)));
+    Ok((TideRows::Decoded(blocks), KeySummary::of(&hashes)))
 }
 
 /// The numbers of a tide's blocks, without those of its receipts, which no cache holds.
-fn blocks_of_rows(tide: &Resident) -> impl Iterator<Item = usize> {
-    let index = tide.resident_index();
-    (0..index.blocks()).take_while(|&block| index.divider(block)[..] < RowKey::FIRST_RECEIPT[..1])
+fn blocks_of_rows(tide: &InMemorySst) -> impl Iterator<Item = usize> {
+    let index = tide.index_in_memory();
+    (0..index.blocks()).take_while(|&block| index.separator(block)[..] < RowKey::FIRST_RECEIPT[..1])
 }
 
-fn apply_block(state: &mut State, block: &Block) {
-    state.barrens.exclude_keys_of(block);
-    for (at, key) in block.keys().enumerate() {
-        state.rows.update(key, || block.value(at), state.header.tidemark);
-    }
-    if let Some(own) = &mut state.own {
-        for (key, tombstone) in block.tombstones(|key| own.has_written(key)) {
-            state.overruled += own.report_overruled(key, tombstone);
-        }
-    }
-}
-
-fn leap(shared: &Shared, manifest: &Manifest) {
+/// Replaces the state with the snapshot of `manifest`, when the next tides are gone or too many.
+fn resync(shared: &Shared, manifest: &Manifest) {
     let mut state = shared.lock();
-    let (from, to) = (state.header.tide, manifest.header.tide);
-    tracing::warn!(from, to, "too far behind the tides; starting over from the snapshot");
-    metrics::counter!("tidemark_leaps_total").increment(1);
-    let snapshot = Snapshot::in_bucket(manifest, &shared.caches, Some(state.layers.snapshot()));
-    state.start_over(manifest.header.clone(), snapshot);
-    shared.upkeep_wanted.notify_one();
+    let (from, to) = (state.header().tide, manifest.header.tide);
+    tracing::warn!(from, to, "too far behind the tides; resyncing from the snapshot");
+    metrics::counter!("tidemark_resyncs_total").increment(1);
+    let snapshot = Snapshot::in_bucket(manifest, &shared.caches, Some(state.layers().snapshot()));
+    state.resync(manifest.header.clone(), snapshot, Instant::now());
 }

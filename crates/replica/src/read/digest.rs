@@ -1,23 +1,24 @@
 //! The hash of the whole database.
 
 use serde::Serialize;
-use tidemark_bucket::table::{Joined, KeyRange};
+use tidemark_bucket::sst::{Joined, KeyRange};
 use tidemark_crdt::{Element, ElementKey, FieldKind, RowKey};
 use tokio::time::{Instant, timeout_at};
 use xxhash_rust::xxh3::Xxh3;
 
-use super::walk::{FAR_AHEAD, READAHEAD_MEMORY, Visitor};
-use crate::memory::Priority;
-use crate::{Answer, Call, Error, Replica};
+use super::walk::{LONG_READAHEAD, READAHEAD_MEMORY, Visitor, walk};
+use crate::admission::memory::Priority;
+use crate::{Error, ReadResult, Replica, RequestOptions};
 
-/// About the memory that a digest takes. It keeps no rows, so that does not grow.
-const DIGEST_MEMORY: usize = FAR_AHEAD.most * READAHEAD_MEMORY;
+/// About the memory that a digest takes. It keeps no rows, so its memory does not grow with the
+/// database.
+const DIGEST_MEMORY: usize = LONG_READAHEAD.max * READAHEAD_MEMORY;
 /// A split row of up to this many bytes is fetched once, in concurrent requests.
 const MAX_PREFETCHED_ROW: u64 = DIGEST_MEMORY as u64 / 2;
 /// The maps of a row's value, in the order in which they are encoded.
 const MAPS: [FieldKind; 3] = [FieldKind::Register, FieldKind::Counter, FieldKind::Set];
 
-/// Equal on two replicas when they would return the same rows.
+/// A summary that is equal on two replicas when they would return the same rows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Digest {
     /// A hash of every row as reads return it.
@@ -28,21 +29,23 @@ pub struct Digest {
 
 impl Replica {
     /// A hash of the whole database, at one version. It reads every row.
-    pub async fn digest(&self, call: &Call) -> Result<Answer<Digest>, Error> {
-        let deadline = call.deadline();
-        let _turn = timeout_at(deadline, self.shared.digests.acquire())
+    pub async fn digest(&self, options: &RequestOptions) -> Result<ReadResult<Digest>, Error> {
+        let deadline = options.deadline();
+        let _permit = timeout_at(deadline, self.shared.digests.acquire())
             .await
             .map_err(|_| Error::Timeout)?;
-        // A small budget has room for only one digest, so this is a part of waiting for a turn.
+        // A small budget has room for only one digest, so a digest waits for memory as it waits for
+        // the permit.
         let _memory = loop {
             match self.shared.answers.reserve(DIGEST_MEMORY, Priority::Request, deadline).await {
                 Err(Error::Overloaded) if Instant::now() < deadline => {}
                 reserved => break reserved?,
             }
         };
-        let call = &Call { timeout: deadline - Instant::now(), ..*call };
+        let options = &RequestOptions { timeout: deadline - Instant::now(), ..options.clone() };
         let rows = KeyRange::without_receipts();
-        let answer = self.shared.walk(&rows, FAR_AHEAD, None, call, Hasher::default).await?;
+        let answer =
+            walk(&self.shared, &rows, LONG_READAHEAD, None, options, Hasher::default).await?;
         let finish = |Hasher { hash, rows, .. }| Digest {
             digest: format!("{:032x}", hash.digest128()),
             rows,

@@ -7,15 +7,17 @@ use std::collections::BTreeMap;
 
 use futures::{StreamExt, stream};
 use serde::Serialize;
-use tidemark_bucket::table::{Delta, Joined};
+use tidemark_bucket::sst::{Delta, Joined};
 use tidemark_crdt::{ElementKey, Row, RowKey, RowValue, TideNo, limits};
 use tokio::time::Instant;
 
-use super::row_memory;
-use crate::layers::View;
-use crate::memory::{Demand, Priority, charge_or_stop};
-use crate::state::{Shared, State};
-use crate::{Answer, Call, Error, Replica};
+use super::{answer, read_when_fresh, row_memory};
+use crate::admission::memory::{MemoryEstimate, Priority, charge_or_stop};
+use crate::cache::View;
+use crate::rows::read_view;
+use crate::shared::Shared;
+use crate::state::State;
+use crate::{Error, ReadResult, Replica, RequestOptions};
 
 /// The readers of one batch's large rows hold about this much memory at once.
 const BATCH_READER_MEMORY: usize = 16 * READER_MEMORY;
@@ -89,7 +91,7 @@ impl<'a> LargeRows<'a> {
     pub fn new(state: &State, keys: Vec<&'a RowKey>) -> Self {
         let shown = |key| (key, state.shown_layer(key).unwrap_or_default());
         let own = keys.into_iter().map(shown).collect();
-        Self { view: state.layers.view(), tide: state.header.tide, own }
+        Self { view: state.layers().view(), tide: state.header().tide, own }
     }
 
     fn with_own(&self, key: &RowKey, mut row: Joined) -> Joined {
@@ -101,7 +103,8 @@ impl<'a> LargeRows<'a> {
         self.own.keys().copied().filter(|key| !found.contains_key(key)).collect()
     }
 
-    /// What a read finds for each key. `None` means that it must start again at a newer version.
+    /// What a read finds for each key. `None` means that the read must start again at a newer
+    /// version.
     ///
     /// When a file is swept, the finished rows are kept, and the others are read from a newer
     /// snapshot if no tide has changed them. Otherwise a far replica might never finish a batch.
@@ -114,10 +117,11 @@ impl<'a> LargeRows<'a> {
         loop {
             let view = newer_view.as_ref().unwrap_or(&self.view);
             let read = self.read_missing(view, shared.config.max_row_size, &mut found);
-            if let Some(fits) = shared.read_view(view, deadline, read).await? {
+            if let Some(fits) = read_view(shared, view, deadline, read).await? {
                 return if fits { Ok(Some(found)) } else { Err(Error::TooLarge) };
             }
-            let layers = &shared.lock().layers;
+            let state = shared.lock();
+            let layers = state.layers();
             if self.missing_from(&found).iter().any(|key| layers.may_have_changed(key, self.tide)) {
                 return Ok(None);
             }
@@ -167,9 +171,9 @@ impl<'a> LargeRows<'a> {
 /// Some of the registers, counters and set members of one row.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RowPage {
-    /// A row that has only those, unless there are none.
+    /// A row with only this page's elements, or `None` if the page is empty.
     pub row: Option<RowValue>,
-    /// What to read after for the next page, if there is one.
+    /// The `after` of the next page, if there is one.
     pub next: Option<ElementKey>,
 }
 
@@ -181,29 +185,30 @@ impl Replica {
         key: &RowKey,
         after: Option<&ElementKey>,
         limit: usize,
-        call: &Call,
-    ) -> Result<Answer<RowPage>, Error> {
+        options: &RequestOptions,
+    ) -> Result<ReadResult<RowPage>, Error> {
         if !(1..=limits::ELEMENTS).contains(&limit) {
             return Err(Error::Invalid(format!("`limit` must be from 1 to {}", limits::ELEMENTS)));
         }
-        let (shared, deadline) = (&*self.shared, call.deadline());
+        let (shared, deadline) = (&*self.shared, options.deadline());
         let from = after.cloned().map_or(ElementKey::MIN, ElementKey::successor);
         let attempt = || async {
             let (rows, answer) = {
                 let state = shared.lock();
-                (LargeRows::new(&state, vec![key]), shared.answer(&state, call, ()))
+                (LargeRows::new(&state, vec![key]), answer(shared, &state, options, ()))
             };
             let Some(answer) = answer else { return Ok(None) };
             let read = async {
                 let row = rows.view.all_joined(&[key]).await?.remove(0);
                 page(key, rows.with_own(key, row), &from, limit).await
             };
-            let page = shared.read_view(&rows.view, deadline, read).await?;
+            let page = read_view(shared, &rows.view, deadline, read).await?;
             Ok(page.map(|page| answer.map(|()| page)))
         };
         let priority = Priority::Request;
-        let demand = Demand { buffers: READER_MEMORY, expected: 0, max: usize::MAX, priority };
-        shared.read_when_fresh(call, deadline, Some(demand), attempt).await
+        let estimate =
+            MemoryEstimate { buffers: READER_MEMORY, expected: 0, max: usize::MAX, priority };
+        read_when_fresh(shared, options, deadline, Some(estimate), attempt).await
     }
 }
 

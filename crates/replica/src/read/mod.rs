@@ -1,50 +1,42 @@
-//! The read path.
+//! The read path. Each read sees one consistent version, and reports it.
 //!
 //! A read first waits until the replica is new enough for it (`freshness`). It then takes its rows
-//! and its version under one hold of the lock, which is why the two always agree.
+//! and its version under one hold of the lock, so the two always agree (rule R1 in
+//! `docs/protocol.md`).
 //!
 //! A row that is not cached is fetched as of some tide, with the lock released. By then newer tides
-//! have come, so it is joined with those too before it is cached and shown (`fetch`).
+//! have come, so it is joined with those too before it is cached and shown ([`crate::rows`]).
 //!
-//! A row that is too large for the cache is streamed instead (`large`, and `exists` for writes).
+//! A row that is too large for the cache is streamed instead (`large`). Scans and digests go
+//! through the rows in key order (`walk`).
 
 mod digest;
-mod exists;
-mod fetch;
 mod freshness;
 mod large;
 mod scan;
+mod tombstone_scan;
 mod walk;
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::time::Duration;
 
-use tidemark_bucket::Key;
-use tidemark_bucket::format::TideId;
-use tidemark_bucket::log::restore_slot;
+use tidemark_bucket::timing::MAX_FRESH_AGE;
 use tidemark_crdt::{RowKey, RowValue, limits};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 pub use self::digest::Digest;
-use self::fetch::Fetched;
+pub(crate) use self::freshness::wait_until_fresh;
 pub(crate) use self::large::Found;
 use self::large::LargeRows;
 pub use self::large::RowPage;
 pub use self::scan::{Page, Scan};
-pub(crate) use self::walk::wade_for_ever;
-use crate::context::ReadContext;
-use crate::health::RECENT;
-use crate::layers::View;
-use crate::memory::{Demand, Priority, charge, cooperate};
-use crate::state::{Shared, State};
-use crate::{Answer, Call, Error, Replica};
+pub(crate) use self::tombstone_scan::run_tombstone_scans;
 
-/// A replica that is cut off gives its own disk this long before it calls a row unavailable.
-const PATIENCE_WHEN_CUT_OFF: Duration = Duration::from_millis(500);
-/// After a file was swept from under a read, it tries again this often until a newer snapshot is in.
-const RETRY_EVERY: Duration = Duration::from_millis(250);
+use crate::admission::memory::{MemoryEstimate, Priority, charge, cooperate};
+use crate::rows::{Fetched, with_rows};
+use crate::shared::Shared;
+use crate::state::State;
+use crate::{Error, ReadResult, Replica, RequestKind, RequestOptions};
 
 /// About the memory that an ordinary row takes as a [`RowValue`], apart from its text.
 const ROW_OVERHEAD: usize = 1536;
@@ -61,13 +53,13 @@ impl Replica {
     pub async fn read(
         &self,
         keys: &[RowKey],
-        call: &Call,
-    ) -> Result<Answer<Vec<Option<RowValue>>>, Error> {
+        options: &RequestOptions,
+    ) -> Result<ReadResult<Vec<Option<RowValue>>>, Error> {
         if keys.len() > limits::ROWS {
             return Err(Error::Invalid(format!("a read takes up to {} rows", limits::ROWS)));
         }
-        let demand = batch_demand(keys.len(), MAX_BATCH_MEMORY, Priority::Request);
-        let mut answer = self.shared.read_rows(keys, call, demand).await?;
+        let estimate = batch_estimate(keys.len(), MAX_BATCH_MEMORY, Priority::Request);
+        let mut answer = read_rows(&self.shared, keys, options, estimate).await?;
         let row = |(found, key): (Found, &RowKey)| match found {
             Found::Row(row) => Ok(row),
             Found::TooLarge => Err(Error::RowTooLarge(key.clone())),
@@ -78,9 +70,14 @@ impl Replica {
 }
 
 /// The memory that a read of `rows` rows asks for. `max` does not apply to a read of one row.
-pub(crate) fn batch_demand(rows: usize, max: usize, priority: Priority) -> Demand {
+pub(crate) fn batch_estimate(rows: usize, max: usize, priority: Priority) -> MemoryEstimate {
     let max = if rows > 1 { max } else { usize::MAX };
-    Demand { buffers: rows * LOOKUP_MEMORY, expected: rows * TYPICAL_ROW_MEMORY, max, priority }
+    MemoryEstimate {
+        buffers: rows * LOOKUP_MEMORY,
+        expected: rows * TYPICAL_ROW_MEMORY,
+        max,
+        priority,
+    }
 }
 
 /// About the memory that `row` takes in an answer: once as a value, and once more as JSON.
@@ -89,7 +86,7 @@ pub(crate) fn row_memory(row: &RowValue) -> usize {
 }
 
 /// A row that is named many times is still fetched and joined only once.
-fn sorted_once_each(keys: &[RowKey]) -> Cow<'_, [RowKey]> {
+fn sorted_unique(keys: &[RowKey]) -> Cow<'_, [RowKey]> {
     if keys.is_sorted_by(|a, b| a < b) {
         return keys.into();
     }
@@ -99,9 +96,9 @@ fn sorted_once_each(keys: &[RowKey]) -> Cow<'_, [RowKey]> {
     keys.into()
 }
 
-/// Arranges what was `found` for the sorted `keys` as the rows were `asked` for, unless that is too
-/// much. A request of a few kilobytes could otherwise ask for more memory than there is.
-async fn one_answer(
+/// Arranges what was `found` for the sorted `keys` as the rows were `asked` for, unless the answer
+/// is too large. A request of a few kilobytes could otherwise ask for more memory than there is.
+async fn assemble_answer(
     asked: &[RowKey],
     keys: &[RowKey],
     mut found: impl FnMut(usize) -> Result<Found, Error>,
@@ -109,7 +106,7 @@ async fn one_answer(
     let (mut answer, mut size) = (Vec::<Found>::with_capacity(asked.len()), 0);
     let mut first_places = vec![None; keys.len()];
     for key in asked {
-        // The row before, so that a read of one row is neither weighed nor turned down.
+        // Only earlier rows count, so a read of one row is never measured or rejected.
         let previous = answer.last().and_then(Found::row).map_or(0, RowValue::size);
         cooperate(previous).await;
         size += previous;
@@ -127,121 +124,84 @@ fn charged(found: Found) -> Result<Found, Error> {
     charge(found.row().map_or(0, row_memory)).then_some(found).ok_or(Error::Overloaded)
 }
 
-impl Shared {
-    /// The rows `asked`, all at one version.
-    pub(crate) async fn read_rows(
-        &self,
-        asked: &[RowKey],
-        call: &Call,
-        demand: Demand,
-    ) -> Result<Answer<Vec<Found>>, Error> {
-        let (keys, deadline) = (&*sorted_once_each(asked), call.deadline());
-        let max_size = self.config.max_row_size;
-        let with_own = |state: &mut State, rows: Vec<Fetched>| {
-            let large = keys.iter().zip(&rows).filter(|(_, row)| !row.is_whole());
-            let large: Vec<_> = large.map(|(key, _)| key).collect();
-            let large = (!large.is_empty()).then(|| Box::new(LargeRows::new(state, large)));
-            let whole = rows.into_iter().zip(keys).map(|(fetched, key)| {
-                fetched.is_whole().then(|| fetched.beneath(state.shown_layer(key)))
-            });
-            self.answer(state, call, (whole.collect::<Vec<_>>(), large))
-        };
-        let attempt = || async {
-            let answer = self.with_rows(keys, deadline, with_own).await?;
-            let Some(answer) = answer else { return Ok(None) };
-            let ((whole, large), mut streamed) = (&answer.value, BTreeMap::new());
-            if let Some(large) = large {
-                let Some(found) = Box::pin(large.read(self, deadline)).await? else {
-                    return Ok(None);
-                };
-                streamed = found;
-            }
-            let values = one_answer(asked, keys, |at| match &whole[at] {
-                Some(row) => charged(Found::of(&keys[at], row, max_size)),
-                None => Ok(streamed.remove(&keys[at]).expect("each large row was read")),
-            })
-            .await?;
-            Ok(Some(answer.map(|_| values)))
-        };
-        self.read_when_fresh(call, deadline, Some(demand), attempt).await
-    }
+/// The rows `asked`, all at one version.
+pub(crate) async fn read_rows(
+    shared: &Shared,
+    asked: &[RowKey],
+    options: &RequestOptions,
+    estimate: MemoryEstimate,
+) -> Result<ReadResult<Vec<Found>>, Error> {
+    let (keys, deadline) = (&*sorted_unique(asked), options.deadline());
+    let max_size = shared.config.max_row_size;
+    let with_own = |state: &mut State, rows: Vec<Fetched>| {
+        let large = keys.iter().zip(&rows).filter(|(_, row)| !row.is_whole());
+        let large: Vec<_> = large.map(|(key, _)| key).collect();
+        let large = (!large.is_empty()).then(|| Box::new(LargeRows::new(state, large)));
+        let whole = rows.into_iter().zip(keys).map(|(fetched, key)| {
+            fetched.is_whole().then(|| fetched.with_own_writes(state.shown_layer(key)))
+        });
+        answer(shared, state, options, (whole.collect::<Vec<_>>(), large))
+    };
+    let attempt = || async {
+        let answer = with_rows(shared, keys, deadline, with_own).await?;
+        let Some(answer) = answer else { return Ok(None) };
+        let ((whole, large), mut streamed) = (&answer.value, BTreeMap::new());
+        if let Some(large) = large {
+            let Some(found) = Box::pin(large.read(shared, deadline)).await? else {
+                return Ok(None);
+            };
+            streamed = found;
+        }
+        let values = assemble_answer(asked, keys, |at| match &whole[at] {
+            Some(row) => charged(Found::of(&keys[at], row, max_size)),
+            None => Ok(streamed.remove(&keys[at]).expect("each large row was read")),
+        })
+        .await?;
+        Ok(Some(answer.map(|_| values)))
+    };
+    read_when_fresh(shared, options, deadline, Some(estimate), attempt).await
+}
 
-    /// Runs `attempt` once the replica is new enough for `call`, and again if it gives no answer.
-    ///
-    /// With a `demand`, it runs within the memory for answers. That is reserved only after the
-    /// wait, so a call whose session is far ahead holds none.
-    async fn read_when_fresh<T, F: Future<Output = Result<Option<Answer<T>>, Error>>>(
-        &self,
-        call: &Call,
-        deadline: Instant,
-        demand: Option<Demand>,
-        attempt: impl Fn() -> F,
-    ) -> Result<Answer<T>, Error> {
-        let mut cold = false;
-        loop {
-            cold |= self.freshen(call, deadline).await?;
-            let read = self.answers.run(demand, deadline, &attempt).await?;
-            cold |= read.has_fetched;
-            if let Some(answer) = read.value {
-                return Ok(Answer { cold, memory: read.memory, ..answer });
-            }
+/// Runs `attempt` once the replica is new enough for `options`, and again if it gives no answer.
+///
+/// With an `estimate`, the attempt runs within the memory for answers. That is reserved only after
+/// the wait, so a call whose session is far ahead holds none.
+async fn read_when_fresh<T, F: Future<Output = Result<Option<ReadResult<T>>, Error>>>(
+    shared: &Shared,
+    options: &RequestOptions,
+    deadline: Instant,
+    estimate: Option<MemoryEstimate>,
+    attempt: impl Fn() -> F,
+) -> Result<ReadResult<T>, Error> {
+    let mut cold = false;
+    loop {
+        if wait_until_fresh(shared, options, deadline).await? {
+            // One tide wakes all the reads that waited for it. If they ran at once, the next tide
+            // would wait behind them, and a replica that is behind would stay behind.
+            shared.cpu.admit(RequestKind::ColdRead, deadline).await?;
+            cold = true;
+        }
+        let read = shared.answers.run(estimate, deadline, &attempt).await?;
+        cold |= read.has_fetched;
+        if let Some(answer) = read.value {
+            return Ok(ReadResult { cold, memory: read.memory, ..answer });
         }
     }
+}
 
-    /// Labels `value` as read from `state`. There is no answer if the session is ahead again, as
-    /// it is when the own log that it was shown has just been sealed.
-    fn answer<T>(&self, state: &State, call: &Call, value: T) -> Option<Answer<T>> {
-        let (version, age) = (state.version(), state.health.age()?);
-        let session = self.session_at(&version);
-        let (stale, memory) = (age > RECENT, self.answers.empty(Priority::Request));
-        let answer = Answer { value, version, stale, age, session, cold: false, memory };
-        state.has_reached(call.session).then_some(answer)
-    }
-
-    /// Runs `read`, which reads from `view`. `None` means that it should be tried with a new view.
-    ///
-    /// Each try that needs the bucket must be admitted, so retries stay within the limits too.
-    pub(crate) async fn read_view<T>(
-        &self,
-        view: &View,
-        deadline: Instant,
-        read: impl Future<Output = tidemark_bucket::Result<T>>,
-    ) -> Result<Option<T>, Error> {
-        let hopeless = !view.snapshot.on_disk && self.is_cut_off(&mut self.lock());
-        let limit =
-            if hopeless { deadline.min(Instant::now() + PATIENCE_WHEN_CUT_OFF) } else { deadline };
-        let result = timeout_at(limit, read).await;
-        let was_refused = ReadContext::end_try();
-        let error = match result {
-            Ok(Ok(value)) => return Ok(Some(value)),
-            Ok(Err(_)) if was_refused => return Err(Error::Overloaded),
-            Ok(Err(error)) => error,
-            Err(_) if !view.snapshot.on_disk && self.is_cut_off(&mut self.lock()) => {
-                return Err(Error::Unavailable("the bucket cannot be reached".into()));
-            }
-            Err(_) => return Err(Error::Timeout),
-        };
-        match error {
-            tidemark_bucket::Error::Gone(key) => {
-                self.upkeep_wanted.notify_one();
-                if let Key::Tide(term, tide) = key {
-                    // Followers that have passed the tide would never notice its loss.
-                    let restore = restore_slot(&self.bucket, TideId { term, tide }, true);
-                    timeout_at(limit, Box::pin(restore)).await.ok();
-                }
-            }
-            tidemark_bucket::Error::Corrupt { .. } => {
-                return Err(Error::Corrupt(error.to_string()));
-            }
-            _ => {}
-        }
-        let replaced = |state: &mut State| {
-            (!Arc::ptr_eq(state.layers.snapshot(), &view.snapshot)).then_some(())
-        };
-        self.wait_until(limit.min(Instant::now() + RETRY_EVERY), replaced).await;
-        if Instant::now() >= limit {
-            return Err(Error::Unavailable(error.to_string()));
-        }
-        Ok(None)
-    }
+/// Adds the version and the session of `state` to `value`.
+///
+/// Returns `None` if the replica no longer has all that the session token names. That happens when
+/// the own log is sealed during the read: its saved segments are then hidden until a tide has them.
+fn answer<T>(
+    shared: &Shared,
+    state: &State,
+    options: &RequestOptions,
+    value: T,
+) -> Option<ReadResult<T>> {
+    let (version, age) = (state.version(), state.age(Instant::now())?);
+    let session = shared.session_at(&version);
+    let (stale, memory) = (age > MAX_FRESH_AGE, shared.answers.empty(Priority::Request));
+    let answer = ReadResult { value, version, stale, age, session, cold: false, memory };
+    state.has_reached(options).then_some(answer)
 }

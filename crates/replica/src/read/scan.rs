@@ -1,13 +1,13 @@
 //! Reading a table in pages.
 
 use serde::Serialize;
-use tidemark_bucket::table::{Joined, KeyRange, Readahead};
+use tidemark_bucket::sst::{Joined, KeyRange, Readahead};
 use tidemark_crdt::{RowKey, RowValue, Text, limits};
 
-use super::walk::{READAHEAD_MEMORY, Visitor};
+use super::walk::{READAHEAD_MEMORY, Visitor, walk};
 use super::{Found, TYPICAL_ROW_MEMORY, charged};
-use crate::memory::{Demand, Priority};
-use crate::{Answer, Call, Error, Replica};
+use crate::admission::memory::{MemoryEstimate, Priority};
+use crate::{Error, ReadResult, Replica, RequestOptions};
 
 /// About how many rows a block holds, for sizing a scan's first request.
 const ROWS_PER_BLOCK: usize = 100;
@@ -31,13 +31,17 @@ pub struct Page {
     /// The keys of the page's other rows, which are too large to be read whole. See
     /// [`Replica::read_page`].
     pub too_large: Vec<Text>,
-    /// What to scan after for the next page, if there is one.
+    /// The `after` of the next page, if there is one.
     pub next: Option<Text>,
 }
 
 impl Replica {
     /// One page of a table, at one version.
-    pub async fn scan(&self, scan: &Scan, call: &Call) -> Result<Answer<Page>, Error> {
+    pub async fn scan(
+        &self,
+        scan: &Scan,
+        options: &RequestOptions,
+    ) -> Result<ReadResult<Page>, Error> {
         if !(1..=limits::ROWS).contains(&scan.limit) {
             return Err(Error::Invalid(format!("`limit` must be from 1 to {}", limits::ROWS)));
         }
@@ -45,10 +49,10 @@ impl Replica {
         if let Some(after) = &scan.after {
             keys.from = keys.from.max([after.as_bytes(), &[0]].concat());
         }
-        let readahead = Readahead { first: 2 + scan.limit / ROWS_PER_BLOCK, most: 64, depth: 2 };
+        let readahead = Readahead { first: 2 + scan.limit / ROWS_PER_BLOCK, max: 64, depth: 2 };
         // `limit` says little about what a scan will find. Each scan reserves enough for one block
         // of rows, and is charged for more as it meets them.
-        let demand = Some(Demand {
+        let estimate = Some(MemoryEstimate {
             buffers: readahead.first.min(3) * READAHEAD_MEMORY,
             expected: scan.limit.min(ROWS_PER_BLOCK) * TYPICAL_ROW_MEMORY,
             max: usize::MAX,
@@ -56,7 +60,7 @@ impl Replica {
         });
         let (limit, max_row_size) = (scan.limit, self.shared.config.max_row_size);
         let empty = || Collector { page: Page::default(), size: 0, limit, max_row_size };
-        let answer = self.shared.walk(&keys, readahead, demand, call, empty);
+        let answer = walk(&self.shared, &keys, readahead, estimate, options, empty);
         Ok(answer.await?.map(|collector| collector.page))
     }
 }
@@ -64,7 +68,7 @@ impl Replica {
 /// Fills a page.
 struct Collector {
     page: Page,
-    /// That of the page's rows.
+    /// The total size of the page's rows.
     size: usize,
     limit: usize,
     max_row_size: usize,

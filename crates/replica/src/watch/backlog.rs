@@ -1,33 +1,36 @@
-//! The keys that have changed and are still to be told, and the prefetching of their rows.
+//! A watch's queue of changed keys that are not delivered yet, and the prefetching of their rows.
 //!
 //! A cold row takes a round trip to the bucket, so a watch must fetch thousands at once to keep up.
 //! Each batch of keys has a task that loads its rows into the row cache and keeps nothing itself.
 //! The watch then reads the batches in order, from the cache. So its events never go back in
-//! version, and a client that stops reading leaves only keys behind.
+//! version, and a client that stops reading holds memory only for keys.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tidemark_bucket::Task;
-use tidemark_bucket::table::{KeyRange, Layer, Merge, Readahead};
+use tidemark_bucket::sst::{KeyRange, Layer, Merge, Readahead};
 use tidemark_crdt::{Position, RowKey, TideNo};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
-use super::{Content, RETRY_INTERVAL, STALL_TIMEOUT};
-use crate::memory::Priority;
-use crate::read::batch_demand;
-use crate::state::{Shared, State};
+use super::{Content, RETRY, STALL_TIMEOUT};
+use crate::admission::memory::Priority;
+use crate::read::batch_estimate;
+use crate::rows::with_rows;
+use crate::shared::Shared;
+use crate::state::State;
 use crate::{Error, Reservation};
 
-/// The most tides whose keys are listed together. A row that changes in several is told once.
+/// The maximum number of tides whose keys are listed together. A row that changes in several is
+/// delivered once.
 const MAX_TIDES_PER_ROUND: usize = 20;
-/// The most batches that are prefetched at once.
+/// The maximum number of batches that are prefetched at once.
 const MAX_BATCHES: usize = 128;
 /// Prefetched rows may fill this fraction of the row cache, so that they stay until they are read.
 const ROW_CACHE_DIVISOR: usize = 2;
 /// A prefetch stops when it has loaded this much. Its rows are then read in smaller groups.
 const MAX_PREFETCH_MEMORY: usize = 4 << 20;
-const READAHEAD: Readahead = Readahead { first: 1, most: 8, depth: 1 };
+const READAHEAD: Readahead = Readahead { first: 1, max: 8, depth: 1 };
 
 /// The tides that the watch needs are no longer known, or cannot be read.
 pub(super) struct TidesLost;
@@ -35,11 +38,11 @@ pub(super) struct TidesLost;
 /// Some changed keys, in key order.
 pub(super) struct Batch {
     pub keys: Vec<RowKey>,
-    /// Whether they come from this replica's own segments, ahead of their tide.
+    /// Whether the keys come from this replica's own segments, ahead of their tide.
     pub early: bool,
-    /// Once this batch and those before it are told, so is every change up to this tide.
+    /// Once this batch and those before it are delivered, so is every change up to this tide.
     pub completes: Option<TideNo>,
-    /// `None` once it has ended.
+    /// The task that prefetches the rows, or `None` once it has ended.
     pub prefetch: Option<Task<()>>,
 }
 
@@ -47,11 +50,11 @@ pub(super) struct Backlog {
     shared: Arc<Shared>,
     keys: KeyRange,
     content: Content,
-    /// Every change up to this tide is in a batch, or has been told.
+    /// Every change up to this tide is in a batch, or has been delivered.
     listed: TideNo,
-    /// The last tide of a round that is partly listed, and the key at which it goes on.
+    /// The last tide of a round that is partly listed, and the key at which it continues.
     unfinished: Option<(TideNo, Vec<u8>)>,
-    /// The last own segment looked at.
+    /// The last of this replica's own segments whose keys were listed.
     own: Option<Position>,
     batches: VecDeque<Batch>,
     /// Covers the keys in `batches`.
@@ -80,17 +83,17 @@ impl Backlog {
         }
     }
 
-    /// The batch that is to be told next.
+    /// The batch that is to be delivered next.
     pub fn front(&mut self) -> Option<&mut Batch> {
         self.batches.front_mut()
     }
 
-    /// Removes the front batch if all its keys are told. Returns the tide that this completes.
-    pub fn pop_told(&mut self) -> Option<TideNo> {
+    /// Removes the front batch if all its keys are delivered. Returns the tide that this completes.
+    pub fn pop_delivered(&mut self) -> Option<TideNo> {
         self.batches.pop_front_if(|batch| batch.keys.is_empty())?.completes
     }
 
-    /// Drops all batches, and goes on after `tide`.
+    /// Drops all batches, and continues after `tide`.
     pub fn restart(&mut self, tide: TideNo) {
         (self.listed, self.unfinished) = (tide, None);
         self.batches.clear();
@@ -105,17 +108,18 @@ impl Backlog {
         self.memory.resize(key_memory) && (fits || self.batches.is_empty())
     }
 
-    /// A test of whether the replica has changes that are not listed yet.
-    pub fn news_check(&self) -> impl Fn(&State) -> bool + use<> {
+    /// Returns a predicate for whether the replica has changes that are not listed yet.
+    pub fn has_unlisted_changes(&self) -> impl Fn(&State) -> bool + use<> {
         let (listed, own, has_rows) = (self.listed, self.own, self.content == Content::Rows);
-        move |state| state.header.tide > listed || has_rows && state.version().plus > own
+        move |state| state.header().tide > listed || has_rows && state.version().own_segment > own
     }
 
-    /// Adds up to `max_keys` of the keys that own segments have changed. The tides tell the others.
+    /// Adds up to `max_keys` of the keys that own segments have changed. The remaining keys are
+    /// listed later, from the tides.
     pub fn list_own(&mut self, max_keys: usize) {
         let state = self.shared.lock();
-        let shown = state.version().plus;
-        let Some(own) = state.own.as_ref().filter(|_| shown > self.own) else {
+        let shown = state.version().own_segment;
+        let Some(own) = state.own_log().filter(|_| shown > self.own) else {
             self.own = self.own.max(shown);
             return;
         };
@@ -131,20 +135,20 @@ impl Backlog {
         let mut range = self.keys.clone();
         let (layers, last) = {
             let state = self.shared.lock();
-            let mut last = state.header.tide;
+            let mut last = state.header().tide;
             if last <= self.listed {
                 return Ok(());
             }
             if let Some((tide, from)) = &self.unfinished {
                 (last, range.from) = (*tide, from.clone());
             }
-            let tides = state.layers.tides_after(self.listed).ok_or(TidesLost)?;
+            let tides = state.layers().tides_after(self.listed).ok_or(TidesLost)?;
             let tides: Vec<_> =
                 tides.take_while(|(tide, _)| *tide <= last).take(MAX_TIDES_PER_ROUND).collect();
             if self.unfinished.is_none() {
                 last = tides.get(MAX_TIDES_PER_ROUND - 1).map_or(last, |(tide, _)| *tide);
             }
-            let layers = tides.into_iter().map(|(_, rows)| Layer::of_table(rows.clone()));
+            let layers = tides.into_iter().map(|(_, rows)| Layer::of_sst(rows.clone()));
             (layers.collect(), last)
         };
         let mut keys = self.keys_in(layers, &range, max_keys + 1).await.map_err(|_| TidesLost)?;
@@ -178,7 +182,7 @@ impl Backlog {
     /// Of many watches of the same rows, all but the first few find them cached.
     fn needs_prefetch(&self, keys: &[RowKey]) -> bool {
         let state = self.shared.lock();
-        self.content == Content::Rows && !keys.iter().all(|key| state.rows.contains(key))
+        self.content == Content::Rows && !keys.iter().all(|key| state.row_cache().contains(key))
     }
 
     fn push(&mut self, keys: Vec<RowKey>, early: bool, completes: Option<TideNo>) {
@@ -197,14 +201,14 @@ impl Backlog {
 /// It tries again while cold reads are being refused. Otherwise one such moment would leave the
 /// whole backlog to be fetched a batch at a time.
 async fn prefetch(shared: Arc<Shared>, keys: Vec<RowKey>) {
-    let demand = batch_demand(keys.len(), MAX_PREFETCH_MEMORY, Priority::Background);
+    let estimate = batch_estimate(keys.len(), MAX_PREFETCH_MEMORY, Priority::Background);
     loop {
         let deadline = Instant::now() + STALL_TIMEOUT / 2;
-        let load = || async { Ok(shared.with_rows(&keys, deadline, |_, _| ()).await) };
-        let loaded = shared.answers.run(Some(demand), deadline, load).await;
+        let load = || async { Ok(with_rows(&shared, &keys, deadline, |_, _| ()).await) };
+        let loaded = shared.answers.run(Some(estimate), deadline, load).await;
         if !loaded.is_ok_and(|loaded| loaded.value == Err(Error::Overloaded)) {
             return;
         }
-        sleep(RETRY_INTERVAL).await;
+        RETRY.wait(shared.bucket.env()).await;
     }
 }

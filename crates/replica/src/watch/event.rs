@@ -1,4 +1,4 @@
-//! What a watch tells its client.
+//! The events of a watch, and the position from which to resume it.
 
 use std::fmt;
 use std::str::FromStr;
@@ -7,17 +7,17 @@ use tidemark_crdt::{RowKey, RowValue, TideNo};
 
 use crate::{Error, Session, Version};
 
-/// A place in a stream of changes, from which any replica can go on.
+/// A resume token: a position in the stream of changes, from which any replica can continue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Bookmark {
-    /// Every change up to this tide has been told.
+    /// Every change up to this tide has been delivered.
     pub(super) tide: TideNo,
-    /// What has been shown, which may be newer.
+    /// The newest version that the client has seen, which may be after `tide`.
     pub(super) session: Session,
 }
 
 impl Bookmark {
-    /// The tide up to which every change has been told.
+    /// The tide up to which every change has been delivered.
     pub fn tide(&self) -> TideNo {
         self.tide
     }
@@ -44,16 +44,16 @@ impl FromStr for Bookmark {
     }
 }
 
-/// What a [`Watch`](super::Watch) has to tell.
+/// An event that a [`Watch`](super::Watch) delivers.
 #[derive(Clone, Debug)]
 pub enum Event {
     /// A row was written to.
     Change {
-        /// Which.
+        /// The row's key.
         key: RowKey,
-        /// What it is now.
+        /// The row's current value, or `None` if the row does not exist.
         row: Option<RowValue>,
-        /// The version at which it is that.
+        /// The version at which the row was read.
         version: Version,
         /// Where to resume after this event.
         bookmark: Bookmark,
@@ -61,28 +61,28 @@ pub enum Event {
     /// A row was written to, and is too large to be sent. Read it with
     /// [`Replica::read_page`](crate::Replica::read_page).
     TooLarge {
-        /// Which.
+        /// The row's key.
         key: RowKey,
-        /// The version at which it is too large.
+        /// The version at which the row is too large.
         version: Version,
         /// Where to resume after this event.
         bookmark: Bookmark,
     },
-    /// A row was written to. Only a watch of [keys](crate::Replica::watch_keys) tells this.
+    /// A row was written to. Only a watch of [keys](crate::Replica::watch_keys) delivers this.
     Key {
-        /// Which.
+        /// The row's key.
         key: RowKey,
         /// A version that includes the write.
         version: Version,
         /// Where to resume after this event.
         bookmark: Bookmark,
     },
-    /// Changes were missed. Read the rows again; changes go on from here.
+    /// Changes were missed. Read the rows again; changes continue from here.
     Reset {
         /// Where to resume after this event.
         bookmark: Bookmark,
     },
-    /// Nothing has changed, but this is a better place to resume from.
+    /// A heartbeat. No row has changed, but the bookmark may have advanced.
     Progress {
         /// Where to resume after this event.
         bookmark: Bookmark,

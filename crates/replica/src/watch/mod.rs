@@ -1,14 +1,15 @@
-//! Live changes.
+//! Watches: a resumable change feed for a key prefix.
 //!
-//! A watch is a reader with a position in the tides. It works only when it is polled, and the
-//! replica keeps no queue of events for it, so a slow client delays nobody else. At worst the tides
-//! that it has not looked at are forgotten, and it gets a reset.
+//! A watch is a reader with a position in the tides. It is pull-based: it works only when it is
+//! polled, and the replica keeps no queue of events for it, so a slow client delays nobody else. At
+//! worst the tides that it has not read are evicted, and it gets a reset.
 //!
 //! `backlog` finds the changed keys and prefetches their rows. This module reads those rows, a few
 //! at a time, and makes events of them. A watch of keys alone reads no rows.
 //!
-//! A watch that cannot stay current ends, so that its client resumes on another replica. That is
-//! when the replica has stopped pulling, when no row can be read, or when the watch is far behind.
+//! A watch that cannot stay current ends, so that its client resumes on another replica. That
+//! happens when the replica has stopped pulling, when no row can be read, or when the watch is far
+//! behind.
 
 mod backlog;
 mod event;
@@ -19,33 +20,36 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::select;
-use tidemark_bucket::table::KeyRange;
+use tidemark_bucket::Backoff;
+use tidemark_bucket::sst::KeyRange;
+use tidemark_bucket::timing::MAX_AGE_FOR_WRITES;
 use tidemark_crdt::{RowKey, TideNo};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::xxh3_128;
 
 use self::backlog::{Backlog, TidesLost};
 pub use self::event::{Bookmark, Event};
-use crate::health::CAUGHT_UP;
-use crate::load::Background;
-use crate::memory::Priority;
-use crate::read::{Found, TYPICAL_ROW_MEMORY, batch_demand, row_memory};
+use crate::admission::cpu::Background;
+use crate::admission::memory::Priority;
+use crate::read::{
+    Found, TYPICAL_ROW_MEMORY, batch_estimate, read_rows, row_memory, wait_until_fresh,
+};
 use crate::state::State;
-use crate::{Answer, Call, Error, Pull, Replica, Reservation};
+use crate::{Error, Pull, ReadResult, Replica, RequestOptions, Reservation};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
-const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+const RETRY: Backoff = Backoff::from_millis(250);
 /// A watch ends when the replica's last successful pull is older than this.
 const MAX_PULL_AGE: Duration = Duration::from_secs(5);
-/// A watch ends when it has rows to tell, and has been able to read none for this long.
+/// A watch ends when it has rows to deliver, and has been able to read none for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// A watch ends when it has not finished with a tide that the replica applied this long ago.
 const MAX_LAG: Duration = Duration::from_secs(15);
 const MAX_ROWS_PER_READ: usize = 64;
 /// The memory that the rows of one read should take. A read of twice as much is split.
 const READ_MEMORY: usize = 256 << 10;
-/// The most rows that are told ahead of their tide at one time.
-const MAX_TOLD_EARLY: usize = 256;
+/// The maximum number of rows that are delivered ahead of their tide at one time.
+const MAX_DELIVERED_EARLY: usize = 256;
 
 /// What the events of a watch carry.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -59,19 +63,19 @@ pub struct Watch {
     replica: Replica,
     content: Content,
     backlog: Backlog,
-    told: Bookmark,
-    /// Hashes of the rows that were told as soon as they were saved here, so that their tide need
-    /// not tell them again.
-    told_early: BTreeMap<RowKey, u128>,
+    delivered: Bookmark,
+    /// Hashes of the rows that were delivered as soon as they were saved here, so that their tide
+    /// need not deliver them again.
+    delivered_early: BTreeMap<RowKey, u128>,
     events: VecDeque<Event>,
     /// Covers the rows in `events`.
     memory: Reservation,
     /// About the memory that each of the latest rows took.
     row_memory: usize,
     next_heartbeat: Instant,
-    /// Since when it has been trying to read the next rows.
+    /// Since when the watch has been trying to read the next rows.
     reading_since: Option<Instant>,
-    /// A tide that is still to be told, and when the watch first saw it.
+    /// A tide that is still to be delivered, and when the watch first saw it.
     pending_tide: Option<(TideNo, Instant)>,
     ended: bool,
 }
@@ -84,9 +88,9 @@ impl Replica {
         &self,
         prefix: RowKey,
         resume: Option<Bookmark>,
-        call: &Call,
+        options: &RequestOptions,
     ) -> Result<Watch, Error> {
-        self.start_watch(prefix, Content::Rows, resume, call).await
+        self.start_watch(prefix, Content::Rows, resume, options).await
     }
 
     /// As [`Self::watch`], but each change is an [`Event::Key`], and no row is read.
@@ -94,9 +98,9 @@ impl Replica {
         &self,
         prefix: RowKey,
         resume: Option<Bookmark>,
-        call: &Call,
+        options: &RequestOptions,
     ) -> Result<Watch, Error> {
-        self.start_watch(prefix, Content::Keys, resume, call).await
+        self.start_watch(prefix, Content::Keys, resume, options).await
     }
 
     async fn start_watch(
@@ -104,34 +108,37 @@ impl Replica {
         prefix: RowKey,
         content: Content,
         resume: Option<Bookmark>,
-        call: &Call,
+        options: &RequestOptions,
     ) -> Result<Watch, Error> {
-        let (shared, deadline) = (&self.shared, call.deadline());
-        shared.freshen(call, deadline).await?;
+        let (shared, deadline) = (&self.shared, options.deadline());
+        wait_until_fresh(shared, options, deadline).await?;
         if let Some(Bookmark { session, .. }) = resume {
-            shared
-                .freshen(&Call { session: Some(session), pull: Pull::None, ..*call }, deadline)
-                .await?;
+            wait_until_fresh(
+                shared,
+                &RequestOptions { session: Some(session), pull: Pull::None, ..options.clone() },
+                deadline,
+            )
+            .await?;
         }
         let version = {
             let mut state = shared.lock();
-            if !has_pulled_within(&state, CAUGHT_UP) {
+            if !has_pulled_within(&state, MAX_AGE_FOR_WRITES) {
                 let cut_off = shared.is_cut_off(&mut state);
                 return Err(if cut_off { Error::BucketUnreachable } else { Error::NotReady });
             }
             state.version()
         };
         let session = shared.session_at(&version);
-        let told = resume.unwrap_or(Bookmark { tide: version.tide(), session });
+        let delivered = resume.unwrap_or(Bookmark { tide: version.tide(), session });
         let keys = KeyRange::with_prefix(prefix.as_bytes());
-        let own = version.plus.filter(|_| resume.is_none());
+        let own = version.own_segment.filter(|_| resume.is_none());
         Ok(Watch {
             replica: self.clone(),
             content,
-            backlog: Backlog::new(shared.clone(), keys, content, told.tide, own),
-            told,
-            told_early: BTreeMap::new(),
-            events: [Event::Progress { bookmark: told }].into(),
+            backlog: Backlog::new(shared.clone(), keys, content, delivered.tide, own),
+            delivered,
+            delivered_early: BTreeMap::new(),
+            events: [Event::Progress { bookmark: delivered }].into(),
             memory: shared.answers.empty(Priority::Background),
             row_memory: TYPICAL_ROW_MEMORY,
             next_heartbeat: Instant::now() + HEARTBEAT_INTERVAL,
@@ -143,7 +150,7 @@ impl Replica {
 }
 
 fn has_pulled_within(state: &State, max_age: Duration) -> bool {
-    state.health.age().is_some_and(|age| age <= max_age)
+    state.pull_age(Instant::now()).is_some_and(|age| age <= max_age)
 }
 
 impl Watch {
@@ -183,19 +190,20 @@ impl Watch {
     /// Lists more keys, reads more rows, or waits until it can do one of those.
     async fn step(&mut self) {
         let shared = self.replica.shared.clone();
-        let (has_news, has_room) =
-            (self.backlog.news_check(), self.backlog.has_room(self.row_memory));
-        let must_end = |state: &State| state.closing || !has_pulled_within(state, MAX_PULL_AGE);
+        let (has_changes, has_room) =
+            (self.backlog.has_unlisted_changes(), self.backlog.has_room(self.row_memory));
+        let must_end =
+            |state: &State| state.is_closing() || !has_pulled_within(state, MAX_PULL_AGE);
         let can_list = {
             let state = shared.lock();
             if must_end(&state) {
-                let reason = (!state.closing).then_some("not_pulling");
+                let reason = (!state.is_closing()).then_some("not_pulling");
                 return self.end(reason);
             }
-            if self.pending_tide.is_none() && state.header.tide > self.told.tide {
-                self.pending_tide = Some((state.header.tide, Instant::now()));
+            if self.pending_tide.is_none() && state.header().tide > self.delivered.tide {
+                self.pending_tide = Some((state.header().tide, Instant::now()));
             }
-            has_room && has_news(&state)
+            has_room && has_changes(&state)
         };
         if self.backlog.front().is_some()
             && self.reading_since.get_or_insert_with(Instant::now).elapsed() >= STALL_TIMEOUT
@@ -203,7 +211,7 @@ impl Watch {
             return self.end(Some("stalled"));
         }
         if Instant::now() >= self.next_heartbeat {
-            return self.events.push_back(Event::Progress { bookmark: self.told });
+            return self.events.push_back(Event::Progress { bookmark: self.delivered });
         }
         if can_list {
             return self.list().await;
@@ -221,13 +229,13 @@ impl Watch {
             batch.prefetch = None;
         });
         let wake =
-            |state: &mut State| (must_end(state) || has_room && has_news(state)).then_some(());
+            |state: &mut State| (must_end(state) || has_room && has_changes(state)).then_some(());
         select(prefetched, pin!(shared.wait_until(self.next_heartbeat, wake))).await;
     }
 
     fn end(&mut self, reason: Option<&'static str>) {
         self.ended = true;
-        self.backlog.restart(self.told.tide);
+        self.backlog.restart(self.delivered.tide);
         if let Some(reason) = reason {
             metrics::counter!("tidemark_watches_ended_total", "reason" => reason).increment(1);
         }
@@ -242,7 +250,7 @@ impl Watch {
         let max_keys = self.rows_per_read();
         // Without the row, a watch could not tell whether the tide brings a further change to it.
         if self.content == Content::Rows {
-            let room = MAX_TOLD_EARLY.saturating_sub(self.told_early.len());
+            let room = MAX_DELIVERED_EARLY.saturating_sub(self.delivered_early.len());
             self.backlog.list_own(max_keys.min(room));
         }
         match timeout(STALL_TIMEOUT, self.backlog.list_tides(max_keys)).await {
@@ -253,15 +261,15 @@ impl Watch {
     }
 
     fn reset(&mut self) {
-        self.told.session.tide = self.replica.shared.lock().header.id();
-        self.told.tide = self.told.session.tide.tide;
-        self.told_early.clear();
-        self.backlog.restart(self.told.tide);
+        self.delivered.session.tide = self.replica.shared.lock().header().id();
+        self.delivered.tide = self.delivered.session.tide.tide;
+        self.delivered_early.clear();
+        self.backlog.restart(self.delivered.tide);
         (self.reading_since, self.pending_tide) = (None, None);
-        self.events.push_back(Event::Reset { bookmark: self.told });
+        self.events.push_back(Event::Reset { bookmark: self.delivered });
     }
 
-    /// Reads and tells the next rows of the first batch.
+    /// Reads and delivers the next rows of the first batch.
     async fn read(&mut self) {
         self.replica.shared.cpu.background_turn(Background::Watch).await;
         let max_rows = self.rows_per_read();
@@ -269,45 +277,50 @@ impl Watch {
         let keys = &batch.keys[..max_rows.min(batch.keys.len())];
         let count = keys.len();
         if count > 0 {
-            let call =
-                Call { session: Some(self.told.session), pull: Pull::None, ..Call::default() };
-            // A read of no rows still gives a version that is no older than those told before.
+            let options = RequestOptions {
+                session: Some(self.delivered.session),
+                pull: Pull::None,
+                ..RequestOptions::default()
+            };
+            // A read of no rows still gives a version that is no older than those delivered before.
             let keys = if self.content == Content::Rows { keys } else { &[] };
-            let demand = batch_demand(keys.len(), 2 * READ_MEMORY, Priority::Background);
-            match self.replica.shared.read_rows(keys, &call, demand).await {
-                Ok(answer) if self.content == Content::Keys => self.tell_keys(&answer),
-                Ok(answer) => self.tell(answer),
+            let estimate = batch_estimate(keys.len(), 2 * READ_MEMORY, Priority::Background);
+            match read_rows(&self.replica.shared, keys, &options, estimate).await {
+                Ok(answer) if self.content == Content::Keys => self.deliver_keys(&answer),
+                Ok(answer) => self.deliver_rows(answer),
                 Err(Error::TooLarge | Error::Overloaded | Error::Timeout) if count > 1 => {
                     self.row_memory = READ_MEMORY / (count / 2);
                     return;
                 }
-                Err(_) => return sleep(RETRY_INTERVAL).await,
+                Err(_) => return RETRY.wait(self.replica.shared.bucket.env()).await,
             }
         }
         self.reading_since = None;
-        if let Some(tide) = self.backlog.pop_told() {
+        if let Some(tide) = self.backlog.pop_delivered() {
             self.complete(tide);
         }
     }
 
     /// Makes events of the rows in `answer`, which are the first of the first batch.
-    fn tell(&mut self, answer: Answer<Vec<Found>>) {
+    fn deliver_rows(&mut self, answer: ReadResult<Vec<Found>>) {
         let Some(batch) = self.backlog.front() else { return };
         let rows = answer.value;
         let average =
             rows.iter().filter_map(Found::row).map(row_memory).sum::<usize>() / rows.len();
         self.row_memory = self.row_memory.midpoint(average.max(TYPICAL_ROW_MEMORY));
-        (self.told.session, self.memory) = (answer.session, answer.memory);
+        (self.delivered.session, self.memory) = (answer.session, answer.memory);
         for (key, row) in batch.keys.drain(..rows.len()).zip(rows) {
             let hash = || xxh3_128(&postcard::to_stdvec(&row).expect("a vector takes any bytes"));
-            let told_before = if batch.early {
-                self.told_early.insert(key.clone(), hash())
+            let previous_hash = if batch.early {
+                self.delivered_early.insert(key.clone(), hash())
             } else {
-                self.told_early.remove(&key)
+                self.delivered_early.remove(&key)
             };
             // The hash of a row that is too large does not show whether it has changed.
-            if matches!(row, Found::TooLarge) || told_before.is_none_or(|told| told != hash()) {
-                let (version, bookmark) = (answer.version.clone(), self.told);
+            if matches!(row, Found::TooLarge)
+                || previous_hash.is_none_or(|delivered| delivered != hash())
+            {
+                let (version, bookmark) = (answer.version.clone(), self.delivered);
                 self.events.push_back(match row {
                     Found::Row(row) => Event::Change { key, row, version, bookmark },
                     Found::TooLarge => Event::TooLarge { key, version, bookmark },
@@ -317,29 +330,31 @@ impl Watch {
     }
 
     /// Makes events of all the keys of the first batch, at the version of `answer`.
-    fn tell_keys(&mut self, answer: &Answer<Vec<Found>>) {
+    fn deliver_keys(&mut self, answer: &ReadResult<Vec<Found>>) {
         let Some(batch) = self.backlog.front() else { return };
-        self.told.session = answer.session;
-        let event = |key| Event::Key { key, version: answer.version.clone(), bookmark: self.told };
+        self.delivered.session = answer.session;
+        let event =
+            |key| Event::Key { key, version: answer.version.clone(), bookmark: self.delivered };
         self.events.extend(batch.keys.drain(..).map(event));
     }
 
-    /// Notes that every change up to `tide` has been told.
+    /// Notes that every change up to `tide` has been delivered.
     ///
     /// A watch that lags ends only here, just after its bookmark has moved. Otherwise a client that
-    /// is too slow for one large round would resume before it for ever.
+    /// is too slow for one large round would always resume before that round.
     fn complete(&mut self, tide: TideNo) {
-        self.told.tide = tide;
+        assert!(tide >= self.delivered.tide, "a bookmark must not go back");
+        self.delivered.tide = tide;
         // The replica on which the client resumes must have this tide, even if it changed no row.
-        if self.told.session.tide.tide < tide {
-            self.told.session.tide = self.replica.shared.lock().header.id();
+        if self.delivered.session.tide.tide < tide {
+            self.delivered.session.tide = self.replica.shared.lock().header().id();
         }
         if let Some(event) = self.events.back_mut() {
-            *event.bookmark_mut() = self.told;
+            *event.bookmark_mut() = self.delivered;
         }
         self.pending_tide.take_if(|(pending, _)| *pending <= tide);
         if self.pending_tide.is_some_and(|(_, since)| since.elapsed() > MAX_LAG) {
-            self.events.push_back(Event::Progress { bookmark: self.told });
+            self.events.push_back(Event::Progress { bookmark: self.delivered });
             self.end(Some("lagging"));
         }
     }

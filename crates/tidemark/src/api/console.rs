@@ -1,6 +1,6 @@
 //! The console: a page and its few files, compiled into the program.
 //!
-//! The files are open to all and hold no data. The page asks `/v1/` like any other client, with a
+//! The files need no token and hold no data. The page asks `/v1/` like any other client, with a
 //! token if the replica wants one.
 
 use http::HeaderValue;
@@ -11,7 +11,7 @@ use crate::http::{Problem, Response, respond};
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
-/// Rows are other people's text, so the page may load and run nothing but these files.
+/// Rows are untrusted input, so the page may load and run nothing but these files.
 const POLICY: &str = "default-src 'self'; base-uri 'none'; frame-ancestors 'none'";
 
 pub fn asset(path: &str) -> Result<Response, Problem> {

@@ -1,7 +1,12 @@
-//! What operators and their machines ask.
+//! Status, liveness, readiness and metrics.
 
+use serde::Serialize;
+use tidemark_api::Code;
+use tidemark_bucket::Alarm;
+
+use super::write::keyed_fields;
 use super::{Api, Node, schema};
-use crate::http::{Code, Problem, Response, json, respond};
+use crate::http::{KeyedFields, Problem, Response, json, respond};
 
 const TEXT: &str = "text/plain; charset=utf-8";
 
@@ -14,17 +19,27 @@ const TEXT: &str = "text/plain; charset=utf-8";
 )]
 pub async fn status(node: &Node) -> Result<Response, Problem> {
     match node {
-        Node::Replica(replica) => Ok(json(&replica.current_status().await)),
+        Node::Replica(replica) => Ok(with_alarm(replica.current_status().await)),
         Node::Compactor(compactor, _) => match &*compactor.lock() {
-            Some(compactor) => Ok(json(&compactor.status())),
+            Some(compactor) => Ok(with_alarm(compactor.status())),
             None => Err(Problem::new(Code::NotReady, "this compactor is stopping; ask another")),
         },
     }
 }
 
+fn with_alarm(status: impl Serialize) -> Response {
+    #[derive(Serialize)]
+    struct WithAlarm<S> {
+        #[serde(flatten)]
+        status: S,
+        alarm: Option<Alarm>,
+    }
+    json(&WithAlarm { status, alarm: Alarm::latest() })
+}
+
 /// Whether the process is alive
 ///
-/// It stays so while the bucket cannot be reached, since a restart would not help.
+/// This also succeeds while the bucket cannot be reached, since a restart would not help.
 #[utoipa::path(
     get,
     path = "/healthz",
@@ -37,13 +52,18 @@ pub fn healthz() -> Response {
 }
 
 /// Whether the replica is caught up and taking writes
+///
+/// A replica adds what a client library needs to make the key of its first write.
 #[utoipa::path(
     get,
     path = "/readyz",
     tag = "operations",
     security(),
     responses(
-        (status = 200, description = "Ready", body = String),
+        (status = 200, description = "Ready", content(
+            (inline(KeyedFields) = "application/json"),
+            (String = "text/plain"),
+        )),
         (status = 503, description = "`not_ready`", body = Problem, content_type = "application/problem+json"),
     ),
 )]
@@ -51,9 +71,10 @@ pub fn readyz(node: &Node) -> Result<Response, Problem> {
     match node {
         Node::Replica(replica) if !replica.is_ready() => Err(Problem::new(
             Code::NotReady,
-            "this replica is joining, catching up or cut off from the bucket; use another",
+            "this replica is starting, catching up or unable to reach the bucket; use another",
         )),
-        _ => Ok(respond(TEXT, "ready\n")),
+        Node::Replica(replica) => Ok(json(&keyed_fields(replica, false))),
+        Node::Compactor(..) => Ok(respond(TEXT, "ready\n")),
     }
 }
 
@@ -66,6 +87,6 @@ pub fn readyz(node: &Node) -> Result<Response, Problem> {
     responses((status = 200, description = "The text exposition format", body = String)),
 )]
 pub fn metrics(api: &Api) -> Response {
-    super::meters::set_gauges(api.node.get(), &api.limits);
+    super::http_metrics::set_gauges(api.node.get(), &api.limits);
     respond("text/plain; version=0.0.4; charset=utf-8", api.telemetry.render())
 }

@@ -1,4 +1,4 @@
-//! All that a handler may know of its request.
+//! A request, as its handler sees it.
 
 use std::fmt;
 use std::marker::PhantomData;
@@ -11,23 +11,39 @@ use serde::de::value::MapAccessDeserializer;
 use serde::de::{DeserializeOwned, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use tidemark_crdt::WriteKey;
-use tidemark_replica::{Call, Replica, Work};
+use tidemark_replica::{Replica, RequestKind, RequestOptions, Session};
 use tokio::time::Instant;
 
 use super::params::Params;
-use crate::http::{Budget, Peer, Problem, RequestBody, Share, read_body};
+use crate::http::{Budget, Peer, Permit, Problem, RequestBody, read_body};
 
 const SESSION: HeaderName = HeaderName::from_static("tidemark-session");
 const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 
-/// However long a `timeout_ms` the client asks for, it may not dawdle for longer over its body.
-const BODY_PATIENCE: Duration = Duration::from_secs(30);
+/// The most time that a body may take to arrive, whatever the request's `timeout_ms`.
+const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The value of `Tidemark-Session`: a token, or several with dots between them.
+#[derive(Default)]
+struct SessionHeader {
+    first: Option<Session>,
+    others: Vec<Session>,
+}
+
+impl FromStr for SessionHeader {
+    type Err = tidemark_replica::Error;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let mut tokens = text.split('.').map(str::parse);
+        Ok(Self { first: tokens.next().transpose()?, others: tokens.collect::<Result<_, _>>()? })
+    }
+}
 
 /// A request.
 pub struct Input<'a> {
     pub head: &'a Parts,
     pub body: &'a mut RequestBody,
-    /// Set once all of the body is in. Otherwise HTTP/1.1 cannot carry another request.
+    /// Set once all of the body has been read. Otherwise HTTP/1.1 cannot carry another request.
     pub body_read: &'a mut bool,
     pub bytes: &'a Budget,
     pub peer: &'a Peer<'a>,
@@ -40,25 +56,19 @@ impl<'a> Input<'a> {
         Params::parse(self.head.uri.query().unwrap_or_default())
     }
 
-    /// The terms of a call to the replica, with the time that is left of the request's.
-    fn call(&self, params: &Params) -> Result<Call, Problem> {
-        let advice = "`Tidemark-Session` must be the `session` of an earlier answer, unchanged";
-        Ok(Call {
-            session: self.header(SESSION, advice)?,
-            timeout: params.timeout.saturating_sub(self.arrived.elapsed()),
-            pull: params.pull,
-        })
-    }
-
-    /// Waits until the replica has the CPU for `work`. Returns the terms of the call from then on.
+    /// Admission control: waits until the replica has CPU for a request of this `kind`. Returns the
+    /// request's options, with the time that is left.
     pub async fn admit(
         &self,
         replica: &Replica,
-        work: Work,
+        kind: RequestKind,
         params: &Params<'_>,
-    ) -> Result<Call, Problem> {
-        replica.admit(work, self.arrived + params.timeout).await?;
-        self.call(params)
+    ) -> Result<RequestOptions, Problem> {
+        replica.admit(kind, self.arrived + params.timeout).await?;
+        let advice = "`Tidemark-Session` must be the `session` of an earlier answer, unchanged";
+        let SessionHeader { first, others } = self.header(SESSION, advice)?.unwrap_or_default();
+        let timeout = params.timeout.saturating_sub(self.arrived.elapsed());
+        Ok(RequestOptions { session: first, other_sessions: others, timeout, pull: params.pull })
     }
 
     /// The write's idempotency key, if it has one.
@@ -68,10 +78,11 @@ impl<'a> Input<'a> {
         if values.next().is_some() {
             return Err(Problem::invalid("a write may have only one `Idempotency-Key`"));
         }
+        // HTTP/1.1 drops the spaces around a value, and an attempt that comes by HTTP/2 must match.
+        let bytes = value.as_bytes().trim_ascii();
         // The header's IETF draft puts the key in quotes.
-        let text = String::from_utf8_lossy(value.as_bytes());
-        let unquoted = text.strip_prefix('"').and_then(|rest| rest.strip_suffix('"'));
-        Ok(Some(unquoted.unwrap_or(&text).parse()?))
+        let unquoted = bytes.strip_prefix(b"\"").and_then(|rest| rest.strip_suffix(b"\""));
+        Ok(Some(WriteKey::from_bytes(unquoted.unwrap_or(bytes))?))
     }
 
     /// A header's value, unless it is missing or empty. `advice` is for one that does not parse.
@@ -83,25 +94,25 @@ impl<'a> Input<'a> {
         parsed.map(Some).ok_or_else(|| Problem::invalid(advice))
     }
 
-    /// The body, a JSON object of up to `limit` bytes, and its share of the bytes in flight.
+    /// The body, a JSON object of up to `limit` bytes, and its permit for the bytes in flight.
     pub async fn json<T: DeserializeOwned>(
         &mut self,
         limit: usize,
         params: &Params<'_>,
-    ) -> Result<(T, Share), Problem> {
-        let deadline = self.arrived + params.timeout.min(BODY_PATIENCE);
-        let mut share = self.bytes.empty();
-        let bytes = read_body(self.body, limit, deadline, &mut share).await?;
+    ) -> Result<(T, Permit), Problem> {
+        let deadline = self.arrived + params.timeout.min(BODY_TIMEOUT);
+        let mut permit = self.bytes.empty();
+        let bytes = read_body(self.body, limit, deadline, &mut permit).await?;
         *self.body_read = true;
         match serde_json::from_slice(&bytes) {
-            Ok(Object(value)) => Ok((value, share)),
+            Ok(Object(value)) => Ok((value, permit)),
             Err(error) => Err(Problem::invalid(format!("the body is not valid: {error}"))),
         }
     }
 }
 
-/// A struct that must be spelt as a JSON object. Left to itself, `serde` also takes an array of
-/// its fields, which would make their order part of the API.
+/// A struct that must be encoded as a JSON object. By default, `serde` also takes an array of its
+/// fields, which would make their order part of the API.
 pub struct Object<T>(pub T);
 
 impl<'de, T: Deserialize<'de>> Deserialize<'de> for Object<T> {

@@ -1,19 +1,19 @@
 //! The HTTP API of a replica, and the small part of it that a compactor shares.
 //!
 //! Every request takes the same steps, all in [`Api::handle`]: `route` says what it is, its origin
-//! and its token are checked, it is admitted or told 429, `params` reads its query and headers, and
-//! a handler answers it:
+//! and its token are checked, it is admitted or rejected with 429, `params` reads its query and
+//! headers, and a handler answers it:
 //!
 //! - `write`, `read` and `watch` turn requests into calls on a [`Replica`].
 //! - `health` has the pages for operators, and `console` the one for browsers.
-//! - `openapi` and `schema` describe all of them, and `meters` counts them.
+//! - `openapi` and `schema` describe all of them, and `http_metrics` counts them.
 //!
-//! Handlers fail with a [`Problem`], and there is no way to spell a 500.
+//! Handlers fail with a [`Problem`], and no problem has the status 500.
 
 mod console;
 mod health;
+mod http_metrics;
 mod input;
-mod meters;
 mod openapi;
 mod params;
 mod read;
@@ -22,6 +22,7 @@ mod schema;
 mod watch;
 mod write;
 
+use std::pin::pin;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -31,23 +32,23 @@ use futures::future::BoxFuture;
 use http::header::{ALLOW, CONNECTION};
 use http::{HeaderMap, HeaderValue, Version};
 use parking_lot::Mutex;
+use tidemark_api::{Code, Outcome};
 use tidemark_compactor::Compactor;
 use tidemark_origin::OriginPolicy;
 use tidemark_replica::{Error, Reaper, Replica};
 use tokio::time::Instant;
+use tracing::Instrument;
 
+use self::http_metrics::HttpMetrics;
 use self::input::Input;
-use self::meters::Meters;
 use self::route::{Endpoint, Route};
-use crate::http::{
-    Budget, Code, Outcome, Peer, Problem, Request, Response, Share, Site, Slots, Tokens,
-};
+use crate::http::{Budget, Handler, Peer, Permit, Problem, Request, Response, Slots, Tokens};
 use crate::telemetry::Telemetry;
 
 /// The process behind the API.
 pub enum Node {
     Replica(Replica),
-    /// Shutting a compactor down uses it up, and its reaper if it has one.
+    /// In `Option`s, because shutting down consumes the compactor, and its reaper if it has one.
     Compactor(Mutex<Option<Compactor>>, Mutex<Option<Reaper>>),
 }
 
@@ -64,7 +65,7 @@ impl Node {
     }
 }
 
-/// How much a server takes on at once. Beyond it, clients are told 429.
+/// A server's concurrency limits. Beyond them, clients get 429.
 pub struct Limits {
     pub connections: Slots,
     pub requests: Budget,
@@ -72,14 +73,15 @@ pub struct Limits {
     pub bytes: Budget,
 }
 
-/// The API. It serves from the moment the port is open, which may be long before the bucket answers.
+/// The API. It serves from the moment the port is open, which may be long before the bucket
+/// answers.
 pub struct Api {
     node: OnceLock<Node>,
     origins: OriginPolicy,
     tokens: Option<Tokens>,
     limits: Limits,
     telemetry: Telemetry,
-    meters: Meters,
+    http_metrics: HttpMetrics,
     closing: AtomicBool,
 }
 
@@ -91,8 +93,8 @@ impl Api {
         limits: Limits,
         telemetry: Telemetry,
     ) -> Self {
-        let (node, meters, closing) = Default::default();
-        Self { node, origins, tokens, limits, telemetry, meters, closing }
+        let (node, http_metrics, closing) = Default::default();
+        Self { node, origins, tokens, limits, telemetry, http_metrics, closing }
     }
 
     /// Starts answering from `node`.
@@ -102,12 +104,12 @@ impl Api {
 
     /// Shuts the node down, and lets the requests that were waiting on it have their answers.
     pub async fn close(&self) {
-        const GRACE: Duration = Duration::from_secs(2);
+        const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
         self.closing.store(true, Ordering::Relaxed);
         match self.node.get() {
             Some(Node::Replica(replica)) => replica.shutdown().await,
             Some(Node::Compactor(compactor, reaper)) => {
-                // The reaper goes first, since retiring its log takes a gatherer.
+                // The reaper goes first, since retiring its log needs a gatherer.
                 let reaper = reaper.lock().take();
                 if let Some(reaper) = reaper {
                     reaper.shutdown().await;
@@ -119,7 +121,7 @@ impl Api {
             }
             None => {}
         }
-        let deadline = Instant::now() + GRACE;
+        let deadline = Instant::now() + RESPONSE_TIMEOUT;
         loop {
             // Sleeping first lets the last answers be written out.
             tokio::time::sleep(Duration::from_millis(10)).await;
@@ -137,7 +139,7 @@ impl Api {
         access?;
         route.check_method(&input.head.method)?;
         // A server that is overloaded must still be able to say that it is alive, and how busy.
-        let _place = if route.role.is_some() { Some(self.admit(input.peer)?) } else { None };
+        let _permit = if route.role.is_some() { Some(self.admit(input.peer)?) } else { None };
         self.dispatch(route, input).await
     }
 
@@ -174,7 +176,7 @@ impl Api {
         }
     }
 
-    fn admit(&self, peer: &Peer) -> Result<Share, Problem> {
+    fn admit(&self, peer: &Peer) -> Result<Permit, Problem> {
         if !peer.confirm(self.tokens.is_some()) {
             return Err(Problem::too_many("connections are open"));
         }
@@ -196,7 +198,7 @@ impl Api {
     }
 }
 
-impl Site for Api {
+impl Handler for Api {
     async fn answer(&self, request: Request, peer: &Peer<'_>) -> Response {
         let arrived = Instant::now();
         let (head, mut body) = request.into_parts();
@@ -211,8 +213,14 @@ impl Site for Api {
             arrived,
         };
 
-        let answer = self.handle(route, input).await;
-        self.meters.record(route.endpoint, answer.as_ref().err(), arrived.elapsed());
+        // Below the default log level, so it normally costs one check. It names no row or token.
+        let span = tracing::debug_span!("request", call = <&str>::from(route.endpoint));
+        // Pinned first, so that the span wraps a pointer and does not copy the future.
+        let answer = pin!(self.handle(route, input)).instrument(span.clone()).await;
+        if let Err(problem) = &answer {
+            tracing::debug!(parent: &span, code = <&str>::from(problem.code), "the request failed");
+        }
+        self.http_metrics.record(route.endpoint, answer.as_ref().err(), arrived.elapsed());
         let mut response = answer.unwrap_or_else(|problem| failure(route.endpoint, problem));
         let is_mid_body = !body_read && head.version != Version::HTTP_2;
         if is_mid_body || peer.is_over_limit() || self.closing.load(Ordering::Relaxed) {
@@ -234,7 +242,8 @@ impl Site for Api {
 
 fn failure(endpoint: Endpoint, mut problem: Problem) -> Response {
     if endpoint == Endpoint::Write {
-        // The replica gives every failure an outcome, so one without never got that far.
+        // The replica gives every failure an outcome, so a failure without one never reached the
+        // replica.
         problem.outcome.get_or_insert(Outcome::Refused);
     }
     let wrong_method = problem.code == Code::MethodNotAllowed;

@@ -1,20 +1,21 @@
 //! A request's query string.
 //!
-//! The usual decoders forgive: they pass a stray `%` through and replace bytes that are not UTF-8.
-//! Here that would answer about another key than the one asked for, so this one does not.
+//! The usual decoders are lenient: they pass a stray `%` through and replace bytes that are not
+//! UTF-8. Here that would answer about another key than the one asked for, so this decoder is
+//! strict.
 
 use std::borrow::Cow;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tidemark_replica::Pull;
+use tidemark_api::Pull;
 
 use crate::http::Problem;
 
 /// An hour, which is enough for the digest of a very large database.
-const LONGEST_TIMEOUT_MS: u64 = 3_600_000;
+const MAX_TIMEOUT_MS: u64 = 3_600_000;
 
-/// How much of the version vector an answer spells out.
+/// How much of the version vector an answer includes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Vector {
     Full,
@@ -22,7 +23,8 @@ pub enum Vector {
 }
 
 /// Every parameter that the API has. A call ignores those that mean nothing to it, so that a client
-/// can send the same ones everywhere, but a misspelt `pull=strong` must not pass in silence.
+/// can send the same ones everywhere, but an unknown parameter is an error, since it may be a
+/// mistyped `pull=strong`.
 #[derive(Debug)]
 pub struct Params<'a> {
     pub timeout: Duration,
@@ -66,7 +68,7 @@ impl<'a> Params<'a> {
     fn set(&mut self, name: &str, value: Cow<'a, str>) -> Result<(), Problem> {
         match (name, &*value) {
             ("timeout_ms", text) => {
-                self.timeout = Duration::from_millis(number(name, text, 1..=LONGEST_TIMEOUT_MS)?);
+                self.timeout = Duration::from_millis(number(name, text, 1..=MAX_TIMEOUT_MS)?);
             }
             ("limit", _) => self.limit = Some(value),
             ("pull", "recent") => self.pull = Pull::Recent,
@@ -136,7 +138,7 @@ mod tests {
     }
 
     #[test]
-    fn mistakes_are_turned_away() {
+    fn invalid_parameters_are_rejected() {
         for query in [
             "pul=strong",
             "pull=STRONG",

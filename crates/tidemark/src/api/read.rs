@@ -3,27 +3,30 @@
 use http::{HeaderName, HeaderValue};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Deserialize, Serialize, Serializer};
+use tidemark_api::Code;
 use tidemark_crdt::{ElementKey, RowKey, RowValue, Text, limits};
-use tidemark_replica::{Answer, Error, Replica, Scan, Session, Version, Work};
+use tidemark_replica::{Error, ReadResult, Replica, RequestKind, Scan, Session, Version};
 use utoipa::ToSchema;
 
 use super::input::{Input, Object};
 use super::params::Vector;
 use super::route::Route;
 use super::schema;
-use crate::http::{Code, Problem, Response, json};
+use crate::http::{Problem, Response, json};
 
 const CACHE: HeaderName = HeaderName::from_static("tidemark-cache");
 
 /// Room for the most keys there may be, at their longest, with every byte escaped.
-const LONGEST_READ: usize = 8 << 20;
+const MAX_READ_REQUEST_SIZE: usize = 8 << 20;
 
-/// What every read says about itself.
+/// The fields that every read's answer has.
 #[derive(Serialize, ToSchema)]
-struct ReadFacts<'a> {
+// The name in the OpenAPI document, which generated clients depend on.
+#[schema(as = ReadFacts)]
+struct ReadMetadata<'a> {
     #[schema(value_type = schema::Version)]
-    version: Spelt<'a>,
-    /// The replica cannot reach the bucket, so newer writes may be missing.
+    version: VersionJson<'a>,
+    /// The replica last pulled more than a second ago, so newer writes may be missing.
     stale: bool,
     /// The time since the replica's last successful pull.
     age_ms: u64,
@@ -32,9 +35,9 @@ struct ReadFacts<'a> {
 }
 
 /// A version, in the form that the client asked for.
-pub struct Spelt<'a>(pub &'a Version, pub Vector);
+pub struct VersionJson<'a>(pub &'a Version, pub Vector);
 
-impl Serialize for Spelt<'_> {
+impl Serialize for VersionJson<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match self.1 {
             Vector::Full => self.0.full().serialize(serializer),
@@ -43,29 +46,29 @@ impl Serialize for Spelt<'_> {
     }
 }
 
-/// Answers with the JSON that `encode` makes of the value and the facts. That takes over the
+/// Answers with the JSON that `encode` makes of the value and the metadata. The response keeps the
 /// answer's memory reservation, until the client has read it.
 async fn reply<T: Send + 'static>(
     replica: &Replica,
-    answer: Answer<T>,
+    answer: ReadResult<T>,
     vector: Vector,
-    encode: fn(&T, ReadFacts) -> Response,
+    encode: fn(&T, ReadMetadata) -> Response,
 ) -> Result<Response, Problem> {
     replica.encode_answer(answer.memory.size(), move || encode_reply(answer, vector, encode)).await
 }
 
 fn encode_reply<T>(
-    mut answer: Answer<T>,
+    mut answer: ReadResult<T>,
     vector: Vector,
-    encode: fn(&T, ReadFacts) -> Response,
+    encode: fn(&T, ReadMetadata) -> Response,
 ) -> Result<Response, Problem> {
-    let facts = ReadFacts {
-        version: Spelt(&answer.version, vector),
+    let metadata = ReadMetadata {
+        version: VersionJson(&answer.version, vector),
         stale: answer.stale,
         age_ms: answer.age.as_millis() as u64,
         session: &answer.session,
     };
-    let mut response = encode(&answer.value, facts);
+    let mut response = encode(&answer.value, metadata);
     if !answer.memory.resize(response.body().whole_length()) {
         return Err(Error::Overloaded.into());
     }
@@ -83,7 +86,7 @@ struct RowAnswer<'a> {
     #[schema(value_type = Option<schema::Row>, required)]
     row: &'a Option<RowValue>,
     #[serde(flatten)]
-    facts: ReadFacts<'a>,
+    metadata: ReadMetadata<'a>,
 }
 
 /// Read one row
@@ -104,10 +107,12 @@ pub async fn get(
 ) -> Result<Response, Problem> {
     let params = input.params()?;
     let keys = [route.row()?];
-    let call = input.admit(replica, replica.work_to_read(&keys), &params).await?;
-    let answer = replica.read(&keys, &call).await?;
-    reply(replica, answer, params.vector, |rows, facts| json(&RowAnswer { row: &rows[0], facts }))
-        .await
+    let options = input.admit(replica, replica.read_kind(&keys), &params).await?;
+    let answer = replica.read(&keys, &options).await?;
+    reply(replica, answer, params.vector, |rows, metadata| {
+        json(&RowAnswer { row: &rows[0], metadata })
+    })
+    .await
 }
 
 /// Says how to read the row `key`, which is too large to be read whole.
@@ -124,14 +129,15 @@ pub fn row_too_large(key: &RowKey) -> Problem {
 /// Some of the registers, counters and set members of one row.
 #[derive(Serialize, ToSchema)]
 struct FieldsAnswer<'a> {
-    /// A row that has only those, or null if there are none. A set may go on in the next page.
+    /// A row that has only this page's elements, or null if there are none. A set may go on in the
+    /// next page.
     #[schema(value_type = Option<schema::Row>, required)]
     row: &'a Option<RowValue>,
     /// The `after` of the next page, or null if this is the last.
     #[schema(required)]
     next: Option<String>,
     #[serde(flatten)]
-    facts: ReadFacts<'a>,
+    metadata: ReadMetadata<'a>,
 }
 
 /// Read a page of one row
@@ -158,11 +164,11 @@ pub async fn fields(
     let after = params.after.as_deref().map(str::parse::<ElementKey>).transpose();
     let after = after.map_err(|why| Problem::invalid(format!("`after`: {why}")))?;
     let (key, limit) = (route.row_with_key(&params.key)?, params.limit(limits::ELEMENTS)?);
-    let call = input.admit(replica, Work::ColdRead, &params).await?;
-    let answer = replica.read_page(&key, after.as_ref(), limit, &call).await?;
-    reply(replica, answer, params.vector, |page, facts| {
+    let options = input.admit(replica, RequestKind::ColdRead, &params).await?;
+    let answer = replica.read_page(&key, after.as_ref(), limit, &options).await?;
+    reply(replica, answer, params.vector, |page, metadata| {
         let next = page.next.as_ref().map(ElementKey::to_string);
-        json(&FieldsAnswer { row: &page.row, next, facts })
+        json(&FieldsAnswer { row: &page.row, next, metadata })
     })
     .await
 }
@@ -191,7 +197,7 @@ struct RowsAnswer<'a> {
     #[schema(value_type = Vec<Option<schema::Row>>)]
     rows: &'a [Option<RowValue>],
     #[serde(flatten)]
-    facts: ReadFacts<'a>,
+    metadata: ReadMetadata<'a>,
 }
 
 /// Read many rows at one version
@@ -205,11 +211,12 @@ struct RowsAnswer<'a> {
 )]
 pub async fn read(replica: &Replica, input: &mut Input<'_>) -> Result<Response, Problem> {
     let params = input.params()?;
-    let (request, _bytes) = input.json::<ReadRequest>(LONGEST_READ, &params).await?;
+    let (request, _permit) = input.json::<ReadRequest>(MAX_READ_REQUEST_SIZE, &params).await?;
     let keys = keys(request)?;
-    let call = input.admit(replica, replica.work_to_read(&keys), &params).await?;
-    let answer = replica.read(&keys, &call).await?;
-    reply(replica, answer, params.vector, |rows, facts| json(&RowsAnswer { rows, facts })).await
+    let options = input.admit(replica, replica.read_kind(&keys), &params).await?;
+    let answer = replica.read(&keys, &options).await?;
+    reply(replica, answer, params.vector, |rows, metadata| json(&RowsAnswer { rows, metadata }))
+        .await
 }
 
 fn keys(ReadRequest { rows }: ReadRequest) -> Result<Vec<RowKey>, Problem> {
@@ -238,7 +245,7 @@ struct PageAnswer<'a> {
     #[schema(value_type = Option<String>, required)]
     next: &'a Option<Text>,
     #[serde(flatten)]
-    facts: ReadFacts<'a>,
+    metadata: ReadMetadata<'a>,
 }
 
 /// Read a page of a table
@@ -265,10 +272,15 @@ pub async fn scan(
         after: params.after.as_deref().map(|key| route.prefix(key)).transpose()?,
         limit: params.limit(limits::ROWS)?,
     };
-    let call = input.admit(replica, Work::ColdRead, &params).await?;
-    let answer = replica.scan(&scan, &call).await?;
-    reply(replica, answer, params.vector, |page, facts| {
-        json(&PageAnswer { rows: &page.rows, too_large: &page.too_large, next: &page.next, facts })
+    let options = input.admit(replica, RequestKind::ColdRead, &params).await?;
+    let answer = replica.scan(&scan, &options).await?;
+    reply(replica, answer, params.vector, |page, metadata| {
+        json(&PageAnswer {
+            rows: &page.rows,
+            too_large: &page.too_large,
+            next: &page.next,
+            metadata,
+        })
     })
     .await
 }
@@ -281,7 +293,7 @@ struct DigestAnswer<'a> {
     /// How many rows there are.
     rows: u64,
     #[serde(flatten)]
-    facts: ReadFacts<'a>,
+    metadata: ReadMetadata<'a>,
 }
 
 /// Hash every row
@@ -297,10 +309,10 @@ struct DigestAnswer<'a> {
 )]
 pub async fn digest(replica: &Replica, input: &Input<'_>) -> Result<Response, Problem> {
     let params = input.params()?;
-    let call = input.admit(replica, Work::ColdRead, &params).await?;
-    let answer = replica.digest(&call).await?;
-    reply(replica, answer, params.vector, |all, facts| {
-        json(&DigestAnswer { digest: &all.digest, rows: all.rows, facts })
+    let options = input.admit(replica, RequestKind::ColdRead, &params).await?;
+    let answer = replica.digest(&options).await?;
+    reply(replica, answer, params.vector, |all, metadata| {
+        json(&DigestAnswer { digest: &all.digest, rows: all.rows, metadata })
     })
     .await
 }

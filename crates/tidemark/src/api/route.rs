@@ -1,10 +1,11 @@
-//! From a path to an endpoint.
+//! Routing: from a path to an endpoint.
 
 use http::Method;
+use tidemark_api::Code;
 use tidemark_crdt::RowKey;
 
 use super::params::percent_decode;
-use crate::http::{Code, Problem, Role};
+use crate::http::{Problem, Role};
 
 /// What a request asks for. The names are also labels of metrics.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumCount, strum::IntoStaticStr)]
@@ -27,7 +28,7 @@ pub enum Endpoint {
 }
 
 impl Endpoint {
-    /// The methods it takes, as in an `Allow` header.
+    /// The methods that the endpoint accepts, as in an `Allow` header.
     pub fn methods(self) -> &'static str {
         if self.is_posted() { "POST" } else { "GET, HEAD" }
     }
@@ -37,7 +38,7 @@ impl Endpoint {
     }
 }
 
-/// A path, understood.
+/// A parsed path.
 #[derive(Clone, Copy, Debug)]
 pub struct Route<'a> {
     pub endpoint: Endpoint,
@@ -69,7 +70,7 @@ impl<'a> Route<'a> {
         Self { endpoint, role: Some(role), table, key }
     }
 
-    /// Passes a method that the endpoint takes.
+    /// Fails unless the endpoint accepts `method`.
     pub fn check_method(&self, method: &Method) -> Result<(), Problem> {
         let allowed = match *method {
             Method::POST => self.endpoint.is_posted(),
@@ -121,7 +122,7 @@ fn in_table(call: &str) -> Option<(Endpoint, &str, &str)> {
     }
 }
 
-/// For a path that is none of the above.
+/// The error for an unknown path.
 pub fn not_found() -> Problem {
     Problem::new(Code::NotFound, "there is nothing at this path; /openapi.json lists the calls")
 }
@@ -150,7 +151,7 @@ mod tests {
     }
 
     #[test]
-    fn a_key_is_never_guessed_at() {
+    fn a_badly_encoded_key_is_rejected() {
         for encoded in ["", "%", "%4", "%zz", "%FF", "%ED%A0%80"] {
             assert_eq!(key(encoded), None, "{encoded}");
         }

@@ -1,6 +1,6 @@
 //! The OpenAPI descriptions of what several calls share, and of types from the other crates.
 //!
-//! Those crates know nothing of HTTP, so their types are described here by stand-ins.
+//! Those crates know nothing of HTTP, so their types are described here by placeholder types.
 //! `scripts/test-web` checks a live replica's answers against the result.
 
 #![expect(dead_code, reason = "these types are only ever described")]
@@ -27,7 +27,7 @@ pub struct Key(String);
 #[schema(max_length = 1024, examples("fragile"))]
 pub struct Member(String);
 
-/// Stands for all that this client has written and read. Send it as `Tidemark-Session`.
+/// A token for all that this client has written and read. Send it as `Tidemark-Session`.
 #[derive(ToSchema)]
 pub struct Session(String);
 
@@ -50,7 +50,7 @@ pub struct Row {
 pub enum Op {
     /// Gives a register a value of up to 65,536 bytes as compact JSON.
     Set { table: Name, key: Key, field: Name, value: serde_json::Value },
-    /// Takes a register's value away.
+    /// Removes a register's value.
     Unset { table: Name, key: Key, field: Name },
     /// Adds to a counter.
     Incr { table: Name, key: Key, field: Name, by: i64 },
@@ -60,6 +60,13 @@ pub enum Op {
     Remove { table: Name, key: Key, field: Name, member: Member },
     /// Deletes the row, and overrules every concurrent change to it.
     Delete { table: Name, key: Key },
+    /// Sets the register `_expires` to this many seconds after the write's own time.
+    Expire {
+        table: Name,
+        key: Key,
+        #[schema(maximum = 10_000_000_000u64)]
+        after_s: u64,
+    },
 }
 
 /// The segment that holds a write.
@@ -87,8 +94,18 @@ pub struct Status {
     role: String,
     /// Whether this process is the one that joins segments into tides.
     gathering: bool,
-    /// The newest tide it has.
+    /// The newest tide that this process has.
     tide: u64,
+    /// The last object that this process found lost or damaged, if that was within 15 minutes.
+    #[schema(inline)]
+    alarm: Option<Alarm>,
+}
+
+#[derive(ToSchema)]
+struct Alarm {
+    object: String,
+    reason: String,
+    age_ms: u64,
 }
 
 #[derive(IntoParams)]
@@ -101,7 +118,7 @@ pub struct TablePath {
 #[derive(IntoParams)]
 #[into_params(parameter_in = Path)]
 pub struct KeyPath {
-    /// Percent-encoded. Some clients tidy `.` and `..` out of paths; `POST /v1/read` takes any key.
+    /// Percent-encoded. Some clients remove `.` and `..` from paths; `POST /v1/read` takes any key.
     #[param(inline)]
     key: Key,
 }
@@ -109,7 +126,8 @@ pub struct KeyPath {
 #[derive(IntoParams)]
 #[into_params(parameter_in = Header)]
 pub struct SessionHeader {
-    /// The `session` of this client's latest answer, from any replica.
+    /// The `session` of this client's latest answer, from any replica. Several tokens with dots
+    /// between them cover all that any of them has seen.
     #[param(rename = "Tidemark-Session", nullable = false)]
     session: Option<String>,
 }
@@ -117,13 +135,12 @@ pub struct SessionHeader {
 #[derive(IntoParams)]
 #[into_params(parameter_in = Header)]
 pub struct KeyHeader {
-    /// Makes the write take effect once, however often and wherever it is sent. A UUIDv7, or the
-    /// Unix second of its first sending, a dot, and up to 128 visible ASCII characters but `@`.
-    #[param(
-        rename = "Idempotency-Key",
-        nullable = false,
-        pattern = r"^[0-9]{1,10}\.[!-?A-~]{1,128}$|^[0-9a-fA-F]{8}-[0-9a-fA-F]{4}-7[0-9a-fA-F]{3}-[0-9a-fA-F]{4}-[0-9a-fA-F]{12}$"
-    )]
+    /// Makes the write take effect once, however often and wherever it is sent: any string of 1 to
+    /// 255 bytes. It is remembered for the database's `remember`, and may count as new after that.
+    ///
+    /// The prefix `tidemark:` is reserved for dated keys, which never count twice. It is followed
+    /// by the Unix second of first sending, a dot, and up to 128 visible ASCII characters but `@`.
+    #[param(rename = "Idempotency-Key", nullable = false, min_length = 1, max_length = 255)]
     key: Option<String>,
 }
 

@@ -1,7 +1,8 @@
 //! `GET /v1/tables/{table}/watch`, as server-sent events.
 //!
 //! Nothing is queued here. The connection asks the replica's [`Watch`] for an event only when the
-//! client has taken those before it, so a slow listener holds up nobody but itself.
+//! client has taken those before it, so a slow listener gets backpressure and delays no other
+//! client.
 
 use std::io::{self, Write};
 
@@ -12,15 +13,15 @@ use http::{HeaderName, HeaderValue};
 use serde::Serialize;
 use serde_json::value::{RawValue, to_raw_value};
 use tidemark_crdt::{RowKey, RowValue};
-use tidemark_replica::{Bookmark, Event, Replica, Reservation, Version, Watch, Work};
+use tidemark_replica::{Bookmark, Event, Replica, RequestKind, Reservation, Version, Watch};
 use utoipa::ToSchema;
 
 use super::input::Input;
 use super::params::Vector;
-use super::read::Spelt;
+use super::read::VersionJson;
 use super::route::Route;
 use super::schema;
-use crate::http::{Body, Problem, Response, guarded, respond};
+use crate::http::{Body, Problem, Response, respond, with_guard};
 
 const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
 
@@ -51,7 +52,7 @@ pub struct TooLarge<'a> {
 ///
 /// Server-sent events, starting now. A `change` event has a `Change` as its data; quick changes to
 /// one row may come as one. To resume, on any replica, send the last `id` as `Last-Event-ID`. An
-/// `id` may also come with no event, to move that place on. A `reset` event means that changes
+/// `id` may also come with no event, to advance that position. A `reset` event means that changes
 /// were missed: read the rows again. A stream that cannot stay current ends: resume it on another
 /// replica. For a row of more than 64 MiB, a `too_large` event with a `TooLarge` as its data comes
 /// in place of `change`.
@@ -79,17 +80,17 @@ pub async fn watch(
     let params = input.params()?;
     let advice = "`Last-Event-ID` must be the `id` of an earlier event, unchanged";
     let resume = input.header(LAST_EVENT_ID, advice)?;
-    let call = input.admit(replica, Work::ColdRead, &params).await?;
+    let options = input.admit(replica, RequestKind::ColdRead, &params).await?;
     let prefix = route.prefix(&params.prefix)?;
     let watch = match params.rows {
-        true => replica.watch(prefix, resume, &call).await?,
-        false => replica.watch_keys(prefix, resume, &call).await?,
+        true => replica.watch(prefix, resume, &options).await?,
+        false => replica.watch_keys(prefix, resume, &options).await?,
     };
 
     let mut response = respond("text/event-stream", events(replica.clone(), watch, params.vector));
     let headers = response.headers_mut();
     headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
-    // Asks nginx and its like to pass events on at once.
+    // Asks proxies such as nginx not to buffer the events.
     headers.insert("x-accel-buffering", HeaderValue::from_static("no"));
     Ok(response)
 }
@@ -111,7 +112,7 @@ fn encode_all(events: Vec<Event>, mut memory: Reservation, vector: Vector) -> By
     // If the text is larger than was reserved for it, and there is no room, it is sent anyway.
     // The connection asks for no more events until then.
     let _ = memory.resize(encoder.text.len());
-    guarded(encoder.text.into(), memory)
+    with_guard(encoder.text.into(), memory)
 }
 
 /// Encodes one batch. Its changes share a version, which lists every log and so is encoded once.
@@ -162,7 +163,7 @@ impl Encoder {
     ) -> io::Result<()> {
         let version = match &self.version {
             Some(encoded) => encoded,
-            None => self.version.insert(to_raw_value(&Spelt(version, self.vector))?),
+            None => self.version.insert(to_raw_value(&VersionJson(version, self.vector))?),
         };
         let change = Change { table: key.table(), key: key.key(), row, version };
         Ok(serde_json::to_writer(&mut self.text, &change)?)

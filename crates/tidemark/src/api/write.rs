@@ -1,13 +1,14 @@
 //! `POST /v1/write`
 
 use serde::{Deserialize, Serialize};
-use tidemark_crdt::{Batch, JsonOp, Op, Position, limits};
-use tidemark_replica::{Error, KeyedAnswer, Replica, Session, Work, WriteError};
+use tidemark_api::{Code, JsonOp, Outcome, parse_batch};
+use tidemark_crdt::{Position, limits};
+use tidemark_replica::{Error, KeyedAnswer, Replica, RequestKind, Session, WriteError};
 use utoipa::ToSchema;
 
 use super::input::{Input, Object};
 use super::schema;
-use crate::http::{Code, KeyedFields, Outcome, Problem, Response, json};
+use crate::http::{KeyedFields, Problem, Response, json};
 
 /// Operations that apply in order and become visible together.
 #[derive(Deserialize, ToSchema)]
@@ -39,7 +40,7 @@ struct WriteAnswer {
 /// write will never appear and may be sent again, and an `unknown` one may appear, once.
 ///
 /// With an `Idempotency-Key`, send the same write again after any failure, to any replica: it takes
-/// effect once, and a repeat gets the first answer. `refused` then concerns that copy only.
+/// effect once, and a repeat gets the first answer. `refused` then concerns that attempt only.
 #[utoipa::path(
     post,
     path = "/v1/write",
@@ -50,7 +51,7 @@ struct WriteAnswer {
         (status = 200, description = "Saved", body = WriteAnswer),
         (status = 409, description = "`no_such_row`: `if_exists` named a row that does not exist",
             body = Problem, content_type = "application/problem+json"),
-        (status = 410, description = "`key_expired`: the key is older than the database remembers",
+        (status = 410, description = "`key_expired`: a dated key is older than the database remembers",
             body = Problem, content_type = "application/problem+json"),
         (status = 422, description = "`key_reused`: a different write has this key",
             body = Problem, content_type = "application/problem+json"),
@@ -59,30 +60,28 @@ struct WriteAnswer {
 )]
 pub async fn write(replica: &Replica, input: &mut Input<'_>) -> Result<Response, Problem> {
     let params = input.params()?;
-    let (request, _bytes) = input.json::<WriteRequest>(limits::WRITE, &params).await?;
-    let call = input.admit(replica, Work::Write, &params).await?;
-    let batch = batch(request.ops)?;
+    let (request, _permit) = input.json::<WriteRequest>(limits::WRITE, &params).await?;
+    let options = input.admit(replica, RequestKind::Write, &params).await?;
+    let batch = parse_batch(request.ops.into_iter().map(|Object(op)| op))?;
     let key = input.write_key()?;
 
-    let (if_exists, hung_up) = (request.if_exists, || input.peer.has_hung_up());
+    let (if_exists, disconnected) = (request.if_exists, || input.peer.has_disconnected());
     let (result, keyed) = match &key {
-        None => (replica.write_unless(batch, if_exists, &call, hung_up).await, None),
+        None => (replica.write_unless(batch, if_exists, &options, disconnected).await, None),
         Some(key) => {
             // Boxed, so that a write without a key does not carry this state around.
             let KeyedAnswer { result, replayed } =
-                Box::pin(replica.write_keyed_unless(key, batch, if_exists, &call, hung_up)).await;
-            let clock = replica.clock_ms() as f64 / 1000.0;
-            (result, Some(KeyedFields { replayed, clock, home: replica.home() }))
+                Box::pin(replica.write_keyed_unless(key, batch, if_exists, &options, disconnected))
+                    .await;
+            (result, Some(keyed_fields(replica, replayed)))
         }
     };
     let mut problem = match result {
         Ok(saved) => {
             return Ok(json(&WriteAnswer { saved: saved.position, session: saved.session, keyed }));
         }
-        // A client that has closed only its own half is still listening.
-        Err(WriteError { outcome: tidemark_replica::Outcome::Refused, error: Error::Timeout })
-            if hung_up() =>
-        {
+        // A client that has half-closed the connection can still read the answer.
+        Err(WriteError { outcome: Outcome::Refused, error: Error::Timeout }) if disconnected() => {
             let detail = "the client closed the connection; keep it open until the answer comes";
             Problem::new(Code::Timeout, detail)
         }
@@ -92,18 +91,12 @@ pub async fn write(replica: &Replica, input: &mut Input<'_>) -> Result<Response,
     Err(problem)
 }
 
-fn batch(ops: Vec<Object<JsonOp>>) -> Result<Batch, Problem> {
-    let convert = |(index, Object(op)): (usize, Object<JsonOp>)| {
-        Op::try_from(op).map_err(|why| Problem::invalid(format!("ops[{index}]: {why}")))
-    };
-    Ok(Batch::new(ops.into_iter().enumerate().map(convert).collect::<Result<_, _>>()?)?)
+pub(super) fn keyed_fields(replica: &Replica, replayed: bool) -> KeyedFields {
+    KeyedFields { replayed, clock: replica.clock_ms() as f64 / 1000.0, home: replica.home() }
 }
 
 impl From<WriteError> for Problem {
     fn from(failure: WriteError) -> Self {
-        Self::from(failure.error).with_outcome(match failure.outcome {
-            tidemark_replica::Outcome::Refused => Outcome::Refused,
-            tidemark_replica::Outcome::Unknown => Outcome::Unknown,
-        })
+        Self::from(failure.error).with_outcome(failure.outcome)
     }
 }

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tidemark_bucket::Env;
-use tidemark_compactor::tree::Effort;
 use tidemark_compactor::{Compactor, Config};
 use tidemark_folder::FolderLock;
+use tidemark_lsm::CompactionOptions;
 use tidemark_replica::Reaper;
 
 use crate::api::Node;
@@ -16,9 +16,9 @@ use crate::flags::{self, BucketFlag};
 use crate::process;
 use crate::server::ServerFlags;
 
-/// Threads that merge and compress, at a lower priority than those that gather. There is one for each
-/// merge, and one for each key range of a fold.
-const BULK_THREADS: usize = 2 * Effort::COMPACTOR.jobs;
+/// Threads that merge and compress, at a lower priority than those that gather. There is one for
+/// each merge, and one for each key range of a fold.
+const BACKGROUND_THREADS: usize = 2 * CompactionOptions::COMPACTOR.jobs;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -29,7 +29,7 @@ pub struct Args {
     #[arg(long, env = "TIDEMARK_NAME", value_parser = flags::label)]
     name: Option<String>,
 
-    /// Its working directory. A compactor streams from the bucket to the bucket, and keeps nothing
+    /// The working directory. A compactor streams from the bucket to the bucket, and keeps nothing
     #[arg(long, env = "TIDEMARK_DATA", value_name = "DIR")]
     data: Option<PathBuf>,
 
@@ -41,12 +41,13 @@ pub struct Args {
     #[command(flatten)]
     server: ServerFlags,
 
-    /// Fix the time between two tides. Shorter shows writes sooner and costs more
+    /// Use a fixed time between two tides (batches of all replicas' writes). A shorter time shows
+    /// writes sooner and costs more
     #[arg(long, env = "TIDEMARK_TIDE_GAP", value_name = "DURATION", help_heading = "Tuning")]
     #[arg(value_parser = flags::period)]
     tide_gap: Option<Duration>,
 
-    /// Threads that read the logs and gather them into tides
+    /// Threads that collect the replicas' writes into tides
     #[arg(long, env = "TIDEMARK_THREADS", value_name = "N", help_heading = "Tuning")]
     #[arg(default_value = "4")]
     threads: NonZeroUsize,
@@ -63,12 +64,16 @@ impl Args {
     }
 
     async fn start(&self) -> Result<Node> {
-        let env = Env::system(BULK_THREADS);
+        let env = Env::system(BACKGROUND_THREADS);
         // Two pools of connections, so that a probe never waits behind a snapshot file.
-        let (gather, bulk) = (self.bucket.connect(env.clone())?, self.bucket.connect(env.clone())?);
-        let config =
-            Config { name: self.name(), tide_gap: self.tide_gap, effort: Effort::COMPACTOR };
-        let compactor = Compactor::start(gather, bulk, config)
+        let (gatherer_bucket, compaction_bucket) =
+            (self.bucket.connect(env.clone())?, self.bucket.connect(env.clone())?);
+        let config = Config {
+            name: self.name(),
+            tide_gap: self.tide_gap,
+            compaction: CompactionOptions::COMPACTOR,
+        };
+        let compactor = Compactor::start(gatherer_bucket, compaction_bucket, config)
             .await
             .with_context(|| format!("cannot open {}", self.bucket.url))?;
         let bucket = self.expire.then(|| self.bucket.connect(env)).transpose()?;

@@ -22,19 +22,20 @@ pub struct Args {
     /// Write a backup file in place of rows on stdout
     ///
     /// The file appears only once it is complete and on the disk. It has a header and a checksum,
-    /// so `tidemark import` refuses a copy that was cut short or changed.
+    /// so `tidemark import` refuses a file that was truncated or changed.
     #[arg(long, env = "TIDEMARK_TO", value_name = "FILE")]
     to: Option<PathBuf>,
 
-    /// Where to keep a copy of the snapshot while it is written out [default: the system's]
+    /// Where to keep a temporary copy of the database's files during the export [default: the
+    /// system's]
     #[arg(long, env = "TIDEMARK_TEMP", value_name = "DIR")]
     temp: Option<PathBuf>,
 
-    /// Keep no copy, and fail if a compactor sweeps a file before it has been read
+    /// Keep no temporary copy, and fail if a compactor deletes a file before it has been read
     #[arg(long, env = "TIDEMARK_DIRECT", conflicts_with = "skip_corrupt")]
     direct: bool,
 
-    /// Leave out the rows that damage has made unknowable, and name them on stderr
+    /// Leave out the rows that are affected by damaged objects, and name them on stderr
     ///
     /// The other rows are written, and then the command fails if it has left any out.
     #[arg(long, env = "TIDEMARK_SKIP_CORRUPT")]
@@ -50,7 +51,7 @@ impl Args {
         let out = io::stdout().as_fd().try_clone_to_owned().context("cannot write to stdout")?;
         process::run(options.threads, async {
             let (bucket, out) = (bucket.connect_for_command(Env::system(1))?, File::from(out));
-            let exported = bar::showing(async |bar| match &to {
+            let exported = bar::with_progress(async |bar| match &to {
                 Some(path) => export_to_file(&bucket, path, &options, bar).await,
                 None => export(&bucket, out, &options, bar).await,
             });
@@ -66,7 +67,7 @@ impl Args {
                 done => done?,
             };
             for range in &done.skipped {
-                eprintln!("Left out any rows {range}.");
+                eprintln!("Left out {range}.");
             }
             for object in done.stopped_at.iter().map(|&key| bucket.name_of(key)) {
                 eprintln!("Left out every change from the damaged {object} on.");

@@ -38,14 +38,15 @@ impl Args {
         let mut options = Options::default();
         options.temp = self.temp.unwrap_or(options.temp);
         options.memory = self.memory.unwrap_or(options.memory);
-        // A file is built in memory, so with little of that the files must be smaller.
+        // A file is built in memory, so with little memory the files must be smaller.
         options.file_size = options.file_size.min(options.memory / 24);
         let (input, size) =
             open(&self.file).with_context(|| format!("cannot read {}", self.file.display()))?;
         let began = Instant::now();
         process::run(options.threads.min(8), async {
             let bucket = self.bucket.connect_for_command(Env::system(1))?;
-            let done = bar::showing(async |bar| import(&bucket, input, size, &options, bar).await);
+            let done =
+                bar::with_progress(async |bar| import(&bucket, input, size, &options, bar).await);
             let (done, took) = (done.await?, began.elapsed().as_secs_f64());
             println!(
                 "Imported {} rows in {took:.1} s ({} a second), stored as {}.",
@@ -53,6 +54,9 @@ impl Args {
                 HumanCount((done.rows as f64 / took) as u64),
                 HumanBytes(done.bytes),
             );
+            if done.receipts > 0 {
+                println!("It remembers {} idempotency keys.", HumanCount(done.receipts));
+            }
             if let Some(remember) = done.remember.map(humantime::format_duration) {
                 println!("The setting `remember` is {remember}, as in the backup.");
             }

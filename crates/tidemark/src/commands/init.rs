@@ -3,9 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tidemark_bucket::Env;
 use tidemark_bucket::format::Settings;
-use tidemark_crdt::KeyWindow;
+use tidemark_bucket::{Bucket, Env, init_with_gateways};
 
 use crate::flags::{self, BucketFlag};
 use crate::process;
@@ -15,22 +14,30 @@ pub struct Args {
     #[command(flatten)]
     bucket: BucketFlag,
 
-    /// How long a silent replica may hold back the tidemark before its log is sealed
+    /// Another endpoint of the same S3 store. Name every endpoint, so that conditional writes are
+    /// tested across them
+    #[arg(long, env = "TIDEMARK_GATEWAY", value_name = "URL", value_delimiter = ',')]
+    gateway: Vec<String>,
+
+    /// How long a replica may be silent before it is removed from the fleet. It rejoins by itself
+    /// when it is back
     #[arg(long, env = "TIDEMARK_RETIRE_AFTER", default_value = "60s")]
     #[arg(value_name = "DURATION", value_parser = flags::period)]
     retire_after: Duration,
 
-    /// How often new tides are folded into the snapshot
+    /// How often new writes are added to the snapshot in the bucket
     #[arg(long, env = "TIDEMARK_SNAPSHOT_EVERY", default_value = "10s")]
     #[arg(value_name = "DURATION", value_parser = flags::period)]
     snapshot_every: Duration,
 
-    /// How long absorbed tides and replaced files stay in the bucket, to save readers work
+    /// How long replaced objects stay in the bucket. A replica that is further behind has to reload
+    /// the snapshot
     #[arg(long, env = "TIDEMARK_KEEP", default_value = "5m")]
     #[arg(value_name = "DURATION", value_parser = flags::duration)]
     keep: Duration,
 
-    /// How long after its first sending a keyed write can be sent again. Importing a backup replaces it
+    /// How long an idempotency key is remembered. `configure` changes it, and so does importing a
+    /// backup
     #[arg(long, env = "TIDEMARK_REMEMBER", default_value = "1h")]
     #[arg(value_name = "DURATION", value_parser = flags::period)]
     remember: Duration,
@@ -38,11 +45,16 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let Self { bucket, retire_after, snapshot_every, keep, remember } = self;
-        let settings =
-            Settings { retire_after, snapshot_every, keep, keys: KeyWindow::of(remember) };
+        let Self { bucket, gateway, retire_after, snapshot_every, keep, remember } = self;
+        let settings = Settings { retire_after, snapshot_every, keep, remember };
         process::run(1, async {
-            tidemark_bucket::init(&bucket.connect_for_command(Env::system(1))?, settings)
+            let env = Env::system(1);
+            let connect = |gateway: &String| {
+                let connected = Bucket::connect_through(Some(gateway), &bucket.url, env.clone());
+                connected.map(Bucket::retrying_while_throttled)
+            };
+            let gateways = gateway.iter().map(connect).collect::<Result<Vec<_>, _>>()?;
+            init_with_gateways(&bucket.connect_for_command(env)?, &gateways, settings)
                 .await
                 .with_context(|| format!("cannot create a database in {}", bucket.url))?;
             println!("The store honours conditional writes, also in a race.");

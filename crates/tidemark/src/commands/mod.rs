@@ -5,6 +5,8 @@
 
 mod compactor;
 mod completions;
+mod configure;
+#[cfg(feature = "dev")]
 mod dev;
 mod export;
 mod import;
@@ -13,19 +15,22 @@ mod repair;
 mod replica;
 mod shell;
 mod status;
+#[cfg(feature = "dev")]
 mod store;
 mod upgrade;
 mod verify;
 
 use anyhow::Result;
 
-pub use self::dev::follow_parent;
+#[cfg(feature = "dev")]
+pub use self::dev::exit_with_parent;
 pub use self::shell::{OUTCOME_UNKNOWN, is_outcome_unknown};
 
 /// What to do.
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
     /// Start three regions on this machine, to try Tidemark or to develop against it
+    #[cfg(feature = "dev")]
     Dev(dev::Args),
 
     #[command(flatten)]
@@ -37,7 +42,8 @@ pub enum Command {
     /// Serve reads and writes over HTTP, beside an application server
     Replica(replica::Args),
 
-    /// Gather, compact and sweep, or stand by to. Run two, near the bucket
+    /// Collect the replicas' writes, compact them and delete old objects. Run two near the bucket:
+    /// one is a standby
     Compactor(compactor::Args),
 
     /// Load rows in bulk into a database on which no replica or compactor has run yet
@@ -46,19 +52,23 @@ pub enum Command {
     /// Write every row to stdout or to a backup file, at one version, while the database is in use
     Export(export::Args),
 
-    /// Check every object, and that the snapshot, the tides and the logs join up
+    /// Check every object, and that the snapshot, the tides and the logs are consistent
     Verify(verify::Args),
 
-    /// Say what corruption has cost, and with --accept-loss get the database moving again
+    /// Report what damaged objects have lost, and with --accept-loss repair the database
     Repair(repair::Args),
 
     /// Show who gathers and compacts, the live logs and their lag, the tidemark and sizes
     Status(status::Args),
 
+    /// Change how long idempotency keys are remembered, while the database is in use
+    Configure(configure::Args),
+
     /// Switch on new format features, once every running process understands them
     Upgrade(upgrade::Args),
 
     /// Run a local S3 server, with the latency and faults of a distant one
+    #[cfg(feature = "dev")]
     Store(store::Args),
 
     /// Print a script that completes these commands in a shell
@@ -66,13 +76,14 @@ pub enum Command {
 }
 
 impl Command {
-    /// Does it.
+    /// Runs the command.
     pub fn run(self) -> Result<()> {
         // A replica or a compactor waits until the clock is corrected.
         if !matches!(self, Self::Replica(_) | Self::Compactor(_) | Self::Completions(_)) {
             tidemark_bucket::check_clock()?;
         }
         match self {
+            #[cfg(feature = "dev")]
             Self::Dev(args) => args.run(),
             Self::Verb(verb) => verb.run(),
             Self::Init(args) => args.run(),
@@ -83,7 +94,9 @@ impl Command {
             Self::Verify(args) => args.run(),
             Self::Repair(args) => args.run(),
             Self::Status(args) => args.run(),
+            Self::Configure(args) => args.run(),
             Self::Upgrade(args) => args.run(),
+            #[cfg(feature = "dev")]
             Self::Store(args) => args.run(),
             Self::Completions(args) => args.run(),
         }

@@ -7,7 +7,7 @@ use tidemark_bucket::Env;
 use crate::flags::BucketFlag;
 use crate::{bar, process};
 
-/// The most findings to print that call for no action. A lost history can leave thousands.
+/// The most findings to print that need no action. A lost history can leave thousands.
 const MAX_MINOR_FINDINGS: usize = 20;
 
 #[derive(Debug, clap::Args)]
@@ -15,7 +15,7 @@ pub struct Args {
     #[command(flatten)]
     bucket: BucketFlag,
 
-    /// Carry out the plan, and give up for good the writes that it names as lost
+    /// Carry out the plan, and permanently give up the writes that it names as lost
     #[arg(long, env = "TIDEMARK_ACCEPT_LOSS")]
     accept_loss: bool,
 }
@@ -24,7 +24,8 @@ impl Args {
     pub fn run(self) -> Result<()> {
         process::run(4, async {
             let bucket = self.bucket.connect_for_command(Env::system(process::cores()))?;
-            let findings = bar::showing(async |bar| repair(&bucket, self.accept_loss, bar).await);
+            let findings =
+                bar::with_progress(async |bar| repair(&bucket, self.accept_loss, bar).await);
             let findings = findings.await?;
             let (minor, major): (Vec<_>, Vec<_>) = findings
                 .iter()
@@ -34,7 +35,7 @@ impl Args {
             if let Some(more) = minor.len().checked_sub(MAX_MINOR_FINDINGS).filter(|&n| n > 0) {
                 println!("{more} more objects need no action now; `tidemark verify` names them.\n");
             }
-            if !self.accept_loss && findings.iter().any(Finding::is_curable) {
+            if !self.accept_loss && findings.iter().any(Finding::is_repairable) {
                 println!("Nothing was changed. To carry out the plan, add --accept-loss.");
                 return Ok(());
             }

@@ -21,17 +21,17 @@ pub struct Args {
     #[arg(long, env = "TIDEMARK_NAME", value_parser = flags::label)]
     name: String,
 
-    /// Where it runs, such as sydney
+    /// Where this replica runs, such as sydney
     #[arg(long, env = "TIDEMARK_REGION", value_parser = flags::label)]
     region: String,
 
-    /// The directory for its copy of the rows. It is only a cache: losing it loses nothing. Each
-    /// replica needs its own
+    /// The directory for this replica's local rows. It is only a cache: losing it loses nothing.
+    /// Each replica needs its own
     #[arg(long, env = "TIDEMARK_DATA", value_name = "DIR")]
     data: PathBuf,
 
-    /// Which rows to keep: `all`, so that every read works while cut off; only the `hot` ones; or,
-    /// with `auto`, all for as long as they fit in --disk
+    /// Which rows to keep: `all`, so that every read works while the bucket cannot be reached; only
+    /// the `hot` ones; or, with `auto`, all for as long as they fit in --disk
     #[arg(long, env = "TIDEMARK_HOLD", value_name = "auto|all|hot", default_value = "auto")]
     hold: Hold,
 
@@ -48,17 +48,19 @@ pub struct Args {
     #[command(flatten)]
     server: ServerFlags,
 
-    /// Fix the least time between two pushes. Shorter saves sooner and costs more
+    /// Use a fixed minimum time between two uploads of this replica's writes. A shorter time saves
+    /// writes sooner and costs more
     #[arg(long, env = "TIDEMARK_PUSH_GAP", value_name = "DURATION", help_heading = "Tuning")]
     #[arg(value_parser = flags::duration)]
     push_gap: Option<Duration>,
 
-    /// Fix the time between two tides, should this replica have to gather
+    /// Use a fixed time between two tides (batches of all replicas' writes), if this replica has to
+    /// make them in place of a compactor
     #[arg(long, env = "TIDEMARK_TIDE_GAP", value_name = "DURATION", help_heading = "Tuning")]
     #[arg(value_parser = flags::period)]
     tide_gap: Option<Duration>,
 
-    /// Threads that answer requests. One is the most frugal, for as long as it keeps up
+    /// Threads that answer requests. One thread uses the least CPU, if it is enough for the load
     #[arg(long, env = "TIDEMARK_THREADS", value_name = "N", help_heading = "Tuning")]
     #[arg(default_value = "1")]
     threads: NonZeroUsize,

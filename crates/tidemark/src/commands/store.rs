@@ -7,14 +7,14 @@ use crate::process;
 #[derive(Debug, clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    config: tidemark_store::Config,
+    config: tidemark_devstore::Config,
 }
 
 impl Args {
     pub fn run(self) -> Result<()> {
         // The store starts threads of its own, and this one only waits for a signal.
         process::run(1, async {
-            Ok(tidemark_store::serve(self.config, process::told_to_stop()?).await?)
+            Ok(tidemark_devstore::serve(self.config, process::shutdown_signal()?).await?)
         })
     }
 }

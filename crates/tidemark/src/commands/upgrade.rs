@@ -34,8 +34,10 @@ impl Args {
             );
             match done.new_features() {
                 Features::NONE => println!("There is nothing to switch on."),
-                new if done.applied => println!("Switched on for good: {new}."),
-                new => println!("Without --dry-run, these would be switched on for good: {new}."),
+                new if done.applied => println!("Switched on permanently: {new}."),
+                new => {
+                    println!("Without --dry-run, these would be switched on permanently: {new}.")
+                }
             }
             Ok(())
         })

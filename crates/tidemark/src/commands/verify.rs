@@ -18,11 +18,13 @@ impl Args {
     pub fn run(self) -> Result<()> {
         process::run(4, async {
             let bucket = self.bucket.connect_for_command(Env::system(process::cores()))?;
-            let report = bar::showing(async |bar| verify(&bucket, bar).await).await?;
+            let report = bar::with_progress(async |bar| verify(&bucket, bar).await).await?;
             println!(
-                "Checked {} files ({} rows, {}), {} tides and {} segments, up to tide {}.",
+                "Checked {} files ({} rows, {} receipts, {}), {} tides and {} segments, up to \
+                 tide {}.",
                 report.files,
                 HumanCount(report.rows),
+                HumanCount(report.receipts),
                 HumanBytes(report.bytes),
                 report.tides,
                 report.segments,
@@ -43,13 +45,13 @@ impl Args {
             problems.iter().for_each(|problem| println!("{problem}"));
             let damaged = match &problems[..] {
                 [] => {
-                    println!("The database is sound.");
+                    println!("The database is intact.");
                     return Ok(());
                 }
                 [only] => format!("{} is", only.name()),
                 [first, more @ ..] => format!("{} and {} more are", first.name(), more.len()),
             };
-            bail!("{damaged} damaged; `tidemark repair` says what that costs and what to do")
+            bail!("{damaged} damaged; `tidemark repair` says what is lost and what to do")
         })
     }
 }

@@ -11,20 +11,21 @@ use http::header::CONTENT_TYPE;
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Frame, Incoming, SizeHint};
 use serde::Serialize;
+use tidemark_api::Code;
 use tokio::time::{Instant, timeout_at};
 
-use super::wire::Turn;
-use super::{Code, Problem, Response, Share};
+use super::timeout_stream::RequestGuard;
+use super::{Permit, Problem, Response};
 
-/// Request bodies this small are bounded by the number of requests alone, so that a few clients with large
-/// ones cannot shut everybody else out.
-const SMALL: usize = 16 << 10;
+/// Request bodies this small are bounded by the number of requests alone, so that a few clients
+/// with large ones cannot block all other clients.
+const SMALL_BODY_SIZE: usize = 16 << 10;
 
 /// The body of an answer.
 pub struct Body {
     content: Content,
     /// Dropped with the body, which is how the connection learns that the answer is complete.
-    pub(super) turn: Option<Turn>,
+    pub(super) request_guard: Option<RequestGuard>,
 }
 
 enum Content {
@@ -39,7 +40,7 @@ pub fn respond(content_type: &'static str, body: impl Into<Body>) -> Response {
     response
 }
 
-/// A 200 answer in JSON, ending in a newline for the sake of terminals.
+/// A 200 answer in JSON, ending in a newline for terminals.
 pub fn json(value: &impl Serialize) -> Response {
     let mut text = Vec::with_capacity(1024);
     serde_json::to_writer(&mut text, value).expect("answers are made of JSON's own types");
@@ -50,7 +51,7 @@ pub fn json(value: &impl Serialize) -> Response {
 impl Body {
     /// A body that asks `chunks` for more only when the client has taken what came before.
     pub fn stream(chunks: impl Stream<Item = Bytes> + Send + 'static) -> Self {
-        Self { content: Content::Stream(chunks.boxed()), turn: None }
+        Self { content: Content::Stream(chunks.boxed()), request_guard: None }
     }
 
     /// The length of a body that is not a stream.
@@ -61,13 +62,13 @@ impl Body {
     /// Keeps `guard` until the last byte of this body has left the process.
     pub fn hold(&mut self, guard: impl Send + 'static) {
         if let Content::Whole(Some(bytes)) = &mut self.content {
-            *bytes = guarded(bytes.clone(), guard);
+            *bytes = with_guard(bytes.clone(), guard);
         }
     }
 }
 
 /// The same bytes. `guard` is dropped with the last of them.
-pub fn guarded(bytes: Bytes, guard: impl Send + 'static) -> Bytes {
+pub fn with_guard(bytes: Bytes, guard: impl Send + 'static) -> Bytes {
     struct Guarded<G> {
         bytes: Bytes,
         _guard: G,
@@ -84,7 +85,7 @@ pub fn guarded(bytes: Bytes, guard: impl Send + 'static) -> Bytes {
 
 impl<T: Into<Bytes>> From<T> for Body {
     fn from(bytes: T) -> Self {
-        Self { content: Content::Whole(Some(bytes.into())), turn: None }
+        Self { content: Content::Whole(Some(bytes.into())), request_guard: None }
     }
 }
 
@@ -120,11 +121,11 @@ impl hyper::body::Body for Body {
 /// The body of a request, which may still be on its way.
 pub enum RequestBody {
     Http1(Incoming),
-    Http2 { stream: h2::RecvStream, announced: u64 },
+    Http2 { stream: h2::RecvStream, content_length: u64 },
 }
 
 impl RequestBody {
-    /// Whether nothing of it is left to read.
+    /// Whether nothing of the body is left to read.
     pub fn is_end_stream(&self) -> bool {
         match self {
             Self::Http1(body) => body.is_end_stream(),
@@ -132,11 +133,11 @@ impl RequestBody {
         }
     }
 
-    /// Its `Content-Length`, or else 0.
-    fn announced(&self) -> u64 {
+    /// The body's `Content-Length`, or else 0.
+    fn content_length(&self) -> u64 {
         match self {
             Self::Http1(body) => body.size_hint().lower(),
-            Self::Http2 { announced, .. } => *announced,
+            Self::Http2 { content_length, .. } => *content_length,
         }
     }
 
@@ -150,27 +151,27 @@ impl RequestBody {
                 chunk.filter(|chunk| stream.flow_control().release_capacity(chunk.len()).is_ok())
             }
         };
-        Some(chunk.ok_or_else(|| Problem::invalid("the body broke off; send it again")))
+        Some(chunk.ok_or_else(|| Problem::invalid("the body is incomplete; send it again")))
     }
 }
 
 /// Reads a request's body of up to `limit` bytes.
 ///
-/// `share` takes the announced length at once. If it grew only with the bytes that arrive, a crowd
-/// of large writes would each get a part of the budget, and none would get enough.
+/// `permit` reserves the whole `Content-Length` at once. If it grew only with the bytes that
+/// arrive, many large writes would each get a part of the budget, and none would get enough.
 pub async fn read_body(
     body: &mut RequestBody,
     limit: usize,
     deadline: Instant,
-    share: &mut Share,
+    permit: &mut Permit,
 ) -> Result<Vec<u8>, Problem> {
-    let mut room = SMALL;
+    let mut room = SMALL_BODY_SIZE;
     let mut make_room = |length: usize| {
         if length > limit {
             let detail = format!("the body may have {} MiB; split the request", limit >> 20);
             return Err(Problem::new(Code::TooLarge, detail));
         }
-        if length > room && !share.grow(length - room) {
+        if length > room && !permit.grow(length - room) {
             return Err(Problem::too_many("bytes are in flight"));
         }
         room = room.max(length);
@@ -180,9 +181,9 @@ pub async fn read_body(
         let detail = "the body did not arrive in time; send it faster, or raise `timeout_ms`";
         Problem::new(Code::Timeout, detail)
     };
-    let announced = usize::try_from(body.announced()).unwrap_or(usize::MAX);
-    make_room(announced)?;
-    let mut bytes = Vec::with_capacity(announced);
+    let content_length = usize::try_from(body.content_length()).unwrap_or(usize::MAX);
+    make_room(content_length)?;
+    let mut bytes = Vec::with_capacity(content_length);
     while !body.is_end_stream()
         && let Some(chunk) = timeout_at(deadline, body.next_chunk()).await.map_err(too_slow)?
     {

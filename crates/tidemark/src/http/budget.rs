@@ -1,20 +1,20 @@
-//! A bound on something that many requests draw from.
+//! A counting semaphore that never waits.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-/// So many requests or bytes. Nobody waits for it: a queue would be one more thing to bound, and
-/// a client that is told at once can try another replica.
+/// A limit on requests or bytes in flight. Nothing waits for a permit: a queue would need a limit
+/// too, and a client that is rejected at once can try another replica.
 #[derive(Clone, Debug)]
 pub struct Budget {
     used: Arc<AtomicUsize>,
     limit: usize,
 }
 
-/// Part of a [`Budget`], given back when dropped.
+/// Part of a [`Budget`], released when dropped.
 #[derive(Debug)]
-pub struct Share {
+pub struct Permit {
     budget: Budget,
     amount: usize,
 }
@@ -31,18 +31,18 @@ impl Budget {
     }
 
     /// Takes `amount`, if that much is left.
-    pub fn take(&self, amount: usize) -> Option<Share> {
-        let mut share = self.empty();
-        share.grow(amount).then_some(share)
+    pub fn take(&self, amount: usize) -> Option<Permit> {
+        let mut permit = self.empty();
+        permit.grow(amount).then_some(permit)
     }
 
-    /// A share of nothing, which can grow.
-    pub fn empty(&self) -> Share {
-        Share { budget: self.clone(), amount: 0 }
+    /// An empty permit, which can grow.
+    pub fn empty(&self) -> Permit {
+        Permit { budget: self.clone(), amount: 0 }
     }
 }
 
-impl Share {
+impl Permit {
     /// Takes `more`, if that much is left.
     #[must_use]
     pub fn grow(&mut self, more: usize) -> bool {
@@ -56,7 +56,7 @@ impl Share {
     }
 }
 
-impl Drop for Share {
+impl Drop for Permit {
     fn drop(&mut self) {
         self.budget.used.fetch_sub(self.amount, Relaxed);
     }
@@ -67,12 +67,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn shares_come_back_and_a_refusal_takes_nothing() {
+    fn a_dropped_permit_is_released_and_a_refusal_takes_nothing() {
         let budget = Budget::new(10);
-        let mut share = budget.take(6).unwrap();
+        let mut permit = budget.take(6).unwrap();
         assert!(budget.take(5).is_none());
-        assert!(share.grow(4) && !share.grow(1));
-        drop(share);
+        assert!(permit.grow(4) && !permit.grow(1));
+        drop(permit);
         assert_eq!(budget.used(), 0);
     }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
+use tidemark_api::{Code, Outcome};
 use tidemark_bucket::while_clock_is_valid;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -16,13 +17,13 @@ use tokio_rustls::TlsAcceptor;
 
 use super::slots::Slot;
 use super::socket::Socket;
-use super::wire::{Conversation, HEAD_PATIENCE, Wire};
-use super::{Budget, Code, Outcome, Problem, RequestBody, Share, Site, http2};
+use super::timeout_stream::{ConnectionPhase, HEADER_TIMEOUT, TimeoutStream};
+use super::{Budget, Handler, Permit, Problem, RequestBody, http2};
 
 /// The most that a connection buffers each way, and so the longest head.
-pub(super) const BUFFER: usize = 64 << 10;
-/// How long a client may go on sending after the server has said its last.
-pub(super) const LINGER: Duration = Duration::from_secs(5);
+pub(super) const BUFFER_SIZE: usize = 64 << 10;
+/// How long a client may go on sending after the server's last response.
+pub(super) const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What the requests of one connection share.
 pub(super) struct Connection {
@@ -34,13 +35,13 @@ pub(super) struct Connection {
 }
 
 impl Connection {
-    /// Whether a request on it has passed the check of its token.
+    /// Whether a request on this connection has passed the check of its token.
     pub fn is_confirmed(&self) -> bool {
         self.slot.is_confirmed()
     }
 
     /// Room for one more stream. A client without a valid token gets none.
-    pub fn extra_stream(&self) -> Option<Share> {
+    pub fn extra_stream(&self) -> Option<Permit> {
         self.is_confirmed().then(|| self.streams.take(1))?
     }
 }
@@ -48,17 +49,17 @@ impl Connection {
 /// The client that has sent a request.
 pub struct Peer<'a> {
     pub(super) connection: &'a Connection,
-    /// Whether it has cancelled this request alone, which only HTTP/2 can.
+    /// Whether the client has cancelled this request alone, which only HTTP/2 can.
     pub(super) is_cancelled: &'a (dyn Fn() -> bool + Sync),
 }
 
 impl Peer<'_> {
-    /// Whether the server has too many connections, and keeps this one only to say so.
+    /// Whether the server has too many connections, and keeps this one only to answer 429.
     pub fn is_over_limit(&self) -> bool {
         self.connection.over_limit.load(Ordering::Relaxed)
     }
 
-    /// Notes that the client may use the API, so that its connection is never closed to make room
+    /// Records that the client may use the API, so that its connection is never closed to make room
     /// for another. Returns false if the server has no room for this one.
     pub fn confirm(&self, has_token: bool) -> bool {
         let has_room = self.connection.slot.confirm(has_token);
@@ -67,8 +68,8 @@ impl Peer<'_> {
     }
 
     /// Whether the client has closed the connection or cancelled the request, as of this instant.
-    pub fn has_hung_up(&self) -> bool {
-        self.connection.socket.has_hung_up() || (self.is_cancelled)()
+    pub fn has_disconnected(&self) -> bool {
+        self.connection.socket.has_disconnected() || (self.is_cancelled)()
     }
 }
 
@@ -78,16 +79,16 @@ pub async fn serve(
     slot: Slot,
     streams: Budget,
     tls: Option<TlsAcceptor>,
-    site: &impl Site,
+    handler: &impl Handler,
 ) {
     let socket = Socket::new(stream);
     let connection =
         Connection { socket: socket.clone(), slot, over_limit: AtomicBool::new(false), streams };
-    let Some(tls) = tls else { return converse(socket, &connection, site).await };
+    let Some(tls) = tls else { return serve_http(socket, &connection, handler).await };
     // Boxed, so that plain connections do not carry room for the state of TLS.
     let encrypted = Box::pin(async {
-        match timeout(HEAD_PATIENCE, while_clock_is_valid(tls.accept(socket))).await {
-            Ok(Ok(Ok(stream))) => converse(stream, &connection, site).await,
+        match timeout(HEADER_TIMEOUT, while_clock_is_valid(tls.accept(socket))).await {
+            Ok(Ok(Ok(stream))) => serve_http(stream, &connection, handler).await,
             Ok(Ok(Err(error))) => tracing::debug!(%error, "a TLS handshake failed"),
             Ok(Err(error)) => tracing::debug!(%error, "a TLS handshake was abandoned"),
             Err(_) => tracing::debug!("a TLS handshake took too long"),
@@ -96,73 +97,76 @@ pub async fn serve(
     encrypted.await;
 }
 
-/// Speaks HTTP/1.1, unless `hyper` finds the preface of HTTP/2 in place of a request.
-async fn converse<S: AsyncRead + AsyncWrite + Unpin + Send>(
+/// Serves HTTP/1.1, unless `hyper` finds the preface of HTTP/2 in place of a request.
+async fn serve_http<S: AsyncRead + AsyncWrite + Unpin + Send>(
     mut stream: S,
     connection: &Connection,
-    site: &impl Site,
+    handler: &impl Handler,
 ) {
     let peer = &Peer { connection, is_cancelled: &|| false };
-    let conversation = Conversation::new();
+    let phase = ConnectionPhase::new();
     let service = service_fn(|request: http::Request<_>| {
         let request = request.map(RequestBody::Http1);
-        let turn = conversation.take_turn();
+        let request_guard = phase.begin_request();
         async move {
             // Boxed, so that an idle connection does not carry room for the state of a request.
-            let mut response = Box::pin(site.answer(request, peer)).await;
-            response.body_mut().turn = Some(turn);
+            let mut response = Box::pin(handler.answer(request, peer)).await;
+            response.body_mut().request_guard = Some(request_guard);
             Ok::<_, Infallible>(response)
         }
     });
-    let is_short_of_memory = || site.is_short_of_memory();
-    let wire = TokioIo::new(Wire::new(&mut stream, conversation.clone(), &is_short_of_memory));
-    let mut serving = http1::Builder::new().max_buf_size(BUFFER).serve_connection(wire, service);
+    let is_short_of_memory = || handler.is_short_of_memory();
+    let timeout_stream =
+        TokioIo::new(TimeoutStream::new(&mut stream, phase.clone(), &is_short_of_memory));
+    let mut serving =
+        http1::Builder::new().max_buf_size(BUFFER_SIZE).serve_connection(timeout_stream, service);
 
-    let ending = while_clock_is_valid(&mut serving).await;
-    let http1::Parts { io: wire, read_buf: unread, .. } = serving.into_parts();
-    let complaint = match ending {
+    let result = while_clock_is_valid(&mut serving).await;
+    let http1::Parts { io: timeout_stream, read_buf: unread, .. } = serving.into_parts();
+    let problem = match result {
         Ok(Err(error)) if error.is_parse_version_h2() => {
-            // From here on the wire only limits how long a write may be blocked.
-            let _turn = conversation.take_turn();
-            let serving = Box::pin(http2::serve(wire.into_inner(), unread, connection, site));
+            // From here on the `TimeoutStream` only limits how long a write may be blocked.
+            let _request_guard = phase.begin_request();
+            let serving =
+                Box::pin(http2::serve(timeout_stream.into_inner(), unread, connection, handler));
             if let Ok(Err(error)) = while_clock_is_valid(serving).await {
                 tracing::debug!(%error, "an HTTP/2 connection failed");
             }
             None
         }
-        Ok(ending) => ending.err().and_then(|error| complaint(&error, &conversation)),
-        // A request that the site has been given may have had an effect, so it gets no answer.
-        Err(_) if !conversation.is_clients_turn() => None,
+        Ok(result) => result.err().and_then(|error| parse_error(&error, &phase)),
+        // A request that has reached the handler may have had an effect, so it gets no answer.
+        Err(_) if !phase.is_waiting_for_client() => None,
         Err(clock) => {
             Some(Problem::new(Code::NotReady, clock.to_string()).with_outcome(Outcome::Refused))
         }
     };
-    let _ = timeout(LINGER, close(stream, complaint)).await;
+    let _ = timeout(LINGER_TIMEOUT, close(stream, problem)).await;
 }
 
-/// What to tell a client whose request never got as far as the site.
-fn complaint(error: &hyper::Error, conversation: &Conversation) -> Option<Problem> {
+/// The error response for a request that never reached the handler.
+fn parse_error(error: &hyper::Error, phase: &ConnectionPhase) -> Option<Problem> {
     let problem = if error.is_parse_too_large() {
         Problem::new(Code::TooLarge, "the URL and headers may have 64 KiB, in up to 100 headers")
     } else if error.is_parse() {
         Problem::invalid(format!("this is neither HTTP/1.1 nor HTTP/2: {error}"))
-    } else if conversation.is_mid_head() {
+    } else if phase.is_mid_head() {
         Problem::new(Code::Timeout, "a request's headers must arrive within 5 seconds")
     } else {
         return None;
     };
-    // Nobody knows whether it was a write. If it was, it certainly had no effect.
+    // The request may have been a write. If so, it certainly had no effect.
     Some(problem.with_outcome(Outcome::Refused))
 }
 
-/// Closing a socket with bytes unread resets it, and a client that is still sending a body that was
-/// turned down would never read why. So the rest is read and thrown away.
+/// A lingering close. Closing a socket with unread bytes resets it, and a client that is still
+/// sending a rejected body would never read the error. So the rest is read and discarded.
 async fn close<S: AsyncRead + AsyncWrite + Unpin>(
     mut stream: S,
-    complaint: Option<Problem>,
+    problem: Option<Problem>,
 ) -> io::Result<()> {
-    if let Some(problem) = complaint {
-        stream.write_all(problem.last_words().as_bytes()).await?;
+    if let Some(problem) = problem {
+        stream.write_all(problem.to_raw_response().as_bytes()).await?;
     }
     stream.shutdown().await?;
     tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.map(drop)

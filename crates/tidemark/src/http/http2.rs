@@ -1,7 +1,8 @@
-//! A connection that speaks HTTP/2, and so carries many requests at once.
+//! An HTTP/2 connection, which multiplexes many requests at once.
 //!
-//! `h2` speaks the protocol. One task polls it and all the connection's requests, so that a write
-//! can ask at the last moment whether its client has cancelled it: see [`Session::is_cancelled`].
+//! `h2` implements the protocol. One task polls it and all the connection's requests, so that a
+//! write can ask at the last moment whether its client has cancelled it: see
+//! [`Http2Connection::is_cancelled`].
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -21,30 +22,32 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::task::coop;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::connection::{BUFFER, Connection, LINGER, Peer};
-use super::intake::{Intake, Reading};
-use super::wire::{BLOCKED_CHECK_INTERVAL, IDLE_PATIENCE, is_too_slow};
-use super::{Body, Budget, Request, RequestBody, Share, Site, guarded};
+use super::connection::{BUFFER_SIZE, Connection, LINGER_TIMEOUT, Peer};
+use super::gated_reader::{GatedReader, ReadGate};
+use super::timeout_stream::{BLOCKED_CHECK_INTERVAL, IDLE_TIMEOUT, is_too_slow};
+use super::{Body, Budget, Handler, Permit, Request, RequestBody, with_guard};
 
 /// The requests that one connection may have open. A client with more opens another, or waits.
 const MAX_STREAMS: u32 = 2048;
-/// Every connection may have this many. Further ones need a valid token, and a share of a budget.
-const OWN_STREAMS: usize = 8;
+/// Every connection may have this many streams. Further ones need a valid token, and a permit from
+/// the server's budget.
+const RESERVED_STREAMS: usize = 8;
 /// Reads from the socket that are enough for a first request. Until a valid token has come, each
-/// further read waits for a turn, since frames cost CPU even if they never make a request.
-const FREE_READS: u8 = 8;
-/// Requests that were cancelled before the server saw them, as all are that time out in a freeze.
+/// further read waits for admission, since frames cost CPU even if they never make a request.
+const UNTHROTTLED_READS: u8 = 8;
+/// Requests that were cancelled before the server saw them, such as all that time out while the
+/// process is paused.
 const MAX_CANCELLED_STREAMS: usize = 65_536;
 /// Bodies are read as they arrive, so these windows only keep a distant client from waiting.
 const STREAM_WINDOW: u32 = 1 << 20;
 const CONNECTION_WINDOW: u32 = 4 << 20;
 
 /// What the requests of one connection share. The lock is never contended.
-struct Session<'a, S, T> {
+struct Http2Connection<'a, S, T> {
     protocol: Mutex<h2::server::Connection<S, Bytes>>,
-    reading: &'a Mutex<Reading>,
+    gate: &'a Mutex<ReadGate>,
     connection: &'a Connection,
-    site: &'a T,
+    handler: &'a T,
 }
 
 /// Serves HTTP/2 on a `stream` from which `unread` has been taken already.
@@ -52,55 +55,57 @@ pub async fn serve<S: AsyncRead + AsyncWrite + Unpin + Send>(
     stream: S,
     unread: Bytes,
     connection: &Connection,
-    site: &impl Site,
+    handler: &impl Handler,
 ) -> Result<(), h2::Error> {
-    let reading = &Mutex::new(Reading::Allowed);
+    let gate = &Mutex::new(ReadGate::Allowed);
     let (incoming, outgoing) = tokio::io::split(stream);
     let handshake = Builder::new()
         .max_concurrent_streams(MAX_STREAMS)
         .max_pending_accept_reset_streams(MAX_CANCELLED_STREAMS)
-        .max_header_list_size(BUFFER as u32)
-        .max_send_buffer_size(BUFFER)
+        .max_header_list_size(BUFFER_SIZE as u32)
+        .max_send_buffer_size(BUFFER_SIZE)
         .initial_window_size(STREAM_WINDOW)
         .initial_connection_window_size(CONNECTION_WINDOW)
-        .handshake(tokio::io::join(Intake::new(incoming, unread, reading), outgoing));
+        .handshake(tokio::io::join(GatedReader::new(incoming, unread, gate), outgoing));
     let protocol = Mutex::new(handshake.await?);
-    Session { protocol, reading, connection, site }.run().await
+    Http2Connection { protocol, gate, connection, handler }.run().await
 }
 
-impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Site> Session<'_, S, T> {
+impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S, T> {
     async fn run(&self) -> Result<(), h2::Error> {
-        let (own_streams, mut requests) = (Budget::new(OWN_STREAMS), FuturesUnordered::new());
-        let (mut idle, mut is_leaving) = (pin!(sleep(IDLE_PATIENCE)), false);
-        let turns = stream::repeat(()).then(|()| self.site.admit_anonymous());
-        let mut anonymous_reads = pin!(stream::iter(0..FREE_READS).map(drop).chain(turns));
+        let (reserved_streams, mut requests) =
+            (Budget::new(RESERVED_STREAMS), FuturesUnordered::new());
+        let (mut idle, mut is_closing) = (pin!(sleep(IDLE_TIMEOUT)), false);
+        let admissions = stream::repeat(()).then(|()| self.handler.admit_anonymous());
+        let mut anonymous_reads =
+            pin!(stream::iter(0..UNTHROTTLED_READS).map(drop).chain(admissions));
         poll_fn(|context| {
             loop {
                 while let Poll::Ready(Some(_)) = requests.poll_next_unpin(context) {
-                    idle.as_mut().reset(Instant::now() + IDLE_PATIENCE);
+                    idle.as_mut().reset(Instant::now() + IDLE_TIMEOUT);
                 }
                 if requests.is_empty() && idle.poll_unpin(context).is_ready() {
-                    if std::mem::replace(&mut is_leaving, true) {
+                    if std::mem::replace(&mut is_closing, true) {
                         return Poll::Ready(Ok(()));
                     }
                     self.protocol.lock().graceful_shutdown();
-                    idle.as_mut().reset(Instant::now() + LINGER);
+                    idle.as_mut().reset(Instant::now() + LINGER_TIMEOUT);
                     continue;
                 }
                 let accepted = self.protocol.lock().poll_accept(context)?;
                 match accepted {
                     Poll::Ready(Some((request, mut reply))) => {
-                        match own_streams.take(1).or_else(|| self.connection.extra_stream()) {
-                            Some(share) => requests.push(self.answer(request, reply, share)),
+                        match reserved_streams.take(1).or_else(|| self.connection.extra_stream()) {
+                            Some(permit) => requests.push(self.answer(request, reply, permit)),
                             None => reply.send_reset(Reason::REFUSED_STREAM),
                         }
                     }
                     Poll::Ready(None) => return Poll::Ready(Ok(())),
-                    Poll::Pending if *self.reading.lock() == Reading::Paused => {
+                    Poll::Pending if *self.gate.lock() == ReadGate::Paused => {
                         if !self.connection.is_confirmed() {
                             ready!(anonymous_reads.poll_next_unpin(context));
                         }
-                        self.reading.lock().resume();
+                        self.gate.lock().resume();
                     }
                     Poll::Pending => return Poll::Pending,
                 }
@@ -111,19 +116,19 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Site> Session<'_, S, T> {
         .await
     }
 
-    /// Answers one request. Leaving early resets its stream, and no other.
+    /// Answers one request. Returning early resets its stream, and no other.
     async fn answer(
         &self,
         request: http::Request<RecvStream>,
         reply: SendResponse<Bytes>,
-        share: Share,
+        permit: Permit,
     ) -> Option<()> {
         let (reply, wants_body) = (Mutex::new(reply), request.method() != Method::HEAD);
         let is_cancelled = || self.is_cancelled(&reply);
         let peer = Peer { connection: self.connection, is_cancelled: &is_cancelled };
         let response = tokio::select! {
             biased;
-            response = self.site.answer(as_in_http1(request), &peer) => response,
+            response = self.handler.answer(with_host_header(request), &peer) => response,
             _ = poll_fn(|context| reply.lock().poll_reset(context)) => return None,
         };
 
@@ -136,7 +141,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Site> Session<'_, S, T> {
         }
         let head = http::Response::from_parts(head, ());
         let stream = reply.lock().send_response(head, !wants_body).ok()?;
-        if wants_body { self.send_body(stream, body, share).await } else { Some(()) }
+        if wants_body { self.send_body(stream, body, permit).await } else { Some(()) }
     }
 
     /// Whether the client has reset this stream, as of this instant.
@@ -147,11 +152,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Site> Session<'_, S, T> {
         // `run` and `answer` poll both again before the task sleeps, with the real waker.
         let context = &mut Context::from_waker(Waker::noop());
         let read_all = poll_fn(|context| {
-            *self.reading.lock() = Reading::Allowed;
+            *self.gate.lock() = ReadGate::Allowed;
             while self.protocol.lock().poll_closed(context).is_pending() {
-                let mut reading = self.reading.lock();
-                if !reading.resume() {
-                    return Poll::Ready(*reading == Reading::Exhausted);
+                let mut gate = self.gate.lock();
+                if !gate.resume() {
+                    return Poll::Ready(*gate == ReadGate::Exhausted);
                 }
             }
             Poll::Ready(false)
@@ -166,7 +171,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Site> Session<'_, S, T> {
         &self,
         mut stream: SendStream<Bytes>,
         mut body: Body,
-        share: Share,
+        permit: Permit,
     ) -> Option<()> {
         loop {
             let frame = tokio::select! {
@@ -179,13 +184,14 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Site> Session<'_, S, T> {
             let rest = self.send_until_it_fits(&mut stream, chunk.unwrap_or_default()).await?;
             if is_last {
                 // The stream takes memory until its last byte has left.
-                return stream.send_data(guarded(rest, share), true).ok();
+                return stream.send_data(with_guard(rest, permit), true).ok();
             }
             stream.send_data(rest, false).ok()?;
         }
     }
 
-    /// Sends the start of `chunk`, until the client's window has room for the rest, which it returns.
+    /// Sends the start of `chunk`, until the client's window has room for the rest, which it
+    /// returns.
     async fn send_until_it_fits(
         &self,
         stream: &mut SendStream<Bytes>,
@@ -205,7 +211,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Site> Session<'_, S, T> {
             let more = poll_fn(|context| stream.poll_capacity(context));
             let is_open = |more: Option<Result<_, _>>| more.is_some_and(|it| it.is_ok());
             if !timeout(BLOCKED_CHECK_INTERVAL, more).await.map_or(true, is_open)
-                || is_too_slow(since, last_progress, &|| self.site.is_short_of_memory())
+                || is_too_slow(since, last_progress, &|| self.handler.is_short_of_memory())
             {
                 return None;
             }
@@ -214,11 +220,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Site> Session<'_, S, T> {
 }
 
 /// Gives the request the `Host` header that the check of origins looks at.
-fn as_in_http1(request: http::Request<RecvStream>) -> Request {
+fn with_host_header(request: http::Request<RecvStream>) -> Request {
     let (mut head, stream) = request.into_parts();
     if let Some(Ok(host)) = head.uri.authority().map(|it| HeaderValue::from_str(it.as_str())) {
         head.headers.insert(HOST, host);
     }
     let length = head.headers.get(CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
-    Request::from_parts(head, RequestBody::Http2 { stream, announced: length.unwrap_or(0) })
+    Request::from_parts(head, RequestBody::Http2 { stream, content_length: length.unwrap_or(0) })
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio_rustls::TlsAcceptor;
 
-use super::{Budget, Site, Slots, connection};
+use super::{Budget, Handler, Slots, connection};
 
 /// When a replica fails, all of its clients come to the next one at once.
 const BACKLOG: u32 = 4096;
@@ -29,15 +29,15 @@ impl Listener {
         Ok(Self { addr: socket.local_addr()?, socket: socket.listen(BACKLOG)?, tls })
     }
 
-    /// Where clients find it.
+    /// The URL for clients.
     pub fn url(&self) -> String {
         let scheme = if self.tls.is_some() { "https" } else { "http" };
         format!("{scheme}://{}", self.addr)
     }
 
-    /// Serves `site` to as many clients as `connections` allows. Dropping the future closes the
-    /// port, and leaves the connections that there are to finish. HTTP/2 connections share `streams`.
-    pub async fn serve(self, site: Arc<impl Site>, connections: Slots, streams: Budget) {
+    /// Serves `handler` to as many clients as `connections` allows. Dropping the future closes the
+    /// port, and lets the open connections finish. HTTP/2 connections share `streams`.
+    pub async fn serve(self, handler: Arc<impl Handler>, connections: Slots, streams: Budget) {
         loop {
             let stream = match self.socket.accept().await {
                 Ok((stream, _)) => stream,
@@ -49,12 +49,12 @@ impl Listener {
                 }
             };
             let (slot, evicted) = connections.take();
-            let (site, tls, streams) = (site.clone(), self.tls.clone(), streams.clone());
+            let (handler, tls, streams) = (handler.clone(), self.tls.clone(), streams.clone());
             tokio::spawn(async move {
                 tokio::select! {
                     biased;
                     _ = evicted => {}
-                    () = connection::serve(stream, slot, streams, tls, &*site) => {}
+                    () = connection::serve(stream, slot, streams, tls, &*handler) => {}
                 }
             });
         }

@@ -1,35 +1,37 @@
-//! An HTTP server that stays small whatever its clients do.
+//! An HTTP server whose memory is bounded whatever its clients do.
 //!
-//! `hyper` speaks HTTP/1.1 and `h2` HTTP/2. This module adds what a database needs around them:
+//! `hyper` implements HTTP/1.1 and `h2` HTTP/2. This module adds what a database needs around them:
 //!
 //! - `listener` accepts connections, `slots` limits their number, and `tls` encrypts them.
-//! - `connection` serves one. Under it, `wire` gives every wait on the client a deadline, and
-//!   `socket` can tell at any moment whether the client is still there.
-//! - `http2` takes over a connection that starts with its preface, and reads through `intake`.
+//! - `connection` serves one. Under it, `timeout_stream` gives every wait on the client a deadline,
+//!   and `socket` can tell at any moment whether the client is still there.
+//! - `http2` takes over a connection that starts with its preface, and reads through
+//!   `gated_reader`.
 //! - `tokens` knows who may do what, and `budget` bounds the requests and bytes in flight.
 //! - `body` reads requests and carries answers, and `problem` is the one form of every error.
 //!
-//! What requests *mean* is up to a [`Site`]. There is no router or middleware stack in between:
-//! a replica answers for a fraction of one core, and a dozen paths are easily matched by hand.
+//! What requests *mean* is decided by a [`Handler`]. There is no router or middleware stack in
+//! between: a replica should use a fraction of one core, and a dozen paths are easily matched by
+//! hand.
 
 mod body;
 mod budget;
 mod connection;
+mod gated_reader;
 mod http2;
-mod intake;
 mod listener;
 mod problem;
 mod slots;
 mod socket;
+mod timeout_stream;
 mod tls;
 mod tokens;
-mod wire;
 
-pub use body::{Body, RequestBody, guarded, json, read_body, respond};
-pub use budget::{Budget, Share};
+pub use body::{Body, RequestBody, json, read_body, respond, with_guard};
+pub use budget::{Budget, Permit};
 pub use connection::Peer;
 pub use listener::Listener;
-pub use problem::{Code, KeyedFields, Outcome, Problem};
+pub use problem::{KeyedFields, Problem};
 pub use slots::Slots;
 pub use tls::acceptor;
 pub use tokens::{Role, Tokens};
@@ -40,8 +42,8 @@ pub type Request = http::Request<RequestBody>;
 pub type Response = http::Response<Body>;
 
 /// What a server serves.
-pub trait Site: Send + Sync + 'static {
-    /// Answers one request. The future is dropped if the client hangs up or cancels it.
+pub trait Handler: Send + Sync + 'static {
+    /// Answers one request. The future is dropped if the client disconnects or cancels it.
     ///
     /// An answer with `Connection: close` ends the connection, in either protocol.
     fn answer(&self, request: Request, peer: &Peer<'_>) -> impl Future<Output = Response> + Send;

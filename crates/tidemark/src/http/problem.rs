@@ -1,66 +1,12 @@
 //! Errors, as `application/problem+json` (RFC 9457).
 
+use http::HeaderValue;
 use http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
-use http::{HeaderValue, StatusCode};
 use serde::Serialize;
+use tidemark_api::{Code, Outcome};
 use utoipa::ToSchema;
 
 use super::{Response, respond};
-
-/// What went wrong, for programs to act on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema, strum::IntoStaticStr)]
-#[strum(serialize_all = "snake_case")]
-#[serde(rename_all = "snake_case")]
-pub enum Code {
-    Invalid,
-    Unauthenticated,
-    Forbidden,
-    NotFound,
-    MethodNotAllowed,
-    NoSuchRow,
-    KeyExpired,
-    KeyReused,
-    TooLarge,
-    Overloaded,
-    BucketUnreachable,
-    NotReady,
-    BehindSession,
-    Unavailable,
-    Corrupt,
-    Timeout,
-}
-
-impl Code {
-    fn status(self) -> StatusCode {
-        match self {
-            Self::Invalid => StatusCode::BAD_REQUEST,
-            Self::Unauthenticated => StatusCode::UNAUTHORIZED,
-            Self::Forbidden => StatusCode::FORBIDDEN,
-            Self::NotFound => StatusCode::NOT_FOUND,
-            Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
-            Self::NoSuchRow => StatusCode::CONFLICT,
-            Self::KeyExpired => StatusCode::GONE,
-            Self::KeyReused => StatusCode::UNPROCESSABLE_ENTITY,
-            Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
-            Self::Overloaded => StatusCode::TOO_MANY_REQUESTS,
-            Self::BucketUnreachable
-            | Self::NotReady
-            | Self::BehindSession
-            | Self::Unavailable
-            | Self::Corrupt => StatusCode::SERVICE_UNAVAILABLE,
-            Self::Timeout => StatusCode::GATEWAY_TIMEOUT,
-        }
-    }
-}
-
-/// What became of a failed write: `refused` will never appear, so it is safe to send again;
-/// `unknown` may appear, once.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum Outcome {
-    Refused,
-    Unknown,
-}
 
 /// Why a request failed.
 #[derive(Debug, Serialize, ToSchema)]
@@ -80,10 +26,10 @@ pub struct Problem {
     pub keyed: Option<Box<KeyedFields>>,
 }
 
-/// What the answer to a keyed write has besides, whether it is a success or a failure.
+/// The extra fields in the answer to a keyed write, whether it is a success or a failure.
 #[derive(Debug, Serialize, ToSchema)]
 pub struct KeyedFields {
-    /// Present if this repeats the answer to another copy of a keyed write.
+    /// Present if this repeats the answer to another attempt of a keyed write.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     #[schema(required = false)]
     pub replayed: bool,
@@ -97,14 +43,14 @@ pub struct KeyedFields {
 }
 
 impl Problem {
-    /// A parser's complaint may quote the input, which may be megabytes long.
-    const LONGEST_DETAIL: usize = 2048;
+    /// A parser's error may quote the input, which may be megabytes long.
+    const MAX_DETAIL_LENGTH: usize = 2048;
 
     /// A problem whose `detail` says what to do.
     pub fn new(code: Code, detail: impl Into<String>) -> Self {
         let mut detail = detail.into();
-        if detail.len() > Self::LONGEST_DETAIL {
-            detail.truncate(detail.floor_char_boundary(Self::LONGEST_DETAIL));
+        if detail.len() > Self::MAX_DETAIL_LENGTH {
+            detail.truncate(detail.floor_char_boundary(Self::MAX_DETAIL_LENGTH));
             detail.push('…');
         }
         let status = code.status();
@@ -128,7 +74,7 @@ impl Problem {
         Self { outcome: Some(outcome), ..self }
     }
 
-    /// The answer that reports it.
+    /// The response for this problem.
     pub fn into_response(self) -> Response {
         let mut response = respond("application/problem+json", self.to_json());
         *response.status_mut() = self.code.status();
@@ -143,8 +89,8 @@ impl Problem {
         response
     }
 
-    /// The whole HTTP message that reports it, for a connection that `hyper` has given up on.
-    pub(super) fn last_words(&self) -> String {
+    /// The whole HTTP message for this problem, for a connection that `hyper` no longer serves.
+    pub(super) fn to_raw_response(&self) -> String {
         let body = self.to_json();
         format!(
             "HTTP/1.1 {} {}\r\ncontent-type: application/problem+json\r\n\

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 /// Connections that may be open beyond the limit, so that a full server can still answer 429.
 const MAX_OVER_LIMIT: usize = 256;
-/// A server without tokens cannot tell clients from strangers, and admits them in order of arrival.
+/// A server without tokens cannot tell clients from attackers, and admits them in order of arrival.
 /// It reserves a place for a new connection for this long, and for this many at a time.
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_RESERVATIONS: usize = 32;
@@ -85,8 +85,9 @@ impl Slot {
         self.confirmed.get().is_some()
     }
 
-    /// Protects the connection from eviction. Returns false if the limit has been reached, or it has
-    /// been evicted already. A client that `has_token` goes ahead of every provisional connection.
+    /// Protects the connection from eviction. Returns false if the limit has been reached, or it
+    /// has been evicted already. A client that `has_token` goes ahead of every provisional
+    /// connection.
     pub fn confirm(&self, has_token: bool) -> bool {
         if self.confirmed.get().is_some() {
             return true;
@@ -145,7 +146,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_flood_of_new_connections_keeps_nobody_out() {
+    async fn a_flood_of_new_connections_does_not_block_a_client() {
         for (limit, has_token) in [(1, true), (16, true), (100, true), (100, false)] {
             let slots = Slots::new(limit);
             let _flood: Vec<_> = (0..1000).map(|_| slots.take()).collect();

@@ -1,4 +1,4 @@
-//! A TCP connection that can be asked whether its client is still there.
+//! A TCP connection that can be asked whether its client has disconnected.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -16,7 +16,7 @@ pub struct Socket(Arc<Mutex<State>>);
 
 struct State {
     stream: TcpStream,
-    /// During [`Socket::with_arrived_bytes`], how many of them have not been read.
+    /// During [`Socket::with_arrived_bytes`], how many of the arrived bytes have not been read.
     arrived: Option<usize>,
 }
 
@@ -28,8 +28,8 @@ impl Socket {
     }
 
     /// Runs `read`, whose reads return what the kernel holds at this instant and are then pending,
-    /// with no wake-up. The runtime may not have heard of those bytes yet. Returns false if `read`
-    /// does, or if the connection is broken.
+    /// with no wake-up. The runtime may not have been notified of those bytes yet. Returns false if
+    /// `read` does, or if the connection is broken.
     pub fn with_arrived_bytes(&self, read: impl FnOnce() -> bool) -> bool {
         let Ok(arrived) = rustix::io::ioctl_fionread(&self.0.lock().stream) else { return false };
         self.0.lock().arrived = Some(arrived as usize);
@@ -41,19 +41,19 @@ impl Socket {
     /// Asks the kernel whether the client has closed its end.
     ///
     /// The runtime would find out too, but only after it had handed over the request in front of
-    /// the FIN. `RDHUP` also sees past unread bytes, such as a TLS client's goodbye.
+    /// the FIN. `RDHUP` also sees past unread bytes, such as a TLS client's `close_notify`.
     #[cfg(target_os = "linux")]
-    pub fn has_hung_up(&self) -> bool {
+    pub fn has_disconnected(&self) -> bool {
         use rustix::event::{PollFd, PollFlags, Timespec, poll};
         let state = self.0.lock();
         let mut watched = [PollFd::new(&state.stream, PollFlags::RDHUP)];
-        let at_once = Timespec::default();
-        rustix::io::retry_on_intr(|| poll(&mut watched, Some(&at_once))).is_ok_and(|n| n > 0)
+        let no_wait = Timespec::default();
+        rustix::io::retry_on_intr(|| poll(&mut watched, Some(&no_wait))).is_ok_and(|n| n > 0)
     }
 
     /// Asks the kernel whether the client has closed its end, and nothing is left to read.
     #[cfg(not(target_os = "linux"))]
-    pub fn has_hung_up(&self) -> bool {
+    pub fn has_disconnected(&self) -> bool {
         match recv(&self.0.lock().stream, &mut [0; 1], RecvFlags::PEEK) {
             Ok((_, waiting)) => waiting == 0,
             Err(error) => error == rustix::io::Errno::CONNRESET,

@@ -10,7 +10,7 @@ use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
-/// Speaks TLS 1.2 and 1.3 with this chain of certificates, the server's own first, and its key.
+/// Accepts TLS 1.2 and 1.3 with this chain of certificates, the server's own first, and its key.
 pub fn acceptor(chain_file: &Path, key_file: &Path) -> Result<TlsAcceptor> {
     let chain: Vec<_> = CertificateDer::pem_file_iter(chain_file)
         .and_then(Iterator::collect)

@@ -10,8 +10,9 @@ use aws_lc_rs::digest::{Digest, SHA256, digest};
 use http::HeaderMap;
 use http::header::AUTHORIZATION;
 use subtle::{ConditionallySelectable, ConstantTimeEq};
+use tidemark_api::Code;
 
-use super::{Code, Problem};
+use super::Problem;
 
 /// What a token may do. Each role includes the one before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,7 +64,7 @@ impl Tokens {
         Ok(Self(tokens))
     }
 
-    /// Passes a request whose token has the role `needed`.
+    /// Fails unless the request's token has the role `needed`.
     pub fn check(&self, headers: &HeaderMap, needed: Role) -> Result<(), Problem> {
         let Some(token) = bearer(headers) else {
             let detail = "send a token, as the header `Authorization: Bearer TOKEN`";
@@ -82,7 +83,7 @@ impl Tokens {
         }
     }
 
-    /// The number of the token's role, or 0. Every entry is looked at, whichever matches.
+    /// The number of the token's role, or 0. Runs in constant time: every entry is compared.
     fn rank(&self, token: &[u8]) -> u8 {
         let offered = digest(&SHA256, token);
         self.0.iter().fold(0, |rank, (known, role)| {
@@ -116,7 +117,7 @@ mod tests {
     }
 
     #[test]
-    fn nearly_right_is_wrong() {
+    fn a_token_must_match_exactly() {
         for guess in ["Bearer hand", "Bearer handss", "Bearer ", "Basic hands", "hands"] {
             assert_eq!(check(guess, Role::Read), Err(Code::Unauthenticated), "{guess}");
         }

@@ -19,7 +19,7 @@ const GAUGES: &[(&str, &str)] = &[
     ("tidemark_lag_tides", "How far the tidemark is behind the last tide."),
     ("live_logs", "Replicas whose logs have not been retired."),
     ("cached_rows", "Rows in the replica's memory."),
-    ("scheduling_delay_seconds", "How long the oldest request has been waiting for its turn."),
+    ("scheduling_delay_seconds", "How long the oldest request has been waiting to be admitted."),
     ("cpu_pressure", "Whether the replica is short of CPU, and asks the fleet to slow down."),
     (
         "fetch_rate_limit",
@@ -30,6 +30,10 @@ const GAUGES: &[(&str, &str)] = &[
     ("gap_doublings", "How many times the gatherer has doubled the gaps, to ease a shortage."),
     ("compacting", "Whether this process folds and sweeps."),
     ("fold_backlog_tides", "Tides that are not in the snapshot yet."),
+    (
+        "expiry_overdue_seconds",
+        "How long ago the earliest deadline passed that this compactor has not yet handled.",
+    ),
     ("snapshot_bytes", "The size of the snapshot."),
     ("snapshot_files", "Files in the snapshot."),
     ("snapshot_runs", "Runs in the snapshot. A cold read may have to ask each."),
@@ -47,7 +51,7 @@ const COUNTERS: &[(&str, &str)] = &[
     ("store_bytes_total", "Bytes sent to the bucket and fetched from it."),
     ("store_hedges_total", "Requests sent again because the first was slow."),
     ("store_failures_total", "Requests to the bucket that got no clear answer."),
-    ("store_throttled_total", "Requests that the bucket turned away with 503 or 429."),
+    ("store_throttled_total", "Requests that the bucket rejected with 503 or 429."),
     ("store_extra_requests_total", "Requests sent to warm up a connection, or after one closed."),
     ("store_connections_opened_total", "Connections opened to the bucket, by class of request."),
     ("store_connection_waits_total", "Requests that found no warm connection, by class and cause."),
@@ -67,22 +71,22 @@ const RARE_COUNTERS: &[(&str, &str)] = &[
     ("corrupt_objects_total", "Objects that are lost, or damaged even when fetched again."),
     ("overruled_writes_total", "This replica's writes that a concurrent delete overruled."),
     ("http_unknown_writes_total", "Writes answered with the outcome `unknown`."),
-    ("http_evicted_connections_total", "Connections closed for room before they showed a token."),
-    ("abandoned_writes_total", "Writes left unstamped because their client had hung up."),
+    ("http_evicted_connections_total", "Connections evicted before they showed a token."),
+    ("abandoned_writes_total", "Writes left unstamped because their client had disconnected."),
     ("throttled_reads_total", "Cold reads refused because the store was throttling."),
-    ("leaps_total", "Times the replica started over from the snapshot."),
-    ("local_copy_failures_total", "Failures to keep the replica's copy on disk."),
+    ("resyncs_total", "Times the replica resynced from the snapshot."),
+    ("local_copy_failures_total", "Failures to keep the replica's local snapshot on disk."),
     ("takeovers_total", "Times this process took over gathering."),
     ("epochs_claimed_total", "Times this process took over compacting."),
     ("epochs_yielded_total", "Times this process gave up compacting, because no fold succeeded."),
     ("compaction_failures_total", "Folds and merges that failed."),
     (
         "sweep_failures_total",
-        "Listings, deletes and reads of the manifest that failed the sweeper.",
+        "Listings, deletes and reads of the manifest that failed during garbage collection.",
     ),
 ];
 
-/// Tells the recorder all of the above.
+/// Registers the description of every metric.
 pub fn describe() {
     let all = |metrics: &'static [(&str, &str)]| {
         metrics.iter().map(|(name, meaning)| (format!("tidemark_{name}"), *meaning))

@@ -1,4 +1,4 @@
-//! An HTTP client that sends what it is told to.
+//! An HTTP client that sends exactly the given bytes.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -9,7 +9,7 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use crate::PATIENCE;
+use crate::TEST_TIMEOUT;
 
 /// Makes each call on a new connection.
 #[derive(Clone)]
@@ -92,7 +92,8 @@ impl Client {
 /// A connection that a test drives step by step.
 pub struct Connection(BufReader<TcpStream>);
 
-/// Closing alone sends no FIN while a process that another test is starting has a copy of the socket.
+/// Closing alone sends no FIN while a process that another test is starting has a copy of the
+/// socket.
 impl Drop for Connection {
     fn drop(&mut self) {
         let _ = rustix::net::shutdown(self.0.get_ref(), rustix::net::Shutdown::Write);
@@ -131,12 +132,15 @@ impl Connection {
     }
 
     pub async fn is_closed(&mut self) -> bool {
-        timeout(PATIENCE, self.0.read_u8()).await.is_ok_and(|byte| byte.is_err())
+        timeout(TEST_TIMEOUT, self.0.read_u8()).await.is_ok_and(|byte| byte.is_err())
     }
 
     async fn line(&mut self) -> String {
         let mut line = String::new();
-        timeout(PATIENCE, self.0.read_line(&mut line)).await.expect("the server to speak").unwrap();
+        timeout(TEST_TIMEOUT, self.0.read_line(&mut line))
+            .await
+            .expect("the server to speak")
+            .unwrap();
         line.trim_end().to_owned()
     }
 

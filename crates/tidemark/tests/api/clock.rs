@@ -28,7 +28,8 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 }
 "#;
 
-/// The file that moves the clock by so many `years`, and the environment of a process that has that clock.
+/// The file that moves the clock by so many `years`, and the environment of a process that has that
+/// clock.
 fn faulty_clock(dir: &Path, years: i32) -> (PathBuf, Vec<(String, String)>) {
     let [source, library, fault] = ["clock.c", "clock.so", "fault"].map(|name| dir.join(name));
     fs::write(&source, LIBRARY).unwrap();
@@ -83,8 +84,8 @@ fn a_command_says_that_the_clock_is_wrong() {
     fs::write(fault, "").unwrap();
     let mut status = Command::new(BINARY);
     let output = status.args(["status", "--bucket", "s3://b/db"]).envs(env).output().unwrap();
-    let complaint = String::from_utf8(output.stderr).unwrap();
-    assert!(output.status.code() == Some(1) && complaint.contains("before 1970"), "{complaint}");
+    let message = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.code() == Some(1) && message.contains("before 1970"), "{message}");
 }
 
 #[tokio::test]
@@ -100,8 +101,9 @@ async fn servers_that_are_all_years_ahead_report_it_and_keep_the_time_of_the_sto
         let skew = Client::of(&cluster, node).metric("tidemark_clock_skew_seconds").await.unwrap();
         assert_eq!((skew / 86_400.0).round(), 3650.0);
     }
-    // A database whose clock had jumped would turn this key away.
-    let key = format!("{}.a", SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs());
+    // A database whose clock had jumped would reject this key.
+    let key =
+        format!("tidemark:{}.a", SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs());
     let (client, body) = (Client::of(&cluster, FIRST), json!({"ops": [set("k", 1)]}).to_string());
     let keyed = client.with("Idempotency-Key", &key);
     eventually("it is saved", async || keyed.post("/v1/write", body.clone()).await.status == 200)
@@ -130,7 +132,7 @@ fn a_store_that_sends_no_date_is_refused() {
         let mut process = Command::new(BINARY);
         let output =
             process.args(command).args(["--bucket", "s3://b/db"]).envs(env).output().unwrap();
-        let complaint = String::from_utf8(output.stderr).unwrap();
-        assert!(!output.status.success() && complaint.contains("`Date` header"), "{complaint}");
+        let message = String::from_utf8(output.stderr).unwrap();
+        assert!(!output.status.success() && message.contains("`Date` header"), "{message}");
     }
 }

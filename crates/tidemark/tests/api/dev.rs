@@ -20,8 +20,8 @@ fn command(data: &Path, port: &Port) -> Command {
 }
 
 /// Starts a cluster, and returns a client of each process that it says it has.
-async fn start(data: &Path, port: &Port) -> (Child, Vec<Client>) {
-    let mut dev = command(data, port).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+async fn start(command: &mut Command) -> (Child, Vec<Client>) {
+    let mut dev = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
     let mut lines = BufReader::new(dev.stdout.take().unwrap()).lines();
     let mut members = Vec::new();
     loop {
@@ -35,11 +35,11 @@ async fn start(data: &Path, port: &Port) -> (Child, Vec<Client>) {
 }
 
 #[tokio::test]
-async fn its_data_outlives_it_and_its_children_do_not() {
+async fn dev_keeps_its_data_and_leaves_no_process_behind() {
     let (data, port) = (tempfile::tempdir().unwrap(), Port::reserve().unwrap());
     let mut saved = Vec::new();
     for (life, signal) in [("1", Signal::INT), ("2", Signal::KILL), ("3", Signal::TERM)] {
-        let (mut dev, members) = start(data.path(), &port).await;
+        let (mut dev, members) = start(&mut command(data.path(), &port)).await;
         assert_eq!(members.len(), 4, "a replica, two compactors and the store");
         let replica = Client::at(port.address());
         saved.push(life);
@@ -55,4 +55,24 @@ async fn its_data_outlives_it_and_its_children_do_not() {
             eventually("the child has gone", async || !member.is_listening().await).await;
         }
     }
+}
+
+#[tokio::test]
+async fn dev_passes_a_token_file_on_to_its_replicas_and_compactors() {
+    let (data, port) = (tempfile::tempdir().unwrap(), Port::reserve().unwrap());
+    let tokens = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&tokens, "read r-secret\nadmin a-secret\n").unwrap();
+    let (_dev, members) =
+        start(command(data.path(), &port).env("TIDEMARK_TOKEN_FILE", tokens.path())).await;
+    let [nodes @ .., _store] = &members[..] else { panic!("`dev` named no process") };
+    assert_eq!(nodes.len(), 3, "a replica and two compactors");
+    for node in nodes {
+        node.get("/v1/status").await.problem(401, "unauthenticated");
+    }
+
+    let [reader, admin] =
+        ["r", "a"].map(|role| nodes[0].with("Authorization", &format!("Bearer {role}-secret")));
+    reader.write(&[set("reader", 1)]).await.refused(403, "forbidden");
+    admin.write(&[set("admin", 1)]).await.ok();
+    assert_eq!(reader.keys().await, ["admin"]);
 }

@@ -11,7 +11,7 @@ fn write(client: &Client, key: &str, query: &str) -> Vec<u8> {
 }
 
 #[tokio::test]
-async fn a_write_whose_client_has_hung_up_is_never_stamped() {
+async fn a_write_whose_client_has_disconnected_is_never_stamped() {
     let (cluster, client) = start(1, &[]).await;
     // The harness keeps a connection of its own.
     let connections = async || client.metric("tidemark_http_connections").await.unwrap();
@@ -24,7 +24,7 @@ async fn a_write_whose_client_has_hung_up_is_never_stamped() {
         pooled.push(connection);
     }
 
-    // Far too short a pause for the replica to notice that it was frozen. When it wakes, each
+    // Far too short a pause for the replica to notice that it was paused. When it resumes, each
     // request is in its socket with the FIN behind it.
     cluster.pause(FIRST).unwrap();
     tokio::time::sleep(std::time::Duration::from_millis(100)).await;
@@ -45,7 +45,7 @@ async fn a_write_whose_client_has_hung_up_is_never_stamped() {
 }
 
 #[tokio::test]
-async fn nor_is_one_whose_client_hangs_up_while_it_waits_for_its_session() {
+async fn a_write_whose_client_disconnects_during_the_wait_for_its_session_is_never_stamped() {
     let (cluster, first) = start(2, &[]).await;
     let second = Client::of(&cluster, SECOND);
     let connections = async || second.metric("tidemark_http_connections").await.unwrap();
@@ -84,14 +84,14 @@ async fn slow_headers_and_bodies_run_out_of_time() {
     slow_head.answer().await.refused(504, "timeout");
     assert!(slow_head.is_closed().await);
 
-    // A pooled connection that has been silent for as long is not held to that deadline.
+    // A pooled connection that has been silent for as long is not subject to that deadline.
     idle.send(write(&client, "pooled", "")).await;
     idle.answer().await.ok();
     assert_eq!(client.keys().await, ["pooled"]);
 }
 
 #[tokio::test]
-async fn too_many_requests_are_told_429() {
+async fn too_many_requests_get_429() {
     let (_cluster, client) = start(1, &["--max-requests", "2"]).await;
     let request = write(&client, "held", "?timeout_ms=60000");
     let mut holders = [client.connect().await, client.connect().await];
@@ -116,7 +116,7 @@ async fn too_many_requests_are_told_429() {
 }
 
 #[tokio::test]
-async fn too_many_connections_are_told_429() {
+async fn too_many_connections_get_429() {
     let (_cluster, client) = start(1, &["--max-connections", "4"]).await;
     let mut holders = Vec::new();
     for _ in 0..4 {
@@ -139,11 +139,13 @@ async fn large_bodies_share_a_budget_and_leave_small_ones_alone() {
     client.write(&vec![large("too much"); 20]).await.refused(429, "overloaded");
     client.write(&[large("large")]).await.ok();
 
-    // 30 MB is more than the kernel will take off the server's hands.
+    // 30 MB is more than the kernel's socket buffers hold.
     let names = json!({"rows": vec![json!({"table": "t", "key": "large"}); 500]});
     let mut reader = client.connect().await;
     reader.send(client.request("POST", "/v1/read?timeout_ms=60000", names.to_string())).await;
-    let large_read = async || client.get("/v1/tables/t/rows/large").await.status;
+    // An answer of up to an eighth of this budget is small, and has room of its own.
+    let three = json!({"rows": vec![json!({"table": "t", "key": "large"}); 3]}).to_string();
+    let large_read = async || client.post("/v1/read", &three).await.status;
     eventually("the budget is spent", async || large_read().await == 429).await;
     client.write(&[set("small", 1)]).await.ok();
     client.get("/v1/tables/t/rows/small").await.ok();

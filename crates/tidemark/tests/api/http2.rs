@@ -14,7 +14,7 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use crate::client::{Answer, Client};
-use crate::{FIRST, PATIENCE, SECOND, eventually, set, start};
+use crate::{FIRST, SECOND, TEST_TIMEOUT, eventually, set, start};
 
 /// One connection, by prior knowledge.
 struct Connection(SendRequest<Bytes>);
@@ -59,7 +59,7 @@ fn write_body(key: &str) -> Option<String> {
 
 impl Pending {
     async fn answer(self) -> Answer {
-        let (head, mut stream) = timeout(PATIENCE, self.0).await.unwrap().unwrap().into_parts();
+        let (head, mut stream) = timeout(TEST_TIMEOUT, self.0).await.unwrap().unwrap().into_parts();
         let mut body = Vec::new();
         while let Some(chunk) = stream.data().await.transpose().unwrap() {
             stream.flow_control().release_capacity(chunk.len()).unwrap();
@@ -103,13 +103,13 @@ async fn one_connection_carries_waiting_writes_a_watch_and_failures() {
 }
 
 #[tokio::test]
-async fn writes_cancelled_during_a_freeze_are_never_stamped_and_the_connection_lives() {
+async fn writes_cancelled_during_a_pause_are_never_stamped_and_the_connection_stays_open() {
     let (cluster, client) = start(1, &[]).await;
     let connection = Connection::open(&cluster, FIRST, WINDOW).await;
     connection.get("/v1/status").answer().await.ok();
     let closed = Connection::open(&cluster, FIRST, WINDOW).await;
 
-    // When the replica wakes, each reset is in its socket, far behind the write that it cancels.
+    // When the replica resumes, each reset is in its socket, far behind the write that it cancels.
     cluster.pause(FIRST).unwrap();
     sleep(FLUSH).await;
     let mut cancelled: Vec<_> = (0..300).map(|_| connection.write("cancelled")).collect();
@@ -167,7 +167,7 @@ async fn a_client_without_a_token_can_hold_only_a_few_answers() {
     let tokens = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&tokens, "read eyes").unwrap();
     let (cluster, _) = start(1, &["--token-file", tokens.path().to_str().unwrap()]).await;
-    // It takes no byte of any answer.
+    // The client reads no byte of any answer.
     let stranger = Connection::open(&cluster, FIRST, 0).await;
     let answers = join_all((0..100).map(|_| stranger.get("/metrics").0)).await;
     let is_refused = |error: &h2::Error| error.reason() == Some(Reason::REFUSED_STREAM);
@@ -193,14 +193,19 @@ async fn an_answer_that_is_not_read_loses_its_memory_and_only_its_stream() {
     assert_eq!(read().answer().await.ok_keys().len(), 500);
 
     let _unread = read().0.await.unwrap();
-    let large_read = async || connection.get("/v1/tables/t/rows/large").answer().await.status;
+    // An answer of up to an eighth of this budget is small, and has room of its own.
+    let three = json!({"rows": vec![json!({"table": "t", "key": "large"}); 3]}).to_string();
+    let large_read = async || {
+        let head = Request::post("http://test/v1/read");
+        connection.send(head, Some(three.clone())).answer().await.status
+    };
     eventually("the budget is spent", async || large_read().await == 429).await;
     connection.write("small").answer().await.ok();
     eventually("the budget is back", async || large_read().await == 200).await;
 }
 
 #[tokio::test]
-async fn writes_in_hand_are_saved_and_answered_before_a_shutdown() {
+async fn writes_in_flight_are_saved_and_answered_before_a_shutdown() {
     let (cluster, _) = start(2, &["--push-gap", "2s"]).await;
     let connection = Connection::open(&cluster, FIRST, WINDOW).await;
     connection.write("first").answer().await.ok();
@@ -212,4 +217,14 @@ async fn writes_in_hand_are_saved_and_answered_before_a_shutdown() {
         tokio::join!(cluster.terminate(FIRST), join_all(writes.map(Pending::answer)));
     assert!(status.unwrap().success() && answers.iter().all(|answer| answer.status == 200));
     assert_eq!(Client::of(&cluster, SECOND).keys().await, ["first", "in hand", "in hand too"]);
+}
+
+#[tokio::test]
+async fn spaces_around_a_key_are_ignored_as_in_http_1() {
+    let (cluster, client) = start(1, &[]).await;
+    let (key, target) = (" order-17\t ", "/v1/write?timeout_ms=60000");
+    client.with("Idempotency-Key", key).post(target, write_body("k").unwrap()).await.ok();
+    let connection = Connection::open(&cluster, FIRST, 1 << 16).await;
+    let again = connection.send(write_head().header("Idempotency-Key", key), write_body("k"));
+    assert_eq!(again.answer().await.ok()["replayed"], true);
 }

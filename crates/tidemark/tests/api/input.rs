@@ -5,10 +5,10 @@ use serde_json::{Value, json};
 use crate::{set, start};
 
 #[tokio::test]
-async fn a_write_with_any_flaw_is_refused_whole() {
+async fn a_write_with_any_invalid_part_is_refused_whole() {
     let (_cluster, client) = start(1, &[]).await;
     let good = set("good", 1);
-    let flawed_ops = [
+    let invalid_ops = [
         json!(null),
         json!(["delete", "t", "k"]),
         json!({"op": "upsert", "table": "t", "key": "k"}),
@@ -23,14 +23,14 @@ async fn a_write_with_any_flaw_is_refused_whole() {
         set(&"k".repeat(1025), 1),
         set("k", "v".repeat(65_535)),
     ];
-    for flawed in flawed_ops {
-        client.write(&[good.clone(), flawed]).await.refused(400, "invalid");
+    for invalid in invalid_ops {
+        client.write(&[good.clone(), invalid]).await.refused(400, "invalid");
     }
     client.write(&[]).await.refused(400, "invalid");
     client.write(&vec![good.clone(); 1001]).await.refused(400, "invalid");
 
     let body = json!({"ops": [good]}).to_string();
-    let flawed_bodies: [Vec<u8>; _] = [
+    let invalid_bodies: [Vec<u8>; _] = [
         Vec::new(),
         b"\xff\xfe".into(),
         "[".repeat(1 << 20).into(),
@@ -39,12 +39,12 @@ async fn a_write_with_any_flaw_is_refused_whole() {
         json!({"ops": [good], "if_exist": true}).to_string().into(),
         body.replace("good", r"\ud800").into(),
     ];
-    for flawed in flawed_bodies {
-        client.post("/v1/write", flawed).await.refused(400, "invalid");
+    for invalid in invalid_bodies {
+        client.post("/v1/write", invalid).await.refused(400, "invalid");
     }
     client.post("/v1/write?timeout_ms=soon", &body).await.refused(400, "invalid");
-    let lured = client.with("Sec-Fetch-Site", "cross-site");
-    lured.post("/v1/write", &body).await.refused(403, "forbidden");
+    let cross_site = client.with("Sec-Fetch-Site", "cross-site");
+    cross_site.post("/v1/write", &body).await.refused(403, "forbidden");
     assert!(client.keys().await.is_empty());
 }
 
@@ -67,7 +67,7 @@ async fn a_write_may_have_four_mebibytes() {
 }
 
 #[tokio::test]
-async fn a_flawed_read_is_told_why() {
+async fn an_invalid_read_is_rejected_with_its_reason() {
     let (_cluster, client) = start(1, &[]).await;
     let long = "k".repeat(1025);
     for target in [
@@ -102,8 +102,10 @@ async fn a_session_token_must_be_this_databases_own() {
     let foreign = stranger.write(&[set("theirs", 1)]).await.ok();
     let own = client.get("/v1/tables/t/rows").await.ok();
     let own = own["session"].as_str().unwrap();
+    let foreign = foreign["session"].as_str().unwrap();
+    let (joined, unfinished) = (format!("{own}.{foreign}"), format!("{own}."));
 
-    for token in [foreign["session"].as_str().unwrap(), &own[1..], "AAAA", "ünïcode"] {
+    for token in [foreign, &own[1..], "AAAA", "ünïcode", &joined, &unfinished] {
         let forger = client.with("Tidemark-Session", token);
         forger.write(&[set("forged", 1)]).await.refused(400, "invalid");
         forger.get("/v1/tables/t/rows/k").await.problem(400, "invalid");
@@ -112,7 +114,7 @@ async fn a_session_token_must_be_this_databases_own() {
 }
 
 #[tokio::test]
-async fn even_what_is_no_call_at_all_gets_a_problem() {
+async fn a_request_that_is_no_api_call_gets_a_problem_response() {
     let (_cluster, client) = start(1, &[]).await;
     for target in ["/v2/status", "/v1/", "/v1/tables/t", "/console/../Cargo.toml", "*"] {
         client.get(target).await.problem(404, "not_found");

@@ -35,9 +35,7 @@ async fn two_replicas() -> (Cluster, Client, Client) {
 #[tokio::test]
 async fn a_repeat_gets_the_first_answer_from_any_replica() {
     let (_cluster, first, second) = two_replicas().await;
-    let millis = format!("{:012x}", now() * 1000);
-    let uuid = format!("{}-{}-7cc3-98c4-dc0c0c07398f", &millis[..8], &millis[8..]);
-    for key in [format!("{}.order-17", now()), uuid] {
+    for key in [format!("tidemark:{}.order-17", now()), "order-17".into()] {
         let saved = send(&first, &key, json!({"ops": [incr(500)]})).await.ok();
         let again = send(&second, &key, json!({"ops": [incr(500)]})).await.ok();
         assert_eq!((&again["saved"], &again["replayed"]), (&saved["saved"], &json!(true)));
@@ -51,9 +49,23 @@ async fn a_repeat_gets_the_first_answer_from_any_replica() {
 }
 
 #[tokio::test]
+async fn any_string_of_up_to_255_bytes_is_a_key_of_its_own() {
+    let (_cluster, client) = start(1, &[]).await;
+    let (longest, old_uuid) = ("k".repeat(255), "017f22e2-79b0-7cc3-98c4-dc0c0c07398f");
+    let keys = ["a", "A", "\" a\"", "a b", "é", "me@example.org", "1042.3@1", old_uuid, &longest];
+    for _ in 0..2 {
+        let write = async |key| send(&client, key, json!({"ops": [incr(1)]})).await.ok();
+        futures::future::join_all(keys.map(write)).await;
+    }
+    let read = client.get("/v1/tables/t/rows/k?pull=strong&timeout_ms=60000").await.ok();
+    assert_eq!(read["row"]["counters"]["n"], keys.len());
+    send(&client, &"k".repeat(256), json!({"ops": [incr(1)]})).await.refused(400, "invalid");
+}
+
+#[tokio::test]
 async fn the_order_of_members_does_not_make_another_write() {
     let (_cluster, client) = start(1, &[]).await;
-    let client = client.with("Idempotency-Key", &format!("{}.x", now()));
+    let client = client.with("Idempotency-Key", &format!("tidemark:{}.x", now()));
     let write = async |value: &str| {
         let op = format!(r#"{{"op":"set","table":"t","key":"k","field":"f","value":{value}}}"#);
         client.post("/v1/write?timeout_ms=60000", format!(r#"{{"ops":[{op}]}}"#)).await
@@ -66,7 +78,8 @@ async fn the_order_of_members_does_not_make_another_write() {
 #[tokio::test]
 async fn a_failed_if_exists_stays_failed() {
     let (_cluster, first, second) = two_replicas().await;
-    let (key, body) = (format!("{}.x", now()), json!({"ops": [incr(1)], "if_exists": true}));
+    let (key, body) =
+        (format!("tidemark:{}.x", now()), json!({"ops": [incr(1)], "if_exists": true}));
     send(&first, &key, body.clone()).await.refused(409, "no_such_row");
     let created = second.write(&[incr(10)]).await.ok();
     let again = send(&second.after(&created), &key, body).await;
@@ -86,16 +99,21 @@ async fn if_exists_finds_a_row_that_was_just_saved_at_another_replica() {
 
     let (create, body) = update("keyed");
     first.write(&[create]).await.ok();
-    send(&second, &format!("{}.x", now()), body).await.ok();
+    send(&second, &format!("tidemark:{}.x", now()), body).await.ok();
 }
 
 #[tokio::test]
-async fn a_key_must_carry_a_time_that_the_database_remembers() {
+async fn a_dated_key_must_carry_a_time_that_the_database_remembers() {
     let (_cluster, client) = start(1, &[]).await;
     let write = async |key: &str| send(&client, key, json!({"ops": [incr(1)]})).await;
-    let expired = write(&format!("{}.x", now() - 7200)).await;
+    let expired = write(&format!("tidemark:{}.x", now() - 7200)).await;
     assert_eq!(expired.problem(410, "key_expired")["outcome"], "unknown");
-    for key in ["", "order-17", &format!("{}.x", now() + 7200), &format!("{}.a@b", now())] {
+    for key in [
+        "",
+        "tidemark:order-17",
+        &format!("tidemark:{}.x", now() + 7200),
+        &format!("tidemark:{}.a@b", now()),
+    ] {
         write(key).await.refused(400, "invalid");
     }
     assert!(client.keys().await.is_empty());
@@ -118,4 +136,10 @@ async fn a_compactor_deletes_the_rows_that_are_due() {
     }
     client.write(&ops.map(|(key, value)| expires(key, value))).await.ok();
     eventually("the row expired", async || client.keys().await == ["later"]).await;
+
+    let expire =
+        |key, after_s| json!({"op": "expire", "table": "t", "key": key, "after_s": after_s});
+    client.write(&[expire("invalid", -1)]).await.refused(400, "invalid");
+    client.write(&[expire("later", 1), expire("tomorrow", 86400)]).await.ok();
+    eventually("the row expired", async || client.keys().await == ["tomorrow"]).await;
 }

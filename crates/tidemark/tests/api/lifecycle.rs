@@ -9,7 +9,7 @@ use crate::client::Client;
 use crate::{FIRST, SECOND, config, eventually, set, start};
 
 #[tokio::test]
-async fn it_is_alive_before_it_reaches_the_bucket_and_ready_only_while_it_does() {
+async fn a_replica_is_alive_without_its_bucket_and_ready_only_with_it() {
     let (cluster, client) = start(1, &[]).await;
     client.write(&[set("before", 1)]).await.ok();
 
@@ -28,6 +28,20 @@ async fn it_is_alive_before_it_reaches_the_bucket_and_ready_only_while_it_does()
     cluster.heal(FIRST).await.unwrap();
     cluster.wait_ready(FIRST).await.unwrap();
     assert_eq!(client.keys().await, ["before"]);
+}
+
+#[tokio::test]
+async fn a_replica_without_its_bucket_does_not_wait_for_a_session_before_it_refuses() {
+    let (cluster, first) = start(2, &[]).await;
+    let second = Client::of(&cluster, SECOND);
+    cluster.cut(SECOND).await.unwrap();
+    eventually("it is not ready", async || second.get("/readyz").await.status != 200).await;
+    let saved = first.write(&[set("elsewhere", 1)]).await.ok();
+    let token = saved["session"].as_str().unwrap();
+    for tokens in [token, &format!("{token}.{token}")] {
+        let answer = second.with("Tidemark-Session", tokens).write(&[set("cut off", 1)]).await;
+        answer.refused(503, "bucket_unreachable");
+    }
 }
 
 #[tokio::test]
@@ -58,7 +72,7 @@ async fn a_bucket_without_a_database_is_refused() {
 }
 
 #[tokio::test]
-async fn a_write_in_hand_is_saved_and_answered_before_a_shutdown() {
+async fn a_write_in_flight_is_saved_and_answered_before_a_shutdown() {
     let (cluster, client) = start(2, &["--push-gap", "2s", "--log-format", "json"]).await;
     client.write(&[set("first", 1)]).await.ok();
     let mut connection = client.connect().await;
@@ -78,7 +92,7 @@ async fn a_write_in_hand_is_saved_and_answered_before_a_shutdown() {
 }
 
 #[tokio::test]
-async fn metrics_tell_of_requests_freshness_and_dollars() {
+async fn metrics_report_requests_freshness_and_dollars() {
     let (cluster, client) = start(1, &[]).await;
     client.write(&[set("S1", 1)]).await.ok();
     client.write(&[]).await.refused(400, "invalid");

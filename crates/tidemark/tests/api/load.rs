@@ -28,7 +28,8 @@ async fn expect_no_429(client: &Client) {
     }
 }
 
-/// Sends `first` and then `repeated` without end, if there is any, and discards all that comes back.
+/// Sends `first` and then `repeated` without end, if there is any, and discards all that comes
+/// back.
 async fn flood(mut socket: TcpStream, first: Vec<u8>, repeated: Vec<u8>) {
     let (mut incoming, mut outgoing) = socket.split();
     let send = async {
@@ -53,7 +54,7 @@ async fn a_replica_that_keeps_being_stalled_refuses_nothing() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn clients_without_a_token_cost_no_request_in_either_protocol() {
+async fn clients_without_a_token_cause_no_429_in_either_protocol() {
     const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
     const PING: &[u8] = b"\0\0\x08\x06\0\0\0\0\0tidemark";
     let tokens = tempfile::NamedTempFile::new().unwrap();
@@ -73,7 +74,7 @@ async fn clients_without_a_token_cost_no_request_in_either_protocol() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn watches_that_fill_the_thread_cost_no_request() {
+async fn watches_that_saturate_the_thread_cause_no_429() {
     let (cluster, client) = start(2, &[]).await;
     let (watch, mut watches) = (client.request("GET", "/v1/tables/t/watch", ""), JoinSet::new());
     for _ in 0..300 {

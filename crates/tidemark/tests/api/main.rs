@@ -1,5 +1,5 @@
-//! The HTTP API, as a client meets it: real processes, real sockets, and bytes sent exactly as
-//! written, since a well-behaved HTTP library would tidy away most of what is tested here.
+//! The HTTP API, as a client sees it: real processes, real sockets, and bytes sent exactly as
+//! written, since a well-behaved HTTP library would normalise most of what is tested here.
 
 mod client;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
@@ -26,8 +26,8 @@ use tidemark_lab::cluster::{Cluster, ClusterConfig, Extras, Node};
 use crate::client::Client;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_tidemark");
-/// Only a broken system uses this up, however slow the machine.
-const PATIENCE: Duration = Duration::from_secs(60);
+/// Only a broken system reaches this timeout, however slow the machine.
+const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 const FIRST: Node = Node::Replica(0);
 const SECOND: Node = Node::Replica(1);
 
@@ -57,7 +57,7 @@ fn set(key: &str, value: impl Into<Value>) -> Value {
 
 /// Waits until `condition` holds.
 async fn eventually(what: &str, mut condition: impl AsyncFnMut() -> bool) {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TEST_TIMEOUT;
     while !condition().await {
         assert!(Instant::now() < deadline, "it never happened that {what}");
         tokio::time::sleep(Duration::from_millis(50)).await;

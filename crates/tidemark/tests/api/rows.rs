@@ -41,6 +41,22 @@ async fn a_session_reads_its_write_on_another_replica() {
 }
 
 #[tokio::test]
+async fn joined_tokens_stand_for_all_that_each_has_seen() {
+    let (cluster, first) = start(2, &[]).await;
+    let second = Client::of(&cluster, SECOND);
+    for round in 0..10 {
+        let (a, b) = ([set("a", round)], [set("b", round)]);
+        let saved = <[_; 2]>::from(tokio::join!(first.write(&a), second.write(&b)));
+        let tokens = saved.map(|answer| answer.ok()["session"].as_str().unwrap().to_owned());
+        let reader = [&first, &second][round % 2].with("Tidemark-Session", &tokens.join("."));
+        let page = reader.get("/v1/tables/t/rows?pull=none&timeout_ms=60000").await.ok();
+        for row in 0..2 {
+            assert_eq!(page["rows"][row]["registers"]["f"], round);
+        }
+    }
+}
+
+#[tokio::test]
 async fn any_text_is_a_key() {
     let (_cluster, client) = start(1, &[]).await;
     let longest = "🌊".repeat(256);

@@ -55,7 +55,7 @@ async fn each_role_may_do_its_own_and_no_more() {
 }
 
 #[tokio::test]
-async fn with_a_certificate_it_speaks_only_tls() {
+async fn a_server_with_a_certificate_accepts_only_tls() {
     let issued = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
     let cluster = Cluster::start(config(1, &[])).await.unwrap();
     let cert = file(cluster.dir(), "cert.pem", &issued.cert.pem());
@@ -116,7 +116,7 @@ async fn an_insecure_replica_takes_any_host_but_no_other_origin() {
 }
 
 #[tokio::test]
-async fn connections_that_show_no_token_keep_nobody_out() {
+async fn connections_without_a_token_block_no_client() {
     let dir = tempfile::tempdir().unwrap();
     let tokens = file(dir.path(), "tokens", "write secret\n");
     let (_cluster, nobody) = start(1, &["--token-file", &tokens, "--max-connections", "64"]).await;
@@ -146,7 +146,7 @@ async fn connections_that_show_no_token_keep_nobody_out() {
 }
 
 #[tokio::test]
-async fn silent_connections_keep_nobody_out_however_low_the_limit() {
+async fn idle_connections_block_no_client_however_low_the_limit() {
     let dir = tempfile::tempdir().unwrap();
     let tokens = file(dir.path(), "tokens", "write secret\n");
     let (_cluster, nobody) = start(1, &["--token-file", &tokens, "--max-connections", "16"]).await;
@@ -164,7 +164,7 @@ async fn silent_connections_keep_nobody_out_however_low_the_limit() {
 fn an_unsafe_or_broken_setting_stops_the_start() {
     let dir = tempfile::tempdir().unwrap();
     let junk = file(dir.path(), "junk", "hunter2\n");
-    let complaint = |role: &[&str], flags: &[&str]| {
+    let message = |role: &[&str], flags: &[&str]| {
         let mut command = Command::new(BINARY);
         command.args(role).args(["--bucket", "no-bucket", "--data"]).arg(dir.path()).args(flags);
         let output = command.output().unwrap();
@@ -176,15 +176,15 @@ fn an_unsafe_or_broken_setting_stops_the_start() {
         for (flags, advice) in [
             (&["--listen=0.0.0.0:0"][..], "--token-file"),
             (&["--listen=[::]:0"], "--insecure"),
-            // An address of no machine: it gets past the rule, and no further.
+            // An address of no machine: it passes the loopback rule, and then cannot be bound.
             (&["--listen=192.0.2.1:7400", "--insecure"], "cannot listen on"),
             (&[loopback, "--token-file", &junk], "line 1"),
             (&[loopback, "--tls-cert", &junk], "--tls-key"),
             (&[loopback, "--tls-cert", &junk, "--tls-key", &junk], "no certificate"),
             (&[loopback], "s3://name/prefix"),
         ] {
-            let complaint = complaint(role, flags);
-            assert!(complaint.contains(advice) && !complaint.contains("hunter2"), "{complaint}");
+            let message = message(role, flags);
+            assert!(message.contains(advice) && !message.contains("hunter2"), "{message}");
         }
     }
 }

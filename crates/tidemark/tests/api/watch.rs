@@ -25,7 +25,7 @@ impl Listener {
         Self { connection, blocks: VecDeque::new(), last_id: String::new() }
     }
 
-    /// The name and data of the next event, or `None` if the stream has ended in good order.
+    /// The name and data of the next event, or `None` if the stream has ended cleanly.
     async fn next(&mut self) -> Option<(String, Value)> {
         loop {
             let Some(block) = self.blocks.pop_front() else {
@@ -41,7 +41,7 @@ impl Listener {
         }
     }
 
-    /// The next change that `is_wanted`. A change may be told twice, so others are passed over.
+    /// The next change that `is_wanted`. A change may be sent twice, so others are skipped.
     async fn change(&mut self, is_wanted: impl Fn(&Value) -> bool) -> Value {
         loop {
             let (event, change) = self.next().await.unwrap();
@@ -95,7 +95,7 @@ async fn a_listener_resumes_on_another_replica_and_misses_nothing() {
 }
 
 #[tokio::test]
-async fn a_listener_whose_place_is_gone_is_told_to_reset() {
+async fn a_listener_whose_position_was_swept_gets_a_reset() {
     let mut config = config(1, &[]);
     config.init = Extras::args(["--snapshot-every", "200ms", "--keep", "0s"]);
     let cluster = Cluster::start(config).await.unwrap();
@@ -121,17 +121,17 @@ async fn a_listener_whose_place_is_gone_is_told_to_reset() {
 }
 
 #[tokio::test]
-async fn a_listener_that_stops_reading_holds_up_nobody() {
+async fn a_listener_that_stops_reading_delays_no_other_client() {
     let (_cluster, client) = start(1, &[]).await;
     let _stuck = Listener::start(&client, "").await;
-    let mut brisk = Listener::start(&client, "").await;
+    let mut fast_listener = Listener::start(&client, "").await;
 
     // 24 MB of events, which is more than the sockets on the way can hold.
     for round in 0..20 {
         let key = |number| format!("{round}-{number:02}");
         let ops: Vec<_> = (0..20).map(|number| set(&key(number), "v".repeat(60_000))).collect();
         client.write(&ops).await.ok();
-        brisk.change(|change| change["key"] == key(19)).await;
+        fast_listener.change(|change| change["key"] == key(19)).await;
     }
 }
 

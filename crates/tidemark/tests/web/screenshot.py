@@ -1,6 +1,8 @@
 """Takes docs/images/console.png from a live cluster with some traffic on it.
 
-After `scripts/test-web`:  target/web-venv/bin/python crates/tidemark/tests/web/screenshot.py
+After `scripts/test-web`:
+
+    PYTHONPATH=testing/python target/web-venv/bin/python crates/tidemark/tests/web/screenshot.py
 """
 
 import random
@@ -8,7 +10,8 @@ import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster import ROOT, dev, launch_chromium, op
+from cluster import ROOT
+from fixtures import launch_chromium, op, running_cluster, write
 from playwright.sync_api import sync_playwright
 
 PORTS = ["Newark", "Savannah", "Felixstowe", "Southampton", "Port Botany", "Fremantle"]
@@ -41,18 +44,19 @@ def dispatch(replica, shown):
         if elapsed < SECONDS * 0.6:
             keys = [f"BK-{random.getrandbits(48):012X}" for _ in range(40)]
             booked += keys
-            replica.write(*(change for key in keys for change in booking(key)))
+            write(replica, *(change for key in keys for change in booking(key)))
         elif booked:
-            replica.write(*(op("delete", booked.pop()) for _ in range(20)))
+            write(replica, *(op("delete", booked.pop()) for _ in range(20)))
         if random.random() < 0.05:
-            replica.write(op("incr", random.choice(shown), "scans", by=1))
+            write(replica, op("incr", random.choice(shown), "scans", by=1))
 
 
 with tempfile.TemporaryDirectory() as folder, sync_playwright() as playwright:
-    with dev(folder, replicas=9, latency="standard") as members, ThreadPoolExecutor(9) as pool:
+    with running_cluster(folder, 9, latency="standard") as cluster, ThreadPoolExecutor(9) as pool:
+        members = cluster.members
         replicas = [member for name, member in members.items() if name.startswith("replica")]
         shown = [f"HF-{number}" for number in range(20417, 20423)]
-        replicas[0].write(*(change for key in shown for change in booking(key)))
+        write(replicas[0], *(change for key in shown for change in booking(key)))
 
         browser = launch_chromium(playwright)
         page = browser.new_page(viewport={"width": 1200, "height": 800}, device_scale_factor=1.5)

@@ -1,11 +1,9 @@
 """The console, in a real browser, against a real cluster."""
 
-import os
 import re
-import signal
 
 import pytest
-from cluster import TOKENS, dev, launch_chromium, op
+from fixtures import TOKENS, launch_chromium, op, running_cluster, write
 from playwright.sync_api import expect, sync_playwright
 
 expect.set_options(timeout=30_000)
@@ -19,8 +17,8 @@ def browser():
 
 @pytest.fixture(scope="module")
 def members(tmp_path_factory):
-    with dev(tmp_path_factory.mktemp("dev")) as members:
-        yield members
+    with running_cluster(tmp_path_factory.mktemp("cluster")) as cluster:
+        yield cluster.members
 
 
 @pytest.fixture
@@ -45,7 +43,7 @@ def test_it_shows_the_fleet_and_the_bucket(page, members):
     expect(page.locator(".replica .lag").first).to_have_text(re.compile(r"\d+ tides?"))
     expect(page.locator("#gatherer")).to_have_text(re.compile(r"compactor-\d"))
 
-    members["replica-1"].write(op("incr", "S1", "scans", by=1, table="sized"))
+    write(members["replica-1"], op("incr", "S1", "scans", by=1, table="sized"))
     expect(page.locator("#size")).to_have_text(re.compile(r"^[1-9]"))
     expect(page.locator("#compactor")).to_have_text(re.compile(r"compactor-\d"))
     expect(page.locator("#chart .surface")).to_be_attached()
@@ -57,24 +55,24 @@ def test_rows_follow_writes_made_in_another_region(page, members):
     sydney, cells = members["replica-2"], page.locator("#rows tr > *")
 
     markup = "<img src=x onerror=alert(1)>"
-    sydney.write(op("set", "S1", "note", value=markup), op("add", "S1", "tags", member="fragile"))
+    write(sydney, op("set", "S1", "note", value=markup), op("add", "S1", "tags", member="fragile"))
     expect(cells).to_have_text(["S1", markup, "fragile"])
-    sydney.write(*[op("incr", "S1", "scans", by=2**63 - 1)] * 3)
+    write(sydney, *[op("incr", "S1", "scans", by=2**63 - 1)] * 3)
     expect(cells).to_have_text(["S1", markup, str(3 * (2**63 - 1)), "fragile"])
-    sydney.write(op("delete", "S1"))
+    write(sydney, op("delete", "S1"))
     expect(page.locator("#no-rows")).to_be_visible()
 
 
 def test_a_large_table_is_paged_and_stays_live(page, members):
     replica, keys = members["replica-0"], [f"P{number:02}" for number in range(30)]
-    replica.write(*(op("set", key, "port", value="Botany", table="paged") for key in keys))
+    write(replica, *(op("set", key, "port", value="Botany", table="paged") for key in keys))
     page.goto(replica.url)
     page.get_by_label("Table").fill("paged")
     page.get_by_role("button", name="Show").click()
     shown = page.locator("#rows th")
     expect(shown).to_have_text(keys[:20])
 
-    replica.write(op("delete", "P03", table="paged"))
+    write(replica, op("delete", "P03", table="paged"))
     expect(shown).to_have_text(keys[:3] + keys[4:21])
     page.get_by_role("button", name="Next").click()
     expect(shown).to_have_text(keys[21:])
@@ -93,8 +91,22 @@ def test_a_compactor_has_a_console_too(page, members):
     expect(page.locator("#browser")).to_be_hidden()
 
 
+def test_it_shows_an_alarm(page, tmp_path):
+    with running_cluster(tmp_path, replicas=1) as cluster:
+        members = cluster.members
+        page.goto(members["replica-0"].url)
+        expect(page.locator("#health")).to_have_text("Taking writes")
+        expect(page.locator("#alarm")).to_be_hidden()
+        # Without its compactors, nothing writes the manifest again.
+        for name in ["compactor-0", "compactor-1"]:
+            members[name].process.kill()
+        cluster.overwrite("manifest", b"not a manifest")
+        expect(page.locator("#alarm")).to_contain_text("manifest is corrupt")
+
+
 def test_it_asks_for_a_token_and_tells_of_trouble(page, tmp_path):
-    with dev(tmp_path, replicas=2, tokens=True) as members:
+    with running_cluster(tmp_path, replicas=2, tokens=True) as cluster:
+        members = cluster.members
         page.goto(members["replica-0"].url)
         page.get_by_label("Token").fill("a guess")
         page.keyboard.press("Enter")
@@ -102,10 +114,10 @@ def test_it_asks_for_a_token_and_tells_of_trouble(page, tmp_path):
         page.get_by_label("Token").fill(TOKENS["read"])
         page.keyboard.press("Enter")
         expect(page.locator("#no-rows")).to_be_visible()
-        members["replica-1"].write(op("set", "S1", "status", value="booked"))
+        write(members["replica-1"], op("set", "S1", "status", value="booked"))
         expect(page.locator("#rows tr > *")).to_have_text(["S1", "booked"])
 
-        os.kill(members["replica-1"].pid, signal.SIGKILL)
+        members["replica-1"].process.kill()
         expect(page.locator(".replica.silent .label")).to_have_text("replica-1")
-        os.kill(members["replica-0"].pid, signal.SIGKILL)
+        members["replica-0"].process.kill()
         expect(page.locator("#health")).to_have_text("Not answering")

@@ -5,7 +5,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from cluster import TOKENS, dev
+from fixtures import TOKENS, running_cluster, write
 
 CHECKS = [
     "not_a_server_error",
@@ -26,8 +26,8 @@ expected-statuses = ["2xx", "4xx", "503", "504"]
 
 def test_no_input_gives_a_500_or_an_undocumented_answer(tmp_path):
     (tmp_path / "schemathesis.toml").write_text(CONFIG)
-    with dev(tmp_path, replicas=1, tokens=True) as members:
-        replica = members["replica-0"]
+    with running_cluster(tmp_path, replicas=1, tokens=True) as cluster:
+        replica = cluster.members["replica-0"]
         command = [
             Path(sys.executable).with_name("schemathesis"),
             "run",
@@ -45,4 +45,4 @@ def test_no_input_gives_a_500_or_an_undocumented_answer(tmp_path):
         env = {**os.environ, "NO_PROXY": "127.0.0.1"}
         assert subprocess.run(command, cwd=tmp_path, env=env, check=False).returncode == 0
         # The replica has lived through it.
-        replica.write({"op": "delete", "table": "t", "key": "k"})
+        write(replica, {"op": "delete", "table": "t", "key": "k"})

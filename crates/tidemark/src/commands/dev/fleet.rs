@@ -1,4 +1,4 @@
-//! The processes of a development cluster, and the order in which they come and go.
+//! The processes of a development cluster, and the order in which they start and stop.
 
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::{join_all, select_all};
+use tidemark_bucket::prices;
+use tidemark_devstore::{Latency, Partition, Region};
 use tidemark_folder::FolderLock;
-use tidemark_store::{Latency, Partition, Region, prices};
 use tokio::net::TcpSocket;
 use tokio::process::Command;
 use tokio::time::Instant;
@@ -23,29 +24,29 @@ const MANIFEST: &str = "/tidemark/dev/manifest";
 
 const COMPACTORS: usize = 2;
 /// How long a process may take to become ready.
-const PATIENCE: Duration = Duration::from_secs(120);
+const READY_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// A process that is or will be running.
 pub struct Member {
     pub name: String,
     pub region: Region,
     pub addr: SocketAddr,
-    _claim: TcpSocket,
+    _reservation: TcpSocket,
 }
 
 impl Member {
-    /// Claims `port`, or any free one for 0.
+    /// Reserves `port`, or any free one for 0.
     ///
-    /// A port that was only looked at could go to some outgoing connection before the child binds
-    /// it. A socket that is bound but never listens keeps those away, and lets the child in.
+    /// A port that was only checked could be given to an outgoing connection before the child binds
+    /// it. A socket that is bound but never listens prevents that, and still lets the child bind.
     fn at(name: String, region: Region, port: u16) -> Result<Self> {
-        let claim = TcpSocket::new_v4()?;
-        claim.set_reuseaddr(true)?;
-        claim
+        let reservation = TcpSocket::new_v4()?;
+        reservation.set_reuseaddr(true)?;
+        reservation
             .bind((Ipv4Addr::UNSPECIFIED, port).into())
             .with_context(|| format!("cannot listen on port {port}; choose another --port"))?;
-        let addr = (Ipv4Addr::LOCALHOST, claim.local_addr()?.port()).into();
-        Ok(Self { name, region, addr, _claim: claim })
+        let addr = (Ipv4Addr::LOCALHOST, reservation.local_addr()?.port()).into();
+        Ok(Self { name, region, addr, _reservation: reservation })
     }
 }
 
@@ -63,7 +64,7 @@ pub struct Fleet {
 }
 
 impl Fleet {
-    /// Claims the directory and chooses the ports.
+    /// Locks the directory and chooses the ports.
     pub fn plan(args: &Args) -> Result<Self> {
         let unusable = || format!("cannot keep data in {}", args.data.display());
         let lock =
@@ -102,12 +103,13 @@ impl Fleet {
         self.await_ok(self.store.addr, "/_store/healthz").await?;
         if !self.is_ok(self.store.addr, MANIFEST).await {
             let mut init = Child::spawn("init", self.command("init", "local.init")?, &logs)?;
-            ensure!(init.wait().await?.success(), "`tidemark init` failed\n{}", init.last_words());
+            ensure!(init.wait().await?.success(), "`tidemark init` failed\n{}", init.log_tail());
         }
         self.write_env_file()?;
 
         for compactor in &self.compactors {
-            let command = self.node("compactor", compactor)?;
+            let mut command = self.node("compactor", compactor)?;
+            command.arg("--expire");
             self.children.push(Child::spawn(&compactor.name, command, &logs)?);
         }
         for replica in &self.replicas {
@@ -127,9 +129,9 @@ impl Fleet {
     pub async fn supervise(&mut self) -> Result<()> {
         while !self.children.is_empty() {
             let waits = self.children.iter_mut().map(|child| Box::pin(child.wait()));
-            let (ending, index, _) = select_all(waits).await;
+            let (exit_status, index, _) = select_all(waits).await;
             let Child { name, log, .. } = self.children.remove(index);
-            eprintln!("{name} has ended ({}); its log is {}", ending?, log.display());
+            eprintln!("{name} has ended ({}); its log is {}", exit_status?, log.display());
         }
         bail!("every process of the cluster has ended")
     }
@@ -174,7 +176,7 @@ impl Fleet {
 
     fn command(&self, subcommand: &str, access_key: &str) -> Result<Command> {
         let mut command = Command::new(std::env::current_exe()?);
-        // Settings such as TIDEMARK_HOLD pass through. Those meant for a real bucket must not.
+        // Settings such as TIDEMARK_HOLD pass through. Settings for a real bucket must not.
         for (name, _) in std::env::vars_os() {
             let text = name.to_string_lossy();
             if text.starts_with("AWS_") || text.starts_with("TIDEMARK_TLS_") {
@@ -208,11 +210,11 @@ impl Fleet {
     }
 
     async fn await_ok(&mut self, addr: SocketAddr, path: &str) -> Result<()> {
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + READY_TIMEOUT;
         while !self.is_ok(addr, path).await {
             for child in &mut self.children {
-                if let Some(ending) = child.ending() {
-                    bail!("{} did not start ({ending})\n{}", child.name, child.last_words());
+                if let Some(exit_status) = child.exit_status() {
+                    bail!("{} did not start ({exit_status})\n{}", child.name, child.log_tail());
                 }
             }
             let logs = self.data.join("logs");

@@ -1,6 +1,6 @@
 //! `tidemark dev`: a whole cluster on this machine, made of the same processes as a real one.
 //!
-//! `fleet` knows what to start and in which order, `child` looks after one process, and `welcome`
+//! `fleet` knows what to start and in which order, `child` supervises one process, and `welcome`
 //! says what to try.
 
 mod child;
@@ -12,9 +12,9 @@ use std::pin::pin;
 
 use anyhow::Result;
 use clap::value_parser;
-use tidemark_store::{Latency, Partition};
+use tidemark_devstore::{Latency, Partition};
 
-pub use self::child::follow_parent;
+pub use self::child::exit_with_parent;
 use self::fleet::Fleet;
 use crate::process;
 
@@ -29,12 +29,12 @@ pub struct Args {
     #[arg(value_parser = value_parser!(u16).range(1..))]
     port: u16,
 
-    /// How many replicas to start. They are in us-east, london and sydney by turns
+    /// How many replicas to start. They are in us-east, london and sydney, in rotation
     #[arg(long, env = "TIDEMARK_REPLICAS", value_name = "N", default_value_t = 3)]
     #[arg(value_parser = value_parser!(u16).range(1..))]
     replicas: u16,
 
-    /// How far away the bucket seems
+    /// The simulated latency of the bucket
     #[arg(long, env = "TIDEMARK_LATENCY", value_enum, default_value_t)]
     latency: Latency,
 
@@ -46,19 +46,19 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Result<()> {
         process::run(1, async {
-            let stop = pin!(process::told_to_stop()?);
+            let stop = pin!(process::shutdown_signal()?);
             let mut fleet = Fleet::plan(&self)?;
-            let life = async {
+            let run = async {
                 fleet.start().await?;
                 welcome::print(&fleet);
                 fleet.supervise().await
             };
-            let ending = tokio::select! {
-                ending = life => ending,
+            let result = tokio::select! {
+                result = run => result,
                 () = stop => Ok(()),
             };
             fleet.stop().await;
-            ending
+            result
         })
     }
 }

@@ -3,13 +3,13 @@
 use std::io::Write;
 use std::path::Path;
 
-use tidemark_store::Latency;
+use tidemark_devstore::Latency;
 
 use super::fleet::{Fleet, Member};
 
 pub fn print(fleet: &Fleet) {
     let text = format!("\nTidemark is ready.\n\n{}\n{}", members(fleet), suggestions(fleet));
-    // Whoever started the cluster may have stopped listening, and it should run on regardless.
+    // Whoever started the cluster may have closed stdout, and the cluster should keep running.
     let _ = std::io::stdout().write_all(text.as_bytes());
 }
 
@@ -60,7 +60,8 @@ Logs are in {logs}. Ctrl-C stops everything, and the data stays.
     )
 }
 
-/// This program, spelt so that the suggestions can be pasted: after `cargo run` it is not on `PATH`.
+/// This program's path, in a form in which the suggestions can be pasted: after `cargo run` it is
+/// not on `PATH`.
 fn program() -> String {
     let invoked = std::env::args_os().next().unwrap_or_else(|| "tidemark".into());
     let here = std::env::current_dir().unwrap_or_default();

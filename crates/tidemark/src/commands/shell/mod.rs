@@ -52,7 +52,7 @@ It prints {\"reset\":true} if it had to skip changes.")]
   tidemark set shipments S1 route '[\"JFK\", \"SYD\"]' --if-exists")]
     Set(write::Set),
 
-    /// Take a register's value away
+    /// Remove a register's value
     #[command(after_help = "Example:\n  tidemark unset shipments S1 status")]
     Unset(write::Unset),
 
@@ -73,6 +73,14 @@ It prints {\"reset\":true} if it had to skip changes.")]
     /// Delete a row
     #[command(after_help = "Example:\n  tidemark delete shipments S1")]
     Delete(write::Delete),
+
+    /// Schedule the deletion of a row
+    #[command(after_help = "Examples:
+  tidemark expire holds H1 24h
+  tidemark expire holds H1 86400 --if-exists
+
+It sets the register `_expires`; unset that to cancel. A compactor must run with --expire.")]
+    Expire(write::Expire),
 }
 
 impl Verb {
@@ -88,21 +96,22 @@ impl Verb {
                 Self::Add(args) => args.run(RowId::add).await,
                 Self::Remove(args) => args.run(RowId::remove).await,
                 Self::Delete(args) => args.run().await,
+                Self::Expire(args) => args.run().await,
             }
         });
         // As in `tidemark scan | head`, where the reader has seen enough.
-        let reader_left = |error: &anyhow::Error| {
+        let is_broken_pipe = |error: &anyhow::Error| {
             error
                 .downcast_ref::<std::io::Error>()
                 .is_some_and(|it| it.kind() == ErrorKind::BrokenPipe)
         };
-        result.or_else(|error| if reader_left(&error) { Ok(()) } else { Err(error) })
+        result.or_else(|error| if is_broken_pipe(&error) { Ok(()) } else { Err(error) })
     }
 }
 
-/// Whether this is the failure of a write that may have been saved all the same.
+/// Whether this is the failure of a write that may have been saved nevertheless.
 pub fn is_outcome_unknown(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(WriteError::Unknown { .. }))
+    matches!(error.downcast_ref(), Some(WriteError::Unknown { .. } | WriteError::KeyExpired(_)))
 }
 
 #[derive(Debug, clap::Args)]

@@ -3,7 +3,7 @@
 use anyhow::{Result, anyhow};
 use futures::StreamExt;
 use serde::Serialize;
-use tidemark_client::{Answer, Client, Code, Error, Event, Row, RowId, Version};
+use tidemark_client::{Answer, Client, Code, Error, Event, Pull, Row, RowId, Version};
 use tidemark_crdt::limits;
 
 use super::target::{Target, advise};
@@ -35,9 +35,9 @@ impl Get {
         }
         let mut client = self.target.client()?;
         if self.pages {
-            return print_pages(&mut client, &self.row.id(), self.pull.into()).await;
+            return print_pages(&mut client, &self.row.id(), self.pull).await;
         }
-        let answer = client.get(&self.row.id(), self.pull.into()).await;
+        let answer = client.get(&self.row.id(), self.pull).await;
         let answer = answer.map_err(|error| match error.code() {
             Some(Code::TooLarge) => anyhow!("the row is too large to be read whole; add --pages"),
             _ => advise(error),
@@ -46,7 +46,7 @@ impl Get {
     }
 }
 
-async fn print_pages(client: &mut Client, row: &RowId, pull: tidemark_client::Pull) -> Result<()> {
+async fn print_pages(client: &mut Client, row: &RowId, pull: Pull) -> Result<()> {
     let mut after = None;
     loop {
         let page = client.fields(row, after.as_deref(), limits::ELEMENTS, pull).await;
@@ -75,7 +75,7 @@ pub struct Scan {
     #[arg(long, env = "TIDEMARK_LIMIT", default_value_t = 100)]
     limit: usize,
 
-    /// Go on through every page, and print one row on each line
+    /// Read every page, and print one row on each line
     #[arg(long, env = "TIDEMARK_ALL")]
     all: bool,
 
@@ -94,7 +94,7 @@ impl Scan {
             prefix: prefix.unwrap_or_default(),
             after,
             limit: Some(limit),
-            pull: pull.into(),
+            pull,
         };
         let mut client = target.client()?;
         if !all {
@@ -127,7 +127,7 @@ pub struct Watch {
 
 impl Watch {
     pub async fn run(self) -> Result<()> {
-        let stop = process::told_to_stop()?;
+        let stop = process::shutdown_signal()?;
         tokio::select! {
             () = stop => Ok(()),
             failure = self.follow() => failure,
@@ -163,26 +163,6 @@ struct Rows {
     /// Only the rows whose keys start with this
     #[arg(allow_negative_numbers = true)]
     prefix: Option<String>,
-}
-
-#[derive(Clone, Copy, Debug, clap::ValueEnum)]
-enum Pull {
-    /// Pulled within a second, or else marked stale
-    Recent,
-    /// With every write that has been saved anywhere
-    Strong,
-    /// Whatever the replica has
-    None,
-}
-
-impl From<Pull> for tidemark_client::Pull {
-    fn from(pull: Pull) -> Self {
-        match pull {
-            Pull::Recent => Self::Recent,
-            Pull::Strong => Self::Strong,
-            Pull::None => Self::None,
-        }
-    }
 }
 
 fn print_answer<T>(found: impl Serialize, answer: &Answer<T>, client: &Client) -> Result<()> {

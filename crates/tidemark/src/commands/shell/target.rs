@@ -1,4 +1,4 @@
-//! Which replicas a verb talks to, and as whom.
+//! Which replicas a verb calls, and with which credentials.
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -59,10 +59,12 @@ impl Target {
 /// Adds what to do to an error that does not say so itself.
 pub fn advise(error: Error) -> anyhow::Error {
     match error {
-        Error::Unreachable { .. } => anyhow!("{error}. {NOBODY_THERE}"),
+        Error::Unreachable { .. } => anyhow!("{error}. {UNREACHABLE_ADVICE}"),
         error => error.into(),
     }
 }
 
-pub const NOBODY_THERE: &str =
-    "Check --url (and --tls-ca, for https), or start replicas with `tidemark dev`";
+pub const UNREACHABLE_ADVICE: &str = match cfg!(feature = "dev") {
+    true => "Check --url (and --tls-ca, for https), or start replicas with `tidemark dev`",
+    false => "Check --url (and --tls-ca, for https)",
+};

@@ -1,10 +1,13 @@
-//! `tidemark set`, `unset`, `incr`, `add`, `remove` and `delete`
+//! `tidemark set`, `unset`, `incr`, `add`, `remove`, `delete` and `expire`
+
+use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use tidemark_client::{Code, Error, Json, Op, RowId, WriteError, WriteOptions};
+use tidemark_client::{Error, Json, Op, RowId, WriteError, WriteOptions};
 
-use super::target::{NOBODY_THERE, Target};
+use super::target::{Target, UNREACHABLE_ADVICE};
 use super::{RowArgs, print};
+use crate::flags;
 
 #[derive(Debug, clap::Args)]
 pub struct Set {
@@ -95,12 +98,33 @@ impl Delete {
 }
 
 #[derive(Debug, clap::Args)]
+pub struct Expire {
+    #[command(flatten)]
+    row: RowArgs,
+    /// A duration such as 90m, or a number of seconds
+    #[arg(value_parser = seconds_or_duration)]
+    after: Duration,
+    #[command(flatten)]
+    write: WriteFlags,
+}
+
+impl Expire {
+    pub async fn run(self) -> Result<()> {
+        self.write.save(self.row.id().expire(self.after)).await
+    }
+}
+
+fn seconds_or_duration(text: &str) -> Result<Duration, String> {
+    text.parse().map(Duration::from_secs).or_else(|_| flags::duration(text))
+}
+
+#[derive(Debug, clap::Args)]
 struct WriteFlags {
     /// Refuse the write unless the row exists, so that it cannot bring a deleted row back
     #[arg(long, env = "TIDEMARK_IF_EXISTS")]
     if_exists: bool,
 
-    /// Take effect only once, however often this is run: a UUIDv7, or UNIX_SECOND.NAME [default: a
+    /// Take effect only once, however often this is run: any string of up to 255 bytes [default: a
     /// new key]
     #[arg(long, env = "TIDEMARK_IDEMPOTENCY_KEY", value_name = "KEY")]
     idempotency_key: Option<String>,
@@ -119,10 +143,10 @@ impl WriteFlags {
             ..WriteOptions::default()
         };
         let saved = client.write_with([op], options).await.map_err(|error| match &error {
-            WriteError::Refused(Error::Unreachable { .. }) => anyhow!("{error}. {NOBODY_THERE}"),
-            WriteError::Unknown { key, cause }
-                if is_key_new && cause.code() != Some(Code::KeyExpired) =>
-            {
+            WriteError::Refused(Error::Unreachable { .. }) => {
+                anyhow!("{error}. {UNREACHABLE_ADVICE}")
+            }
+            WriteError::Unknown { key, .. } if is_key_new => {
                 let advice = format!("to try again safely, add --idempotency-key {key}");
                 anyhow::Error::from(error).context(advice)
             }
@@ -131,7 +155,11 @@ impl WriteFlags {
             }
             _ => error.into(),
         })?;
-        print(&serde_json::json!({"saved": saved, "session": client.session_token()}))
+        let mut answer = serde_json::json!({"saved": saved, "session": client.session_token()});
+        if saved.replayed {
+            answer["replayed"] = true.into();
+        }
+        print(&answer)
     }
 }
 

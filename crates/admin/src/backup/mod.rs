@@ -1,0 +1,244 @@
+//! The backup file: an export between a header line and a trailer line.
+//!
+//! ```text
+//! {"tidemark_backup":1,"database":"5f0c9a1e7b3d2c48","tide":1234,"clock":1800000000,"remember_ms":3600000,"uptime_ms":86400000}
+//! {"table":"shipments","key":"S1","registers":{"status":"booked"},"counters":{},"sets":{}}
+//! {"tidemark_receipt":"order-17","checksum":3735928559,"until":90000}
+//! {"tidemark_backup_end":1,"rows":2,"xxh3":"9b1f0e6c2d7a4853"}
+//! ```
+//!
+//! The trailer counts the lines between it and the header, and its checksum covers every byte
+//! before it. Plain JSON Lines that were cut at the end of a line look complete. The header tells
+//! an import that a trailer must follow.
+//!
+//! A backup has the [receipts](receipt) of plain keys, which expire by `uptime_ms`. `clock` is a
+//! Unix second after all its writes. The imported database rejects the dated keys that were created
+//! by then, so only later ones need their receipts. `remember_ms` is the database's setting. Older
+//! backups lack some of these.
+
+pub(crate) mod receipt;
+
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader, Cursor, Read, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tempfile::NamedTempFile;
+use tidemark_bucket::Nonce;
+use tidemark_crdt::{KeyWindow, TideNo};
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::{Error, Result};
+
+const HEADER_START: &str = r#"{"tidemark_backup":"#;
+const TRAILER_START: &str = r#"{"tidemark_backup_end":"#;
+const VERSION: u32 = 1;
+const MAX_HEADER: u64 = 4096;
+const MAX_TRAILER: usize = 128;
+const READ_SIZE: u64 = 256 << 10;
+const TRUNCATED: &str = "it does not end with its trailer, so it was cut short or added to";
+
+/// What a header says about idempotency keys. Plain JSON Lines say nothing.
+#[derive(Clone, Copy, Default, serde::Deserialize)]
+pub(crate) struct KeySettings {
+    clock: Option<u64>,
+    remember_ms: Option<u64>,
+    uptime_ms: Option<u64>,
+}
+
+impl KeySettings {
+    pub fn remember(&self) -> Option<Duration> {
+        self.remember_ms.map(Duration::from_millis)
+    }
+
+    /// The window of the imported database, which was created with the setting `remember`.
+    pub fn window(&self, remember: Duration) -> KeyWindow {
+        KeyWindow {
+            remember: self.remember().unwrap_or(remember),
+            uptime: Duration::from_millis(self.uptime_ms.unwrap_or(0)),
+            horizon: self.clock.map_or(0, |clock| clock.saturating_add(1)),
+        }
+    }
+}
+
+/// The count and the checksum of the bytes before the trailer.
+#[derive(Default)]
+struct Summary {
+    lines: u64,
+    hash: Xxh3,
+}
+
+impl Summary {
+    fn add(&mut self, bytes: &[u8]) {
+        self.lines += memchr::memchr_iter(b'\n', bytes).count() as u64;
+        self.hash.update(bytes);
+    }
+
+    fn trailer(&self) -> String {
+        let (rows, hash) = (self.lines - 1, self.hash.digest());
+        format!("{TRAILER_START}{VERSION},\"rows\":{rows},\"xxh3\":\"{hash:016x}\"}}\n")
+    }
+}
+
+/// A backup that is being written under a temporary name. Dropping it deletes that file.
+pub(crate) struct BackupWriter {
+    file: NamedTempFile,
+    path: PathBuf,
+    summary: Arc<Mutex<Summary>>,
+}
+
+/// Appends to the file of a [`BackupWriter`].
+pub(crate) struct Appender {
+    file: File,
+    summary: Arc<Mutex<Summary>>,
+}
+
+impl BackupWriter {
+    /// Creates the temporary file beside `path`.
+    pub fn create(path: &Path) -> io::Result<Self> {
+        // A rename would replace a symbolic link, a device or a pipe instead of writing to it.
+        let path = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
+        let is_special = path.metadata().is_ok_and(|existing| !existing.is_file());
+        let (Some(folder), Some(name), false) = (path.parent(), path.file_name(), is_special)
+        else {
+            return Err(io::Error::other(format!("{} is not a regular file", path.display())));
+        };
+        let prefix = format!(".{}.", name.display());
+        let file =
+            tempfile::Builder::new().prefix(&prefix).suffix(".partial").tempfile_in(folder)?;
+        Ok(Self { file, path, summary: Arc::default() })
+    }
+
+    /// Writes the header, and returns a writer for the rows.
+    pub fn begin(&self, database: Nonce, tide: TideNo, keys: KeyWindow) -> io::Result<Appender> {
+        let file = self.file.as_file().try_clone()?;
+        let mut rows = Appender { file, summary: self.summary.clone() };
+        let clock = keys.horizon.saturating_sub(1);
+        let header = format!(
+            "{HEADER_START}{VERSION},\"database\":\"{database}\",\"tide\":{tide},\"clock\":{clock},\
+             \"remember_ms\":{},\"uptime_ms\":{}}}\n",
+            keys.remember.as_millis(),
+            keys.uptime.as_millis(),
+        );
+        rows.write_all(header.as_bytes())?;
+        Ok(rows)
+    }
+
+    /// Writes the trailer, and makes the file durable under its final name.
+    pub fn finish(mut self) -> io::Result<()> {
+        self.file.write_all(self.summary.lock().trailer().as_bytes())?;
+        self.file.as_file().sync_all()?;
+        self.file.persist(&self.path)?;
+        File::open(self.path.parent().expect("the temporary file was there"))?.sync_all()
+    }
+}
+
+impl Write for Appender {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let written = self.file.write(bytes)?;
+        self.summary.lock().add(&bytes[..written]);
+        Ok(written)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.flush()
+    }
+}
+
+/// Calls `consume` with the rows in `input`, and with whether that is a backup rather than plain
+/// JSON Lines.
+///
+/// `consume` must read to the end: that is where a backup is checked. Its result is returned with
+/// what the header says.
+pub(crate) fn read_rows<T>(
+    input: impl Read,
+    consume: impl FnOnce(&mut dyn Read, bool) -> Result<T>,
+) -> Result<(T, KeySettings)> {
+    let (mut input, mut first) = (BufReader::new(input), Vec::new());
+    input.by_ref().take(MAX_HEADER).read_until(b'\n', &mut first).map_err(Error::Input)?;
+    if first.is_empty() {
+        return Err(Error::EmptyInput);
+    }
+    if !first.starts_with(HEADER_START.as_bytes()) && !HEADER_START.as_bytes().starts_with(&first) {
+        return Ok((consume(&mut Cursor::new(first).chain(input), false)?, KeySettings::default()));
+    }
+    if !first.ends_with(b"\n") {
+        return Err(Error::BadBackup(TRUNCATED));
+    }
+    if !first.starts_with(format!("{HEADER_START}{VERSION},").as_bytes()) {
+        return Err(Error::BadBackup("its header is damaged, or a later version wrote it"));
+    }
+    let mut reader = BackupReader::after_header(&first, input);
+    // An empty line in place of the header keeps the line numbers in error messages right.
+    let consumed = consume(&mut b"\n".chain(&mut reader), true);
+    // A header that cannot be parsed also fails the checksum.
+    let consumed =
+        consumed.map(|value| (value, serde_json::from_slice(&first).unwrap_or_default()));
+    match reader.check_result {
+        Some(Err(why)) => Err(Error::BadBackup(why)),
+        Some(Ok(())) => consumed,
+        None => consumed.and(Err(Error::BadBackup("it was not read to its end"))),
+    }
+}
+
+/// Yields the bytes between a header and a trailer, and fails unless they match the trailer.
+struct BackupReader<R> {
+    input: R,
+    summary: Summary,
+    buffer: Vec<u8>,
+    /// The part of `buffer` to yield next. What follows it may be the trailer.
+    ready: std::ops::Range<usize>,
+    /// Whether the trailer matches. Known once the input has ended.
+    check_result: Option<Result<(), &'static str>>,
+}
+
+impl<R: Read> BackupReader<R> {
+    fn after_header(header: &[u8], input: R) -> Self {
+        let mut summary = Summary::default();
+        summary.add(header);
+        Self { input, summary, buffer: Vec::new(), ready: 0..0, check_result: None }
+    }
+
+    fn refill(&mut self) -> io::Result<()> {
+        self.buffer.drain(..self.ready.end);
+        self.ready = 0..0;
+        let read = self.input.by_ref().take(READ_SIZE).read_to_end(&mut self.buffer)?;
+        let without_last = &self.buffer[..self.buffer.len().saturating_sub(1)];
+        self.ready.end = match read {
+            0 => memchr::memrchr(b'\n', without_last).map_or(0, |at| at + 1),
+            _ => self.buffer.len().saturating_sub(MAX_TRAILER),
+        };
+        let (rows, last_line) = self.buffer.split_at(self.ready.end);
+        self.summary.add(rows);
+        if read == 0 {
+            self.check_result = Some(self.check(last_line));
+        }
+        Ok(())
+    }
+
+    fn check(&self, last_line: &[u8]) -> Result<(), &'static str> {
+        if last_line == self.summary.trailer().as_bytes() {
+            Ok(())
+        } else if last_line.starts_with(TRAILER_START.as_bytes()) && last_line.ends_with(b"\n") {
+            Err("its rows do not match the count and checksum in its trailer")
+        } else {
+            Err(TRUNCATED)
+        }
+    }
+}
+
+impl<R: Read> Read for BackupReader<R> {
+    fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
+        while self.ready.is_empty() && self.check_result.is_none() {
+            self.refill()?;
+        }
+        if let Some(Err(why)) = self.check_result {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, why));
+        }
+        let count = (&self.buffer[self.ready.clone()]).read(out)?;
+        self.ready.start += count;
+        Ok(count)
+    }
+}

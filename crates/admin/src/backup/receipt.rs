@@ -1,0 +1,62 @@
+//! The receipt of an idempotency key, as a line of a backup. No I/O.
+//!
+//! The line leaves out where the write was saved, and which attempt was the first. Neither means
+//! anything in another database. There, the write is part of tide 1, and every attempt is a repeat.
+
+use serde::{Deserialize, Serialize};
+use tidemark_crdt::{Decision, KeyWindow, Receipt, Row, RowKey, TideNo, WriteKey};
+
+const LINE_START: &[u8] = br#"{"tidemark_receipt":"#;
+/// The tide that stands for all that was imported.
+const IMPORTED_TIDE: TideNo = 1;
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Line {
+    /// The key, with one character for each of its bytes.
+    tidemark_receipt: String,
+    checksum: u32,
+    /// Only a plain key has this.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    until: Option<u64>,
+    /// If `if_exists` failed, the index of the operation whose row did not exist.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    no_such_row: Option<u64>,
+}
+
+/// Appends the line for the receipt `row`, unless it has expired in `window`.
+pub(crate) fn write_line(key: &RowKey, row: &Row, window: &KeyWindow, out: &mut Vec<u8>) {
+    let dated_key = || {
+        let key = WriteKey::of_receipt(key).filter(|key| key.born() >= Some(window.horizon))?;
+        Some(key.to_string().into_bytes())
+    };
+    let receipt = Receipt::from_row(row).filter(|receipt| !receipt.has_expired(window));
+    let (Some(key), Some(Receipt { decision, checksum, until, .. })) =
+        (key.plain_key().or_else(dated_key), receipt)
+    else {
+        return;
+    };
+    let no_such_row = if let Decision::NoSuchRow(index) = decision { Some(index) } else { None };
+    let tidemark_receipt = key.into_iter().map(char::from).collect();
+    let line = Line { tidemark_receipt, checksum, until, no_such_row };
+    serde_json::to_writer(&mut *out, &line).expect("a vector takes any bytes");
+    out.push(b'\n');
+}
+
+/// Whether `line` is a receipt, and not a row.
+pub(crate) fn is_line(line: &[u8]) -> bool {
+    line.starts_with(LINE_START)
+}
+
+/// The row that an import stores for `line`.
+pub(crate) fn parse_line(line: &[u8]) -> Result<(RowKey, Row), String> {
+    let Line { tidemark_receipt, checksum, until, no_such_row } =
+        serde_json::from_slice(line).map_err(|why| why.to_string())?;
+    let bytes: Option<Vec<u8>> = tidemark_receipt.chars().map(|it| it.try_into().ok()).collect();
+    let key = bytes.and_then(|bytes| WriteKey::from_bytes(&bytes).ok());
+    let key = key.filter(|key| key.born().is_none() == until.is_some());
+    let key = key.ok_or("it is not the receipt of an idempotency key")?;
+    let decision = no_such_row.map_or(Decision::SavedInTide(IMPORTED_TIDE), Decision::NoSuchRow);
+    let receipt = Receipt { decision, checksum, proposal: None, until };
+    Ok((key.receipt_row().clone(), receipt.to_row(IMPORTED_TIDE)))
+}

@@ -1,0 +1,73 @@
+//! Changing a setting of a database that may be in use.
+//!
+//! The setting is stored in the manifest. The gatherer finds it there within seconds, and puts it
+//! in the tides, from which every other process takes it.
+
+use std::time::Duration;
+
+use tidemark_bucket::Bucket;
+use tidemark_bucket::format::Manifest;
+use tokio::time::{Instant, sleep};
+
+use crate::walk::Walk;
+use crate::{Error, Result};
+
+/// Each attempt can lose the swap to the compactor's next manifest.
+const MAX_ATTEMPTS: usize = 20;
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// With no tide for this long, no gatherer is running. A takeover, even by a replica, is quicker.
+const NO_TIDE_TIMEOUT: Duration = Duration::from_secs(8);
+/// Every process reads the manifest several times within this time.
+const ADOPTION_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// What a change of `remember` has found and done.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Configured {
+    /// The earlier value.
+    pub before: Duration,
+    /// Whether the tides carry the new value. If not, no tides are being written.
+    pub is_in_use: bool,
+}
+
+/// Stores the setting `remember`. If there is a gatherer, waits until that has adopted it.
+pub async fn set_remember(bucket: &Bucket, remember: Duration) -> Result<Configured> {
+    let before = bucket.manifest().await?.value.settings.remember;
+    store(bucket, remember).await?;
+    let deadline = Instant::now() + ADOPTION_TIMEOUT;
+    let mut walk = Walk::to_end(bucket, &mut ()).await?;
+    let mut last_tide_at = Instant::now();
+    while walk.head.keys.remember != remember && last_tide_at.elapsed() < NO_TIDE_TIMEOUT {
+        if Instant::now() > deadline {
+            let why = "the setting is stored, but the gatherer does not use it; check with \
+                       `tidemark status` whether someone else has changed it again";
+            return Err(Error::TooSlow(why));
+        }
+        sleep(POLL_INTERVAL).await;
+        let tide = walk.head.tide;
+        walk.resume(bucket, &mut ()).await?;
+        if walk.head.tide > tide {
+            last_tide_at = Instant::now();
+        }
+    }
+    Ok(Configured { before, is_in_use: walk.head.keys.remember == remember })
+}
+
+async fn store(bucket: &Bucket, remember: Duration) -> Result<()> {
+    for _ in 0..MAX_ATTEMPTS {
+        let old = bucket.manifest().await?;
+        // A swap that reported no success may have taken effect.
+        if old.value.settings.remember == remember {
+            return Ok(bucket.store_manifest_copy(&old.value).await?);
+        }
+        // The compactor's next swap fails, which ends its epoch. With the manifest vacant, it or a
+        // standby claims the next one without waiting.
+        let mut new = Manifest { compactor: String::new(), ..Manifest::clone(&old.value) };
+        new.settings.remember = remember;
+        if let Some(published) = bucket.swap_manifest(&old, new).await? {
+            return Ok(bucket.store_manifest_copy(&published.value).await?);
+        }
+    }
+    Err(Error::TooSlow(
+        "the manifest changes faster than it can be swapped; run this near the bucket",
+    ))
+}

@@ -1,0 +1,101 @@
+//! The fields of an error response that programs act on.
+//!
+//! Rule W5 in `docs/protocol.md` says which [`Outcome`] a failed write has.
+
+#[cfg(feature = "program")]
+use http::StatusCode;
+use serde::{Deserialize, Serialize};
+
+/// What went wrong, for programs to act on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "program", derive(strum::IntoStaticStr, utoipa::ToSchema))]
+#[cfg_attr(feature = "program", strum(serialize_all = "snake_case"))]
+#[serde(rename_all = "snake_case")]
+#[non_exhaustive]
+pub enum Code {
+    /// The request or its session token is malformed.
+    Invalid,
+    /// The bearer token is missing or unknown.
+    Unauthenticated,
+    /// The bearer token's role does not allow this.
+    Forbidden,
+    /// There is no such path, or a call for replicas was sent to a compactor.
+    NotFound,
+    /// The path does not take this HTTP method.
+    MethodNotAllowed,
+    /// A row that the write requires does not exist.
+    NoSuchRow,
+    /// The write's idempotency key is older than the database remembers.
+    KeyExpired,
+    /// A different write has used this idempotency key.
+    KeyReused,
+    /// The request, or a row that it reads, is over a limit.
+    TooLarge,
+    /// The replica is overloaded.
+    Overloaded,
+    /// The replica is cut off from the bucket.
+    BucketUnreachable,
+    /// The replica is starting, catching up or stopping.
+    NotReady,
+    /// The replica has not yet seen all that the session has.
+    BehindSession,
+    /// The replica neither holds the row nor can fetch it.
+    Unavailable,
+    /// An object that the answer depends on is damaged.
+    Corrupt,
+    /// The request's deadline passed.
+    Timeout,
+    /// A code from a newer server, which this client does not know. No server sends this variant.
+    #[serde(other, skip_serializing)]
+    Other,
+}
+
+#[cfg(feature = "program")]
+impl Code {
+    /// The HTTP status of a response with this code.
+    pub fn status(self) -> StatusCode {
+        match self {
+            Self::Invalid => StatusCode::BAD_REQUEST,
+            Self::Unauthenticated => StatusCode::UNAUTHORIZED,
+            Self::Forbidden => StatusCode::FORBIDDEN,
+            Self::NotFound => StatusCode::NOT_FOUND,
+            Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
+            Self::NoSuchRow => StatusCode::CONFLICT,
+            Self::KeyExpired => StatusCode::GONE,
+            Self::KeyReused => StatusCode::UNPROCESSABLE_ENTITY,
+            Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            Self::Overloaded => StatusCode::TOO_MANY_REQUESTS,
+            Self::BucketUnreachable
+            | Self::NotReady
+            | Self::BehindSession
+            | Self::Unavailable
+            | Self::Corrupt
+            | Self::Other => StatusCode::SERVICE_UNAVAILABLE,
+            Self::Timeout => StatusCode::GATEWAY_TIMEOUT,
+        }
+    }
+}
+
+/// What became of a failed write: `refused` will never appear, so it is safe to send again;
+/// `unknown` may appear, once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "program", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// The write will never appear, so it is safe to send again.
+    Refused,
+    /// The write may appear, once. A client must also assume this of an outcome it does not know.
+    #[serde(other)]
+    Unknown,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn values_from_a_newer_server_can_be_read() {
+        assert_eq!(serde_json::from_str::<Code>(r#""new""#).unwrap(), Code::Other);
+        assert_eq!(serde_json::from_str::<Outcome>(r#""new""#).unwrap(), Outcome::Unknown);
+    }
+}

@@ -1,0 +1,142 @@
+//! The operations of a write, as JSON.
+
+use serde::{Deserialize, Deserializer, Serialize};
+use tidemark_crdt::{Batch, Change, CheckedOp, Invalid, Json, RowKey, Text};
+
+/// The `op` of a [`JsonOp`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+#[allow(missing_docs, reason = "each is the `Change` of the same name")]
+pub enum OpKind {
+    Set,
+    Unset,
+    Incr,
+    Add,
+    Remove,
+    Delete,
+    /// Sets the register `_expires` to some seconds after the write's own time.
+    Expire,
+}
+
+/// An operation as the HTTP API encodes it. [`parse_batch`] checks it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct JsonOp {
+    /// What to do.
+    pub op: OpKind,
+    /// The row's table.
+    pub table: Text,
+    /// The row's key.
+    pub key: Text,
+    /// For all but `delete` and `expire`.
+    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    pub field: Option<Text>,
+    /// For `set`.
+    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    pub value: Option<Json>,
+    /// For `incr`.
+    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    pub by: Option<i64>,
+    /// For `add` and `remove`.
+    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    pub member: Option<Text>,
+    /// For `expire`.
+    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    pub after_s: Option<u64>,
+}
+
+/// Distinguishes `"value": null`, which sets a register to null, from no value at all.
+fn present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(from: D) -> Result<Option<T>, D::Error> {
+    T::deserialize(from).map(Some)
+}
+
+/// Checks `ops` against every limit, and makes them one write.
+pub fn parse_batch(ops: impl IntoIterator<Item = JsonOp>) -> Result<Batch, Invalid> {
+    Batch::of_checked(ops.into_iter().map(JsonOp::into_checked))
+}
+
+impl JsonOp {
+    fn into_checked(self) -> Result<CheckedOp, Invalid> {
+        use OpKind::*;
+        let (table, key) = (&self.table, &self.key);
+        let change = match (self.op, self.field, self.value, self.by, self.member, self.after_s) {
+            (Set, Some(field), Some(value), None, None, None) => Change::Set { field, value },
+            (Unset, Some(field), None, None, None, None) => Change::Unset { field },
+            (Incr, Some(field), None, Some(by), None, None) => Change::Incr { field, by },
+            (Add, Some(field), None, None, Some(member), None) => Change::Add { field, member },
+            (Remove, Some(field), None, None, Some(member), None) => {
+                Change::Remove { field, member }
+            }
+            (Delete, None, None, None, None, None) => Change::Delete,
+            (Expire, None, None, None, None, Some(after_s)) => {
+                return CheckedOp::expire(table, key, after_s);
+            }
+            (kind, ..) => {
+                // An invalid table or key is reported first.
+                RowKey::new(table, key)?;
+                let takes = match kind {
+                    Set => "`set` takes `table`, `key`, `field` and `value`",
+                    Unset => "`unset` takes `table`, `key` and `field`",
+                    Incr => "`incr` takes `table`, `key`, `field` and `by`",
+                    Add => "`add` takes `table`, `key`, `field` and `member`",
+                    Remove => "`remove` takes `table`, `key`, `field` and `member`",
+                    Delete => "`delete` takes `table` and `key`",
+                    Expire => "`expire` takes `table`, `key` and `after_s`",
+                };
+                return Err(Invalid::Malformed(format!("{takes}, and nothing else")));
+            }
+        };
+        CheckedOp::new(table, key, change)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_crdt::DEADLINE_FIELD;
+
+    use super::*;
+
+    fn batch(json: &str) -> Result<Batch, String> {
+        let ops: Vec<JsonOp> = serde_json::from_str(json).map_err(|e| e.to_string())?;
+        parse_batch(ops).map_err(|e| e.to_string())
+    }
+
+    #[test]
+    fn expire_counts_from_the_stamp_and_rounds_up() {
+        let batch = batch(r#"[{"op":"expire","table":"t","key":"k","after_s":60}]"#).unwrap();
+        let value = Json::of(&1_800_000_061).unwrap();
+        assert_eq!(
+            batch.stamp(1, 1_800_000_000_001).ops[0].change,
+            Change::Set { field: DEADLINE_FIELD.into(), value }
+        );
+    }
+
+    #[test]
+    fn null_is_a_value() {
+        assert!(batch(r#"[{"op":"set","table":"t","key":"k","field":"f","value":null}]"#).is_ok());
+    }
+
+    #[test]
+    fn an_invalid_write_is_rejected_with_its_reason() {
+        for (json, reason) in [
+            ("[]", "1 to 1000 operations"),
+            (r#"[{"op":"set","table":"t","key":"k","field":"f"}]"#, "`set` takes"),
+            (r#"[{"op":"delete","table":"t","key":"k","field":"f"}]"#, "`delete` takes"),
+            (r#"[{"op":"delete","table":"t","key":"k","when":1}]"#, "unknown field"),
+            (r#"[{"op":"expire","table":"t","key":"k"}]"#, "`expire` takes"),
+            (r#"[{"op":"expire","table":"t","key":"k","after_s":86400000000}]"#, "at most"),
+            (r#"[{"op":"set","table":"t","key":"k","field":"_expires","value":[1]}]"#, "Unix"),
+            (r#"[{"op":"delete","table":"t t","key":"k"}]"#, "table name"),
+            (r#"[{"op":"delete","table":"t","key":""}]"#, "not be empty"),
+            (r#"[{"op":"unset","table":"t","key":"k","field":"é"}]"#, "ops[0]: a field name"),
+            (
+                r#"[{"op":"unset","table":"t","key":"k","field":"f"},
+                    {"op":"delete","table":"t","key":"k"}]"#,
+                "both deletes and changes",
+            ),
+        ] {
+            let error = batch(json).unwrap_err();
+            assert!(error.contains(reason), "{json}: {error}");
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! Which database a [`Bucket`] belongs to, and stopping when the store no longer holds it.
+//!
+//! Deletes are unconditional, so a process that outlives its database must be unable to name the
+//! objects of the next one. A bucket therefore takes the database's id from the first manifest that
+//! it reads, and puts that id in every other key (rule X4 in `docs/protocol.md`).
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock};
+
+use object_store::path::Path;
+use parking_lot::Mutex;
+use tokio::sync::SetOnce;
+use tokio::time::Instant;
+
+use super::class::RequestClass;
+use crate::format::Manifest;
+use crate::{Bucket, Error, Nonce, ObjectKey, Prefix, Result, Versioned};
+
+/// What a process knows about its database. Clients with separate connections can share it.
+#[derive(Default)]
+pub(super) struct Database {
+    pub id: OnceLock<Nonce>,
+    /// The newest manifest known, and when the manifest was last read.
+    pub manifest: Mutex<Option<(Versioned<Arc<Manifest>>, Instant)>>,
+    halted: SetOnce<Error>,
+}
+
+impl Bucket {
+    /// The id in the keys of a store that has no manifest of the usual kind, such as a local cache.
+    pub const PRIVATE: Nonce = Nonce(0);
+
+    /// A client with the same connections, for the database of `other`. The two halt together.
+    pub fn sharing_database_with(&self, other: &Self) -> Self {
+        Self { shared: self.shared.clone(), database: other.database.clone() }
+    }
+
+    /// A client with the same connections, for the database `id`, whatever the manifest says.
+    pub fn for_database(&self, id: Nonce) -> Self {
+        Self {
+            shared: self.shared.clone(),
+            database: Arc::new(Database { id: id.into(), ..Database::default() }),
+        }
+    }
+
+    /// The database's id. Reads the manifest if the id is not known yet.
+    pub async fn database(&self) -> Result<Nonce> {
+        match self.database.id.get() {
+            Some(&id) => Ok(id),
+            None if self.shared.sender.is_local() => Ok(Self::PRIVATE),
+            None => Ok(Box::pin(self.manifest()).await?.value.database),
+        }
+    }
+
+    /// The ids of all databases that have objects under this prefix, whatever the manifest says.
+    pub async fn stored_databases(&self) -> Result<BTreeSet<Nonce>> {
+        let list = async |folder: Prefix| {
+            let name = folder.stored_name(Self::PRIVATE);
+            let top = Path::from(name.split_once('/').map_or(&*name, |(top, _)| top));
+            let attempt = || async {
+                Ok(self
+                    .shared
+                    .sender
+                    .with_timeout(0, self.shared.store.list_with_delimiter(Some(&top)))
+                    .await??)
+            };
+            let below =
+                self.shared.sender.retry(RequestClass::List, attempt).await?.common_prefixes;
+            let id_of =
+                |path: &Path| path.filename().filter(|it| it.len() == 16).and_then(Nonce::parse);
+            Ok::<_, Error>(below.iter().filter_map(id_of).collect::<Vec<_>>())
+        };
+        let ids = futures::future::try_join_all(Prefix::OF_DATABASE.map(list)).await?;
+        Ok(ids.into_iter().flatten().collect())
+    }
+
+    /// The [stored databases](Self::stored_databases) that have a copy of their manifest, as every
+    /// database does from its creation. The others were deleted, and an old process has written a
+    /// few more objects.
+    pub async fn databases_with_manifest_copy(&self) -> Result<Vec<Nonce>> {
+        let mut ids = Vec::new();
+        for id in self.stored_databases().await? {
+            let copies = self.for_database(id).list(Prefix::Copies, usize::MAX).await?;
+            if copies.iter().any(|copy| matches!(copy.key, ObjectKey::ManifestCopy(_))) {
+                ids.push(id);
+            }
+        }
+        Ok(ids)
+    }
+
+    /// The name of an object as the store lists it, for people.
+    pub fn name_of(&self, key: ObjectKey) -> String {
+        self.database.id.get().map_or_else(|| key.to_string(), |&id| key.stored_name(id))
+    }
+
+    /// Every request starts here or at [`Self::folder_path`], so none is sent after a halt.
+    pub(super) async fn path(&self, key: ObjectKey) -> Result<Path> {
+        self.check_not_halted()?;
+        let id = if key.is_in_database() { self.database().await? } else { Self::PRIVATE };
+        Ok(Path::parse(key.stored_name(id)).expect("keys are plain ASCII"))
+    }
+
+    pub(super) async fn folder_path(&self, folder: Prefix) -> Result<Path> {
+        self.check_not_halted()?;
+        Ok(folder.stored_name(self.database().await?).into())
+    }
+
+    /// If `error` is [fatal](Error::is_fatal), makes every later request fail with it.
+    pub fn halt_if_fatal(&self, error: &Error) {
+        if error.is_fatal() && self.database.halted.set(error.clone()).is_ok() {
+            tracing::error!(%error, "this process will not use the bucket again");
+        }
+    }
+
+    /// Fails if a fatal error has occurred.
+    pub fn check_not_halted(&self) -> Result<()> {
+        self.database.halted.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// Waits for a fatal error.
+    pub async fn halted(&self) -> Error {
+        self.database.halted.wait().await.clone()
+    }
+}

@@ -1,0 +1,302 @@
+//! Retries, hedged requests and timeouts.
+//!
+//! A write is visible only when the slowest of hundreds of requests has returned. So a request that
+//! is slower than nearly all of its class is sent again, and the first answer wins. Hedges come out
+//! of a [budget](super::monitor), because twice the load does not help a store that is slow for
+//! everyone.
+
+use std::pin::pin;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{Fuse, FusedFuture};
+use metrics::Counter;
+use parking_lot::{Mutex, MutexGuard};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::class::{Direction, KINDS, RequestClass};
+use super::clock::{InvalidClock, while_clock_is_valid};
+use super::monitor::{Monitor, SILENCE_TIMEOUT};
+use crate::{Env, Error, Result};
+
+/// A request fails after this many failed attempts.
+const MAX_FAILURES: u32 = 4;
+/// The limit on failed attempts for a sender that keeps retrying while it is throttled. With
+/// [`MAX_BACKOFF`], that takes about two minutes.
+const MAX_THROTTLED_FAILURES: u32 = 64;
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
+/// The timeout of a request, plus one second for each megabyte that it carries.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
+/// A larger request is limited by bandwidth, so a hedge would only slow it down.
+const MAX_HEDGED_SIZE: usize = 1 << 20;
+/// The assumed bandwidth. The time to transfer a request's body is added to its hedge delay.
+const HEDGED_BYTES_PER_MS: usize = 10_000;
+/// The time allowed for each megabyte doubles this many times at most, while uploads time out.
+const MAX_TIMEOUT_DOUBLINGS: u32 = 6;
+
+struct Counters {
+    requests: Counter,
+    bytes: Counter,
+    hedges: Counter,
+    failures: Counter,
+    throttled: Counter,
+}
+
+/// The latest outcomes of small writes. They distinguish an outage from a link with low bandwidth.
+#[derive(Default)]
+struct SmallWrites {
+    answered: Option<Instant>,
+    timed_out: Option<Instant>,
+}
+
+impl SmallWrites {
+    fn show_outage_since(&self, began: Instant) -> bool {
+        self.timed_out > Some(began) && self.answered <= Some(began)
+    }
+}
+
+/// Sends the attempts of each request.
+pub(super) struct Sender {
+    env: Env,
+    /// A local disk's requests are neither hedged nor counted.
+    counters: Option<[Counters; KINDS.len()]>,
+    monitor: Mutex<Monitor>,
+    timeout_doublings: AtomicU32,
+    small_writes: Mutex<SmallWrites>,
+    retries_while_throttled: AtomicBool,
+}
+
+impl Sender {
+    pub fn new(env: Env, is_local: bool) -> Self {
+        let counters = |kind| Counters {
+            requests: metrics::counter!("tidemark_store_requests_total", "kind" => kind),
+            bytes: metrics::counter!("tidemark_store_bytes_total", "kind" => kind),
+            hedges: metrics::counter!("tidemark_store_hedges_total", "kind" => kind),
+            failures: metrics::counter!("tidemark_store_failures_total", "kind" => kind),
+            throttled: metrics::counter!("tidemark_store_throttled_total", "kind" => kind),
+        };
+        let counters = (!is_local).then(|| KINDS.map(counters));
+        Self {
+            env,
+            counters,
+            monitor: Mutex::new(Monitor::new()),
+            timeout_doublings: 0.into(),
+            small_writes: Mutex::default(),
+            retries_while_throttled: false.into(),
+        }
+    }
+
+    pub fn retry_while_throttled(&self) {
+        self.retries_while_throttled.store(true, Ordering::Relaxed);
+    }
+
+    fn keeps_retrying(&self, error: &Error) -> bool {
+        error.is_throttled() && self.retries_while_throttled.load(Ordering::Relaxed)
+    }
+
+    pub fn is_local(&self) -> bool {
+        self.counters.is_none()
+    }
+
+    pub fn monitor(&self) -> MutexGuard<'_, Monitor> {
+        self.monitor.lock()
+    }
+
+    fn count(&self, class: RequestClass, counter: fn(&Counters) -> &Counter, amount: usize) {
+        if let Some(counters) = &self.counters {
+            counter(&counters[class.kind()]).increment(amount as u64);
+        }
+    }
+
+    pub fn count_requests(&self, class: RequestClass, requests: usize) {
+        self.count(class, |it| &it.requests, requests);
+    }
+
+    pub fn count_bytes(&self, class: RequestClass, bytes: usize) {
+        self.count(class, |it| &it.bytes, bytes);
+    }
+
+    /// Retries `attempt` with backoff, and without hedging. Each attempt must have its own timeout.
+    pub async fn retry<T, F: Future<Output = Result<T>>>(
+        &self,
+        class: RequestClass,
+        attempt: impl Fn() -> F,
+    ) -> Result<T> {
+        let mut failures = 0;
+        loop {
+            self.count_requests(class, 1);
+            failures += 1;
+            let sent = Instant::now();
+            match attempt().await.inspect_err(|error| self.note_failure(class, error, sent)) {
+                Ok(done) => return Ok(done),
+                Err(error) => self.wait_to_retry(class, error, failures).await?,
+            }
+        }
+    }
+
+    /// Sleeps for the backoff after `failures` failed attempts. Returns `error` if no retry is
+    /// allowed.
+    pub async fn wait_to_retry(
+        &self,
+        class: RequestClass,
+        error: Error,
+        failures: u32,
+    ) -> Result<()> {
+        let is_transient = matches!(error, Error::Unreachable(_));
+        sleep(self.backoff(class, &error, failures).filter(|_| is_transient).ok_or(error)?).await;
+        Ok(())
+    }
+
+    /// Makes attempts that carry `size` bytes, overlapping them if one is slow.
+    pub async fn send_hedged<T, F: Future<Output = Result<T>>>(
+        &self,
+        class: RequestClass,
+        size: usize,
+        attempt: impl Fn() -> F,
+    ) -> Result<T> {
+        if self.is_local() {
+            return attempt().await;
+        }
+        if size > MAX_HEDGED_SIZE {
+            return self.retry(class, || self.upload(size, Box::pin(attempt()))).await;
+        }
+        let began = Instant::now();
+        let timed = || async {
+            let sent = Instant::now();
+            self.count_requests(class, 1);
+            let result = self.upload(size, pin!(attempt())).await;
+            let answer = result.inspect_err(|error| self.note_failure(class, error, sent))?;
+            self.monitor().answered(class, began, sent);
+            Ok(answer)
+        };
+        let (delay, is_doubled) = {
+            let monitor = self.monitor();
+            // Every replica waits for each tide's PUT, and there are few of them.
+            let is_doubled = class == RequestClass::TideWrite
+                && monitor.is_erratic()
+                && !monitor.is_throttling(Direction::Writes);
+            let transfer = Duration::from_millis((size / HEDGED_BYTES_PER_MS) as u64);
+            (monitor.hedge_delay(class) + transfer, is_doubled)
+        };
+        let mut original = pin!(timed().fuse());
+        // Boxed, since few requests have any. A third hedge replaces the first.
+        let mut hedges = [Fuse::terminated(), Fuse::terminated()];
+        if is_doubled {
+            hedges[0] = Box::pin(timed()).fuse();
+        }
+        let (mut failures, mut slow_rounds, mut next) = (0, 0, began + delay);
+        loop {
+            let [newer, older] = &mut hedges;
+            let result = tokio::select! {
+                biased;
+                result = &mut original => result,
+                result = newer => result,
+                result = older => result,
+                () = sleep_until(next) => {
+                    if original.is_terminated() {
+                        original.set(timed().fuse());
+                    } else if self.monitor().take_hedge_token(class, began) {
+                        self.count(class, |it| &it.hedges, 1);
+                        hedges.swap(0, 1);
+                        hedges[0] = Box::pin(timed()).fuse();
+                    }
+                    slow_rounds += 1;
+                    let wait = if slow_rounds < 2 { delay } else { delay.max(SILENCE_TIMEOUT) };
+                    next = Instant::now() + wait;
+                    continue;
+                }
+            };
+            let Err(error @ Error::Unreachable(_)) = &result else { return result };
+            failures += 1;
+            let pause = self.backoff(class, error, failures);
+            let has_time = began.elapsed() < REQUEST_TIMEOUT || self.keeps_retrying(error);
+            let Some(pause) = pause.filter(|_| has_time) else {
+                return result;
+            };
+            if original.is_terminated() && hedges.iter().all(FusedFuture::is_terminated) {
+                sleep(pause).await;
+                original.set(timed().fuse());
+                next = Instant::now() + delay;
+            }
+        }
+    }
+
+    /// Tells the monitor if `error` says that the attempt sent at `sent` was throttled.
+    fn note_failure(&self, class: RequestClass, error: &Error, sent: Instant) {
+        if error.is_throttled() {
+            self.monitor().throttled(class, sent);
+        }
+    }
+
+    /// Counts a failed attempt. Returns the delay before the next one, or `None` to give up.
+    fn backoff(&self, class: RequestClass, error: &Error, failures: u32) -> Option<Duration> {
+        self.count(class, |it| &it.failures, 1);
+        self.count(class, |it| &it.throttled, error.is_throttled().into());
+        let is_overloaded = error.is_throttled()
+            && self.monitor().throttling(class.direction()).is_overloaded(Instant::now());
+        let (max_failures, first_pause_ms) = match (is_overloaded, class) {
+            _ if self.keeps_retrying(error) => (MAX_THROTTLED_FAILURES, 30),
+            // No write waits for a fetch, and a store at its limit would refuse an immediate retry
+            // too.
+            (false, RequestClass::RangeRead) if error.is_throttled() => (MAX_FAILURES, 100),
+            (false, _) => (MAX_FAILURES, 4),
+            // The capacity that is left goes to tides and segments.
+            (true, RequestClass::RangeRead) => (2, 100),
+            // The reader of the log retries too, with a backoff of its own.
+            (true, RequestClass::TideRead | RequestClass::SegmentRead) => (2, 30),
+            (true, _) => (MAX_FAILURES, 30),
+        };
+        let pause = Duration::from_millis(first_pause_ms) * 4u32.saturating_pow(failures - 1);
+        (failures < max_failures).then(|| self.env.jittered(pause.min(MAX_BACKOFF)))
+    }
+
+    /// Runs `request`, which carries `size` bytes, with a timeout that grows on a slow link.
+    ///
+    /// `request` should be a pointer, because each async function that takes a future by value
+    /// reserves space for it again.
+    async fn upload<T>(
+        &self,
+        size: usize,
+        request: impl Future<Output = Result<T>> + Unpin,
+    ) -> Result<T> {
+        let doublings = self.timeout_doublings.load(Ordering::Relaxed);
+        let (began, allowed) = (Instant::now(), size << doublings);
+        let result = self.with_timeout(allowed, request).await;
+        if size > MAX_HEDGED_SIZE / 4 {
+            let doublings = match result {
+                Err(_) if self.small_writes.lock().show_outage_since(began) => doublings,
+                Err(_) => MAX_TIMEOUT_DOUBLINGS.min(doublings + 1),
+                Ok(_) if began.elapsed() < timeout_for(allowed) / 4 => doublings.saturating_sub(1),
+                Ok(_) => doublings,
+            };
+            self.timeout_doublings.store(doublings, Ordering::Relaxed);
+        } else if size > 0 {
+            let SmallWrites { answered, timed_out } = &mut *self.small_writes.lock();
+            *(if result.is_ok() { answered } else { timed_out }) = Some(Instant::now());
+        }
+        result?
+    }
+
+    /// Runs `request`, which carries `size` bytes, with a timeout. Every request across a network
+    /// is polled here, and fails while the system clock is [invalid](super::clock).
+    pub async fn with_timeout<T>(
+        &self,
+        size: usize,
+        request: impl Future<Output = T>,
+    ) -> Result<T> {
+        let limit = timeout_for(size);
+        let mut request = pin!(timeout(limit, request));
+        let answer = if self.is_local() {
+            request.await
+        } else {
+            let invalid = |error: InvalidClock| Error::Unreachable(error.to_string());
+            while_clock_is_valid(&mut request).await.map_err(invalid)?
+        };
+        answer.map_err(|_| Error::Unreachable(format!("no answer in {limit:.0?}")))
+    }
+}
+
+fn timeout_for(size: usize) -> Duration {
+    REQUEST_TIMEOUT + Duration::from_micros(size as u64)
+}

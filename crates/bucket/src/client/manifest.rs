@@ -1,0 +1,142 @@
+//! Reading the manifest, and replacing it by compare-and-swap (rule C1 in `docs/protocol.md`).
+
+use std::sync::Arc;
+
+use object_store::GetOptions;
+use tokio::time::Instant;
+
+use super::Fetched;
+use crate::error::twice_if_corrupt;
+use crate::format::{Manifest, invariants};
+use crate::{Backoff, Bucket, Error, ObjectKey, Prefix, Result, Versioned};
+
+const OPEN_BACKOFF: Backoff = Backoff::from_millis(500);
+
+impl Bucket {
+    /// The manifest, as it was at some moment after this call began.
+    ///
+    /// Fails with [`Error::Diverged`] if it does not follow from one that was read before.
+    pub async fn manifest(&self) -> Result<Versioned<Arc<Manifest>>> {
+        twice_if_corrupt(|| self.fetch_manifest()).await.inspect_err(|error| {
+            error.raise_alarm();
+            self.halt_if_fatal(error);
+        })
+    }
+
+    /// The newest manifest that this process knows, and when it last read or swapped the manifest.
+    pub fn known_manifest(&self) -> Option<(Arc<Manifest>, Instant)> {
+        self.database.manifest.lock().as_ref().map(|(known, at)| (known.value.clone(), *at))
+    }
+
+    /// Whether the manifest still names the file `key`, which was not found. The file is then lost,
+    /// and was not swept. Sends no request if the known manifest does not name it.
+    pub(crate) async fn is_in_snapshot(&self, key: ObjectKey) -> Result<bool> {
+        let names_it = |manifest: &Manifest| manifest.files().any(|file| file.key() == key);
+        let was_named = self.known_manifest().is_some_and(|(known, _)| names_it(&known));
+        Ok(was_named && names_it(&self.manifest().await?.value))
+    }
+
+    async fn fetch_manifest(&self) -> Result<Versioned<Arc<Manifest>>> {
+        // Taken before the request is sent, so a correct store cannot answer with an older one.
+        let known = self.database.manifest.lock().as_ref().map(|(known, _)| known.clone());
+        let if_none_match = known.as_ref().and_then(|known| known.revision.0.e_tag.clone());
+        let options = GetOptions { if_none_match, ..GetOptions::default() };
+        let mut fetched = self.fetch(ObjectKey::Manifest, options.clone()).await?;
+        if matches!(fetched, Fetched::Missing) && known.is_some() {
+            // A gateway that has no route to the store answers every request with 404. A listing
+            // fails then, whereas it succeeds in a bucket that was emptied.
+            self.list(Prefix::Copies, 1).await?;
+            fetched = self.fetch(ObjectKey::Manifest, options).await?;
+        }
+        let manifest = match (fetched, known) {
+            (Fetched::Unchanged, Some(known)) => known,
+            (Fetched::Found(Versioned { value, revision }), known) => {
+                let value = Arc::new(Manifest::decode_valid(&value)?);
+                if value.database != *self.database.id.get_or_init(|| value.database) {
+                    return Err(Error::Diverged("it holds another database".into()));
+                }
+                known.map_or(Ok(()), |known| check_follows(&known.value, &value))?;
+                Versioned { value, revision }
+            }
+            (_, Some(_)) => return Err(Error::Diverged("its manifest is gone".into())),
+            (_, None) => return Err(Error::NoDatabase),
+        };
+        self.remember_manifest(&manifest);
+        Ok(manifest)
+    }
+
+    fn remember_manifest(&self, manifest: &Versioned<Arc<Manifest>>) {
+        let mut known = self.database.manifest.lock();
+        let generation = manifest.value.generation;
+        if known.as_ref().is_none_or(|(known, _)| known.value.generation <= generation) {
+            *known = Some((manifest.clone(), Instant::now()));
+        }
+    }
+
+    /// Stores a second copy of `manifest`, which must have been published. If the manifest is ever
+    /// lost, `repair` restores the newest copy, so nothing that a copy needs may be swept before a
+    /// later copy is stored.
+    pub async fn store_manifest_copy(&self, manifest: &Manifest) -> Result<()> {
+        self.put(ObjectKey::ManifestCopy(manifest.generation), manifest.encode()).await
+    }
+
+    /// Publishes `new`, as the generation after `old`, if `old` is still the manifest.
+    ///
+    /// `None` does not prove failure: an earlier attempt may have taken effect, or may do so later.
+    pub async fn swap_manifest(
+        &self,
+        old: &Versioned<Arc<Manifest>>,
+        mut new: Manifest,
+    ) -> Result<Option<Versioned<Arc<Manifest>>>> {
+        new.generation = old.value.generation + 1;
+        invariants::check_manifest(&new).expect("a new manifest must be valid");
+        let revision = self.swap(ObjectKey::Manifest, new.encode(), &old.revision).await?;
+        let published = revision.map(|revision| Versioned { value: Arc::new(new), revision });
+        Ok(published.inspect(|published| self.remember_manifest(published)))
+    }
+
+    /// The manifest, once it is marked as [`Manifest::opened`]. Every replica and compactor
+    /// starts here, and waits for as long as the bucket cannot be reached.
+    pub async fn open_manifest(&self) -> Result<Arc<Manifest>> {
+        loop {
+            match self.mark_opened().await {
+                Err(error @ Error::Unreachable(_)) => {
+                    tracing::warn!(%error, "waiting for the bucket");
+                    OPEN_BACKOFF.wait(self.env()).await;
+                }
+                result => return result.map(|manifest| manifest.value),
+            }
+        }
+    }
+
+    async fn mark_opened(&self) -> Result<Versioned<Arc<Manifest>>> {
+        loop {
+            let manifest = self.manifest().await?;
+            if manifest.value.opened {
+                return Ok(manifest);
+            }
+            let opened = Manifest { opened: true, ..Manifest::clone(&manifest.value) };
+            if let Some(manifest) = self.swap_manifest(&manifest, opened).await? {
+                // A compactor stores one too, but this database may run long without a compactor.
+                self.store_manifest_copy(&manifest.value).await.ok();
+                return Ok(manifest);
+            }
+        }
+    }
+}
+
+/// Fails unless `later` can have been reached from `earlier` by swaps.
+fn check_follows(earlier: &Manifest, later: &Manifest) -> Result<()> {
+    let follows = earlier == later
+        || later.generation > earlier.generation
+            && later.epoch >= earlier.epoch
+            && later.header.tide >= earlier.header.tide
+            && !later.header.conflicts_with(earlier.header.id());
+    if follows {
+        return Ok(());
+    }
+    let describe =
+        |it: &Manifest| format!("generation {} at tide {}", it.generation, it.header.tide);
+    let (earlier, later) = (describe(earlier), describe(later));
+    Err(Error::Diverged(format!("its manifest has {later}, which does not follow from {earlier}")))
+}

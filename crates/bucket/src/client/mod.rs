@@ -1,0 +1,412 @@
+//! The object store client: [`Bucket`] adds timeouts, retries, hedged requests and congestion
+//! control to `object_store`. All requests to the store go through it.
+//!
+//! Every call is retried a few times and hedged when it is slow, so any request may reach the store
+//! more than once. A conditional write that reports failure may therefore have conflicted with its
+//! own earlier attempt. Only success is certain, and callers must allow for that (rule L2 in
+//! `docs/protocol.md`).
+//!
+//! - `hedge` sends the attempts of a request, and `class` says what kind of request it is.
+//! - `monitor` measures latencies and limits hedges, and `throttling` reacts to 503s.
+//! - `connect` builds the store, with `credentials` and the connection `pool`.
+//! - `database` ties a client to one database. `manifest` and `list` have the larger operations.
+//! - `date` bounds the store's clock, and `clock` checks this machine's.
+
+mod class;
+mod clock;
+mod connect;
+mod credentials;
+mod database;
+mod date;
+mod hedge;
+mod list;
+mod manifest;
+mod monitor;
+mod pool;
+mod throttling;
+
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use futures::{StreamExt, TryStreamExt};
+use object_store::{
+    GetOptions, GetResult, GetResultPayload, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion,
+};
+use tokio::time::Instant;
+
+use self::class::{Direction, RequestClass};
+pub use self::clock::{InvalidClock, check_clock, while_clock_is_valid};
+use self::database::Database;
+pub use self::date::StoreClock;
+use self::hedge::Sender;
+pub use self::list::Listing;
+use crate::{Env, Error, ObjectKey, Result};
+
+/// S3's limit on keys in one listing page, and in one bulk delete.
+const PAGE_SIZE: usize = 1000;
+/// The round trip from which a bucket counts as far.
+const FAR_RTT: Duration = Duration::from_millis(180);
+
+/// Identifies one state of an object, for compare-and-swap.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Revision(UpdateVersion);
+
+/// Something read from the bucket, and the revision it had.
+#[derive(Clone, Debug)]
+pub struct Versioned<T> {
+    /// What was read.
+    pub value: T,
+    /// The revision to pass to a compare-and-swap that replaces the object.
+    pub revision: Revision,
+}
+
+/// An entry of a listing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Listed {
+    /// The object.
+    pub key: ObjectKey,
+    /// The object's size in bytes, by which a listing distinguishes a seal from data.
+    pub size: u64,
+}
+
+/// A database's part of an object store. Clones share connections and measurements.
+#[derive(Clone)]
+pub struct Bucket {
+    shared: Arc<Shared>,
+    database: Arc<Database>,
+}
+
+struct Shared {
+    store: Arc<dyn ObjectStore>,
+    env: Env,
+    sender: Sender,
+    /// Absent for a store that is not reached by HTTP.
+    clock: Option<StoreClock>,
+    /// Set once a request has been sent by the standard HTTP client, in place of the pool.
+    lacks_pool: Arc<AtomicBool>,
+}
+
+impl Bucket {
+    /// The database at the root of `store`, across a network. This machine's wall clock is used as
+    /// the store's, so nothing checks it. Servers use [`Self::connect`].
+    pub fn new(store: Arc<dyn ObjectStore>, env: Env) -> Self {
+        Self::from_parts(store, env, None, false)
+    }
+
+    /// As [`Self::new`], for a `store` that reports the dates of its answers to `clock`.
+    pub fn with_clock(store: Arc<dyn ObjectStore>, env: Env, clock: StoreClock) -> Self {
+        Self::from_parts(store, env, Some(clock), false)
+    }
+
+    /// A store on this machine's disk, whose requests are neither hedged nor counted.
+    pub fn local(store: Arc<dyn ObjectStore>, env: Env) -> Self {
+        Self::from_parts(store, env, None, true)
+    }
+
+    /// A new [local](Self::local) client, whose store is this one's inside the layer that `wrap`
+    /// adds.
+    pub fn wrap_local(
+        &self,
+        wrap: impl FnOnce(Arc<dyn ObjectStore>) -> Arc<dyn ObjectStore>,
+    ) -> Self {
+        Self::local(wrap(self.shared.store.clone()), self.env().clone())
+    }
+
+    fn from_parts(
+        store: Arc<dyn ObjectStore>,
+        env: Env,
+        clock: Option<StoreClock>,
+        is_local: bool,
+    ) -> Self {
+        let sender = Sender::new(env.clone(), is_local);
+        let shared = Shared { store, env, sender, clock, lacks_pool: Arc::default() };
+        Self { shared: Arc::new(shared), database: Arc::default() }
+    }
+
+    /// Makes this client retry a throttled request for minutes. A server fails quickly to shed
+    /// load, but a command that runs once has no caller that would retry.
+    pub fn retrying_while_throttled(self) -> Self {
+        self.shared.sender.retry_while_throttled();
+        self
+    }
+
+    /// The process's clock, random number generator and scheduler.
+    pub fn env(&self) -> &Env {
+        &self.shared.env
+    }
+
+    /// The lower and upper bounds on the store's clock now, in milliseconds since 1970.
+    pub fn store_time_ms(&self) -> RangeInclusive<u64> {
+        let Some(clock) = &self.shared.clock else {
+            let wall_clock_ms = self.env().wall_clock_ms();
+            return wall_clock_ms..=wall_clock_ms;
+        };
+        clock.now_ms().unwrap_or(0..=u64::MAX)
+    }
+
+    /// Fails if no answer so far has had a date. Every process begins with a GET, so it fails
+    /// early.
+    fn require_date(&self) -> Result<()> {
+        if self.shared.clock.as_ref().is_some_and(|clock| clock.now_ms().is_none()) {
+            let why = "the store's answers have no valid `Date` header, which Tidemark needs in \
+                       order to check this machine's clock; if there is a proxy, let it pass";
+            return Err(Error::Misconfigured(why.into()));
+        }
+        Ok(())
+    }
+
+    /// The median latency of reading a tide.
+    pub fn round_trip(&self) -> Duration {
+        self.shared.sender.monitor().median(RequestClass::TideRead)
+    }
+
+    /// The minimum round-trip time, which measures the distance to the bucket whatever its load.
+    pub fn min_rtt(&self) -> Duration {
+        self.shared.sender.monitor().min_rtt().unwrap_or_default()
+    }
+
+    /// Whether the connection pool is in use, and so limits new connections. It is not used behind
+    /// a proxy, for example.
+    pub fn has_pool(&self) -> bool {
+        !self.shared.lacks_pool.load(Ordering::Relaxed)
+    }
+
+    /// When a read was last answered, if only with "no such object".
+    pub fn last_read(&self) -> Option<Instant> {
+        self.shared.sender.monitor().last_read()
+    }
+
+    /// Whether the bucket is so far away that this process is among the last to see a write. An
+    /// extra round trip here then adds to the latency of the whole fleet.
+    pub fn is_far(&self) -> bool {
+        self.min_rtt() >= FAR_RTT
+    }
+
+    /// Whether a noticeable share of recent answers came much later than usual.
+    pub fn is_erratic(&self) -> bool {
+        self.shared.sender.monitor().is_erratic()
+    }
+
+    /// Whether the store is rejecting a large share of this process's writes.
+    pub fn is_overloaded_with_writes(&self) -> bool {
+        self.shared.sender.monitor().throttling(Direction::Writes).is_overloaded(Instant::now())
+    }
+
+    /// Whether the store has been throttling tides or segments for more than about a second.
+    pub fn needs_longer_gaps(&self) -> bool {
+        let (monitor, now) = (self.shared.sender.monitor(), Instant::now());
+        [Direction::Reads, Direction::Writes]
+            .into_iter()
+            .any(|it| monitor.throttling(it).needs_longer_gaps(now))
+    }
+
+    /// Notes whether the latest tide says that the store is throttling most replicas.
+    pub(crate) fn set_fleet_throttled(&self, is_throttled: bool) {
+        self.shared.sender.monitor().set_fleet_throttled(is_throttled);
+    }
+
+    /// The average time to leave between fetches for cold reads, if the store is throttling.
+    pub fn fetch_interval(&self) -> Option<Duration> {
+        self.shared.sender.monitor().throttling(Direction::Reads).fetch_interval(Instant::now())
+    }
+
+    /// Whether this process is limiting its reads, because the store has throttled many of them.
+    pub fn limits_reads(&self) -> bool {
+        self.fetch_interval().is_some()
+    }
+
+    /// How much longer than the median all but the slowest few segments have taken to store.
+    pub fn segment_jitter(&self) -> Duration {
+        self.shared.sender.monitor().latencies(RequestClass::SegmentWrite).jitter(0.95)
+    }
+
+    /// The time within which nearly all GETs and HEADs of slots like `key` are answered.
+    pub(crate) fn slow_read_time(&self, key: ObjectKey) -> Duration {
+        self.shared.sender.monitor().hedge_delay(RequestClass::read_of(key))
+    }
+
+    /// A whole object.
+    pub async fn get(&self, key: ObjectKey) -> Result<Option<Bytes>> {
+        Ok(self.get_versioned(key).await?.map(|got| got.value))
+    }
+
+    /// A whole object and its revision.
+    pub async fn get_versioned(&self, key: ObjectKey) -> Result<Option<Versioned<Bytes>>> {
+        self.fetch(key, GetOptions::default()).await.map(Fetched::found)
+    }
+
+    /// The size of an object.
+    pub async fn head(&self, key: ObjectKey) -> Result<Option<u64>> {
+        let path = self.path(key).await?;
+        let attempt = || async {
+            match self.shared.store.head(&path).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                other => Ok(Some(other?.size)),
+            }
+        };
+        self.shared.sender.send_hedged(RequestClass::read_of(key), 0, attempt).await
+    }
+
+    /// A byte range of an object that is expected to exist.
+    pub async fn get_range(&self, key: ObjectKey, range: Range<u64>) -> Result<Bytes> {
+        let options = GetOptions { range: Some(range.clone().into()), ..GetOptions::default() };
+        let truncated = || Error::corrupt(key, "it is truncated");
+        match self.fetch(key, options).await.map(Fetched::found) {
+            Ok(Some(got)) if got.value.len() as u64 == range.end - range.start => Ok(got.value),
+            Ok(Some(_)) => Err(truncated()),
+            Ok(None) => Err(Error::Gone(key)),
+            // `object_store` has no error of its own for a range that starts past the end.
+            Err(error) if error.to_string().to_lowercase().contains("range") => {
+                let is_short = self.head(key).await?.is_some_and(|size| size < range.end);
+                Err(if is_short { truncated() } else { error })
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn fetch(&self, key: ObjectKey, options: GetOptions) -> Result<Fetched> {
+        let path = self.path(key).await?;
+        let attempt = || async {
+            match self.shared.store.get_opts(&path, options.clone()).await {
+                Ok(answer) => Ok(Ok(answer)),
+                Err(object_store::Error::NotFound { .. }) => Ok(Err(Fetched::Missing)),
+                Err(object_store::Error::NotModified { .. }) => Ok(Err(Fetched::Unchanged)),
+                Err(error) => Err(error.into()),
+            }
+        };
+        let is_range = options.range.is_some();
+        let class = if is_range { RequestClass::RangeRead } else { RequestClass::read_of(key) };
+        // Only the wait for the first byte is hedged, so a large body is never fetched twice.
+        let once = || async {
+            let answer = self.shared.sender.send_hedged(class, 0, attempt).await?;
+            self.require_date()?;
+            match answer {
+                Ok(answer) => Ok(self.download(answer).await),
+                Err(nothing) => Ok::<_, Error>(Ok(nothing)),
+            }
+        };
+        match once().await? {
+            Err(_) => once().await?,
+            fetched => fetched,
+        }
+    }
+
+    async fn download(&self, answer: GetResult) -> Result<Fetched> {
+        let (e_tag, version) = (answer.meta.e_tag.clone(), answer.meta.version.clone());
+        let expected = (answer.range.end - answer.range.start).min(1 << 28) as usize;
+        let value = if let GetResultPayload::Stream(mut chunks) = answer.payload {
+            // Copied, since a slice of the connection's buffer would keep all of that buffer alive.
+            let mut body = BytesMut::with_capacity(expected);
+            while let Some(chunk) = self.shared.sender.with_timeout(0, chunks.try_next()).await?? {
+                body.extend_from_slice(&chunk);
+            }
+            body.freeze()
+        } else {
+            // As a stream, a file would cost a change of threads for every 8 KiB.
+            self.shared.sender.with_timeout(expected, answer.bytes()).await??
+        };
+        self.shared.sender.count_bytes(RequestClass::OtherRead, value.len());
+        let revision = Revision(UpdateVersion { e_tag, version });
+        Ok(Fetched::Found(Versioned { value, revision }))
+    }
+
+    /// Stores an object unconditionally. Use it only where overwriting the key is harmless.
+    pub async fn put(&self, key: ObjectKey, body: Bytes) -> Result<()> {
+        self.store(key, body, PutMode::Overwrite).await.map(drop)
+    }
+
+    /// Stores an object if there is none. `false` means that the store said there was one.
+    pub async fn create(&self, key: ObjectKey, body: Bytes) -> Result<bool> {
+        Ok(self.store(key, body, PutMode::Create).await?.is_some())
+    }
+
+    /// Replaces an object if it is still at `revision`. `None` means that the store said it was
+    /// not.
+    pub async fn swap(
+        &self,
+        key: ObjectKey,
+        body: Bytes,
+        old: &Revision,
+    ) -> Result<Option<Revision>> {
+        self.store(key, body, PutMode::Update(old.0.clone())).await
+    }
+
+    async fn store(&self, key: ObjectKey, body: Bytes, mode: PutMode) -> Result<Option<Revision>> {
+        let attempt = || self.store_once(key, &body, mode.clone());
+        self.shared.sender.send_hedged(RequestClass::write_of(key), body.len(), attempt).await
+    }
+
+    async fn store_once(
+        &self,
+        key: ObjectKey,
+        body: &Bytes,
+        mode: PutMode,
+    ) -> Result<Option<Revision>> {
+        use object_store::Error::{AlreadyExists, Precondition};
+        self.shared.sender.count_bytes(RequestClass::write_of(key), body.len());
+        let conditional = mode != PutMode::Overwrite;
+        let path = self.path(key).await?;
+        match self.shared.store.put_opts(&path, body.clone().into(), mode.into()).await {
+            Ok(stored) => Ok(Some(Revision(stored.into()))),
+            Err(AlreadyExists { .. } | Precondition { .. }) if conditional => Ok(None),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Stores an object if there is none, and returns whichever bytes hold the key.
+    pub(crate) async fn create_or_get(&self, key: ObjectKey, body: &Bytes) -> Result<Bytes> {
+        // One attempt is both steps, so that a hedge which collides with the slow original does not
+        // cancel it.
+        let attempt = || async {
+            if self.store_once(key, body, PutMode::Create).await?.is_some() {
+                return Ok(body.clone());
+            }
+            let conflict = || Error::Unreachable(format!("a conflict at {key} stored nothing"));
+            self.get(key).await?.ok_or_else(conflict)
+        };
+        self.shared.sender.send_hedged(RequestClass::write_of(key), body.len(), attempt).await
+    }
+
+    /// Deletes objects, in bulk. One that is not there counts as deleted.
+    pub async fn delete(&self, keys: &[ObjectKey]) -> Result<()> {
+        for keys in keys.chunks(PAGE_SIZE) {
+            let attempt = || async {
+                let mut paths = Vec::new();
+                for &key in keys {
+                    paths.push(Ok(self.path(key).await?));
+                }
+                let mut results =
+                    self.shared.store.delete_stream(futures::stream::iter(paths).boxed());
+                while let Some(result) =
+                    self.shared.sender.with_timeout(keys.len() << 14, results.next()).await?
+                {
+                    match result {
+                        Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
+                        Err(error) => return Err(error.into()),
+                    }
+                }
+                Ok(())
+            };
+            self.shared.sender.retry(RequestClass::Delete, attempt).await?;
+        }
+        Ok(())
+    }
+}
+
+enum Fetched {
+    Found(Versioned<Bytes>),
+    Missing,
+    Unchanged,
+}
+
+impl Fetched {
+    fn found(self) -> Option<Versioned<Bytes>> {
+        match self {
+            Self::Found(found) => Some(found),
+            Self::Missing | Self::Unchanged => None,
+        }
+    }
+}

@@ -1,0 +1,230 @@
+//! Latency statistics of the store, and the token bucket that limits hedged requests. No I/O.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::class::{Direction, RequestClass};
+use super::throttling::Throttling;
+use crate::LatencyWindow;
+
+const LATENCY_SAMPLES: usize = 128;
+/// Assumed before the first answer.
+const DEFAULT_LATENCY: Duration = Duration::from_millis(300);
+/// A request is hedged once it is slower than this share of its class, by `HEDGE_MARGIN`.
+const HEDGE_QUANTILE: f64 = 0.96;
+const HEDGE_MARGIN: Duration = Duration::from_millis(10);
+
+/// Each answer adds this many tokens to the hedge budget. A hedge costs one token.
+const HEDGE_TOKENS_PER_ANSWER: f64 = 0.05;
+/// The capacity of the hedge budget, unless recent answers have added more tokens than this.
+const MAX_HEDGE_TOKENS: f64 = 12.0;
+/// This many tokens are reserved for the requests that delay writes.
+const RESERVED_HEDGE_TOKENS: f64 = 6.0;
+/// A quiet process gains few tokens, and each of its requests matters. So one hedge in each such
+/// interval needs no token.
+const FREE_HEDGE_INTERVAL: Duration = Duration::from_millis(500);
+/// With no answer for this long, the requests in flight may have been lost.
+pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_millis(700);
+
+/// An answer is an outlier if it takes this much longer than the median of its class.
+const OUTLIER_MARGIN: Duration = Duration::from_millis(50);
+/// The store is erratic if this share of about the last `OUTLIER_SAMPLES` answers were outliers.
+const ERRATIC_SHARE: f64 = 0.004;
+const OUTLIER_SAMPLES: f64 = 1000.0;
+
+/// The state of reads, or of writes. A store limits them separately.
+#[derive(Clone, Copy)]
+struct DirectionState {
+    throttling: Throttling,
+    last_answer: Option<Instant>,
+    /// When answers last began again after a [`SILENCE_TIMEOUT`].
+    resumed: Option<Instant>,
+}
+
+pub(super) struct Monitor {
+    latencies: [LatencyWindow; RequestClass::COUNT],
+    /// Indexed by [`Direction`].
+    directions: [DirectionState; 2],
+    min_rtt: Option<Duration>,
+    outlier_share: f64,
+    last_was_late: bool,
+    hedge_tokens: f64,
+    last_hedge: Option<Instant>,
+}
+
+impl Monitor {
+    pub fn new() -> Self {
+        let throttling = Throttling::new(Instant::now());
+        let direction = DirectionState { throttling, last_answer: None, resumed: None };
+        Self {
+            latencies: std::array::from_fn(|_| LatencyWindow::new(LATENCY_SAMPLES)),
+            directions: [direction; 2],
+            min_rtt: None,
+            outlier_share: 0.0,
+            last_was_late: false,
+            hedge_tokens: MAX_HEDGE_TOKENS,
+            last_hedge: None,
+        }
+    }
+
+    pub fn latencies(&self, class: RequestClass) -> &LatencyWindow {
+        &self.latencies[class as usize]
+    }
+
+    fn direction(&self, class: RequestClass) -> &DirectionState {
+        &self.directions[class.direction() as usize]
+    }
+
+    pub fn min_rtt(&self) -> Option<Duration> {
+        self.min_rtt
+    }
+
+    pub fn median(&self, class: RequestClass) -> Duration {
+        self.latencies(class).quantile(0.5).or(self.min_rtt).unwrap_or(DEFAULT_LATENCY)
+    }
+
+    pub fn last_read(&self) -> Option<Instant> {
+        self.directions[Direction::Reads as usize].last_answer
+    }
+
+    pub fn is_erratic(&self) -> bool {
+        self.outlier_share >= ERRATIC_SHARE
+    }
+
+    pub fn is_throttling(&self, direction: Direction) -> bool {
+        self.throttling(direction).is_throttling(Instant::now())
+    }
+
+    pub fn throttling(&self, direction: Direction) -> &Throttling {
+        &self.directions[direction as usize].throttling
+    }
+
+    pub fn set_fleet_throttled(&mut self, is_throttled: bool) {
+        self.directions.iter_mut().for_each(|it| it.throttling.is_fleet_throttled = is_throttled);
+    }
+
+    /// How long a request of `class` may take before it is hedged.
+    pub fn hedge_delay(&self, class: RequestClass) -> Duration {
+        let usual = self.latencies(class).quantile(HEDGE_QUANTILE);
+        usual.or(self.min_rtt.map(|rtt| 2 * rtt)).unwrap_or(DEFAULT_LATENCY) + HEDGE_MARGIN
+    }
+
+    /// Records the answer to an attempt sent at `sent`. The request's first attempt was at `began`.
+    pub fn answered(&mut self, class: RequestClass, began: Instant, sent: Instant) {
+        let now = Instant::now();
+        let is_late = now - began > self.median(class) + OUTLIER_MARGIN;
+        // A pause of this process delays many answers in a row, and counts only once.
+        let is_outlier = !std::mem::replace(&mut self.last_was_late, is_late) && is_late;
+        self.outlier_share += (f64::from(is_outlier) - self.outlier_share) / OUTLIER_SAMPLES;
+
+        let took = now - sent;
+        self.latencies[class as usize].record(took);
+        // The minimum rises slowly, so that a path which has become permanently longer is accepted.
+        self.min_rtt = Some(self.min_rtt.map_or(took, |min| took.min(min.mul_f64(1.0002))));
+
+        let direction = &mut self.directions[class.direction() as usize];
+        if direction.last_answer.replace(now).is_none_or(|last| now - last >= SILENCE_TIMEOUT) {
+            direction.resumed = Some(now);
+        }
+        direction.throttling.on_served(class, now);
+        let capacity =
+            MAX_HEDGE_TOKENS.max(direction.throttling.recently_served() * HEDGE_TOKENS_PER_ANSWER);
+        self.hedge_tokens =
+            (self.hedge_tokens + HEDGE_TOKENS_PER_ANSWER).min(capacity.max(self.hedge_tokens));
+    }
+
+    /// Notes that an attempt sent at `sent` got a 503.
+    pub fn throttled(&mut self, class: RequestClass, sent: Instant) {
+        // These can fail while GET and PUT work. If the store is short of capacity, those show it
+        // too.
+        if !matches!(class, RequestClass::List | RequestClass::Delete) {
+            let direction = &mut self.directions[class.direction() as usize];
+            direction.throttling.on_throttled(class, sent, Instant::now());
+        }
+    }
+
+    /// Whether a slow request, first sent at `began`, may be hedged. If so, this takes its token.
+    pub fn take_hedge_token(&mut self, class: RequestClass, began: Instant) -> bool {
+        // A request that was in flight while the whole store was silent is probably lost, not slow.
+        let DirectionState { last_answer, resumed, .. } = *self.direction(class);
+        let is_silent = last_answer.is_none_or(|last| last.elapsed() >= SILENCE_TIMEOUT);
+        if began.elapsed() >= SILENCE_TIMEOUT && (is_silent || resumed > Some(began)) {
+            return true;
+        }
+        let reserved = if class.delays_writes() { 0.0 } else { RESERVED_HEDGE_TOKENS };
+        let is_free = self.last_hedge.is_none_or(|last| last.elapsed() >= FREE_HEDGE_INTERVAL);
+        let has_token =
+            self.hedge_tokens >= reserved + 1.0 && !self.is_throttling(class.direction());
+        if is_free || has_token {
+            self.hedge_tokens = (self.hedge_tokens - 1.0).max(0.0);
+            self.last_hedge = Some(Instant::now());
+        }
+        is_free || has_token
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// Reads for 20 s at 100 a second. `outcome` gives each read's latency in ms, or `None` for a
+    /// 503.
+    async fn after_reads(outcome: impl Fn(u64) -> Option<u64>) -> Monitor {
+        let mut monitor = Monitor::new();
+        for number in 0..2000 {
+            sleep(Duration::from_millis(10)).await;
+            match outcome(number).map(|ms| Instant::now() - Duration::from_millis(ms)) {
+                Some(sent) => monitor.answered(RequestClass::TideRead, sent, sent),
+                None => monitor.throttled(RequestClass::TideRead, Instant::now()),
+            }
+        }
+        monitor
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_tail_is_erratic_and_a_rare_pause_of_this_process_is_not() {
+        assert!(after_reads(|n| Some(if n % 100 == 0 { 800 } else { 300 })).await.is_erratic());
+        assert!(!after_reads(|n| Some(if n % 600 < 8 { 400 } else { 300 })).await.is_erratic());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_gatherer_with_thousands_of_answers_a_second_notices_a_slow_tail() {
+        let mut monitor = Monitor::new();
+        for number in 0..3000 {
+            let sent =
+                Instant::now() - Duration::from_millis(if number % 100 == 99 { 580 } else { 80 });
+            monitor.answered(RequestClass::SegmentRead, sent, sent);
+        }
+        assert!(monitor.is_erratic());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn throttling_stops_hedges_and_an_occasional_503_is_not_throttling() {
+        assert!(
+            !after_reads(|n| (n % 500 != 499).then_some(80)).await.is_throttling(Direction::Reads)
+        );
+        let mut monitor = after_reads(|n| (n % 20 != 0).then_some(80)).await;
+        assert!(
+            monitor.is_throttling(Direction::Reads) && !monitor.is_throttling(Direction::Writes)
+        );
+        let granted =
+            (0..9).filter(|_| monitor.take_hedge_token(RequestClass::TideRead, Instant::now()));
+        assert_eq!(granted.count(), 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn throttling_is_over_within_a_second_of_a_transient() {
+        let monitor = after_reads(|n| (!(1830..1930).contains(&n)).then_some(80)).await;
+        assert!(!monitor.is_throttling(Direction::Reads));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn cold_reads_leave_hedges_for_tides() {
+        let mut monitor = after_reads(|_| Some(80)).await;
+        while monitor.take_hedge_token(RequestClass::RangeRead, Instant::now()) {}
+        assert!(monitor.take_hedge_token(RequestClass::TideRead, Instant::now()));
+    }
+}

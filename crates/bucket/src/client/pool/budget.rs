@@ -1,0 +1,71 @@
+//! Limits on new connections.
+//!
+//! A slow store makes requests overlap, and each request in flight needs a connection. Opening them
+//! all would add load at the worst moment. Yet a takeover, or a sudden rise in cold reads, really
+//! needs thousands of connections at once. The difference is whether the store is answering well.
+
+use std::time::Duration;
+
+/// A token bucket whose owner adds the tokens.
+pub struct TokenBucket {
+    tokens: f64,
+    capacity: f64,
+}
+
+impl TokenBucket {
+    pub fn full(capacity: f64) -> Self {
+        Self { tokens: capacity, capacity }
+    }
+
+    pub fn add(&mut self, tokens: f64) {
+        self.tokens = self.capacity.min(self.tokens + tokens);
+    }
+
+    pub fn has(&self, tokens: f64) -> bool {
+        self.tokens >= tokens
+    }
+
+    pub fn take(&mut self) -> bool {
+        let available = self.has(1.0);
+        self.tokens -= f64::from(available);
+        available
+    }
+}
+
+const BASE_CAPACITY: f64 = 32.0;
+const BASE_PER_SECOND: f64 = 8.0;
+/// Enough to replace the connections that the store closes after 100 requests.
+const BASE_PER_ANSWER: f64 = 0.02;
+/// Enough for a gatherer that takes over 1,500 logs. A smaller fleet uses less of it, because the
+/// gatherer limits its probes in flight by the number of logs.
+const BURST_CAPACITY: f64 = 6144.0;
+const BURST_PER_SECOND: f64 = 512.0;
+
+/// How many connections one class may open.
+pub struct ConnectionBudget {
+    /// Always available.
+    base: TokenBucket,
+    /// Available only while the store is healthy.
+    burst: TokenBucket,
+}
+
+impl ConnectionBudget {
+    pub fn new() -> Self {
+        Self { base: TokenBucket::full(BASE_CAPACITY), burst: TokenBucket::full(BURST_CAPACITY) }
+    }
+
+    pub fn time_passed(&mut self, time: Duration, store_is_healthy: bool) {
+        self.base.add(BASE_PER_SECOND * time.as_secs_f64());
+        if store_is_healthy {
+            self.burst.add(BURST_PER_SECOND * time.as_secs_f64());
+        }
+    }
+
+    pub fn answered(&mut self) {
+        self.base.add(BASE_PER_ANSWER);
+    }
+
+    pub fn take(&mut self, store_is_healthy: bool) -> bool {
+        (store_is_healthy && self.burst.take()) || self.base.take()
+    }
+}

@@ -1,0 +1,242 @@
+//! One request and its answer on a leased connection.
+//!
+//! HTTP/1.1 can cancel a request only by closing its connection. So a request that its caller has
+//! dropped, such as the loser of a hedge, goes on in the background and the connection is kept.
+
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use http::header::CONNECTION;
+use http::response::Parts;
+use http::{Method, Response, StatusCode};
+use hyper::body::{Body, Frame, Incoming};
+use metrics::counter;
+use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpResponseBody};
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout_at};
+
+use super::class::{PoolClass, range_length};
+use super::estimates::MIN_WINDOW_WAIT;
+use super::host::{HostPool, Lease, spawn};
+
+/// A larger transfer is not finished in the background, since a new connection is cheaper.
+const MAX_BACKGROUND_BYTES: u64 = 1 << 20;
+/// An abandoned request loses its connection after this time plus `BACKGROUND_ROUND_TRIPS`.
+const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(1);
+const BACKGROUND_ROUND_TRIPS: u32 = 6;
+
+/// Sends `request`, and returns when the headers of its answer have arrived.
+pub async fn send(
+    pool: &Arc<HostPool>,
+    class: PoolClass,
+    request: &HttpRequest,
+) -> Result<HttpResponse, HttpError> {
+    let is_get = request.method() == Method::GET;
+    let answer_size = if is_get { range_length(request) } else { Some(0) };
+    let mut may_resend = true;
+    loop {
+        let lease = pool.lease(class, answer_size).await?;
+        let mut call = Call(Some(Exchange::start(lease, request)));
+        let exchange = call.0.as_mut().expect("it was just set");
+        match poll_fn(|context| exchange.poll_head(context)).await {
+            Ok(head) => {
+                if class == PoolClass::Tide {
+                    let found = is_get && head.status == StatusCode::OK;
+                    let size = exchange.remaining_bytes().filter(|_| found);
+                    pool.state.lock().warm_up.answered(request, size, Instant::now());
+                }
+                let body = HttpResponseBody::new(AnswerBody(Mutex::new(call)));
+                return Ok(Response::from_parts(head, body));
+            }
+            // The store may have closed the connection while the request was on its way.
+            Err(_) if exchange.was_established && std::mem::take(&mut may_resend) => {
+                count_extra_request(request.method(), "resend");
+            }
+            Err(error) => return Err(HttpError::new(HttpErrorKind::Interrupted, error)),
+        }
+    }
+}
+
+/// Sends `request` only for its effect on the connection. Returns whether it had that effect.
+pub async fn warm_up(lease: Lease, request: HttpRequest) -> bool {
+    count_extra_request(request.method(), "warm_up");
+    let window = lease.conn_state.window;
+    let mut exchange = Exchange::start(lease, &request);
+    exchange.is_warm_up = true;
+    exchange.discard_answer().await;
+    counter!("tidemark_store_bytes_total", "kind" => "get").increment(exchange.received);
+    exchange.lease.conn_state.window > window
+}
+
+/// Counts a request that the layers above do not know about.
+fn count_extra_request(method: &Method, reason: &'static str) {
+    let kind = if method.is_safe() { "get" } else { "put" };
+    counter!("tidemark_store_requests_total", "kind" => kind).increment(1);
+    counter!("tidemark_store_extra_requests_total", "reason" => reason).increment(1);
+}
+
+enum Stage {
+    Head(BoxFuture<'static, hyper::Result<Response<Incoming>>>),
+    Body { body: Incoming, since: Instant },
+    Ended,
+}
+
+struct Exchange {
+    // Dropped before the lease, which then finds the connection closed unless the answer had ended.
+    stage: Stage,
+    lease: Lease,
+    sent: Instant,
+    background_deadline: Instant,
+    was_established: bool,
+    is_read: bool,
+    is_warm_up: bool,
+    request_bytes: u64,
+    received: u64,
+}
+
+impl Exchange {
+    fn start(mut lease: Lease, request: &HttpRequest) -> Self {
+        let (sent, request_bytes) = (Instant::now(), request.body().content_length() as u64);
+        let (was_established, round_trip) = {
+            let store = &mut lease.pool.state.lock().store;
+            if request_bytes <= MAX_BACKGROUND_BYTES {
+                store.sent();
+            }
+            (lease.conn_state.is_established(store, sent), store.round_trip())
+        };
+        let prepared = lease.pool.dialer.prepare(request);
+        Self {
+            stage: Stage::Head(lease.connection().sender.send_request(prepared).boxed()),
+            lease,
+            sent,
+            background_deadline: sent + BACKGROUND_TIMEOUT + BACKGROUND_ROUND_TRIPS * round_trip,
+            was_established,
+            is_read: request.method().is_safe(),
+            is_warm_up: false,
+            request_bytes,
+            received: 0,
+        }
+    }
+
+    fn poll_head(&mut self, context: &mut Context<'_>) -> Poll<hyper::Result<Parts>> {
+        let Stage::Head(response) = &mut self.stage else { unreachable!("the head came before") };
+        self.lease.connection().drive(context);
+        let response = ready!(response.poll_unpin(context));
+        self.stage = Stage::Ended;
+        let (head, body) = response?.into_parts();
+        let now = Instant::now();
+        if !body.is_end_stream() {
+            self.stage = Stage::Body { body, since: now };
+        }
+
+        let Lease { pool, class, conn_state, .. } = &mut self.lease;
+        conn_state.requests = conn_state.requests.saturating_add(1);
+        let connection = head.headers.get(CONNECTION);
+        let is_last = connection.is_some_and(|it| it.as_bytes().eq_ignore_ascii_case(b"close"));
+        if !self.was_established && !self.is_warm_up {
+            pool.counters(*class).handshake_waits.increment(1);
+        }
+        let mut state = pool.state.lock();
+        state.groups[*class as usize].budget.answered();
+        state.store.answered(head.status, conn_state.requests, is_last);
+        if self.is_read {
+            state.store.timed_read(now - self.sent, self.was_established);
+        }
+        Poll::Ready(Ok(head))
+    }
+
+    fn poll_body(
+        &mut self,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
+        let Stage::Body { body, since } = &mut self.stage else { return Poll::Ready(None) };
+        self.lease.connection().drive(context);
+        let frame = ready!(Pin::new(&mut *body).poll_frame(context));
+        if let Some(Ok(frame)) = &frame {
+            self.received += frame.data_ref().map_or(0, |data| data.len() as u64);
+        }
+        if matches!(frame, Some(Err(_))) {
+            self.stage = Stage::Ended;
+        } else if frame.is_none() || body.is_end_stream() {
+            let time = since.elapsed();
+            self.stage = Stage::Ended;
+            self.body_ended(time);
+        }
+        Poll::Ready(frame)
+    }
+
+    fn body_ended(&mut self, time: Duration) {
+        let Lease { pool, class, conn_state, .. } = &mut self.lease;
+        if self.received > conn_state.window && time >= MIN_WINDOW_WAIT && !self.is_warm_up {
+            pool.counters(*class).window_waits.increment(1);
+        }
+        conn_state.received(self.received);
+    }
+
+    /// The bytes that are still to be transferred, if that is known.
+    fn remaining_bytes(&self) -> Option<u64> {
+        match &self.stage {
+            Stage::Head(_) => Some(self.request_bytes),
+            Stage::Body { body, .. } => body.size_hint().exact(),
+            Stage::Ended => Some(0),
+        }
+    }
+
+    fn is_worth_finishing(&self) -> bool {
+        !matches!(self.stage, Stage::Ended)
+            && self.received + self.remaining_bytes().unwrap_or(0) <= MAX_BACKGROUND_BYTES
+    }
+
+    async fn discard_answer(&mut self) {
+        let deadline = self.background_deadline;
+        let discard = poll_fn(|context| {
+            while self.is_worth_finishing() {
+                match self.stage {
+                    Stage::Head(_) => drop(ready!(self.poll_head(context))),
+                    _ => drop(ready!(self.poll_body(context))),
+                }
+            }
+            Poll::Ready(())
+        });
+        timeout_at(deadline, discard).await.ok();
+    }
+}
+
+/// An exchange that has a caller. If the caller drops it, it goes on in the background.
+struct Call(Option<Exchange>);
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        if let Some(mut exchange) = self.0.take().filter(Exchange::is_worth_finishing) {
+            spawn(async move { exchange.discard_answer().await });
+        }
+    }
+}
+
+/// The mutex is never locked. It is there because `object_store` wants a body that is `Sync`.
+struct AnswerBody(Mutex<Call>);
+
+impl Body for AnswerBody {
+    type Data = Bytes;
+    type Error = HttpError;
+
+    fn poll_frame(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, HttpError>>> {
+        let call = &mut self.get_mut().0.get_mut().0;
+        let Some(exchange) = call else { return Poll::Ready(None) };
+        let frame = ready!(exchange.poll_body(context));
+        if matches!(exchange.stage, Stage::Ended) {
+            *call = None;
+        }
+        let interrupted = |error| HttpError::new(HttpErrorKind::Interrupted, error);
+        Poll::Ready(frame.map(|frame| frame.map_err(interrupted)))
+    }
+}

@@ -1,0 +1,243 @@
+//! The pool against a scripted server. The decisions that depend on time are tested in `group`.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use futures::StreamExt;
+use object_store::ClientOptions;
+use object_store::client::{HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequestBody};
+use parking_lot::Mutex;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+use super::Connector;
+use super::host::spawn;
+use crate::{Env, StoreClock};
+
+const TIDE: &str = "tides/database/0/term/000000000004";
+
+/// Answers each request according to its path, with the number of its connection.
+#[derive(Default)]
+struct Server {
+    url: String,
+    /// The connection and path of each request.
+    requests: Mutex<Vec<(usize, String)>>,
+    accepted: AtomicUsize,
+    closed: Mutex<Vec<usize>>,
+    /// The connections with a lower number close on their next request.
+    close_below: AtomicUsize,
+    /// The connections with a lower number never answer.
+    drop_below: AtomicUsize,
+    release: Notify,
+}
+
+impl Server {
+    async fn start() -> (Arc<Self>, HttpClient) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let server = Arc::new(Self { url, ..Self::default() });
+        let shared = server.clone();
+        spawn(async move {
+            while let Ok((stream, _)) = listener.accept().await {
+                let number = shared.accepted.fetch_add(1, Ordering::SeqCst);
+                let server = shared.clone();
+                spawn(async move {
+                    server.serve(BufReader::new(stream), number).await;
+                    server.closed.lock().push(number);
+                });
+            }
+        });
+        (server, client())
+    }
+
+    async fn serve(&self, mut stream: BufReader<TcpStream>, number: usize) -> Option<()> {
+        loop {
+            let mut head = String::new();
+            while !head.ends_with("\r\n\r\n") {
+                stream.read_line(&mut head).await.ok().filter(|&length| length > 0)?;
+            }
+            let path = head.split(' ').nth(1)?[1..].to_owned();
+            self.requests.lock().push((number, path.clone()));
+            if number < self.close_below.load(Ordering::SeqCst) {
+                return None;
+            } else if number < self.drop_below.load(Ordering::SeqCst) {
+                continue;
+            } else if path == "held" {
+                self.release.notified().await;
+            }
+            let (status, body) = match &*path {
+                "moved" => ("307 Moved\r\nlocation: /here", String::new()),
+                _ if path.ends_with("dated") => {
+                    ("404 Not Found\r\ndate: Fri, 15 Jan 2027 08:00:00 GMT", String::new())
+                }
+                _ if path.ends_with("failed") => {
+                    ("502 Bad Gateway\r\ndate: Thu, 15 Jan 2037 08:00:00 GMT", String::new())
+                }
+                TIDE => ("200 OK", format!("{number:60000}")),
+                "large" => ("200 OK", "x".repeat(8 << 20)),
+                _ => ("200 OK", number.to_string()),
+            };
+            let head = format!("HTTP/1.1 {status}\r\ncontent-length: {}\r\n\r\n", body.len());
+            if path == TIDE {
+                // As from a distant store.
+                sleep(Duration::from_millis(100)).await;
+            }
+            stream.write_all(head.as_bytes()).await.ok()?;
+            stream.write_all(body.as_bytes()).await.ok()?;
+        }
+    }
+
+    /// The connection that answered.
+    async fn get(&self, client: &HttpClient, path: &str) -> Result<usize, HttpError> {
+        let body = get(client, &format!("{}/{path}", self.url)).await?;
+        Ok(body.trim().parse().unwrap())
+    }
+
+    fn connections_of(&self, path: &str) -> Vec<usize> {
+        let requests = self.requests.lock();
+        requests.iter().filter(|(_, it)| it == path).map(|&(number, _)| number).collect()
+    }
+}
+
+fn connector() -> Connector {
+    Connector::Pooled(StoreClock::new(Env::system(0)), Default::default())
+}
+
+fn client() -> HttpClient {
+    connector().connect(&ClientOptions::new().with_allow_http(true)).unwrap()
+}
+
+async fn get(client: &HttpClient, url: &str) -> Result<String, HttpError> {
+    let request = http::Request::get(url).body(HttpRequestBody::empty()).unwrap();
+    let body = client.execute(request).await?.into_body().bytes().await?;
+    Ok(String::from_utf8(body.into()).unwrap())
+}
+
+async fn until(condition: impl Fn() -> bool) {
+    let wait = async {
+        while !condition() {
+            sleep(Duration::from_millis(5)).await;
+        }
+    };
+    timeout(Duration::from_secs(60), wait).await.expect("the condition never held");
+}
+
+#[tokio::test]
+async fn an_abandoned_request_gives_its_connection_back() {
+    let (server, client) = Server::start().await;
+    tokio::select! {
+        _ = server.get(&client, "held") => unreachable!(),
+        () = until(|| !server.connections_of("held").is_empty()) => {}
+    }
+    server.release.notify_one();
+    let held = server.connections_of("held")[0];
+    loop {
+        let both = tokio::try_join!(server.get(&client, "a"), server.get(&client, "b")).unwrap();
+        assert!(!server.closed.lock().contains(&held));
+        if both.0 == held || both.1 == held {
+            break;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_request_is_sent_again_once_if_its_connection_closes() {
+    let (server, client) = Server::start().await;
+    let first = server.get(&client, "first").await.unwrap();
+    server.close_below.store(first + 1, Ordering::SeqCst);
+    assert_ne!(server.get(&client, "second").await.unwrap(), first);
+
+    server.close_below.store(usize::MAX, Ordering::SeqCst);
+    assert!(server.get(&client, "third").await.is_err());
+    assert_eq!(server.connections_of("third").len(), 2);
+}
+
+#[tokio::test]
+async fn a_refused_connection_fails_the_request_with_its_cause() {
+    // The port stays reserved, but nothing listens on it.
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let url = format!("http://{}/a", socket.local_addr().unwrap());
+    let error = get(&client(), &url).await.unwrap_err();
+    assert_eq!(error.kind(), HttpErrorKind::Connect);
+    assert!(error.to_string().contains("refused"), "{error}");
+}
+
+#[tokio::test]
+async fn silence_closes_the_idle_connections_too() {
+    let (server, client) = Server::start().await;
+    server.get(&client, "first").await.unwrap();
+    until(|| server.accepted.load(Ordering::SeqCst) >= 2).await;
+    server.drop_below.store(2, Ordering::SeqCst);
+    tokio::select! {
+        _ = server.get(&client, "lost") => {}
+        () = until(|| server.closed.lock().iter().any(|&number| number < 2)) => {}
+    }
+    assert!(server.get(&client, "next").await.unwrap() >= 2);
+}
+
+#[tokio::test]
+async fn spare_connections_for_tides_are_warmed_up_and_kept_from_other_requests() {
+    let (server, client) = Server::start().await;
+    let mut sent = 0;
+    while server.connections_of(TIDE).len() == sent {
+        server.get(&client, TIDE).await.unwrap();
+        sent += 1;
+        assert!(sent < 300, "no warm-up request was sent");
+    }
+    let burst = futures::future::try_join_all((0..20).map(|_| server.get(&client, "file")));
+    let others = burst.await.unwrap();
+    assert!(server.connections_of(TIDE).iter().all(|number| !others.contains(number)));
+}
+
+#[tokio::test]
+async fn a_redirect_is_followed() {
+    let (server, client) = Server::start().await;
+    server.get(&client, "moved").await.unwrap();
+    assert_eq!(server.connections_of("here").len(), 1);
+}
+
+#[tokio::test]
+async fn a_proxy_is_used() {
+    let (proxy, _) = Server::start().await;
+    let options = ClientOptions::new().with_allow_http(true).with_proxy_url(&proxy.url);
+    get(&connector().connect(&options).unwrap(), "http://store.invalid/a").await.unwrap();
+    assert!(proxy.requests.lock()[0].1.ends_with("store.invalid/a"));
+}
+
+#[tokio::test]
+async fn the_date_of_the_store_is_noted_also_through_a_proxy_but_not_that_of_an_error() {
+    let (server, _) = Server::start().await;
+    let direct = ClientOptions::new().with_allow_http(true);
+    let proxied = direct.clone().with_proxy_url(&server.url);
+    for (options, url) in [(direct, &*server.url), (proxied, "http://store.invalid")] {
+        let clock = StoreClock::new(Env::system(0));
+        let client =
+            Connector::Pooled(clock.clone(), Default::default()).connect(&options).unwrap();
+        get(&client, &format!("{url}/failed")).await.unwrap();
+        assert_eq!(clock.now_ms(), None);
+        get(&client, &format!("{url}/dated")).await.unwrap();
+        assert!(clock.now_ms().unwrap().contains(&1_800_000_000_999));
+    }
+}
+
+#[tokio::test]
+async fn plain_http_needs_permission() {
+    let (server, _) = Server::start().await;
+    let client = connector().connect(&ClientOptions::new()).unwrap();
+    assert!(server.get(&client, "a").await.is_err());
+    assert_eq!(server.accepted.load(Ordering::SeqCst), 0);
+}
+
+#[tokio::test]
+async fn a_large_answer_does_not_leave_its_connection_a_large_buffer() {
+    let (server, client) = Server::start().await;
+    let request = http::Request::get(format!("{}/large", server.url));
+    let answer = client.execute(request.body(HttpRequestBody::empty()).unwrap()).await.unwrap();
+    let reads = answer.into_body().bytes_stream().map(|chunk| chunk.unwrap().len());
+    let largest = reads.collect::<Vec<_>>().await.into_iter().max().unwrap();
+    assert!(largest <= 64 << 10, "one read took {largest} bytes");
+}

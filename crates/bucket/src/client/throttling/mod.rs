@@ -1,0 +1,186 @@
+//! Congestion control for a store that throttles. No I/O.
+//!
+//! A store limits the requests of all its clients together. As in TCP, each process finds its share
+//! from its own 503s: each one sets a limit below the rate at which the process was being served,
+//! and the limit rises between them. It rises without bound within [`SHORTAGE_TIMEOUT`], so it
+//! never has to be switched off. Fetches for cold reads get what the other reads leave of it.
+//!
+//! One process sees too few 503s to tell a slight shortage from requests that fail at random. So it
+//! starts to act only in two cases:
+//!
+//! - A large share of its own requests is being throttled. That is a *transient* at first, whose
+//!   limit ends within [`TRANSIENT_TIMEOUT`]. After [`MAX_TRANSIENT`], it is a *shortage*.
+//! - The tides say that most replicas have reported a shortage.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::class::RequestClass;
+
+/// The time constant of the exponential decay with which requests are counted.
+const DECAY_TIME: Duration = Duration::from_secs(2);
+/// A store sends an occasional 503 at any load. Below this share they are ignored.
+const THROTTLED_SHARE: f64 = 0.01;
+/// The store is overloaded if it throttles this share of requests.
+const OVERLOADED_SHARE: f64 = 0.1;
+/// With fewer 503s than this, their share is not statistically significant.
+const MIN_THROTTLED_COUNT: f64 = 3.5;
+
+/// An episode is a transient until it has lasted this long.
+const MAX_TRANSIENT: Duration = Duration::from_millis(1050);
+/// An episode has no effect once there has been no 503 for this long.
+const TRANSIENT_TIMEOUT: Duration = Duration::from_millis(500);
+const SHORTAGE_TIMEOUT: Duration = Duration::from_secs(9);
+/// A 503 resumes an episode until this many of its timeouts have passed since the previous 503.
+const TIMEOUTS_REMEMBERED: f64 = 2.5;
+
+/// Multiplicative decrease: a 503 sets the limit to this share of the rate of served reads.
+const DECREASE_FACTOR: f64 = 0.4;
+/// The limit is then divided by the share of the timeout that is left, to this power.
+const GROWTH_EXPONENT: f64 = 1.25;
+/// Fetches get at least this share of the limit.
+const MIN_FETCH_SHARE: f64 = 0.25;
+/// The lowest limit, in reads a second.
+const MIN_LIMIT: f64 = 4.0;
+
+/// A count of events in which each event fades exponentially.
+#[derive(Clone, Copy)]
+struct DecayingCount {
+    count: f64,
+    at: Instant,
+}
+
+impl DecayingCount {
+    fn get(self, now: Instant) -> f64 {
+        self.count * (-(now - self.at).div_duration_f64(DECAY_TIME)).exp()
+    }
+
+    /// Events a second.
+    fn rate(self, now: Instant) -> f64 {
+        self.get(now) / DECAY_TIME.as_secs_f64()
+    }
+
+    fn add(&mut self, now: Instant) {
+        *self = Self { count: self.get(now) + 1.0, at: now };
+    }
+}
+
+/// A series of 503s that have followed each other closely.
+#[derive(Clone, Copy)]
+struct Episode {
+    /// When its first and its latest 503 arrived.
+    began: Instant,
+    last: Instant,
+    is_shortage: bool,
+    /// Whether tides or segments were throttled. A store may limit only the prefix of the snapshot.
+    affects_logs: bool,
+    /// The limit that the latest 503 has set, in requests a second.
+    limit: f64,
+}
+
+impl Episode {
+    /// The time since the latest 503, as a multiple of the timeout.
+    fn silence(&self, now: Instant) -> f64 {
+        let timeout = if self.is_shortage { SHORTAGE_TIMEOUT } else { TRANSIENT_TIMEOUT };
+        (now - self.last).div_duration_f64(timeout)
+    }
+}
+
+/// The throttling of one process's reads, or of its writes. A store limits them separately.
+#[derive(Clone, Copy)]
+pub(super) struct Throttling {
+    served: DecayingCount,
+    /// The served requests that were fetches.
+    fetches: DecayingCount,
+    throttled: DecayingCount,
+    episode: Option<Episode>,
+    /// Whether the latest tide said that the store is throttling most replicas.
+    pub is_fleet_throttled: bool,
+}
+
+impl Throttling {
+    pub fn new(now: Instant) -> Self {
+        let zero = DecayingCount { count: 0.0, at: now };
+        Self {
+            served: zero,
+            fetches: zero,
+            throttled: zero,
+            episode: None,
+            is_fleet_throttled: false,
+        }
+    }
+
+    /// About how many requests were served in the last [`DECAY_TIME`].
+    pub fn recently_served(&self) -> f64 {
+        self.served.count
+    }
+
+    pub fn on_served(&mut self, class: RequestClass, now: Instant) {
+        self.served.add(now);
+        if class == RequestClass::RangeRead {
+            self.fetches.add(now);
+        }
+    }
+
+    /// Records a 503 for an attempt that was sent at `sent`.
+    pub fn on_throttled(&mut self, class: RequestClass, sent: Instant, now: Instant) {
+        self.throttled.add(now);
+        self.episode.take_if(|episode| episode.silence(now) > TIMEOUTS_REMEMBERED);
+        let is_confirmed = self.is_fleet_throttled && self.share(now) >= THROTTLED_SHARE;
+        let goes_on = self.episode.is_some() && self.is_throttling(now);
+        if !(is_confirmed || goes_on || self.is_overloaded(now)) {
+            return;
+        }
+        let limit = MIN_LIMIT.max(DECREASE_FACTOR * self.served.rate(now));
+        let episode = self.episode.get_or_insert(Episode {
+            began: now,
+            last: now,
+            is_shortage: false,
+            affects_logs: false,
+            limit,
+        });
+        (episode.last, episode.limit) = (now, limit);
+        // Measured from the first 503's arrival to this attempt's sending, so that latency cannot
+        // make a transient look longer.
+        // A store that serves nothing has an outage, which says nothing about its capacity.
+        let has_lasted =
+            sent > episode.began + MAX_TRANSIENT && now - self.served.at < TRANSIENT_TIMEOUT;
+        episode.is_shortage |= is_confirmed || has_lasted;
+        episode.affects_logs |= class.delays_writes();
+    }
+
+    fn share(&self, now: Instant) -> f64 {
+        self.throttled.get(now) / (self.throttled.get(now) + self.served.get(now))
+    }
+
+    /// Whether more than an occasional request is being throttled.
+    pub fn is_throttling(&self, now: Instant) -> bool {
+        now - self.throttled.at < TRANSIENT_TIMEOUT
+            && self.throttled.count >= MIN_THROTTLED_COUNT
+            && self.share(now) >= THROTTLED_SHARE
+    }
+
+    /// Whether so many requests are being throttled that retrying them would add much to the load.
+    pub fn is_overloaded(&self, now: Instant) -> bool {
+        self.is_throttling(now) && self.share(now) >= OVERLOADED_SHARE
+    }
+
+    /// Whether there is a shortage that fewer tides and segments would relieve.
+    pub fn needs_longer_gaps(&self, now: Instant) -> bool {
+        self.episode.is_some_and(|it| it.is_shortage && it.affects_logs && it.silence(now) < 1.0)
+    }
+
+    /// The average time to leave between fetches. It falls to zero with the time since the last
+    /// 503.
+    pub fn fetch_interval(&self, now: Instant) -> Option<Duration> {
+        let episode = self.episode.as_ref()?;
+        let time_left = Some(1.0 - episode.silence(now)).filter(|&left| left > 0.0)?;
+        let limit = episode.limit / time_left.powf(GROWTH_EXPONENT);
+        let other_reads = self.served.rate(now) - self.fetches.rate(now);
+        Some(Duration::from_secs_f64((limit - other_reads).max(MIN_FETCH_SHARE * limit).recip()))
+    }
+}
+
+#[cfg(test)]
+mod tests;

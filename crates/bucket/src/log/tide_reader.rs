@@ -1,0 +1,503 @@
+//! Log shipping with snapshot fallback: reads the tides in order, follows each seal to the next
+//! term, and resyncs from the snapshot when the next tide has been swept.
+//!
+//! The reader also tracks its freshness, [`Progress::current_at`]. Freshness is inferred from a 404
+//! for the next slot, but a 404 may also mean "already swept". So a 404 is *verified* by a manifest
+//! that is read after it and does not cover the slot (rule R2 in `docs/protocol.md`).
+//!
+//! Not every 404 needs that. Once the reader has verified one, each tide that arrives on time shows
+//! that it is still at the end of the log. It checks again when no tide has come for
+//! [`VERIFY_404_AFTER`]. Checks run beside the reading, one at a time, and end in a
+//! [`ManifestCheck`].
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, OptionFuture};
+use tidemark_crdt::TideNo;
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use super::cut_time::CutTimeBound;
+use super::holes::{check_same_chain, examine_damaged_slot};
+use super::seal::{check_not_fenced, check_seal_unchanged};
+use super::{Found, FreeSlot, Log, Tail, examine_free_slot, read_slot};
+use crate::format::{Manifest, Seal, SendTiming, Tide, TideHeader, TideId, invariants};
+use crate::timing::{MAX_PROBE_INTERVAL, TRUST_404_FOR, VERIFY_404_AFTER};
+use crate::{Bucket, Error, Nonce, ObjectKey, Result, RunningClock, Task};
+
+/// The range of the limit on the tides that are fetched at once. Each needs a connection of its
+/// own.
+const WINDOW_LIMITS: RangeInclusive<u64> = 24..=96;
+/// The window holds the tides of this many milliseconds. A reader would fall behind for ever if its
+/// round trip held more tides than its window.
+const WINDOW_MS: u64 = 1000;
+/// A reader that is behind may also fill its window up to this many bytes. While no compactor is
+/// alive, there may be thousands of small tides to read.
+const REPLAY_WINDOW_BYTES: u64 = 512 << 10;
+/// The manifest is read at least this often, to notice a bucket that was replaced or rolled back.
+const MANIFEST_CHECK_INTERVAL: Duration = Duration::from_secs(6);
+/// A check does not start sooner than this after the start of the previous one.
+const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// While no tide comes, the search for a lost seal starts again this often.
+const FENCE_CHECK_INTERVAL: Duration = Duration::from_secs(4);
+
+/// What a [`TideReader`] returns.
+pub enum Step {
+    /// The next tide.
+    Tide(Tide),
+    /// The next tides were swept, or are too many to be worth reading. This snapshot is ahead, and
+    /// *replaces* all older state, because the tombstones that a join with it would need may be
+    /// gone (rule R3).
+    Resync(Arc<Manifest>),
+    /// There is no new tide, as of [`Progress::current_at`].
+    Current,
+}
+
+/// The position and freshness of a [`TideReader`].
+#[derive(Clone, Debug)]
+pub struct Progress {
+    /// The header of the last tide.
+    pub header: Arc<TideHeader>,
+    /// The term in which the next tide is expected.
+    pub term: Nonce,
+    /// The send timing of the last tide. It is not steady once that tide's term is sealed.
+    pub send_timing: SendTiming,
+    /// The latest time at which the last tide is believed to have been the newest.
+    pub current_at: Option<Instant>,
+    /// The send times of the first and the latest in an unbroken series of probes that found the
+    /// next slot free. A standby's failure detector measures this.
+    pub silence: Option<(Instant, Instant)>,
+    /// The term whose seal led to `term`, until `term` has a tide.
+    pub sealed_term: Option<Nonce>,
+    /// The database's clock, which keeps running between the tides that report it.
+    pub clock: RunningClock,
+}
+
+/// When a [`TideReader`] that is behind should resync although its next tides are still there.
+#[derive(Clone, Copy, Debug)]
+pub struct CatchUp {
+    /// The reader considers a resync if it is further behind than this.
+    pub max_replay: Duration,
+    /// The reader resyncs only if that skips more than this many tides.
+    pub min_skipped_tides: u64,
+}
+
+/// The result of checking the reader's position against the bucket and its manifest.
+enum ManifestCheck {
+    /// The 404 is verified: the next slot had never been filled at this time.
+    NotYet(Instant),
+    /// The next slot has been filled, and the snapshot already covers this many tides from it on.
+    /// That leaves the 404 unverified, since the slot may have been filled at any time.
+    Overtaken(u64),
+    /// A slot ahead of the reader was free.
+    FreeAhead(VerifiedFreeSlot),
+    /// The bucket has lost the tide in this slot.
+    Lost(ObjectKey),
+    /// The reader should resync from this snapshot.
+    Resync(Arc<Manifest>),
+    /// The check failed, or showed nothing that the reader must act on.
+    Inconclusive,
+}
+
+/// A slot ahead of the reader that had never been filled at `free_at`. Once the reader has the tide
+/// before that slot, it is current as of `free_at`.
+#[derive(Clone, Copy)]
+struct VerifiedFreeSlot {
+    term: Nonce,
+    slot: TideNo,
+    free_at: Instant,
+}
+
+/// Reads every tide after a given one, for ever.
+pub struct TideReader {
+    bucket: Bucket,
+    tail: Tail<Tide>,
+    progress: watch::Sender<Progress>,
+    /// The latest time at which the reader is known to have been at the end of the log. It is
+    /// `None` until a 404 has been verified.
+    verified_at: Option<Instant>,
+    cut_time: CutTimeBound,
+    /// A free slot that the reader has not reached yet.
+    free_ahead: Option<VerifiedFreeSlot>,
+    /// A slot whose tide the bucket has lost. A 404 for it does not mean that nothing is new.
+    lost: Option<ObjectKey>,
+    /// The check that is running.
+    check: Option<BoxFuture<'static, ManifestCheck>>,
+    next_check: Instant,
+    /// The latest search for a seal that this reader's tides have passed, and when the search
+    /// began.
+    fence_check: Option<(Instant, Task<()>)>,
+    catch_up: CatchUp,
+}
+
+impl TideReader {
+    /// Starts after the tide with `header`, and reads tides for as long as they are there.
+    pub fn new(bucket: Bucket, header: Arc<TideHeader>) -> Self {
+        Self::catching_up(
+            bucket,
+            header,
+            CatchUp { max_replay: Duration::MAX, min_skipped_tides: 0 },
+        )
+    }
+
+    /// Starts after the tide with `header`.
+    pub fn catching_up(bucket: Bucket, header: Arc<TideHeader>, catch_up: CatchUp) -> Self {
+        let term = header.term;
+        Self {
+            tail: Self::tail(&bucket, term, header.tide + 1),
+            bucket,
+            progress: watch::Sender::new(Progress {
+                clock: RunningClock::new(header.clock_ms),
+                header,
+                term,
+                send_timing: SendTiming::default(),
+                current_at: None,
+                silence: None,
+                sealed_term: None,
+            }),
+            verified_at: None,
+            cut_time: CutTimeBound::default(),
+            free_ahead: None,
+            lost: None,
+            check: None,
+            next_check: Instant::now(),
+            fence_check: None,
+            catch_up,
+        }
+    }
+
+    fn tail(bucket: &Bucket, term: Nonce, head: TideNo) -> Tail<Tide> {
+        Tail::new(bucket.clone(), Log::Term(term), head, *WINDOW_LIMITS.start())
+    }
+
+    /// Subscribes to the reader's progress.
+    pub fn progress(&self) -> watch::Receiver<Progress> {
+        self.progress.subscribe()
+    }
+
+    /// Waits for the next step. Safe to cancel.
+    pub async fn next(&mut self) -> Step {
+        loop {
+            self.tail.expect_large_entries(self.progress.borrow().header.next_may_be_large);
+            let result = OptionFuture::from(self.check.as_mut());
+            let step = tokio::select! {
+                biased;
+                Some(result) = result => self.on_check_done(result),
+                found = self.tail.next() => self.on_found(found),
+            };
+            if let Some(step) = step {
+                return step;
+            }
+        }
+    }
+
+    fn next_slot(&self) -> ObjectKey {
+        ObjectKey::Tide(self.progress.borrow().term, self.tail.head())
+    }
+
+    fn is_behind(&self) -> bool {
+        self.progress.borrow().current_at.is_none_or(|at| at.elapsed() > TRUST_404_FOR)
+    }
+
+    /// How many tides a successor can have stored between its seal and this reader's next request.
+    fn tides_in_round_trip(&self) -> u64 {
+        let Progress { send_timing, header, .. } = &*self.progress.borrow();
+        let gap_ms =
+            if send_timing.steady && !header.next_may_be_large { send_timing.gap_ms } else { 0 };
+        (self.bucket.min_rtt().as_millis() as u64).checked_div(gap_ms.into()).unwrap_or(0)
+    }
+
+    /// The most tides to fetch at once, if the next ones are as large as `last`.
+    fn max_window(&self, last: &Tide) -> u64 {
+        let size = last.rows.as_ref().map_or(1, |rows| rows.object().len() as u64);
+        let to_keep_up =
+            WINDOW_MS.checked_div(last.announcements.send_timing.gap_ms.into()).unwrap_or(0);
+        let to_catch_up = if self.is_behind() { REPLAY_WINDOW_BYTES / size } else { 0 };
+        to_keep_up.max(to_catch_up).clamp(*WINDOW_LIMITS.start(), *WINDOW_LIMITS.end())
+    }
+
+    fn on_found(&mut self, found: Found<Tide>) -> Option<Step> {
+        match found {
+            Found::Entry(tide, newest_until) => {
+                self.check_history(&tide.header)?;
+                self.check_invariants(&tide.header)?;
+                self.check_estimate(&tide, newest_until);
+                if let Some(slot) = self.slot_to_probe_ahead(&tide, newest_until) {
+                    self.start_check(probe_ahead(self.bucket.clone(), tide.header.term, slot));
+                }
+                // The tail infers `newest_until` from 404s, which may also mean "already swept".
+                // Trust it only once a manifest has ruled that out.
+                let newest_until = newest_until.filter(|_| self.verified_at.is_some());
+                let newest_until = newest_until.max(self.take_reached_free_slot(&tide.header));
+                self.verified_at = self.verified_at.max(newest_until);
+                self.move_to(tide.header.clone(), tide.announcements.send_timing, newest_until);
+                self.tail.set_max_window(self.max_window(&tide));
+                if newest_until.is_some_and(|until| until.elapsed() > self.catch_up.max_replay) {
+                    let min_useful_tide = tide.header.tide + self.catch_up.min_skipped_tides;
+                    self.start_check(check_snapshot_beyond(self.bucket.clone(), min_useful_tide));
+                }
+                Some(Step::Tide(tide))
+            }
+            // A false seal leads to a term that has no tides. The 404 there then leads to a resync.
+            Found::Seal(seal) => {
+                let next = Self::tail(&self.bucket, seal.successor, self.tail.head());
+                self.tail = match self.is_behind() {
+                    true => next.with_window_of(&self.tail),
+                    false => next.with_window(1 + self.tides_in_round_trip()),
+                };
+                self.progress.send_modify(|progress| {
+                    (progress.silence, progress.sealed_term) = (None, Some(progress.term));
+                    (progress.term, progress.send_timing.steady) = (seal.successor, false);
+                });
+                None
+            }
+            Found::Nothing(sent_at) => {
+                let unverified_for = self.verified_at.map_or(Duration::MAX, |at| sent_at - at);
+                if unverified_for > VERIFY_404_AFTER {
+                    let Progress { header, term, .. } = self.progress.borrow().clone();
+                    self.start_fence_check();
+                    self.start_check(explain_free(self.bucket.clone(), header, term, sent_at));
+                }
+                if self.lost == Some(self.next_slot()) {
+                    return None;
+                }
+                let trusted = unverified_for <= TRUST_404_FOR;
+                if trusted {
+                    self.cut_time.on_free_slot(self.tail.head(), sent_at);
+                }
+                self.progress.send_modify(|progress| {
+                    let unbroken =
+                        progress.silence.filter(|&(_, last)| sent_at - last <= MAX_PROBE_INTERVAL);
+                    progress.silence =
+                        Some((unbroken.map_or(sent_at, |(first, _)| first), sent_at));
+                    progress.current_at = progress.current_at.max(trusted.then_some(sent_at));
+                });
+                trusted.then_some(Step::Current)
+            }
+            Found::Corrupt(_) => {
+                let slot = TideId { term: self.progress.borrow().term, tide: self.tail.head() };
+                self.start_check(explain_corrupt(self.bucket.clone(), slot));
+                self.progress.send_modify(|progress| progress.silence = None);
+                None
+            }
+        }
+    }
+
+    /// Checks the tail's estimate that `tide` was the newest until `newest_until`. If that is far
+    /// later than what is certain, no estimate is used until a free slot has been verified again.
+    fn check_estimate(&mut self, tide: &Tide, newest_until: Option<Instant>) {
+        let certain = self.cut_time.on_tide(&tide.header, tide.announcements.send_timing.at_ms);
+        let unproven = newest_until.zip(certain).map(|(until, certain)| until - certain);
+        if unproven > Some(TRUST_404_FOR) {
+            self.verified_at = None;
+        }
+    }
+
+    /// Halts the process, and returns `None`, if the snapshot is in another chain than `header`.
+    fn check_history(&mut self, header: &TideHeader) -> Option<()> {
+        let Some((manifest, read_at)) = self.bucket.known_manifest() else { return Some(()) };
+        if read_at.elapsed() > MANIFEST_CHECK_INTERVAL && self.verified_at.is_some() {
+            let bucket = self.bucket.clone();
+            self.start_check(async move {
+                bucket.manifest().await.map(|_| ManifestCheck::Inconclusive)
+            });
+        }
+        let checked = check_same_chain(header, &manifest.header);
+        checked.inspect_err(|error| self.bucket.halt_if_fatal(error)).ok()
+    }
+
+    /// Raises an alarm, and returns `None`, if `header` cannot follow the last tide's. The reader
+    /// then stays at that slot until the tide is replaced or a snapshot covers it.
+    fn check_invariants(&mut self, header: &TideHeader) -> Option<()> {
+        let checked = invariants::check_monotonic(&self.progress.borrow().header, header);
+        let Err(error) = checked else { return Some(()) };
+        error.raise_alarm();
+        self.tail.reject(header.tide);
+        self.start_check(check_snapshot_beyond(self.bucket.clone(), header.tide - 1));
+        self.progress.send_modify(|progress| progress.silence = None);
+        None
+    }
+
+    /// A slot ahead that should still be free, if no 404 has been verified yet and the tail's own
+    /// probes are unlikely to get one.
+    ///
+    /// Tides that are not steady get no calibration probes. If a tide still comes at every tick, as
+    /// happens after throttling, then every GET hits.
+    fn slot_to_probe_ahead(&self, tide: &Tide, newest_until: Option<Instant>) -> Option<TideNo> {
+        let SendTiming { gap_ms, steady, .. } = tide.announcements.send_timing;
+        let expects_miss = steady || self.progress.borrow().silence.is_some();
+        if self.verified_at.is_some() || self.free_ahead.is_some() || expects_miss {
+            return None;
+        }
+        let tides_since =
+            (newest_until?.elapsed().as_millis() as u64).checked_div(gap_ms.into())?;
+        Some(self.tail.head() + tides_since + 1)
+    }
+
+    /// If the reader has reached the verified free slot with `header`, returns when that slot was
+    /// free.
+    fn take_reached_free_slot(&mut self, header: &TideHeader) -> Option<Instant> {
+        self.free_ahead.take_if(|free| free.free_at.elapsed() > TRUST_404_FOR);
+        let reached =
+            |at: &mut VerifiedFreeSlot| at.term == header.term && at.slot <= header.tide + 1;
+        self.free_ahead.take_if(reached).map(|free| free.free_at)
+    }
+
+    /// Starts `check`, unless another is running or began too recently.
+    fn start_check(&mut self, check: impl Future<Output = Result<ManifestCheck>> + Send + 'static) {
+        if self.check.is_none() && Instant::now() >= self.next_check {
+            self.next_check = Instant::now() + MIN_CHECK_INTERVAL;
+            let check = check.map(|result| result.unwrap_or(ManifestCheck::Inconclusive));
+            self.check = Some(check.boxed());
+        }
+    }
+
+    /// Starts a search for a seal that the bucket has lost or replaced, unless one began recently.
+    fn start_fence_check(&mut self) {
+        self.fence_check.take_if(|(began, _)| began.elapsed() > FENCE_CHECK_INTERVAL);
+        let bucket = self.bucket.clone();
+        let Progress { header: last, term, sealed_term, .. } = self.progress.borrow().clone();
+        let check = async move {
+            if let Some(sealed) = sealed_term {
+                let slot = TideId { term: sealed, tide: last.tide + 1 };
+                check_seal_unchanged(&bucket, slot, Seal { successor: term }).await.ok();
+            }
+            check_not_fenced(&bucket, &last).await.unwrap_or_else(|it| bucket.halt_if_fatal(&it));
+        };
+        self.fence_check.get_or_insert_with(|| (Instant::now(), self.bucket.env().spawn(check)));
+    }
+
+    fn on_check_done(&mut self, result: ManifestCheck) -> Option<Step> {
+        self.check = None;
+        match result {
+            ManifestCheck::NotYet(sent_at) => {
+                self.cut_time.on_free_slot(self.tail.head(), sent_at);
+                self.verified_at = self.verified_at.max(Some(sent_at));
+                self.progress.send_modify(|at| at.current_at = at.current_at.max(Some(sent_at)));
+                Some(Step::Current)
+            }
+            // If snapshots are published about once in a round trip, every check can be overtaken.
+            // So probe a slot that is far enough ahead that the snapshot will not have reached it.
+            ManifestCheck::Overtaken(by)
+                if self.verified_at.is_none() && self.free_ahead.is_none() =>
+            {
+                let (term, slot) = (self.progress.borrow().term, self.tail.head() + 2 * by + 2);
+                self.start_check(probe_ahead(self.bucket.clone(), term, slot));
+                None
+            }
+            ManifestCheck::FreeAhead(free) => {
+                self.cut_time.on_free_slot(free.slot, free.free_at);
+                self.free_ahead = Some(free);
+                None
+            }
+            ManifestCheck::Lost(slot) => {
+                self.lost = Some(slot);
+                self.progress.send_modify(|progress| progress.silence = None);
+                None
+            }
+            ManifestCheck::Resync(manifest) if manifest.header.tide >= self.tail.head() => {
+                let (last, header) =
+                    (self.progress.borrow().header.clone(), manifest.header.clone());
+                self.check_history(&last)?;
+                if header.term == self.progress.borrow().term && self.verified_at.is_some() {
+                    self.tail.skip_to(header.tide + 1);
+                } else {
+                    self.tail = Self::tail(&self.bucket, header.term, header.tide + 1);
+                }
+                self.move_to(header, SendTiming::default(), None);
+                Some(Step::Resync(manifest))
+            }
+            ManifestCheck::Overtaken(_)
+            | ManifestCheck::Resync(_)
+            | ManifestCheck::Inconclusive => None,
+        }
+    }
+
+    fn move_to(
+        &self,
+        header: Arc<TideHeader>,
+        send_timing: SendTiming,
+        current_at: Option<Instant>,
+    ) {
+        self.bucket.set_fleet_throttled(send_timing.pressure & SendTiming::THROTTLED != 0);
+        self.progress.send_modify(|progress| {
+            let (term, current_at) = (header.term, progress.current_at.max(current_at));
+            let (silence, sealed_term, mut clock) = (None, None, progress.clock);
+            clock.advance_to(header.clock_ms);
+            *progress =
+                Progress { header, term, send_timing, current_at, silence, sealed_term, clock };
+        });
+    }
+}
+
+/// Finds out why the slot after `last` in the log of `term` was free at `free_at`.
+async fn explain_free(
+    bucket: Bucket,
+    last: Arc<TideHeader>,
+    term: Nonce,
+    free_at: Instant,
+) -> Result<ManifestCheck> {
+    let (tide, slot) = (last.tide + 1, ObjectKey::Tide(term, last.tide + 1));
+    match examine_free_slot(&bucket, &last, term).await? {
+        FreeSlot::End | FreeSlot::Filled | FreeSlot::Unconfirmed(_) => {
+            Ok(ManifestCheck::NotYet(free_at))
+        }
+        FreeSlot::Restored => Ok(ManifestCheck::Inconclusive),
+        FreeSlot::Lost => Ok(ManifestCheck::Lost(slot)),
+        FreeSlot::Covered(manifest) => explain_covered(&bucket, slot, tide, manifest).await,
+    }
+}
+
+/// Restores the damaged `slot` from its copy, or else resyncs if the snapshot covers the slot.
+async fn explain_corrupt(bucket: Bucket, slot: TideId) -> Result<ManifestCheck> {
+    match examine_damaged_slot(&bucket, slot).await? {
+        FreeSlot::Covered(manifest) => {
+            explain_covered(&bucket, slot.key(), slot.tide, manifest).await
+        }
+        _ => Ok(ManifestCheck::Inconclusive),
+    }
+}
+
+/// Chooses between reading `slot`, whose number is `tide`, and the `manifest` that covers it.
+async fn explain_covered(
+    bucket: &Bucket,
+    slot: ObjectKey,
+    tide: TideNo,
+    manifest: Arc<Manifest>,
+) -> Result<ManifestCheck> {
+    // The tide may have been stored and folded since the 404. Reading it is better than a resync,
+    // which discards the caches.
+    match read_slot::<Tide>(bucket, slot).await {
+        Ok(Some(_)) => Ok(ManifestCheck::Overtaken(manifest.header.tide + 1 - tide)),
+        Ok(None) | Err(Error::Corrupt { .. }) => Ok(ManifestCheck::Resync(manifest)),
+        Err(error) => Err(error),
+    }
+}
+
+/// Probes `slot`, which is ahead of the reader, and verifies a 404 against the manifest.
+async fn probe_ahead(bucket: Bucket, term: Nonce, slot: TideNo) -> Result<ManifestCheck> {
+    let free_at = Instant::now();
+    let is_free = bucket.head(ObjectKey::Tide(term, slot)).await?.is_none()
+        && bucket.manifest().await?.value.header.tide < slot;
+    Ok(if is_free {
+        ManifestCheck::FreeAhead(VerifiedFreeSlot { term, slot, free_at })
+    } else {
+        ManifestCheck::Inconclusive
+    })
+}
+
+/// Asks for a resync if the snapshot has passed the tide `beyond`.
+async fn check_snapshot_beyond(bucket: Bucket, beyond: TideNo) -> Result<ManifestCheck> {
+    let manifest = bucket.manifest().await?.value;
+    Ok(if manifest.header.tide > beyond {
+        ManifestCheck::Resync(manifest)
+    } else {
+        ManifestCheck::Inconclusive
+    })
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,83 @@
+use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
+use tokio::time::{sleep, timeout};
+
+use super::*;
+use crate::Env;
+use crate::format::{SendTiming, Settings};
+
+const GAP_MS: u16 = 70;
+
+/// Stores a tide at every tick, and at once a manifest that covers it.
+async fn gather_and_fold(bucket: Bucket) {
+    let mut manifest = bucket.manifest().await.unwrap();
+    loop {
+        let last = &manifest.value.header;
+        let header = TideHeader { tide: last.tide + 1, ..TideHeader::clone(last) };
+        let at_ms = header.tide * u64::from(GAP_MS);
+        let timing = SendTiming { at_ms, gap_ms: GAP_MS, steady: true, ..SendTiming::default() };
+        let tide = Tide::encode(&header, timing, [].into_iter());
+        bucket.put(ObjectKey::Tide(header.term, header.tide), tide).await.unwrap();
+        let mut next = Manifest { header: header.into(), ..Manifest::clone(&manifest.value) };
+        next.runs[0].span.upto = next.header.tide;
+        manifest = bucket.swap_manifest(&manifest, next).await.unwrap().unwrap();
+        sleep(Duration::from_millis(GAP_MS.into())).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_far_reader_finds_that_it_is_current_although_every_manifest_overtakes_its_404() {
+    let (store, env) = (InMemory::new(), Env::system(1));
+    let near = Bucket::new(Arc::new(store.clone()), env.clone());
+    crate::init(&near, Settings::default()).await.unwrap();
+    let first = near.manifest().await.unwrap().value.header.clone();
+    let _gathering = env.spawn(gather_and_fold(near));
+    sleep(Duration::from_secs(2)).await;
+
+    let wait_get_per_call = Duration::from_millis(300);
+    let far =
+        ThrottledStore::new(store, ThrottleConfig { wait_get_per_call, ..Default::default() });
+    let mut reader = TideReader::new(Bucket::new(Arc::new(far), env), first);
+    let progress = reader.progress();
+    let catch_up = async {
+        while progress.borrow().current_at.is_none() {
+            reader.next().await;
+        }
+    };
+    timeout(Duration::from_secs(6), catch_up).await.expect("it never knew that it had caught up");
+}
+
+#[tokio::test(start_paused = true)]
+async fn tides_that_were_stored_late_do_not_make_a_reader_believe_that_it_is_current() {
+    let (store, env) = (InMemory::new(), Env::system(1));
+    let near = Bucket::new(Arc::new(store.clone()), env.clone());
+    crate::init(&near, Settings::default()).await.unwrap();
+    let first = near.manifest().await.unwrap().value.header.clone();
+    let wait_get_per_call = Duration::from_millis(100);
+    let far =
+        ThrottledStore::new(store, ThrottleConfig { wait_get_per_call, ..Default::default() });
+    let mut reader = TideReader::new(Bucket::new(Arc::new(far), env), first.clone());
+    let progress = reader.progress();
+    let wait_for_tides = async {
+        loop {
+            reader.next().await;
+        }
+    };
+    timeout(Duration::from_secs(10), wait_for_tides).await.unwrap_err();
+
+    // The gatherer cut these a second apart while it was cut off, and now they all arrive.
+    let stored_at = Instant::now();
+    for tide in 2..10 {
+        let header = TideHeader { tide, ..TideHeader::clone(&first) };
+        let timing = SendTiming { at_ms: tide * 1000, gap_ms: GAP_MS, ..SendTiming::default() };
+        near.put(header.id().key(), Tide::encode(&header, timing, [].into_iter())).await.unwrap();
+    }
+    while progress.borrow().header.tide < 8 {
+        if let Step::Tide(_) = reader.next().await {
+            let current_at = progress.borrow().current_at.unwrap();
+            assert!(current_at - stored_at <= TRUST_404_FOR, "{:?}", current_at - stored_at);
+            // The reader is slow, as it would be on a store that throttles.
+            sleep(Duration::from_secs(1)).await;
+        }
+    }
+}

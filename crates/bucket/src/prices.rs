@@ -1,0 +1,11 @@
+//! S3's list prices for requests and transfer, in dollars. Failed requests are billed too, and
+//! deletes are free.
+
+/// One PUT or LIST.
+pub const PER_PUT_OR_LIST: f64 = 0.005 / 1000.0;
+
+/// One GET or HEAD.
+pub const PER_GET: f64 = 0.0004 / 1000.0;
+
+/// One byte sent between regions, in either direction.
+pub const PER_CROSS_REGION_BYTE: f64 = 0.02 / 1e9;

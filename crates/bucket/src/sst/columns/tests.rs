@@ -1,0 +1,120 @@
+use proptest::collection::{btree_map, vec};
+use proptest::prelude::*;
+use tidemark_crdt::{
+    Change, CommitMode, Decision, Json, LogId, Op, Receipt, RowKey, Write, WriteKey, gather,
+    visit_cells,
+};
+
+use super::*;
+use crate::sst::Block;
+
+const TIDE: u64 = 1000;
+
+type Entries = Vec<(Vec<u8>, Vec<u8>)>;
+
+fn encode(entries: &Entries) -> Vec<u8> {
+    let (mut writer, mut out) = (ColumnsWriter::default(), Vec::new());
+    entries.iter().for_each(|(key, value)| writer.push(key, value));
+    writer.finish(1, &mut out);
+    out
+}
+
+fn assert_round_trip(entries: &Entries) {
+    let block = Block::decode_columns(&encode(entries)).unwrap();
+    let decoded: Entries = block.entries().map(|(key, it)| (key.to_vec(), it.to_vec())).collect();
+    assert_eq!(decoded, *entries);
+    let tombstones: Vec<_> = (entries.iter())
+        .filter_map(|(key, value)| Some((&key[..], Value::decode_tombstone(value).ok()??)))
+        .collect();
+    assert_eq!(block.tombstones(|_| true), tombstones);
+    for (at, (_, value)) in entries.iter().enumerate() {
+        let has_no_element =
+            |row: Row| row.tombstone().is_some() && row.into_elements().count() == 0;
+        assert_eq!(block.is_only_tombstone(at), Row::decode(value).is_ok_and(has_no_element));
+    }
+}
+
+fn gathered(writes: &[(LogId, Write)]) -> Entries {
+    let rows = gather(TIDE, writes.iter().map(|(log, write)| (*log, write)));
+    rows.map(|(key, row)| (key.as_bytes().to_vec(), postcard::to_stdvec(&row).unwrap())).collect()
+}
+
+fn any_op() -> impl Strategy<Value = Op> {
+    ("[ab]{1,3}(:end)?", 0..6, "[fg]", "[xy]{0,2}|.{0,150}", any::<i64>()).prop_map(
+        |(key, kind, field, text, by)| {
+            let (field, value, member) = (field.into(), Json::of(&text).unwrap(), text.into());
+            let change = match kind {
+                0 => Change::Set { field, value },
+                1 => Change::Unset { field },
+                2 => Change::Incr { field, by },
+                3 => Change::Add { field, member },
+                4 => Change::Remove { field, member },
+                _ => Change::Delete,
+            };
+            Op { row: RowKey::new("t", &key).unwrap(), change }
+        },
+    )
+}
+
+fn any_write() -> impl Strategy<Value = (LogId, Write)> {
+    let log = prop_oneof![1..4u32, any::<u32>()];
+    let receipt = prop::option::of(any::<(u16, u64, u32)>());
+    (log, TIDE - 3..TIDE, any::<u64>(), vec(any_op(), 1..4), any::<bool>(), receipt).prop_map(
+        |(log, seen, timestamp, ops, is_proposal, receipt)| {
+            let receipt = receipt.map(|(name, seq, checksum)| {
+                let key = WriteKey::new(1_800_000_000, &format!("{name}@7")).unwrap();
+                let decision = Decision::SavedAtHome(seq);
+                (
+                    key.receipt_row().clone(),
+                    Receipt { decision, checksum, proposal: None, until: None },
+                )
+            });
+            let commit_mode = CommitMode { is_proposal, receipt };
+            (log, Write { commit_mode, ..Write::new(seen, timestamp, ops) })
+        },
+    )
+}
+
+#[test]
+fn more_repeated_cells_than_the_dictionary_holds_round_trip() {
+    let write = |number: u64| {
+        let change = Change::Incr { field: format!("f{}", number % 400).into(), by: 1 };
+        let op = Op { row: RowKey::new("t", &number.to_string()).unwrap(), change };
+        (1, Write::new(TIDE - 2, number, vec![op]))
+    };
+    assert_round_trip(&gathered(&(0..1200).map(write).collect::<Vec<_>>()));
+}
+
+proptest! {
+    #[test]
+    fn gathered_rows_are_cut_into_cells_and_round_trip(writes in vec(any_write(), 1..60)) {
+        let entries = gathered(&writes);
+        assert_round_trip(&entries);
+        for (_, row) in &entries {
+            prop_assert_eq!(visit_cells(row, |_, _| {}), Ok(()));
+        }
+    }
+
+    #[test]
+    fn values_that_are_not_rows_round_trip(
+        entries in btree_map(vec(0..3u8, 1..9), vec(prop_oneof![0..3u8, any::<u8>()], 0..24), 1..40),
+    ) {
+        assert_round_trip(&entries.into_iter().collect());
+    }
+
+    #[test]
+    fn no_change_to_a_block_makes_a_reader_panic(
+        writes in vec(any_write(), 1..6),
+        edits in vec(any::<(prop::sample::Index, u8)>(), 40),
+    ) {
+        let stored = encode(&gathered(&writes));
+        for (at, byte) in edits {
+            let mut damaged = stored.clone();
+            *at.get_mut(&mut damaged) = byte;
+            if let Ok(block) = Block::decode_columns(&damaged) {
+                block.entries().for_each(drop);
+                block.tombstones(|_| true);
+            }
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! The timers and limits that depend on each other, often across crates.
+//!
+//! Safety uses no timer: a timeout decides when a process acts, and never whether the action is
+//! safe. But progress does, and so do the deadlines in `docs/promises.md`. Each test below states
+//! one relation between these constants. A constant that nothing else depends on stays beside its
+//! use.
+
+use std::time::Duration;
+
+// PUTs in flight.
+
+/// The segments that a replica stores at once.
+pub const MAX_SEGMENTS_IN_FLIGHT: usize = 32;
+/// The tides that a gatherer stores at once.
+pub const MAX_TIDES_IN_FLIGHT: usize = 24;
+/// The slots after a free one that are searched for evidence of a lost object. No log has more PUTs
+/// in flight, so an entry this many slots later was sent after the first was acknowledged.
+pub const EVIDENCE_WINDOW: u64 = 32;
+
+// The schedule of tides.
+
+/// The tide gap of a small fleet.
+pub const MIN_TIDE_GAP: Duration = Duration::from_millis(50);
+/// The tide gap of a large fleet. Every replica fetches every tide, so a longer gap saves GETs.
+pub const MAX_TIDE_GAP: Duration = Duration::from_millis(100);
+/// Backpressure does not stretch the gaps beyond this. They go straight to this while the store
+/// throttles.
+pub const MAX_STRETCHED_GAP: Duration = Duration::from_millis(320);
+/// An idle fleet probes each log this often. Nearly all of its cost is probes that find nothing.
+pub const IDLE_PROBE_INTERVAL: Duration = Duration::from_millis(330);
+/// With nothing to gather, the gatherer stores an empty tide this often, to show that it is alive.
+pub const HEARTBEAT_TIDE_INTERVAL: Duration = Duration::from_secs(1);
+
+// Freshness. A replica's *age* is the time since it last knew that it had the newest tide.
+
+/// A read is marked stale if the replica's age is above this.
+pub const MAX_FRESH_AGE: Duration = Duration::from_secs(1);
+/// A replica takes writes only while its age, and the wait for its oldest unanswered push, are
+/// within this (rule W7 in `docs/protocol.md`).
+pub const MAX_AGE_FOR_WRITES: Duration = Duration::from_secs(3);
+/// A replica counts as cut off once no read of the bucket has been answered for this long.
+pub const CUT_OFF_TIMEOUT: Duration = Duration::from_millis(1500);
+/// After this long without a tide, a reader checks a 404 against the manifest (rule R2).
+pub const VERIFY_404_AFTER: Duration = Duration::from_millis(1300);
+/// After this long without a tide or such a check, a 404 no longer shows that a reader is current.
+pub const TRUST_404_FOR: Duration = Duration::from_millis(2500);
+
+// Failure detection and takeover. A *silence* is a time in which probes find the next slot free.
+
+/// A silence starts anew if two of its probes are further apart than this. The reader may have been
+/// paused or cut off between them, so the gap says nothing about the gatherer.
+pub const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(1500);
+/// A compactor takes over when a tide is overdue by this and two tide gaps. A needless takeover
+/// costs only a few hundred milliseconds.
+pub const COMPACTOR_TAKEOVER_TIMEOUT: Duration = Duration::from_millis(400);
+/// A replica takes over after a silence of this length and its stagger, so compactors go first.
+pub const REPLICA_TAKEOVER_TIMEOUT: Duration = Duration::from_millis(3000);
+/// When the timeouts have been doubled, a replica still waits this much longer than a compactor.
+pub const COMPACTOR_HEAD_START: Duration = Duration::from_millis(1300);
+/// A replica does not prepare a takeover during a shorter silence than this.
+pub const MIN_REPLICA_SILENCE: Duration = Duration::from_millis(1400);
+/// The most random delay that a replica adds, so that a large fleet does not take over all at once.
+pub const MAX_TAKEOVER_STAGGER: Duration = Duration::from_millis(1500);
+
+// Join requests.
+
+/// The gatherer looks for join requests this often.
+pub const JOIN_POLL_INTERVAL: Duration = Duration::from_millis(300);
+/// A replica stores its join request again this often, until a tide admits it.
+pub const JOIN_RESEND_INTERVAL: Duration = Duration::from_secs(2);
+/// The sweeper deletes a join or handover request once it has known of it for this long.
+pub const REQUEST_TTL: Duration = Duration::from_secs(4);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The round trip to the bucket from the other side of the world.
+    const FAR_ROUND_TRIP: Duration = Duration::from_millis(300);
+    /// Promise P3: a replica that is cut off refuses writes within this time.
+    const REFUSAL_DEADLINE: Duration = Duration::from_secs(5);
+    /// Promise P5: replicas converge within this time, even with every compactor dead.
+    const CONVERGENCE_DEADLINE: Duration = Duration::from_secs(10);
+
+    /// The longest time between two probes of a reader that is running.
+    fn longest_probe_interval() -> Duration {
+        IDLE_PROBE_INTERVAL.max(MAX_STRETCHED_GAP)
+    }
+
+    /// The longest silence that a reader sees while the gatherer is healthy and idle.
+    fn longest_healthy_silence() -> Duration {
+        HEARTBEAT_TIDE_INTERVAL + longest_probe_interval()
+    }
+
+    #[test]
+    fn the_search_for_a_lost_object_covers_every_put_that_can_be_in_flight() {
+        assert!(EVIDENCE_WINDOW >= MAX_SEGMENTS_IN_FLIGHT.max(MAX_TIDES_IN_FLIGHT) as u64);
+    }
+
+    #[test]
+    fn a_far_gatherer_can_store_a_tide_at_every_tick() {
+        assert!(MIN_TIDE_GAP * MAX_TIDES_IN_FLIGHT as u32 > FAR_ROUND_TRIP);
+    }
+
+    #[test]
+    fn backpressure_and_idleness_only_lengthen_the_gap() {
+        let gaps = [MIN_TIDE_GAP, MAX_TIDE_GAP, MAX_STRETCHED_GAP, HEARTBEAT_TIDE_INTERVAL];
+        assert!(gaps.is_sorted());
+    }
+
+    #[test]
+    fn a_healthy_far_replica_is_fresh_at_the_longest_gap() {
+        assert!(longest_probe_interval() + FAR_ROUND_TRIP < MAX_FRESH_AGE);
+    }
+
+    #[test]
+    fn a_healthy_far_replica_does_not_count_as_cut_off() {
+        assert!(longest_probe_interval() + FAR_ROUND_TRIP < CUT_OFF_TIMEOUT);
+    }
+
+    #[test]
+    fn a_replica_that_is_cut_off_marks_reads_stale_and_then_refuses_writes_in_time() {
+        let steps = [MAX_FRESH_AGE, CUT_OFF_TIMEOUT, MAX_AGE_FOR_WRITES, REFUSAL_DEADLINE];
+        assert!(steps.is_sorted());
+    }
+
+    #[test]
+    fn heartbeat_tides_come_before_a_404_needs_a_check() {
+        assert!(HEARTBEAT_TIDE_INTERVAL < VERIFY_404_AFTER);
+    }
+
+    #[test]
+    fn a_far_reader_can_check_a_404_before_it_stops_trusting_it() {
+        // One round trip is for the probe, and one for the check.
+        assert!(VERIFY_404_AFTER + longest_probe_interval() + 2 * FAR_ROUND_TRIP < TRUST_404_FOR);
+    }
+
+    #[test]
+    fn the_probes_of_a_running_reader_form_one_silence() {
+        assert!(longest_probe_interval() + FAR_ROUND_TRIP < MAX_PROBE_INTERVAL);
+    }
+
+    #[test]
+    fn a_replica_does_not_prepare_a_takeover_between_two_heartbeat_tides() {
+        assert!(longest_healthy_silence() < MIN_REPLICA_SILENCE);
+    }
+
+    #[test]
+    fn a_compactor_takes_over_before_any_replica() {
+        // A compactor adds one heartbeat interval to its timeout if the gatherer was idle.
+        let timeout = COMPACTOR_TAKEOVER_TIMEOUT + 2 * MAX_STRETCHED_GAP + HEARTBEAT_TIDE_INTERVAL;
+        assert!(timeout < REPLICA_TAKEOVER_TIMEOUT);
+        assert!(HEARTBEAT_TIDE_INTERVAL < COMPACTOR_HEAD_START);
+    }
+
+    #[test]
+    fn a_far_replica_takes_over_in_time_to_converge() {
+        // An allowance for sealing, reading the logs, and storing and fetching the first tide.
+        let takeover = 12 * FAR_ROUND_TRIP;
+        let wait = longest_probe_interval() + REPLICA_TAKEOVER_TIMEOUT + MAX_TAKEOVER_STAGGER;
+        assert!(wait + FAR_ROUND_TRIP + takeover < CONVERGENCE_DEADLINE);
+    }
+
+    #[test]
+    fn the_gatherer_sees_a_join_request_before_it_is_sent_again_or_swept() {
+        assert!(JOIN_POLL_INTERVAL + FAR_ROUND_TRIP < JOIN_RESEND_INTERVAL.min(REQUEST_TTL));
+    }
+}

@@ -1,0 +1,135 @@
+//! How a store is set up.
+
+use std::fmt;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroU32;
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Region;
+
+/// The settings of a store, which are also the flags of `tidemark store`.
+#[derive(Debug, Clone, clap::Args)]
+#[group(id = "store")]
+pub struct Config {
+    /// The address to serve S3 on
+    #[arg(long, env = "TIDEMARK_LISTEN", value_name = "ADDR")]
+    pub listen: SocketAddr,
+
+    /// The directory that holds the objects, created if it is missing
+    #[arg(long, env = "TIDEMARK_DATA", value_name = "DIR")]
+    pub data: PathBuf,
+
+    /// The delay for clients whose access key id names a region, as in sydney.replica-7
+    #[arg(long, env = "TIDEMARK_LATENCY", value_enum, default_value_t)]
+    pub latency: Latency,
+
+    /// Make each bucket one partition that takes this many writes and reads a second, as a new S3
+    /// bucket is (3500,5500). Each deleted key counts as a write
+    #[arg(long, env = "TIDEMARK_PARTITION", value_name = "WRITES,READS")]
+    pub partition: Option<Partition>,
+
+    /// Keep no objects: delay and count each request, and pass it on unsigned to the S3 server at
+    /// this address. For benchmarks on several machines
+    #[arg(long, env = "TIDEMARK_UPSTREAM", value_name = "ADDR")]
+    pub upstream: Option<SocketAddr>,
+}
+
+impl Config {
+    /// Settings for a store on any free loopback port. [`crate::Server::addr`] tells which.
+    pub fn on_free_port(data: impl Into<PathBuf>, latency: Latency) -> Self {
+        Self {
+            listen: (Ipv4Addr::LOCALHOST, 0).into(),
+            data: data.into(),
+            latency,
+            partition: None,
+            upstream: None,
+        }
+    }
+}
+
+/// The latency profile: which delays the store injects.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Latency {
+    /// A round trip of 80 ms from us-east, 150 ms from london and 300 ms from sydney
+    #[default]
+    Standard,
+    /// As standard, but 1% of requests take 500 ms more, 0.1% get a 503, and each prefix is
+    /// throttled as on S3
+    Tail,
+    /// S3 as published: a round trip of 2, 76 or 200 ms, a random service time, handshakes, slow
+    /// start and rare errors
+    Cloud,
+    /// As cloud, but a write takes effect only at the end of its service time, and the window of an
+    /// idle connection shrinks
+    Harsh,
+    /// No delay
+    None,
+}
+
+impl Latency {
+    /// The fixed part of the time that a request from `region` takes.
+    pub const fn round_trip(self, region: Region) -> Duration {
+        match (self, region) {
+            (Self::Standard | Self::Tail, _) => region.round_trip(),
+            (Self::Cloud | Self::Harsh, Region::UsEast) => Duration::from_millis(2),
+            (Self::Cloud | Self::Harsh, Region::London) => Duration::from_millis(76),
+            (Self::Cloud | Self::Harsh, Region::Sydney) => Duration::from_millis(200),
+            (Self::None, _) => Duration::ZERO,
+        }
+    }
+
+    /// Whether connections have a handshake, slow start and a limited life.
+    pub(crate) const fn models_connections(self) -> bool {
+        matches!(self, Self::Cloud | Self::Harsh)
+    }
+}
+
+impl fmt::Display for Latency {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Standard => "standard",
+            Self::Tail => "tail",
+            Self::Cloud => "cloud",
+            Self::Harsh => "harsh",
+            Self::None => "none",
+        })
+    }
+}
+
+/// The requests that one partition takes in a second. The excess gets `503 SlowDown`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Partition {
+    /// PUTs and deleted keys.
+    pub writes: NonZeroU32,
+    /// GETs, HEADs and LISTs.
+    pub reads: NonZeroU32,
+}
+
+impl Partition {
+    /// The limits that S3 documents.
+    pub const S3: Self =
+        Self { writes: NonZeroU32::new(3_500).unwrap(), reads: NonZeroU32::new(5_500).unwrap() };
+}
+
+impl FromStr for Partition {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = || {
+            let (writes, reads) = text.split_once(',')?;
+            Some(Self { writes: writes.trim().parse().ok()?, reads: reads.trim().parse().ok()? })
+        };
+        parse().ok_or("give the writes and reads a second, both above 0, as in 3500,5500")
+    }
+}
+
+impl fmt::Display for Partition {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{},{}", self.writes, self.reads)
+    }
+}

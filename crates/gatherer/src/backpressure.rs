@@ -1,0 +1,145 @@
+//! Backpressure for the whole fleet: the gaps are stretched while replicas report a shortage. No
+//! I/O.
+//!
+//! Replicas push no more often than a stretched tide gap. So one decision reduces the whole fleet's
+//! requests for tides and segments.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidemark_bucket::format::SendTiming;
+use tidemark_bucket::timing::MAX_STRETCHED_GAP;
+use tidemark_crdt::LogId;
+use tokio::time::Instant;
+
+/// A log's report is valid for this long, unless a later segment replaces it.
+const REPORT_TTL: Duration = Duration::from_secs(1);
+/// The gap stretches when more than one live log in this many is short of CPU, and more than one in
+/// all.
+const SHORT_OF_CPU_ONE_IN: usize = 8;
+/// While CPU is short, the gap doubles once in each such interval.
+const STRETCH_INTERVAL: Duration = Duration::from_millis(400);
+/// A shortage of CPU stretches the gap to at most this many times the usual gap.
+const MAX_CPU_STRETCH: u32 = 4;
+/// The gap is halved after this long without a shortage.
+const RELAX_INTERVAL: Duration = Duration::from_millis(1500);
+
+pub(crate) struct Backpressure {
+    /// The [`SendTiming::pressure`] of each log's last segment, and when that came.
+    reports: BTreeMap<LogId, (u8, Instant)>,
+    /// The flag of the shortage that the gap was last stretched for, or zero if it is the usual
+    /// one.
+    cause: u8,
+    /// The gap that applies while there is a cause.
+    stretched_gap: Duration,
+    stretched_at: Instant,
+    relax_at: Instant,
+}
+
+impl Backpressure {
+    /// Continues from a gatherer whose last tide had the send timing `last`.
+    pub fn new(last: SendTiming) -> Self {
+        Self {
+            reports: BTreeMap::new(),
+            cause: last.pressure,
+            stretched_gap: Duration::from_millis(last.gap_ms.into()),
+            stretched_at: Instant::now(),
+            relax_at: Instant::now() + RELAX_INTERVAL,
+        }
+    }
+
+    /// The value for a tide's [`SendTiming::pressure`].
+    pub fn cause(&self) -> u8 {
+        self.cause
+    }
+
+    /// Records the report in a segment of `log` that was read at `arrived`.
+    pub fn record(&mut self, log: LogId, send_timing: SendTiming, arrived: Instant) {
+        self.reports.insert(log, (send_timing.pressure, arrived));
+    }
+
+    /// Decides on the next gap, which is `usual` while there is no shortage.
+    pub fn update(&mut self, now: Instant, usual: Duration, live_logs: usize) -> Duration {
+        self.reports.retain(|_, (_, arrived)| now - *arrived < REPORT_TTL);
+        let count = |flag| self.reports.values().filter(|(flags, _)| flags & flag != 0).count();
+        let mut gap = if self.cause == 0 { usual } else { self.stretched_gap };
+        let max_for_cpu = MAX_CPU_STRETCH * usual;
+        let max_short_of_cpu = (live_logs / SHORT_OF_CPU_ONE_IN).max(1);
+        // A store's shortage reaches all its clients. A failing proxy or endpoint reaches only
+        // some, and slowing the others would not help them.
+        if 2 * count(SendTiming::THROTTLED) > self.reports.len() {
+            (self.cause, self.relax_at) = (SendTiming::THROTTLED, now + RELAX_INTERVAL);
+            gap = MAX_STRETCHED_GAP;
+        } else if count(SendTiming::SHORT_OF_CPU) > max_short_of_cpu && gap <= max_for_cpu {
+            self.relax_at = now + RELAX_INTERVAL;
+            if now - self.stretched_at >= STRETCH_INTERVAL {
+                (self.cause, self.stretched_at) = (SendTiming::SHORT_OF_CPU, now);
+                gap = max_for_cpu.min(2 * gap);
+            }
+        } else if now >= self.relax_at {
+            (gap, self.relax_at) = (gap / 2, now + RELAX_INTERVAL);
+            self.cause = if gap > usual { self.cause } else { 0 };
+        }
+        self.stretched_gap = gap.min(MAX_STRETCHED_GAP).max(usual);
+        let doublings = self.stretched_gap.div_duration_f64(usual).log2().ceil();
+        metrics::gauge!("tidemark_gap_doublings").set(doublings);
+        self.stretched_gap
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const USUAL: Duration = Duration::from_millis(50);
+
+    /// The gap after `ms`, in which the first `affected` of 30 logs report `flags`.
+    async fn run(backpressure: &mut Backpressure, ms: u64, flags: u8, affected: LogId) -> Duration {
+        let mut gap = USUAL;
+        for _ in 0..ms / 100 {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            for log in 0..30 {
+                let send_timing = SendTiming {
+                    pressure: flags * u8::from(log < affected),
+                    ..SendTiming::default()
+                };
+                backpressure.record(log, send_timing, Instant::now());
+            }
+            gap = backpressure.update(Instant::now(), USUAL, 30);
+        }
+        gap
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_gap_stretches_within_a_second_and_returns_within_four() {
+        let mut backpressure = Backpressure::new(SendTiming::default());
+        assert_eq!(run(&mut backpressure, 1000, SendTiming::SHORT_OF_CPU, 4).await, 4 * USUAL);
+        assert_eq!(run(&mut backpressure, 3200, 0, 0).await, USUAL);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn throttling_of_most_replicas_stretches_the_gap_and_that_of_one_region_does_not() {
+        let mut backpressure = Backpressure::new(SendTiming::default());
+        assert_eq!(run(&mut backpressure, 10_000, SendTiming::THROTTLED, 10).await, USUAL);
+        assert_eq!(run(&mut backpressure, 100, SendTiming::THROTTLED, 16).await, MAX_STRETCHED_GAP);
+        assert_eq!(run(&mut backpressure, 4600, 0, 0).await, USUAL);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_replica_that_is_short_of_cpu_does_not_slow_a_small_fleet() {
+        let mut backpressure = Backpressure::new(SendTiming::default());
+        let short = SendTiming { pressure: SendTiming::SHORT_OF_CPU, ..SendTiming::default() };
+        tokio::time::sleep(STRETCH_INTERVAL).await;
+        for (log, gap) in [(1, USUAL), (2, 2 * USUAL)] {
+            backpressure.record(log, short, Instant::now());
+            assert_eq!(backpressure.update(Instant::now(), USUAL, 3), gap);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_next_gatherer_keeps_the_stretched_gap() {
+        let last =
+            SendTiming { gap_ms: 320, pressure: SendTiming::THROTTLED, ..SendTiming::default() };
+        assert_eq!(run(&mut Backpressure::new(last), 1000, 0, 0).await, MAX_STRETCHED_GAP);
+    }
+}

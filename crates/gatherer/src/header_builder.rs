@@ -1,0 +1,258 @@
+//! The gatherer's state machine: it builds each tide's header from the one before. No I/O.
+//!
+//! The header holds all of the gatherer's state that safety needs, so a successor starts from the
+//! last header alone (rule G2 in `docs/protocol.md`). This module also has rules G1 and G3 to G5:
+//! the version vector, the admission and retirement of logs, and the tidemark.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tidemark_bucket::format::{JoinRequest, Owner, Segment, TideHeader};
+use tidemark_bucket::timing::MIN_TIDE_GAP;
+use tidemark_bucket::{Nonce, RunningClock};
+use tidemark_crdt::{LogId, Position, TideNo};
+
+use crate::Config;
+use crate::homes::AwaitedHomes;
+
+/// A listing of join requests can be older than a retirement, so a retired nonce is not admitted
+/// again for this long. After that it must be: its replica may have been paused for the whole life
+/// of its log.
+const RETIRED_NONCE_TTL: Duration = Duration::from_secs(2);
+
+/// For this long, a new gatherer does not seal a log because its floor is old. The segments that it
+/// has not read yet may raise that floor.
+const TAKEOVER_GRACE_PERIOD: Duration = Duration::from_secs(5);
+
+pub(crate) struct HeaderBuilder {
+    /// The header of the tide that is being built.
+    next: TideHeader,
+    /// How long each log's floor has been unchanged, counting only time in which tides were stored.
+    /// `None` until the next tide is stored, since the time up to then began before the change.
+    floor_age: BTreeMap<LogId, Option<Duration>>,
+    /// The nonces of the live logs' join requests.
+    admitted: BTreeSet<Nonce>,
+    /// The nonces of recently retired logs, each with the time since its retirement.
+    retired: BTreeMap<Nonce, Duration>,
+    drain: Option<Drain>,
+    clock: RunningClock,
+    /// The highest wall clock that was reported since the last tide.
+    reported_ms: u64,
+    pub homes: AwaitedHomes,
+}
+
+/// A round of reading every log to its end: the barrier behind a strong read (rule R5).
+struct Drain {
+    /// The round began after this tide was cut.
+    after: TideNo,
+    unread: BTreeSet<LogId>,
+}
+
+impl HeaderBuilder {
+    /// Continues from `last`, in a new term.
+    ///
+    /// The number of tides from a floor to `last` gives a lower bound on the floor's age. Without
+    /// that, no log would be retired while gatherers change more often than `retire_after`.
+    pub fn new(last: &TideHeader, clock: RunningClock, term: Nonce, config: &Config) -> Self {
+        let (gatherer, retire_after) = (config.gatherer.clone(), config.settings.retire_after);
+        let min_gap = config.tide_gap.map_or(MIN_TIDE_GAP, |gap| gap.min(MIN_TIDE_GAP));
+        let floor_age = |owner: &Owner| {
+            let tides = u32::try_from(last.tide.saturating_sub(owner.floor)).unwrap_or(u32::MAX);
+            (min_gap * tides).min(retire_after.saturating_sub(TAKEOVER_GRACE_PERIOD))
+        };
+        Self {
+            // The term's first drain shows when it has gathered the backlog. See `liveness`.
+            next: TideHeader { drain_asked: last.tide + 1, ..last.succeeded_by(term, gatherer) },
+            floor_age: last
+                .owners
+                .iter()
+                .map(|(&log, owner)| (log, Some(floor_age(owner))))
+                .collect(),
+            admitted: last.owners.values().map(|owner| owner.nonce).collect(),
+            retired: BTreeMap::new(),
+            drain: None,
+            homes: AwaitedHomes::default(),
+            clock,
+            reported_ms: 0,
+        }
+    }
+
+    /// Gives a log to the replica whose join request has `nonce`, unless it has had one.
+    pub fn admit(&mut self, nonce: Nonce, join: JoinRequest, wall_clock_ms: u64) -> Option<LogId> {
+        if self.retired.contains_key(&nonce) || !self.admitted.insert(nonce) {
+            return None;
+        }
+        let log = self.next.vector.next_log;
+        self.next.vector.next_log += 1;
+        self.next.vector.logs.insert(log, 0);
+        // The replica learns its log's id from this tide, so all its writes will have seen this
+        // tide.
+        self.next.owners.insert(log, Owner { floor: self.next.tide, nonce, join });
+        self.floor_age.insert(log, None);
+        // A replica that has just started answers nothing until this drain is over.
+        self.next.drain_asked = self.next.tide;
+        self.reported_ms = self.reported_ms.max(wall_clock_ms);
+        Some(log)
+    }
+
+    /// Includes the next segment of `log`, and returns that segment's position.
+    pub fn include(&mut self, log: LogId, segment: &Segment) -> Position {
+        *self.next.vector.logs.get_mut(&log).expect("only live logs are read") += 1;
+        self.next.damaged_logs.remove(&log);
+        let owner = self.next.owners.get_mut(&log).expect("every live log has an owner");
+        if segment.floor > owner.floor {
+            owner.floor = segment.floor;
+            self.homes.forget(log);
+            self.floor_age.insert(log, None);
+        }
+        self.reported_ms = self.reported_ms.max(segment.wall_clock_ms);
+        let timestamps = segment.writes.iter().map(|write| write.timestamp);
+        self.next.max_timestamp = timestamps.fold(self.next.max_timestamp, u64::max);
+        if segment.wants_drain {
+            self.next.drain_asked = self.next.tide;
+        }
+        let is_live = |home: &&LogId| self.next.owners.contains_key(home);
+        segment.awaited_homes.iter().filter(is_live).for_each(|&home| self.homes.name(home));
+        Position { log, seq: self.next.vector.logs[&log] }
+    }
+
+    /// Notes that the next segment of `log` is lost or damaged.
+    pub fn note_damage(&mut self, log: LogId) {
+        self.next.damaged_logs.insert(log);
+    }
+
+    /// Removes `log` from the vector. All its segments up to its seal must have been included.
+    pub fn retire(&mut self, log: LogId) {
+        self.next.vector.logs.remove(&log);
+        self.next.damaged_logs.remove(&log);
+        self.floor_age.remove(&log);
+        self.homes.forget(log);
+        if let Some(Owner { nonce, .. }) = self.next.owners.remove(&log) {
+            self.admitted.remove(&nonce);
+            self.retired.insert(nonce, Duration::ZERO);
+        }
+        self.read_to_end(log, TideNo::MAX);
+    }
+
+    /// Records that the oldest tide in flight was stored. `elapsed` is added to every age.
+    pub fn tide_stored(&mut self, elapsed: Duration) {
+        self.next.acknowledged += 1;
+        self.next.keys.uptime += RunningClock::run_for(elapsed);
+        self.homes.tide_stored(elapsed);
+        for age in self.floor_age.values_mut() {
+            *age = Some(age.map_or(Duration::ZERO, |age| age + elapsed));
+        }
+        self.retired.values_mut().for_each(|age| *age += elapsed);
+        self.retired.retain(|_, age| *age < RETIRED_NONCE_TTL);
+    }
+
+    /// Whether `log` should be sealed: its floor has not risen for `retire_after` (rule G3), or a
+    /// resent write has waited too long for its floor to rise (rule K4).
+    pub fn is_overdue(&self, log: LogId, retire_after: Duration) -> bool {
+        self.floor_age.get(&log).is_some_and(|&floor_age| floor_age >= Some(retire_after))
+            || self.homes.is_overdue(log)
+    }
+
+    /// The next tide's `caught_up`. It rises once the drain has read all logs but the damaged ones.
+    fn caught_up(&self) -> TideNo {
+        let drain = self.drain.as_ref().filter(|it| it.unread.is_subset(&self.next.damaged_logs));
+        drain.map_or(self.next.caught_up, |drain| drain.after)
+    }
+
+    /// Begins a drain if one is wanted and none is in progress. A drain that waits only for damage
+    /// to be repaired is replaced. Returns the last tide that was cut, if a drain has begun.
+    pub fn begin_drain(&mut self) -> Option<TideNo> {
+        let is_under_way = self.drain.as_ref().is_some_and(|it| it.after > self.next.caught_up);
+        if is_under_way || self.next.drain_asked <= self.next.caught_up {
+            return None;
+        }
+        let after = self.next.tide - 1;
+        // If a log's floor has reached `after`, its unread writes were all stamped after that tide
+        // was cut, so the drain skips the log. This is always so for a log that `after` admitted.
+        let older = self.next.owners.iter().filter(|(_, owner)| owner.floor < after);
+        self.drain = Some(Drain { after, unread: older.map(|(&log, _)| log).collect() });
+        Some(after)
+    }
+
+    /// Notes that `log` was read to its end, by a probe sent after tide `after` was cut.
+    pub fn read_to_end(&mut self, log: LogId, after: TideNo) {
+        if let Some(drain) = self.drain.as_mut().filter(|drain| drain.after <= after) {
+            drain.unread.remove(&log);
+        }
+    }
+
+    /// Whether a strong read, a new replica or a resent write is waiting for the next tide.
+    pub fn is_awaited(&self) -> bool {
+        self.next.drain_asked == self.next.tide
+            || self.homes.wants_tide()
+            || self.caught_up() > self.next.caught_up
+            || self.drain.as_ref().is_some_and(|drain| drain.unread.is_empty())
+    }
+
+    /// Notes the setting `remember` of the newest manifest that this process has read.
+    pub fn set_remember(&mut self, remember: Duration) {
+        self.next.keys.remember = remember;
+    }
+
+    /// Cuts a tide: returns the header that covers all recorded changes, and starts the next one.
+    ///
+    /// `wall_clock_ms` is this machine's, and the store's clock has reached `store_ms`.
+    pub fn cut(
+        &mut self,
+        wall_clock_ms: u64,
+        store_ms: u64,
+        next_may_be_large: bool,
+    ) -> TideHeader {
+        // The clock cannot be set back, so it advances only to a time that both the store and some
+        // machine have reached (rule T1).
+        let machine_ms = wall_clock_ms.max(std::mem::take(&mut self.reported_ms));
+        self.clock.advance_to(machine_ms.min(store_ms));
+        self.next.clock_ms = self.clock.now_ms();
+        self.next.keys.advance_horizon(self.next.clock_ms);
+        self.next.next_may_be_large = next_may_be_large;
+        self.next.caught_up = self.caught_up();
+        if let Some(drain) = self.drain.take_if(|drain| drain.unread.is_empty()) {
+            self.next.drained = drain.after;
+        }
+        let floors = self.next.owners.values().map(|owner| owner.floor);
+        self.next.tidemark = floors.min().unwrap_or(self.next.tide);
+        let header = self.next.clone();
+        self.next.tide += 1;
+        header
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_bucket::format::{GathererInfo, Role, Settings};
+
+    use super::*;
+
+    #[test]
+    fn a_silent_log_is_retired_although_no_gatherer_lasts_for_retire_after() {
+        for tide_gap in [None, Some(Duration::from_millis(50)), Some(Duration::from_millis(20))] {
+            let (gap, retire_after) = (tide_gap.unwrap_or(MIN_TIDE_GAP), Duration::from_secs(60));
+            let config = Config {
+                gatherer: GathererInfo::new(Role::Compactor, "c"),
+                settings: Settings { retire_after, ..Settings::default() },
+                tide_gap,
+            };
+            let take_over = |last: &TideHeader| {
+                HeaderBuilder::new(last, RunningClock::new(0), Nonce(last.tide), &config)
+            };
+            let mut header_builder = take_over(&TideHeader::first(Nonce(0)));
+            let log = header_builder.admit(Nonce(7), JoinRequest::default(), 0).unwrap();
+            let tides_in = |seconds| Duration::from_secs(seconds).div_duration_f64(gap) as u32;
+            let overdue_at = (1..tides_in(100)).find(|tide| {
+                let header = header_builder.cut(0, 0, false);
+                if tide % tides_in(10) == 0 {
+                    header_builder = take_over(&header);
+                }
+                header_builder.tide_stored(gap);
+                header_builder.is_overdue(log, retire_after)
+            });
+            let in_time = tides_in(60)..tides_in(70);
+            assert!(overdue_at.is_some_and(|at| in_time.contains(&at)), "{gap:?}: {overdue_at:?}");
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! The logs that resent writes are waiting for. No I/O.
+//!
+//! An attempt at a keyed write must wait until its key's home can store no attempt of its own:
+//! until the home's floor has risen, or the home is retired (rule K4 in `docs/protocol.md`). The
+//! waiting replica names the home in a segment, and the next tide repeats the name. A live home
+//! answers with a segment that raises its floor. A silent one is sealed after seconds, instead of
+//! after `retire-after`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tidemark_crdt::LogId;
+use tokio::time::Instant;
+
+/// A tide and the answer to it take about 1.2 s from the far side of the world.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(crate) struct AwaitedHomes {
+    /// For each home: when it was first named since its floor last rose, and for how long tides
+    /// have been stored since then.
+    unanswered: BTreeMap<LogId, (Instant, Duration)>,
+    /// The homes that were named since the last tide.
+    to_announce: BTreeSet<LogId>,
+    /// Whether a home has answered since the last tide. The waiting write learns that from a tide.
+    has_answer: bool,
+}
+
+impl AwaitedHomes {
+    /// Notes that a write is waiting for the live log `home`.
+    pub fn name(&mut self, home: LogId) {
+        self.unanswered.entry(home).or_insert((Instant::now(), Duration::ZERO));
+        self.to_announce.insert(home);
+    }
+
+    /// Notes that `log` has raised its floor, or was retired.
+    pub fn forget(&mut self, log: LogId) {
+        self.has_answer |= self.unanswered.remove(&log).is_some();
+    }
+
+    /// Records that tides have been stored for `elapsed` more. An outage does not count, since no
+    /// home can answer during one.
+    pub fn tide_stored(&mut self, elapsed: Duration) {
+        for (named_at, waited) in self.unanswered.values_mut() {
+            *waited = (*waited + elapsed).min(named_at.elapsed());
+        }
+    }
+
+    /// Whether `log` should be sealed.
+    pub fn is_overdue(&self, log: LogId) -> bool {
+        self.unanswered.get(&log).is_some_and(|&(_, waited)| waited >= ANSWER_TIMEOUT)
+    }
+
+    /// Whether the next tide should not wait for writes.
+    pub fn wants_tide(&self) -> bool {
+        self.has_answer || !self.to_announce.is_empty()
+    }
+
+    /// The logs for the next tide to name.
+    pub fn take_announcements(&mut self) -> Vec<LogId> {
+        self.has_answer = false;
+        std::mem::take(&mut self.to_announce).into_iter().collect()
+    }
+}

@@ -1,0 +1,81 @@
+//! The gatherer is Tidemark's sequencer. It reads every replica's log, and several times a second
+//! writes all that is new as one tide.
+//!
+//! Without it each replica would have to read every other's log, and requests would grow with the
+//! square of the fleet. With it there is a single process in the path of every change, so it is
+//! made easy to replace. It has no state beyond the header of its last tide, saving a write never
+//! waits for it, and every process stands by to take over. There is no lease and no election: a
+//! standby fences the old gatherer by sealing its log of tides.
+//!
+//! Start with these two, beside sections 4 and 5 of `docs/protocol.md`:
+//!
+//! - `standby` waits for the tides to stop, and takes over. It explains why that is safe.
+//! - `term` is one gatherer's work: it cuts a tide at each tick, and stores it.
+//!
+//! They do their I/O with:
+//!
+//! - `liveness`, the failure detector.
+//! - `reader`, which tails one replica's log, and seals it when told to.
+//! - `joins`, which finds the replicas that want a log.
+//!
+//! The decisions need no I/O:
+//!
+//! - `header_builder` builds each tide's header.
+//! - `proposals` decides conditional writes, and `homes` tracks the logs that resent writes wait
+//!   for.
+//! - `schedule` decides when tides are cut, and `backpressure` when the fleet must slow down.
+
+mod backpressure;
+mod header_builder;
+mod homes;
+mod joins;
+mod liveness;
+mod proposals;
+mod reader;
+mod schedule;
+mod standby;
+mod term;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use tidemark_bucket::format::{GathererInfo, Settings};
+use tidemark_bucket::log::Progress;
+use tidemark_bucket::{Bucket, Task};
+use tokio::sync::watch;
+
+/// What a process needs to know in order to gather.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// This process's role and name. A compactor takes over sooner than a replica, and asks a
+    /// replica to step down.
+    pub gatherer: GathererInfo,
+    /// The database's settings.
+    pub settings: Settings,
+    /// The time between tides while writes are coming, if not the default for the fleet's size.
+    pub tide_gap: Option<Duration>,
+}
+
+/// A standby that gathers whenever it has taken over. Dropping it stops all gathering at once.
+pub struct Gatherer {
+    active: Arc<AtomicBool>,
+    _standby: Task<()>,
+}
+
+impl Gatherer {
+    /// Stands by, and takes over whenever the tides stop.
+    ///
+    /// `progress` comes from a tide reader that the process keeps running, also while it gathers.
+    pub fn start(bucket: Bucket, progress: watch::Receiver<Progress>, config: Config) -> Self {
+        let active = Arc::new(AtomicBool::new(false));
+        let env = bucket.env().clone();
+        let standby = standby::Standby { bucket, progress, config, active: active.clone() };
+        Self { active, _standby: env.spawn(standby.run()) }
+    }
+
+    /// Whether this process believes that it is the gatherer.
+    pub fn is_active(&self) -> bool {
+        self.active.load(Ordering::Relaxed)
+    }
+}

@@ -1,0 +1,176 @@
+//! Optimistic concurrency control: deciding which proposals count (rules K2 and K3 in
+//! `docs/protocol.md`). No I/O.
+//!
+//! A proposal counts only if its guard row is known to be untouched since the tide that it has
+//! seen. The gatherer remembers what its own tides touched, back to the tidemark if memory allows,
+//! and drops a proposal that is older than that. Dropping is always safe, so a successor still
+//! needs nothing but a header.
+
+use std::sync::Arc;
+
+use tidemark_bucket::sst::KeyHash;
+use tidemark_crdt::{Dot, RowKey, TideNo, Write};
+
+/// The rows after which a generation takes no further tide. Two such generations take about 36 MB.
+const MAX_GENERATION_ROWS: usize = 800_000;
+
+pub(crate) struct Proposals {
+    /// The rows that the latest tides touched. Memory is freed a whole generation at a time.
+    newer: Generation,
+    /// The rows that the tides before those touched.
+    older: Generation,
+    /// The last tide that was decided.
+    last_tide: TideNo,
+    /// The proposals that the last tide dropped.
+    last_dropped: Vec<Dot>,
+}
+
+/// What a span of tides touched.
+struct Generation {
+    /// The last tide before the span.
+    after: TideNo,
+    /// The last tide that touched each row. Two rows with one hash can only cause a needless drop.
+    #[allow(clippy::disallowed_types, reason = "it is never iterated")]
+    touched: std::collections::HashMap<KeyHash, TideNo, foldhash::fast::RandomState>,
+}
+
+impl Generation {
+    fn after(after: TideNo) -> Self {
+        Self { after, touched: Default::default() }
+    }
+}
+
+fn hash(row: &RowKey) -> KeyHash {
+    KeyHash::of(row.as_bytes())
+}
+
+impl Proposals {
+    /// The state for a term that follows `last_tide`.
+    pub fn new(last_tide: TideNo) -> Self {
+        let [newer, older] = [last_tide; 2].map(Generation::after);
+        Self { newer, older, last_tide, last_dropped: Vec::new() }
+    }
+
+    /// The last tide that was decided.
+    pub fn last_tide(&self) -> TideNo {
+        self.last_tide
+    }
+
+    /// Removes the proposals that do not count from `writes`, which are all the writes of the next
+    /// tide. That tide has `tidemark`. Returns the proposals that it and the tide before have
+    /// dropped.
+    pub fn decide(&mut self, writes: &mut Vec<(Dot, Arc<Write>)>, tidemark: TideNo) -> Vec<Dot> {
+        self.last_tide += 1;
+        for (_, write) in writes.iter().filter(|(_, write)| !write.is_proposal()) {
+            self.note_touched(write);
+        }
+        let mut dropped = Vec::new();
+        writes.retain(|(dot, write)| {
+            let Some(guard) = write.guard_row() else { return true };
+            let counts = self.is_untouched_since(write.seen, hash(guard));
+            match counts {
+                true => self.note_touched(write),
+                false => dropped.push(*dot),
+            }
+            count_decision(write, counts);
+            counts
+        });
+
+        // Every later proposal has seen the tides up to the tidemark.
+        if self.newer.after <= tidemark || self.newer.touched.len() >= MAX_GENERATION_ROWS {
+            self.older = std::mem::replace(&mut self.newer, Generation::after(self.last_tide));
+            // A hash table that grows is copied whole, and a tide would wait for that.
+            self.newer.touched.reserve(self.older.touched.len().min(MAX_GENERATION_ROWS));
+        }
+        let mut both = std::mem::replace(&mut self.last_dropped, dropped.clone());
+        both.extend(dropped);
+        both
+    }
+
+    fn note_touched(&mut self, write: &Write) {
+        // Most writes have several operations in a row on one key.
+        let mut previous = None;
+        let rows = write.rows().filter(|&row| previous.replace(row) != Some(row));
+        self.newer.touched.extend(rows.map(|row| (hash(row), self.last_tide)));
+    }
+
+    /// Whether it is certain that no tide after `seen` has touched `row`.
+    fn is_untouched_since(&self, seen: TideNo, row: KeyHash) -> bool {
+        let is_remembered = seen >= self.older.after;
+        let touched = self.newer.touched.get(&row).or_else(|| self.older.touched.get(&row));
+        is_remembered && touched.is_none_or(|&tide| tide <= seen)
+    }
+}
+
+fn count_decision(proposal: &Write, counts: bool) {
+    let decision = if counts { "accepted" } else { "dropped" };
+    metrics::counter!("tidemark_proposals_total", "decision" => decision).increment(1);
+    // Only the reaper proposes without a receipt.
+    if counts && proposal.commit_mode.receipt.is_none() {
+        metrics::counter!("tidemark_expired_rows_total").increment(1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_crdt::{Change, CommitMode, Op, Position};
+
+    use super::*;
+
+    /// Whether each of `writes` (its row, its `seen`, whether it is a proposal) counts.
+    fn decide(proposals: &mut Proposals, writes: &[(&str, TideNo, bool)]) -> Vec<bool> {
+        decide_at(proposals, writes, 0)
+    }
+
+    fn decide_at(
+        proposals: &mut Proposals,
+        writes: &[(&str, TideNo, bool)],
+        tidemark: TideNo,
+    ) -> Vec<bool> {
+        let stamp = |(index, &(row, seen, is_proposal)): (usize, &(&str, TideNo, bool))| {
+            let ops = vec![Op { row: RowKey::new("t", row).unwrap(), change: Change::Delete }];
+            let commit_mode = CommitMode { is_proposal, receipt: None };
+            let dot = Dot { position: Position { log: 1, seq: 1 }, index };
+            (dot, Arc::new(Write { seen, timestamp: 0, ops, commit_mode }))
+        };
+        let mut kept = writes.iter().enumerate().map(stamp).collect();
+        proposals.decide(&mut kept, tidemark);
+        (0..writes.len()).map(|at| kept.iter().any(|(dot, _)| dot.index == at)).collect()
+    }
+
+    #[test]
+    fn a_proposal_counts_only_if_it_has_seen_every_write_to_its_row() {
+        let mut proposals = Proposals::new(10);
+        let tide_11 = [("a", 10, true), ("a", 10, true), ("b", 10, true), ("b", 10, false)];
+        assert_eq!(decide(&mut proposals, &tide_11), [true, false, false, true]);
+        let tide_12 = [("a", 10, true), ("b", 11, true), ("c", 10, true)];
+        assert_eq!(decide(&mut proposals, &tide_12), [false, true, true]);
+    }
+
+    #[test]
+    fn a_proposal_from_before_the_term_is_dropped() {
+        assert_eq!(decide(&mut Proposals::new(10), &[("a", 9, true)]), [false]);
+    }
+
+    #[test]
+    fn every_tide_above_the_tidemark_is_remembered_and_the_others_are_forgotten() {
+        let mut proposals = Proposals::new(10);
+        decide_at(&mut proposals, &[("a", 10, false)], 10);
+        (0..10_000).for_each(|_| drop(decide_at(&mut proposals, &[], 10)));
+        assert_eq!(decide(&mut proposals, &[("a", 10, true), ("b", 10, true)]), [false, true]);
+
+        (0..2).for_each(|_| drop(decide_at(&mut proposals, &[], TideNo::MAX)));
+        assert!(proposals.older.touched.is_empty() && proposals.newer.touched.is_empty());
+    }
+
+    #[test]
+    fn a_proposal_from_before_what_fits_in_memory_is_dropped() {
+        let mut proposals = Proposals::new(10);
+        for tide in [11, 12] {
+            let rows = (0..MAX_GENERATION_ROWS).map(|row| (KeyHash::of(&row.to_le_bytes()), tide));
+            proposals.newer.touched.extend(rows);
+            decide(&mut proposals, &[]);
+        }
+        assert_eq!(decide(&mut proposals, &[("a", 10, true), ("b", 11, true)]), [false, true]);
+    }
+}

@@ -1,0 +1,342 @@
+//! The readers of the replicas' logs. Each tails one log, and seals it when the gatherer asks.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_bucket::format::{Seal, Segment, TideHeader};
+use tidemark_bucket::log::{Found, FreeSegmentSlot, Log, Tail, examine_segment_slot};
+use tidemark_bucket::{Bucket, Error, ObjectKey, Task};
+use tidemark_crdt::{LogId, Op, Position, Seq, TideNo};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
+use tokio::time::{Instant, sleep};
+
+/// A reader buffers this many segments that are not in a tide yet. This is its backpressure when
+/// tides cannot be stored.
+const MAX_BUFFERED_SEGMENTS: usize = 32;
+/// Reading also stops when the large segments of all logs have this many bytes of operations.
+const MAX_BUFFERED_BYTES: usize = 64 << 20;
+/// A segment of up to this size is not counted, so that it never waits behind large ones.
+const SMALL_SEGMENT: usize = 32 << 10;
+/// About this many bytes of an operation are names that a sorted tide shares with its neighbours.
+/// The rest are assumed not to compress.
+const SHARED_OP_BYTES: usize = 32;
+const MIN_STORED_OP_SIZE: usize = 6;
+/// The most slots of one log that are probed at once.
+const MAX_WINDOW: u64 = 16;
+/// A standby finds about this many unread segments in a busy log. Asking every log for the widest
+/// window would keep it busy with 404s just when it must take over.
+const INITIAL_WINDOW: u64 = 4;
+/// After a large segment, a log's window is narrowed to about this many bytes.
+const MAX_WINDOW_BYTES: usize = 8 << 20;
+/// The readers share this many probes in flight for each log. That is enough for busy logs on the
+/// far side of the world.
+const PROBES_PER_LOG: usize = 4;
+/// A small fleet gets this many, so that all its logs can catch up at once.
+const MIN_PROBE_LIMIT: usize = 1200;
+/// How many logs are sealed at once. Each needs a few dozen probes to rule out a lost segment.
+const SEAL_CONCURRENCY: usize = 16;
+const SEAL_INTERVAL: Duration = Duration::from_millis(500);
+/// A log that needs repair is examined again this often.
+const DAMAGE_RECHECK_INTERVAL: Duration = Duration::from_secs(2);
+
+/// What a reader has found. A reader's events are delivered in order.
+pub(crate) enum ReaderEvent {
+    /// A segment, its slot, and when it was read.
+    Segment(Segment, Seq, Instant),
+    /// Every segment that was saved before the tide with this number was cut has been reported.
+    ReadToEnd(TideNo),
+    /// The next segment is lost or unusable, so the log cannot be read to its end.
+    Damaged,
+    /// The log is sealed, and earlier tides include all its segments, so it can be retired.
+    Sealed,
+}
+
+impl ReaderEvent {
+    /// The bytes of the event's operations.
+    fn size(&self) -> usize {
+        self.ops().map(Op::size).sum()
+    }
+
+    /// About how many bytes the event adds to a tide.
+    pub fn stored_size(&self) -> usize {
+        self.ops().map(|op| op.size().saturating_sub(SHARED_OP_BYTES).max(MIN_STORED_OP_SIZE)).sum()
+    }
+
+    fn ops(&self) -> impl Iterator<Item = &Op> {
+        let writes = if let Self::Segment(segment, ..) = self { &segment.writes[..] } else { &[] };
+        writes.iter().flat_map(|write| &write.ops)
+    }
+}
+
+/// An event that waits to be taken, and the permit for the memory that it holds until then.
+type Buffered = (ReaderEvent, Option<OwnedSemaphorePermit>);
+
+/// What the gatherer wants of a reader, besides reading.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct ReaderCommand {
+    /// Find the end of the log, now that this tide has been cut.
+    drain_after: TideNo,
+    /// Seal the log at its first free slot.
+    seal: bool,
+    /// The least time between two probes while the log is quiet.
+    quiet_interval: Duration,
+}
+
+/// The readers of all live logs. A standby starts them before it takes over.
+pub(crate) struct Readers {
+    pub by_log: BTreeMap<LogId, Reader>,
+    /// The header of the last tide cut.
+    pub last_cut: watch::Sender<Arc<TideHeader>>,
+    bucket: Bucket,
+    /// Limits the probes in flight. Each request takes one permit.
+    permits: Arc<Semaphore>,
+    /// How many `permits` there are. The number follows the most logs that were live at once.
+    probe_limit: usize,
+    /// Limits the attempts to seal a log. Each takes one permit.
+    sealing: Arc<Semaphore>,
+    /// One permit for each byte of [`MAX_BUFFERED_BYTES`].
+    memory: Arc<Semaphore>,
+}
+
+impl Readers {
+    /// Reads every log that is live in `header`, from the first segment that it does not include.
+    pub fn start(bucket: &Bucket, header: &Arc<TideHeader>) -> Self {
+        let mut readers = Self {
+            by_log: BTreeMap::new(),
+            last_cut: watch::Sender::new(header.clone()),
+            bucket: bucket.clone(),
+            permits: Arc::new(Semaphore::new(MIN_PROBE_LIMIT)),
+            probe_limit: MIN_PROBE_LIMIT,
+            sealing: Arc::new(Semaphore::new(SEAL_CONCURRENCY)),
+            memory: Arc::new(Semaphore::new(MAX_BUFFERED_BYTES)),
+        };
+        header.vector.logs.iter().for_each(|(&log, &included)| readers.add(log, included));
+        readers
+    }
+
+    /// Reads `log` from the segment after `included`.
+    pub fn add(&mut self, log: LogId, included: Seq) {
+        let (sender, events) = mpsc::channel(MAX_BUFFERED_SEGMENTS);
+        let (commands, receiver) = watch::channel(ReaderCommand::default());
+        let tail = Tail::new(self.bucket.clone(), Log::Replica(log), included + 1, MAX_WINDOW)
+            .with_permits(self.permits.clone())
+            .with_slow_start(INITIAL_WINDOW);
+        let (bucket, last_cut) = (self.bucket.clone(), self.last_cut.subscribe());
+        let (sealing, memory) = (self.sealing.clone(), self.memory.clone());
+        let reader = ReaderTask { bucket, log, tail, last_cut, sealing, memory };
+        let task = self.bucket.env().spawn(reader.run(receiver, sender));
+        self.by_log.insert(log, Reader { events, commands, _task: task });
+        let more = (PROBES_PER_LOG * self.by_log.len()).saturating_sub(self.probe_limit);
+        self.permits.add_permits(more);
+        self.probe_limit += more;
+    }
+}
+
+pub(crate) struct Reader {
+    events: mpsc::Receiver<Buffered>,
+    commands: watch::Sender<ReaderCommand>,
+    _task: Task<Option<()>>,
+}
+
+impl Reader {
+    pub fn take(&mut self) -> Option<ReaderEvent> {
+        self.events.try_recv().ok().map(|(event, _)| event)
+    }
+
+    pub fn drain(&self, after: TideNo) {
+        self.commands.send_modify(|commands| commands.drain_after = after);
+    }
+
+    pub fn set_command(&self, seal: bool, quiet_interval: Duration) {
+        self.commands.send_if_modified(|commands| {
+            let new = ReaderCommand { seal, quiet_interval, ..*commands };
+            std::mem::replace(commands, new) != new
+        });
+    }
+}
+
+struct ReaderTask {
+    bucket: Bucket,
+    log: LogId,
+    tail: Tail<Segment>,
+    last_cut: watch::Receiver<Arc<TideHeader>>,
+    sealing: Arc<Semaphore>,
+    memory: Arc<Semaphore>,
+}
+
+impl ReaderTask {
+    /// Returns at the seal, or when the [`Reader`] has been dropped.
+    async fn run(
+        mut self,
+        mut commands: watch::Receiver<ReaderCommand>,
+        events: mpsc::Sender<Buffered>,
+    ) -> Option<()> {
+        let (mut drain_after, mut draining_since) = (0, None);
+        let (mut next_seal, mut lost_slot) = (Instant::now(), None);
+        loop {
+            let found = tokio::select! {
+                biased;
+                changed = commands.changed() => {
+                    changed.ok()?;
+                    self.tail.set_quiet_interval(commands.borrow().quiet_interval);
+                    let wanted = commands.borrow().drain_after;
+                    if std::mem::replace(&mut drain_after, wanted) != wanted {
+                        draining_since = Some(self.tail.find_end());
+                    }
+                    continue;
+                }
+                found = self.tail.next() => found,
+            };
+            match found {
+                Found::Entry(segment, _) if self.last_cut.borrow().rules_out(segment.applied) => {
+                    events.send((ReaderEvent::Damaged, None)).await.ok()?;
+                    self.reject_last_segment().await?;
+                    draining_since = draining_since.map(|_| self.tail.find_end());
+                }
+                Found::Entry(segment, _) => {
+                    let event = ReaderEvent::Segment(segment, self.tail.head() - 1, Instant::now());
+                    let memory = self.reserve(event.size()).await;
+                    events.send((event, memory)).await.ok()?
+                }
+                // This seal needs no check (rule L6). If it is false, then a snapshot covers a slot
+                // that this gatherer has not read. So a later gatherer has replaced this one, and
+                // no further tide of this term counts.
+                Found::Seal(_) => {
+                    // A header does not list retired logs. So the tide that retires a log takes
+                    // none of its segments, and the tide before says where it ended.
+                    events.send((ReaderEvent::ReadToEnd(TideNo::MAX), None)).await.ok()?;
+                    let last = Position { log: self.log, seq: self.tail.head() - 1 };
+                    self.last_cut.wait_for(|header| header.vector.includes(last)).await.ok()?;
+                    return events.send((ReaderEvent::Sealed, None)).await.ok();
+                }
+                Found::Nothing(asked) => {
+                    let head = self.tail.head();
+                    if lost_slot == Some(head) {
+                        events.send((ReaderEvent::Damaged, None)).await.ok()?;
+                    } else if draining_since.take_if(|since| asked >= *since).is_some() {
+                        events.send((ReaderEvent::ReadToEnd(drain_after), None)).await.ok()?;
+                    }
+                    if commands.borrow().seal && Instant::now() >= next_seal {
+                        lost_slot = self.seal_unless_lost().await.unwrap_or(lost_slot);
+                        let pause = if lost_slot.is_some() {
+                            DAMAGE_RECHECK_INTERVAL
+                        } else {
+                            SEAL_INTERVAL
+                        };
+                        next_seal = Instant::now() + pause;
+                    }
+                }
+                Found::Corrupt(_) => events.send((ReaderEvent::Damaged, None)).await.ok()?,
+            }
+        }
+    }
+
+    /// Waits for room for a segment of `size` bytes, and expects the next ones to be as large.
+    async fn reserve(&mut self, size: usize) -> Option<OwnedSemaphorePermit> {
+        self.tail
+            .set_max_window((MAX_WINDOW_BYTES / size.max(1)).clamp(2, MAX_WINDOW as usize) as u64);
+        if size <= SMALL_SEGMENT {
+            return None;
+        }
+        self.memory.clone().acquire_many_owned(size.min(MAX_BUFFERED_BYTES) as u32).await.ok()
+    }
+
+    /// Tries to seal the first free slot. Returns that slot instead if the bucket has lost its
+    /// segment (rule X2 in `docs/protocol.md`).
+    async fn seal_unless_lost(&mut self) -> tidemark_bucket::Result<Option<Seq>> {
+        let position = Position { log: self.log, seq: self.tail.head() };
+        let key = ObjectKey::Segment(position);
+        let _permit = self.sealing.acquire().await;
+        match examine_segment_slot(&self.bucket, position).await? {
+            // Whether the seal or the owner's segment wins the slot, the tail will see it.
+            FreeSegmentSlot::End => {
+                self.bucket.create(key, Seal::FINAL.encode(key)).await.map(|_| None)
+            }
+            // A seal could win this slot only if the bucket lost the segment meanwhile.
+            FreeSegmentSlot::Filled => Ok(None),
+            FreeSegmentSlot::Lost => {
+                Error::lost(key).raise_alarm();
+                Ok(Some(position.seq))
+            }
+        }
+    }
+
+    /// Goes back to the segment just read, which was stamped after tides that are not in this
+    /// gatherer's chain. The log stops there until `repair` has rewritten the segment.
+    async fn reject_last_segment(&mut self) -> Option<()> {
+        let position = Position { log: self.log, seq: self.tail.head() - 1 };
+        // The usual cause is that this gatherer has been replaced. Then no later tide is stored.
+        let cut = self.last_cut.borrow().tide;
+        self.last_cut.wait_for(|header| header.acknowledged > cut).await.ok()?;
+        let why = "it was written after tides that the bucket no longer has";
+        Error::corrupt(ObjectKey::Segment(position), why).raise_alarm();
+        sleep(DAMAGE_RECHECK_INTERVAL).await;
+        self.tail.skip_to(position.seq);
+        Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+    use tidemark_bucket::{Env, Nonce};
+    use tidemark_crdt::{Change, Json, RowKey, Write};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn large_segments_wait_in_the_bucket_and_small_ones_pass_them() {
+        let bucket = Bucket::new(Arc::new(InMemory::new()), Env::system(0));
+        tidemark_bucket::init(&bucket, Default::default()).await.unwrap();
+        let header = Arc::new(TideHeader::first(Nonce(1)));
+        let value = Json::of(&"x".repeat(60_000)).unwrap();
+        let row = RowKey::new("table", "key").unwrap();
+        let op = Op { row, change: Change::Set { field: "field".into(), value } };
+        let store = async |log, seq, ops: usize| {
+            let writes = vec![Arc::new(Write::new(1, 1, vec![op.clone(); ops]))];
+            let (segment, at) =
+                (Segment { writes, ..Segment::empty(header.id()) }, Position { log, seq });
+            bucket.put(ObjectKey::Segment(at), segment.encode(at)).await.unwrap();
+        };
+        for seq in 1..=24 {
+            store(1, seq, 60).await;
+        }
+        store(2, 1, 0).await;
+        let mut readers = Readers::start(&bucket, &header);
+        for log in [1, 2] {
+            readers.add(log, 0);
+            sleep(Duration::from_secs(10)).await;
+        }
+        let mut take_all = |log| {
+            let reader = readers.by_log.get_mut(&log).unwrap();
+            std::iter::from_fn(|| reader.take()).count()
+        };
+        let buffered = MAX_BUFFERED_BYTES / (60 * op.size());
+        assert_eq!((take_all(2), take_all(1)), (1, buffered));
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(take_all(1), 24 - buffered);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn every_log_of_a_large_fleet_is_read_in_one_round_trip() {
+        let (logs, round_trip) = (3000, Duration::from_millis(80));
+        let store = Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default()));
+        let bucket = Bucket::new(store.clone(), Env::system(0));
+        tidemark_bucket::init(&bucket, Default::default()).await.unwrap();
+        let header = Arc::new(TideHeader::first(Nonce(1)));
+        for at in (1..=logs).map(|log| Position { log, seq: 1 }) {
+            bucket
+                .put(ObjectKey::Segment(at), Segment::empty(header.id()).encode(at))
+                .await
+                .unwrap();
+        }
+        store.config_mut(|config| config.wait_get_per_call = round_trip);
+
+        let mut readers = Readers::start(&bucket, &header);
+        (1..=logs).for_each(|log| readers.add(log, 0));
+        sleep(round_trip * 3 / 2).await;
+        assert_eq!(readers.by_log.values_mut().filter_map(Reader::take).count(), logs as usize);
+    }
+}

@@ -1,0 +1,141 @@
+//! Batching: when tides are cut, and the send timing that each announces to its readers. No I/O.
+
+use std::time::Duration;
+
+use tidemark_bucket::LatencyWindow;
+use tidemark_bucket::format::SendTiming;
+use tidemark_bucket::timing::{
+    HEARTBEAT_TIDE_INTERVAL, IDLE_PROBE_INTERVAL, MAX_TIDE_GAP, MIN_TIDE_GAP,
+};
+use tokio::time::Instant;
+
+use crate::backpressure::Backpressure;
+
+/// A tide is cut at every tick for this long after the last write.
+const LINGER: Duration = Duration::from_secs(2);
+
+/// After this long without a write the fleet is idle. Nearly all of its cost is then probes that
+/// find nothing, so every log, that of the tides too, is probed only once an interval.
+const IDLE_AFTER: Duration = Duration::from_secs(8);
+
+/// The announced jitter covers the store times of all tides but this share.
+const LATE_SHARE: f64 = 0.01;
+const STORE_TIME_SAMPLES: usize = 300;
+/// Store times are not sampled in the first part of a term, whose tides are unusually large and
+/// wait for new connections.
+const WARM_UP_TIME: Duration = Duration::from_millis(500);
+/// Beyond this, waiting for every tide costs readers more than missing the slow ones.
+const MAX_JITTER: Duration = Duration::from_millis(120);
+
+/// Every replica fetches every tide, so a larger fleet gets fewer: about 4,500 GETs a second in
+/// all.
+fn gap_for(live_logs: usize) -> Duration {
+    Duration::from_millis(10 * live_logs.div_ceil(45) as u64).clamp(MIN_TIDE_GAP, MAX_TIDE_GAP)
+}
+
+/// Tides are cut only at regular ticks, so that readers can time their probes.
+pub(crate) struct TideSchedule {
+    origin: Instant,
+    fixed_gap: Option<Duration>,
+    gap: Duration,
+    next_tick: Instant,
+    last_tide: Option<Instant>,
+    last_activity: Instant,
+    steady_until: Instant,
+    pub backpressure: Backpressure,
+    /// The time from each recent tide's tick to its acknowledgement.
+    store_times: LatencyWindow,
+    /// The last gatherer's jitter, which is the minimum until this one has measured its own.
+    inherited_jitter: Duration,
+}
+
+impl TideSchedule {
+    /// Continues from a gatherer whose last tide had the send timing `last`.
+    pub fn new(fixed_gap: Option<Duration>, last: SendTiming) -> Self {
+        let (now, gap) = (Instant::now(), fixed_gap.unwrap_or(gap_for(0)));
+        Self {
+            origin: now,
+            fixed_gap,
+            gap,
+            next_tick: now,
+            last_tide: None,
+            last_activity: now,
+            steady_until: now,
+            backpressure: Backpressure::new(last),
+            store_times: LatencyWindow::new(STORE_TIME_SAMPLES),
+            inherited_jitter: Duration::from_millis(last.jitter_ms.into()),
+        }
+    }
+
+    /// The time of the next tick.
+    pub fn next_tick(&self) -> Instant {
+        self.next_tick
+    }
+
+    /// The time from the last tick to the next.
+    pub fn gap(&self) -> Duration {
+        self.gap
+    }
+
+    /// Returns the tick that is due, and schedules the next. Ticks missed in a pause are skipped.
+    pub fn step(&mut self, live_logs: usize) -> Instant {
+        let missed = self.next_tick.elapsed().div_duration_f64(self.gap) as u32;
+        let current = self.next_tick + self.gap * missed;
+        let usual = self.fixed_gap.unwrap_or(gap_for(live_logs));
+        self.gap = self.backpressure.update(current, usual, live_logs);
+        self.next_tick = current + self.gap;
+        current
+    }
+
+    /// Whether a tide is due at `tick` even if there is nothing to put in it.
+    pub fn is_tide_due(&self, tick: Instant) -> bool {
+        self.last_tide
+            .is_none_or(|last| last < self.steady_until || tick - last >= HEARTBEAT_TIDE_INTERVAL)
+    }
+
+    /// Notes that something is waiting for the tide of `tick`, so that the fleet is not idle.
+    pub fn note_activity(&mut self, tick: Instant) {
+        self.last_activity = tick;
+    }
+
+    fn is_idle(&self) -> bool {
+        self.last_activity.elapsed() >= IDLE_AFTER
+    }
+
+    /// The least time between two probes of a replica's log that is not steady.
+    pub fn quiet_probe_interval(&self) -> Duration {
+        match (self.is_idle(), self.backpressure.cause()) {
+            (true, _) => IDLE_PROBE_INTERVAL,
+            (false, 0) => Duration::ZERO,
+            (false, _) => self.gap,
+        }
+    }
+
+    /// Records that a tide is sent at `tick`, and returns its send timing.
+    pub fn send_timing(&mut self, tick: Instant, has_writes: bool) -> SendTiming {
+        self.last_tide = Some(tick);
+        if has_writes {
+            self.steady_until = tick + LINGER;
+        }
+        let gap = if self.is_idle() { IDLE_PROBE_INTERVAL.max(self.gap) } else { self.gap };
+        SendTiming {
+            at_ms: (tick - self.origin).as_millis() as u64,
+            gap_ms: gap.as_millis().try_into().unwrap_or(u16::MAX),
+            steady: tick < self.steady_until,
+            jitter_ms: self.jitter().min(MAX_JITTER).as_millis() as u16,
+            pressure: self.backpressure.cause(),
+        }
+    }
+
+    /// Notes that the tide of `tick` was acknowledged at `stored`.
+    pub fn stored(&mut self, tick: Instant, stored: Instant) {
+        if tick - self.origin >= WARM_UP_TIME {
+            self.store_times.record(stored - tick);
+        }
+    }
+
+    fn jitter(&self) -> Duration {
+        let own = self.store_times.jitter(1.0 - LATE_SHARE);
+        if self.store_times.is_full() { own } else { own.max(self.inherited_jitter) }
+    }
+}

@@ -1,0 +1,358 @@
+//! Failover: a standby waits for the tides to stop, fences the old gatherer, and takes its place.
+//!
+//! It fences by sealing a log, as in CORFU and Delos. [`Standby::run`] has the steps, which are
+//! numbered as in section 5 of `docs/protocol.md`:
+//!
+//! 1. Find the slot after the last tide free for longer than a timeout.
+//! 2. Check that this slot is the end of the log, and not a tide that the bucket has lost.
+//! 3. Put a seal in the slot, with create-if-absent. The seal names a new, random term.
+//! 4. Check that the seal is true: a manifest that is read afterwards must not cover its slot.
+//! 5. Gather in the new term, starting from the last tide's header.
+//!
+//! ```text
+//! slot        6      7      8      9
+//! term A    tide   tide   SEAL   tide     A's tide 9 was in flight, and never counts
+//!                           |
+//! term B                  tide   tide     B continues from the header of tide 7
+//! ```
+//!
+//! # Why this is safe
+//!
+//! The old gatherer may be alive, and several standbys may take over at once. Yet:
+//!
+//! - **There is one history.** They all compete for one key in step 3, and the store picks one
+//!   winner. If a tide wins, the old term continues. If a seal wins, every reader follows that
+//!   seal to the term that it names. Terms are random, so no two standbys write the same seal.
+//! - **No write is lost or counted twice.** The header of tide 7 says exactly which segments are in
+//!   the tides up to 7. The new term reads every log from there. That includes the segments in the
+//!   old term's discarded tides, which are still in the bucket because no snapshot covers them.
+//! - **A paused standby cannot rewrite the past.** If it pauses before step 3, the slot may be
+//!   filled, folded and swept meanwhile. Its seal then succeeds on the deleted key. But a slot is
+//!   swept only after a manifest covers it, so step 4 fails, and its term never stores a tide.
+//!
+//! None of this depends on time. All the timeouts in this file only decide *when* a standby tries,
+//! and *which* one tries first: a compactor before any replica, and a near replica before a far
+//! one. [`liveness`](crate::liveness) makes them longer for a gatherer that is only slow.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use tidemark_bucket::format::{Role, SendTiming};
+use tidemark_bucket::log::{FreeSlot, Progress, examine_free_slot, seal_term, store_from_copies};
+use tidemark_bucket::timing::{
+    COMPACTOR_HEAD_START, COMPACTOR_TAKEOVER_TIMEOUT, HEARTBEAT_TIDE_INTERVAL,
+    MAX_TAKEOVER_STAGGER, MIN_REPLICA_SILENCE, MIN_TIDE_GAP, REPLICA_TAKEOVER_TIMEOUT,
+};
+use tidemark_bucket::{Bucket, Nonce, ObjectKey};
+use tidemark_crdt::TideNo;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tracing::Instrument;
+
+use crate::Config;
+use crate::joins::{JoinWatcher, watch_joins};
+use crate::liveness::{Detector, HEARTBEAT_INTERVAL, Signals, count_false_takeover};
+use crate::reader::Readers;
+use crate::term::{Ending, Term};
+
+/// A standby prepares this long before it would take over, so that a compactor's first tide can
+/// follow its seal at once. Reading the logs all the time would cost 5% more.
+const PREPARATION_TIME: Duration = Duration::from_millis(400);
+/// Preparing can take this many round trips, so a far replica begins earlier.
+const PREPARATION_ROUND_TRIPS: u32 = 8;
+/// The range of the random [stagger](Standby::stagger) grows by this for each live log, so that a
+/// large fleet does not take over all at once, and a small one does not wait needlessly.
+const STAGGER_PER_LOG: Duration = Duration::from_millis(50);
+const MIN_TAKEOVER_STAGGER: Duration = Duration::from_millis(500);
+/// Hundreds of replicas may be reading the gatherer's heartbeats, so each does it less often.
+const REPLICA_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// The time for this process to read the tides that it has just stored from their copies.
+const READ_BACK_TIMEOUT: Duration = Duration::from_secs(3);
+/// How often a compactor repeats its request that a gathering replica step down.
+const HANDOVER_REQUEST_INTERVAL: Duration = Duration::from_secs(2);
+
+/// A process that is ready to gather.
+pub(crate) struct Standby {
+    pub bucket: Bucket,
+    /// How far this process's tide reader has got.
+    pub progress: watch::Receiver<Progress>,
+    pub config: Config,
+    /// Whether this process is running a term.
+    pub active: Arc<AtomicBool>,
+}
+
+/// A time without tides that may end in a takeover.
+struct Silence {
+    /// The last tide, and the term whose next slot is free.
+    at: Progress,
+    since: Instant,
+    /// See [`Standby::stagger`]. It stays the same, or each change would restart the preparation.
+    stagger: Duration,
+}
+
+/// What a standby has prepared for its term.
+pub(crate) struct Takeover {
+    /// Where the silent term ends. The seal goes in the next slot.
+    pub after: Progress,
+    /// The readers of the replicas' logs, if they were started early.
+    pub readers: Option<Readers>,
+    /// How often false takeovers have doubled the timeouts.
+    pub doublings: u32,
+}
+
+/// When a standby starts to read the replicas' logs.
+#[derive(Clone, Copy, PartialEq)]
+enum ReadLogs {
+    WhilePreparing,
+    AfterSealing,
+}
+
+/// The steps of a takeover.
+impl Standby {
+    /// Stands by and gathers in turn. If any step fails, the process stands by again.
+    pub async fn run(self) {
+        // The task that records a false takeover. Dropping a task stops it, so it is kept here.
+        let mut _counting = None;
+        loop {
+            // Steps 1 and 2.
+            let silence = self.wait_for_silence().await;
+            let Some(takeover) = self.wait_for_timeout(silence).await else { continue };
+
+            // Steps 3 and 4. Finding the join requests takes as long, so it starts now.
+            let term = Nonce(self.bucket.env().random());
+            let joins = watch_joins(&self.bucket, term, self.progress.clone());
+            if !seal_term(&self.bucket, &takeover.after, term).await {
+                continue;
+            }
+
+            // Step 5.
+            let ending = self.gather(term, takeover, joins).await;
+            if let Some(caught_up) = ending.caught_up_when_replaced {
+                let count = count_false_takeover(self.bucket.clone(), caught_up);
+                _counting = Some(self.bucket.env().spawn(count));
+            }
+        }
+    }
+
+    /// Waits until the tides have stopped for so long that it is time to prepare a takeover.
+    /// Meanwhile, a compactor asks a replica that gathers to stop.
+    async fn wait_for_silence(&self) -> Silence {
+        let jitter = (self.bucket.env().random() % 1000) as f64 / 1000.0;
+        let check_interval = Duration::from_millis(if self.is_compactor() { 25 } else { 250 });
+        let mut next_request = Instant::now();
+        loop {
+            sleep(check_interval).await;
+            let at = self.progress.borrow().clone();
+            let stagger = self.stagger(&at, jitter);
+            let usual_timeout = self.takeover_timeout(&at, stagger, Signals::default());
+            // Silence lasts from the first probe that found the slot free to the last. So a
+            // standby that is cut off from the bucket sees no silence.
+            if let Some((first, last)) = at.silence
+                && last - first >= self.silence_before_preparing(usual_timeout)
+            {
+                return Silence { at, since: first, stagger };
+            }
+            if self.wants_handover(&at) && Instant::now() >= next_request {
+                next_request = Instant::now() + HANDOVER_REQUEST_INTERVAL;
+                // A seal rarely wins a slot in a busy log, so the log's owner is asked to stop.
+                self.bucket.put(ObjectKey::Handover(at.term), "step down".into()).await.ok();
+            }
+        }
+    }
+
+    /// Prepares a takeover, and returns it when the silent gatherer is presumed dead. Returns
+    /// `None` if the slot is filled first, or if it cannot be shown to be the end of the log.
+    async fn wait_for_timeout(&self, silence: Silence) -> Option<Takeover> {
+        let Silence { at: silent, since, stagger } = silence;
+        let timeout = |signals| self.takeover_timeout(&silent, stagger, signals);
+        // Hundreds of replicas may be preparing at once, and only one of them will need readers.
+        // On a throttled store, a compactor's readers would take the capacity that step 2 needs.
+        let (poll_interval, read_logs) = match self.config.gatherer.role {
+            Role::Compactor if self.bucket.limits_reads() => {
+                (HEARTBEAT_INTERVAL, ReadLogs::AfterSealing)
+            }
+            Role::Compactor => (HEARTBEAT_INTERVAL, ReadLogs::WhilePreparing),
+            Role::Replica => (REPLICA_POLL_INTERVAL, ReadLogs::AfterSealing),
+        };
+        let mut detector = Detector::new(&self.bucket, &silent, since, &timeout, poll_interval);
+        let usual_deadline = detector.deadline();
+        // Usually the gatherer has left no signal, so the standby prepares while it looks for one.
+        let prepared = futures::try_join!(
+            async { self.prepare(silent.clone(), usual_deadline, read_logs).await.ok_or(()) },
+            async { detector.watch_until(usual_deadline).await.ok_or(()) },
+        );
+        let (after, readers) = match prepared {
+            Ok((prepared, ())) => prepared,
+            // The deadline has not moved, so it was the preparation that gave up.
+            Err(()) if detector.deadline() <= usual_deadline => return None,
+            // The readers have been dropped, so that they leave the link free for the coming tide.
+            Err(()) => self.wait_for_extended_timeout(&silent, &mut detector).await?,
+        };
+        Some(Takeover { after, readers, doublings: detector.doublings() })
+    }
+
+    /// As [`Self::prepare`], for a gatherer whose signals may move the deadline again and again.
+    async fn wait_for_extended_timeout(
+        &self,
+        silent: &Progress,
+        detector: &mut Detector<'_>,
+    ) -> Option<(Progress, Option<Readers>)> {
+        loop {
+            tokio::select! {
+                biased;
+                () = self.wait_until_filled(silent) => return None,
+                () = detector.wait_to_prepare() => {}
+            }
+            let deadline = detector.deadline();
+            // Reading a backlog now could keep this process busy beyond the deadline.
+            tokio::select! {
+                biased;
+                prepared = self.prepare(silent.clone(), deadline, ReadLogs::AfterSealing) => {
+                    return prepared;
+                }
+                () = detector.wait_for_deadline_after(deadline) => {}
+            }
+        }
+    }
+
+    /// Finds where the silent term ends, and waits until `deadline`. Returns that end and any
+    /// readers that were started from it, or `None` if the term continues.
+    async fn prepare(
+        &self,
+        silent: Progress,
+        deadline: Instant,
+        read_logs: ReadLogs,
+    ) -> Option<(Progress, Option<Readers>)> {
+        let start_readers = |at: &Progress| {
+            (read_logs == ReadLogs::WhilePreparing)
+                .then(|| Readers::start(&self.bucket, &at.header))
+        };
+        let (readers, started_from) = (start_readers(&silent), silent.header.id());
+        let end = self.find_end(silent).await?;
+        // The readers must start exactly at the last tide's vector, or segments would count twice.
+        let readers = if end.header.id() == started_from { readers } else { start_readers(&end) };
+
+        let is_still_free = timeout_at(deadline, self.wait_until_filled(&end)).await.is_err();
+        is_still_free.then_some((end, readers))
+    }
+
+    /// Returns when the slot after `at` has been filled, with a tide or a seal.
+    async fn wait_until_filled(&self, at: &Progress) {
+        let is_filled = |now: &Progress| now.header.tide > at.header.tide || now.term != at.term;
+        self.progress.clone().wait_for(is_filled).await.ok();
+    }
+
+    /// Step 2: returns where the silent term ends, or `None` if it must not be sealed now.
+    ///
+    /// A tide that the bucket has lost also leaves a free slot. A seal there would discard tides
+    /// that readers have applied (rule X2).
+    async fn find_end(&self, mut at: Progress) -> Option<Progress> {
+        loop {
+            match examine_free_slot(&self.bucket, &at.header, at.term).await.ok()? {
+                FreeSlot::End => return Some(at),
+                // These tides have copies, but nothing shows whether their slots were ever filled.
+                // Storing them is right in both cases, and a seal would be wrong if they were lost.
+                FreeSlot::Unconfirmed(tides) => {
+                    let filled = store_from_copies(&self.bucket, &tides).await.ok()?;
+                    // The term ends at the first tide that has no intact copy and is in no slot.
+                    let slots = tides.iter().zip(filled).zip(at.header.tide + 1..);
+                    let stored =
+                        slots.take_while(|&((id, filled), tide)| filled && id.tide == tide);
+                    let Some((_, last)) = stored.last() else { return Some(at) };
+                    at = self.read_back(&at, last).await?;
+                }
+                // The term has continued, or this process is behind. Its tide reader will go on.
+                FreeSlot::Filled | FreeSlot::Restored | FreeSlot::Covered(_) => return None,
+                // The log must wait for `repair`.
+                FreeSlot::Lost => return None,
+            }
+        }
+    }
+
+    /// Waits until the tide reader has gone from `before` to the tide `last`, and has found a free
+    /// slot again. Returns its progress then, unless that shows a live gatherer.
+    async fn read_back(&self, before: &Progress, last: TideNo) -> Option<Progress> {
+        let mut progress = self.progress.clone();
+        let is_at_end = |now: &Progress| now.header.tide >= last && now.silence.is_some();
+        let now =
+            timeout(READ_BACK_TIMEOUT, progress.wait_for(is_at_end)).await.ok()?.ok()?.clone();
+        // Later tides may have been waiting behind the free slot. Only one that was cut after that
+        // slot was filled shows that the gatherer is alive.
+        let is_silent = now.term == before.term && now.header.acknowledged <= before.header.tide;
+        is_silent.then_some(now)
+    }
+
+    /// Step 5: runs `term`, whose seal has been shown to be true, until it ends.
+    async fn gather(&self, term: Nonce, takeover: Takeover, joins: JoinWatcher) -> Ending {
+        // A replica that gathers may itself be waiting for a log. If the first tide does not admit
+        // it, it must wait for a second drain, so it first waits briefly for the join requests.
+        if !self.is_compactor() {
+            timeout(self.bucket.round_trip(), joins.latest.clone().changed()).await.ok();
+        }
+        tracing::info!(%term, after_tide = takeover.after.header.tide, "gathering");
+        metrics::counter!("tidemark_takeovers_total").increment(1);
+        self.set_active(true);
+        let span = tracing::info_span!("term", id = %term);
+        let ending = Term::new(self, term, takeover, joins).run().instrument(span).await;
+        self.set_active(false);
+        tracing::info!(%term, why = ending.why, "no longer gathering");
+        ending
+    }
+
+    fn set_active(&self, active: bool) {
+        self.active.store(active, Ordering::Relaxed);
+        metrics::gauge!("tidemark_gathering").set(f64::from(active));
+    }
+}
+
+/// The timing of a takeover. Safety depends on none of it.
+impl Standby {
+    fn is_compactor(&self) -> bool {
+        self.config.gatherer.role == Role::Compactor
+    }
+
+    /// Whether this process is a compactor, and the current term is a replica's.
+    fn wants_handover(&self, at: &Progress) -> bool {
+        let replica_gathers = at.header.gatherer.role == Role::Replica && at.term == at.header.term;
+        self.is_compactor() && replica_gathers
+    }
+
+    /// How long the slot after `at` must stay free before this process seals it.
+    fn takeover_timeout(&self, at: &Progress, stagger: Duration, signals: Signals) -> Duration {
+        let never_gathered = at.header.tide == 1 && at.term == at.header.term;
+        let SendTiming { steady, gap_ms, .. } = at.send_timing;
+        let gap = if steady { Duration::from_millis(gap_ms.into()) } else { MIN_TIDE_GAP };
+        // Longer timeouts protect a live gatherer, but not one that is being asked to stop.
+        let doublings = if self.wants_handover(at) { 0 } else { signals.doublings };
+        let timeout = (COMPACTOR_TAKEOVER_TIMEOUT + 2 * gap) * (1 << doublings);
+        // An idle gatherer waits between tides. One that sends heartbeats has cut its next tide.
+        let idle_time =
+            if steady || signals.has_heartbeat { Duration::ZERO } else { HEARTBEAT_TIDE_INTERVAL };
+        match self.config.gatherer.role {
+            Role::Compactor if never_gathered => Duration::ZERO,
+            Role::Compactor => timeout + idle_time,
+            Role::Replica => REPLICA_TAKEOVER_TIMEOUT.max(timeout + COMPACTOR_HEAD_START) + stagger,
+        }
+    }
+
+    /// How long a silence must last before this process prepares to take over at `timeout`.
+    fn silence_before_preparing(&self, timeout: Duration) -> Duration {
+        match self.config.gatherer.role {
+            Role::Compactor => timeout.saturating_sub(PREPARATION_TIME),
+            Role::Replica => {
+                let needed =
+                    PREPARATION_TIME.max(PREPARATION_ROUND_TRIPS * self.bucket.round_trip());
+                timeout.saturating_sub(needed).max(MIN_REPLICA_SILENCE)
+            }
+        }
+    }
+
+    /// How long a replica lets other replicas go first. `jitter` is random, from 0 to 1. A replica
+    /// near the bucket is the better gatherer, so it waits less.
+    fn stagger(&self, at: &Progress, jitter: f64) -> Duration {
+        let distance = self.bucket.round_trip().min(Duration::from_millis(500));
+        let range = STAGGER_PER_LOG * at.header.vector.logs.len() as u32;
+        distance + range.clamp(MIN_TAKEOVER_STAGGER, MAX_TAKEOVER_STAGGER).mul_f64(jitter)
+    }
+}

@@ -1,0 +1,468 @@
+//! One term of gathering: the sequencer's main loop.
+//!
+//! At each tick of the schedule, a term:
+//!
+//! - admits new replicas ([`Term::admit`]),
+//! - takes the segments that the log readers have found ([`Term::collect`], [`Term::include`]),
+//! - and *cuts* a tide: fixes its header and its writes, and starts to store it ([`Term::cut`]).
+//!
+//! Tides are pipelined: the next is cut before the last is stored. Each goes into the next slot of
+//! this term's log, with create-if-absent.
+//!
+//! # Why a replaced gatherer does no harm
+//!
+//! A term holds no lease, and may run for any time after a [standby](crate::standby) has sealed it.
+//! The seal then occupies one slot, so the PUT of that tide fails, and the term ends. Later tides
+//! of the pipeline may have been stored, but they lie after the seal, so no reader applies them
+//! (rule L3 in `docs/protocol.md`). For the same reason, [`Term::run`] takes the results of the
+//! PUTs in order.
+//!
+//! Only the tides before the seal have any effect, so everything else in a [`Term`] may be lost at
+//! any moment: the successor reads the same segments again. A replaced gatherer can still seal a
+//! replica's log, but sealing is safe for anyone (rule L4).
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, Shared};
+use futures::stream::FuturesOrdered;
+use futures::{FutureExt, StreamExt};
+use tidemark_bucket::format::{Announcements, Role, TideEncoder, TideHeader, TideId, invariants};
+use tidemark_bucket::log::{PutOutcome, put_slot};
+use tidemark_bucket::timing::{
+    HEARTBEAT_TIDE_INTERVAL, MAX_STRETCHED_GAP, MAX_TIDES_IN_FLIGHT, MIN_TIDE_GAP,
+};
+use tidemark_bucket::{Bucket, Env, Nonce, ObjectKey, Task};
+use tidemark_crdt::{Dot, LogId, TideNo, Write};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep_until};
+
+use crate::header_builder::HeaderBuilder;
+use crate::joins::JoinWatcher;
+use crate::liveness::{HEARTBEAT_INTERVAL, send_heartbeats, upload_timeout};
+use crate::proposals::Proposals;
+use crate::reader::{ReaderEvent, Readers};
+use crate::schedule::TideSchedule;
+use crate::standby::{Standby, Takeover};
+
+/// The limit on tides in flight while the store throttles this process's writes. Readers wait for
+/// the oldest tide, and the PUTs of many later ones would take the capacity that it needs.
+const MAX_TIDES_IN_FLIGHT_WHILE_THROTTLED: usize = 2;
+/// A tide stops taking segments at this size for each [`MIN_TIDE_GAP`] of its gap, so that a
+/// backlog is split over several tides, and a longer gap carries no fewer bytes a second. All sizes
+/// here are [estimates](ReaderEvent::stored_size) of the bytes to store.
+const MAX_BYTES_PER_MIN_GAP: usize = 4 << 20;
+/// A larger tide is sent from a background thread, and the tide before it warns the readers.
+const LARGE_TIDE: usize = 1 << 20;
+/// Tides repeat that warning for this long after a large one.
+const LARGE_TIDE_WARNING_TIMEOUT: Duration = Duration::from_secs(1);
+/// No tide is cut while the bytes of this many full tides are being stored. More would only share
+/// the link with the oldest tide, which all readers wait for.
+const MAX_FULL_TIDES_IN_FLIGHT: usize = 2;
+/// A replica that gathers finishes its backlog before it hands over, because the compactor would
+/// have to read it all again. The replica may be too slow ever to finish, so it has only this long.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
+/// A gatherer stops if none of its reads was answered for this long. Otherwise its empty tides
+/// would make it look alive, and nobody would replace it.
+const READ_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The state of the active gatherer.
+pub(crate) struct Term<'a> {
+    standby: &'a Standby,
+    /// The term's id, which is part of the key of each of its tides.
+    term: Nonce,
+    /// The number of the sealed slot, and so of this term's first tide.
+    first_tide: TideNo,
+    began: Instant,
+    /// When the term began, or when this process last resumed after a pause.
+    running_since: Instant,
+    header_builder: HeaderBuilder,
+    proposals: Proposals,
+    schedule: TideSchedule,
+    readers: Readers,
+    /// When there were last enough segments for a large tide.
+    last_large: Option<Instant>,
+    /// The input of a large tide, while an empty tide warns the tide readers of its size.
+    deferred: Option<Collected>,
+    /// The log that the next tide takes from first. This round-robin order prevents starvation.
+    first_served: LogId,
+    joins: JoinWatcher,
+    /// The PUTs of the tides in flight. Their results come in the order of the tides.
+    in_flight: FuturesOrdered<Task<StoredTide>>,
+    /// The size of each tide in flight.
+    sizes_in_flight: VecDeque<usize>,
+    /// The last tide that is known to be stored.
+    acknowledged: Arc<TideHeader>,
+    /// The task that stores heartbeats for the oldest tide in flight.
+    heartbeats: Option<Task<()>>,
+    /// How often false takeovers have doubled the timeouts, until this term has caught up.
+    doublings: u32,
+    /// The PUTs of the tides' second copies. Nothing waits for them.
+    copying: VecDeque<Task<()>>,
+    last_stored: Instant,
+}
+
+/// Why a term has ended.
+pub(crate) struct Ending {
+    pub why: &'static str,
+    /// If the gatherer was replaced although it was alive, the `caught_up` of its last stored tide.
+    /// False takeovers are counted under that number.
+    pub caught_up_when_replaced: Option<TideNo>,
+}
+
+impl Ending {
+    /// The gatherer stops by its own decision. A standby will find the silence, and seal the term.
+    fn voluntary(why: &'static str) -> Self {
+        Self { why, caught_up_when_replaced: None }
+    }
+}
+
+/// The bytes of a tide, once they are encoded. The PUTs of the tide and of its copy share them.
+type EncodedTide = Shared<BoxFuture<'static, Bytes>>;
+
+/// The result of storing a tide.
+struct StoredTide {
+    outcome: PutOutcome,
+    tick: Instant,
+    stored_at: Instant,
+    header: Arc<TideHeader>,
+}
+
+/// The readers' events since the last tide, and their size.
+#[derive(Default)]
+struct Collected {
+    events: Vec<(LogId, ReaderEvent)>,
+    size: usize,
+}
+
+/// What goes into a tide.
+#[derive(Default)]
+struct TideInput {
+    writes: Vec<(Dot, Arc<Write>)>,
+    any_log_ended: bool,
+    size: usize,
+}
+
+impl<'a> Term<'a> {
+    /// Starts the term `term`. The caller must have stored a true seal that names `term`.
+    pub fn new(standby: &'a Standby, term: Nonce, takeover: Takeover, joins: JoinWatcher) -> Self {
+        let Standby { bucket, config, .. } = standby;
+        let Takeover { after, readers, doublings } = takeover;
+        if let Some(readers) = &readers {
+            let started_from = readers.last_cut.borrow().id();
+            assert_eq!(started_from, after.header.id(), "the readers must start at the last tide");
+        }
+        Self {
+            standby,
+            term,
+            first_tide: after.header.tide + 1,
+            began: Instant::now(),
+            running_since: Instant::now(),
+            header_builder: HeaderBuilder::new(&after.header, after.clock, term, config),
+            proposals: Proposals::new(after.header.tide),
+            schedule: TideSchedule::new(config.tide_gap, after.send_timing),
+            readers: readers.unwrap_or_else(|| Readers::start(bucket, &after.header)),
+            last_large: None,
+            deferred: None,
+            first_served: 0,
+            joins,
+            in_flight: FuturesOrdered::new(),
+            sizes_in_flight: VecDeque::new(),
+            acknowledged: after.header.clone(),
+            heartbeats: None,
+            doublings,
+            copying: VecDeque::new(),
+            last_stored: Instant::now(),
+        }
+    }
+
+    /// Gathers until the term must end, and returns why.
+    pub async fn run(mut self) -> Ending {
+        loop {
+            tokio::select! {
+                biased;
+                Some(stored) = self.in_flight.next() => {
+                    if stored.outcome != PutOutcome::Ours {
+                        return self.replaced("another gatherer has sealed this term");
+                    }
+                    self.on_stored(stored);
+                }
+                () = sleep_until(self.schedule.next_tick()) => {
+                    // A late tick shows that this process was paused. It sent no reads in that
+                    // time, so the time must not count as a failure to read.
+                    if self.schedule.next_tick().elapsed() > READ_TIMEOUT / 2 {
+                        self.running_since = Instant::now();
+                    }
+                    if let Some(ending) = self.reason_to_stop() {
+                        return ending;
+                    }
+                    self.on_tick();
+                }
+            }
+        }
+    }
+
+    /// Checks whether the term should end. Safety does not depend on this: it only ends useless
+    /// work early, or lets a better gatherer take over.
+    fn reason_to_stop(&self) -> Option<Ending> {
+        let (at, joins) = (self.standby.progress.borrow(), self.joins.latest.borrow());
+        let last_read = self.standby.bucket.last_read();
+        let last_read = last_read.map_or(self.running_since, |at| at.max(self.running_since));
+        let may_hand_over =
+            self.has_caught_up() || self.began.elapsed() > HANDOVER_TIMEOUT * (1 << self.doublings);
+        if at.header.tide >= self.first_tide && at.term != self.term {
+            Some(self.replaced("another gatherer has taken over"))
+        } else if joins.handover
+            && self.standby.config.gatherer.role == Role::Replica
+            && may_hand_over
+        {
+            Some(Ending::voluntary("a compactor asked for a handover"))
+        } else if last_read.elapsed() > READ_TIMEOUT {
+            Some(Ending::voluntary("the bucket cannot be read"))
+        } else {
+            None
+        }
+    }
+
+    /// Whether a stored tide shows that this term has read the backlog that it took over.
+    fn has_caught_up(&self) -> bool {
+        self.acknowledged.caught_up >= self.first_tide
+    }
+
+    /// The ending of a gatherer that was replaced although it is alive.
+    fn replaced(&self, why: &'static str) -> Ending {
+        Ending { why, caught_up_when_replaced: Some(self.acknowledged.caught_up) }
+    }
+
+    /// Handles the acknowledgement of the oldest tide in flight.
+    fn on_stored(&mut self, StoredTide { tick, stored_at, header, .. }: StoredTide) {
+        let expected = TideId { term: self.term, tide: self.acknowledged.tide + 1 };
+        assert_eq!(header.id(), expected, "tides must be acknowledged in order");
+        self.schedule.stored(tick, stored_at);
+        // In an outage no replica can raise its floor, and no client can send a write again, so
+        // that time must not count against them (rule G3).
+        self.header_builder
+            .tide_stored(self.last_stored.elapsed().min(HEARTBEAT_TIDE_INTERVAL.mul_f64(1.1)));
+        self.last_stored = Instant::now();
+        self.sizes_in_flight.pop_front();
+        (self.acknowledged, self.heartbeats) = (header, None);
+        if self.has_caught_up() {
+            self.doublings = 0;
+        }
+        self.start_heartbeats();
+    }
+
+    /// Starts heartbeats for the oldest tide in flight, if it may take long and has none yet.
+    fn start_heartbeats(&mut self) {
+        // The later tides count too, because they share the link with the oldest.
+        let timeout = upload_timeout(self.sizes_in_flight.iter().sum(), self.doublings);
+        if self.heartbeats.is_none() && timeout > HEARTBEAT_INTERVAL {
+            let bucket = self.standby.bucket.clone();
+            let oldest = TideId { term: self.term, tide: self.acknowledged.tide + 1 };
+            let heartbeats =
+                send_heartbeats(bucket, oldest, self.last_stored, Instant::now() + timeout);
+            self.heartbeats = Some(self.standby.bucket.env().spawn(heartbeats));
+        }
+    }
+
+    /// Cuts the next tide, if the pipeline has room, and there is new data or a tide is due.
+    fn on_tick(&mut self) {
+        let tick = self.schedule.step(self.readers.by_log.len());
+        let bytes_in_flight: usize = self.sizes_in_flight.iter().sum();
+        let is_throttled = self.standby.bucket.is_overloaded_with_writes();
+        let max_in_flight =
+            if is_throttled { MAX_TIDES_IN_FLIGHT_WHILE_THROTTLED } else { MAX_TIDES_IN_FLIGHT };
+        let max_size = max_tide_size(self.schedule.gap());
+        if self.in_flight.len() >= max_in_flight
+            || bytes_in_flight >= MAX_FULL_TIDES_IN_FLIGHT * max_size
+        {
+            return;
+        }
+        let admitted = self.admit();
+        let collected = self.deferred.take().unwrap_or_else(|| self.collect(max_size));
+        if collected.size > LARGE_TIDE {
+            self.last_large = Some(Instant::now());
+            // A term's first tide is overdue already, and does not wait for a warning.
+            let last = self.readers.last_cut.borrow().clone();
+            if !last.next_may_be_large && last.term == self.term {
+                self.deferred = Some(collected);
+                return self.cut(tick, TideInput::default());
+            }
+        }
+        let input = self.include(collected);
+        let has_new_data = admitted
+            || input.any_log_ended
+            || !input.writes.is_empty()
+            || self.header_builder.is_awaited();
+        if has_new_data {
+            self.schedule.note_activity(tick);
+        }
+        if has_new_data || self.schedule.is_tide_due(tick) {
+            self.cut(tick, input);
+        }
+        if let Some(after) = self.header_builder.begin_drain() {
+            self.readers.by_log.values().for_each(|reader| reader.drain(after));
+        }
+    }
+
+    /// Gives a log to each replica that is waiting for one. Returns whether any was admitted.
+    fn admit(&mut self) -> bool {
+        let before = self.readers.by_log.len();
+        if self.joins.latest.has_changed().unwrap_or(false) {
+            for (&nonce, (join, wall_clock_ms)) in &self.joins.latest.borrow_and_update().waiting {
+                if let Some(log) = self.header_builder.admit(nonce, join.clone(), *wall_clock_ms) {
+                    tracing::info!(log, name = %join.name, "admitting a replica");
+                    self.readers.add(log, 0);
+                }
+            }
+        }
+        self.readers.by_log.len() > before
+    }
+
+    /// Takes events from the readers, until their size reaches `max_size`.
+    fn collect(&mut self, max_size: usize) -> Collected {
+        let mut collected = Collected::default();
+        let mut readers: Vec<_> = self.readers.by_log.iter_mut().collect();
+        let turn = readers.partition_point(|&(&log, _)| log < self.first_served);
+        readers.rotate_left(turn);
+        for (&log, reader) in readers {
+            while collected.size < max_size
+                && let Some(event) = reader.take()
+            {
+                self.first_served = log + 1;
+                collected.size += event.stored_size();
+                collected.events.push((log, event));
+            }
+        }
+        collected
+    }
+
+    /// Applies the events to the next header, and returns the writes that its tide must contain.
+    /// Also tells the readers which logs to seal.
+    fn include(&mut self, Collected { events, size }: Collected) -> TideInput {
+        let mut input = TideInput { size, ..TideInput::default() };
+        for (log, event) in events {
+            match event {
+                ReaderEvent::Segment(segment, seq, arrived) => {
+                    let position = self.header_builder.include(log, &segment);
+                    // Rule G1: the vector must say exactly which segments the tides hold.
+                    assert_eq!(position.seq, seq, "a segment of log {log} is repeated or skipped");
+                    self.schedule.backpressure.record(log, segment.send_timing, arrived);
+                    let dots = (0..).map(|index| Dot { position, index });
+                    input.writes.extend(dots.zip(segment.writes));
+                }
+                ReaderEvent::ReadToEnd(after) => self.header_builder.read_to_end(log, after),
+                ReaderEvent::Damaged => self.header_builder.note_damage(log),
+                ReaderEvent::Sealed => {
+                    tracing::info!(log, "retiring a log");
+                    self.header_builder.retire(log);
+                    self.readers.by_log.remove(&log);
+                    input.any_log_ended = true;
+                }
+            }
+        }
+        let quiet_interval = self.schedule.quiet_probe_interval();
+        let retire_after = self.standby.config.settings.retire_after;
+        for (&log, reader) in &self.readers.by_log {
+            reader.set_command(self.header_builder.is_overdue(log, retire_after), quiet_interval);
+        }
+        input
+    }
+
+    /// Completes the next tide, and starts to store it.
+    fn cut(&mut self, tick: Instant, TideInput { mut writes, size, .. }: TideInput) {
+        let (bucket, env) = (&self.standby.bucket, self.standby.bucket.env());
+        let (wall_clock_ms, store_ms) = (env.wall_clock_ms(), *bucket.store_time_ms().start());
+        let warns = self.last_large.is_some_and(|at| at.elapsed() < LARGE_TIDE_WARNING_TIMEOUT);
+        if let Some((manifest, _)) = bucket.known_manifest() {
+            self.header_builder.set_remember(manifest.settings.remember);
+        }
+        let header = Arc::new(self.header_builder.cut(wall_clock_ms, store_ms, warns));
+        let before = self.readers.last_cut.send_replace(header.clone());
+        invariants::check_succession(&before, &header).expect("a new tide must be valid");
+        let send_timing = self.schedule.send_timing(tick, !writes.is_empty());
+        let mut announcements = Announcements::from(send_timing);
+        announcements.dropped = self.proposals.decide(&mut writes, header.tidemark);
+        assert_eq!(self.proposals.last_tide(), header.tide, "every tide must be decided once");
+        writes.iter_mut().for_each(|(_, write)| write.set_receipt_expiry(&header.keys));
+        announcements.awaited_homes = self.header_builder.homes.take_announcements();
+        metrics::counter!("tidemark_tides_total").increment(1);
+        metrics::counter!("tidemark_gathered_writes_total").increment(writes.len() as u64);
+        metrics::gauge!("tidemark_tide_spread_seconds")
+            .set(f64::from(send_timing.jitter_ms) / 1000.0);
+
+        let encoded = encode(env, header.clone(), writes, announcements);
+        self.start_storing(tick, header, encoded, size);
+    }
+
+    /// Starts the PUTs of a tide and of its copy.
+    fn start_storing(
+        &mut self,
+        tick: Instant,
+        header: Arc<TideHeader>,
+        encoded: EncodedTide,
+        size: usize,
+    ) {
+        let (bucket, env, id) =
+            (self.standby.bucket.clone(), self.standby.bucket.env(), header.id());
+        if self.copying.len() > 2 * MAX_TIDES_IN_FLIGHT {
+            self.copying.pop_front();
+        }
+        let copy = store_copy(bucket.clone(), id, encoded.clone());
+        let store = async move {
+            let outcome = put_slot(&bucket, id.key(), encoded.await).await;
+            StoredTide { outcome, tick, stored_at: Instant::now(), header }
+        };
+        // The serving thread must stay free to send heartbeats.
+        let (store, copy) = match size > LARGE_TIDE {
+            true => (env.spawn_background(store), env.spawn_background(copy)),
+            false => (env.spawn(store), env.spawn(copy)),
+        };
+        self.in_flight.push_back(store);
+        self.copying.push_back(copy);
+        self.sizes_in_flight.push_back(size);
+        // The search for evidence of a lost tide relies on this limit (rule X2).
+        assert!(self.in_flight.len() <= MAX_TIDES_IN_FLIGHT, "too many tides are in flight");
+        self.start_heartbeats();
+    }
+}
+
+/// Starts to encode a tide on other threads.
+fn encode(
+    env: &Env,
+    header: Arc<TideHeader>,
+    writes: Vec<(Dot, Arc<Write>)>,
+    announcements: Announcements,
+) -> EncodedTide {
+    // Freeing the writes takes a while too, so the channel delivers the bytes before the task ends.
+    let (sender, encoded) = oneshot::channel();
+    let threads = env.clone();
+    let encoding = env.spawn_urgent(async move {
+        let by_log = writes.into_iter().map(|(dot, write)| (dot.position.log, write));
+        let encoder = Arc::new(TideEncoder::new(header, by_log.collect()));
+        sender.send(encoder.encode_in_parallel(&threads, announcements).await).ok();
+    });
+    let bytes = async move {
+        let _encoding = encoding;
+        match encoded.await {
+            Ok(bytes) => bytes,
+            Err(_) => std::future::pending().await,
+        }
+    };
+    bytes.boxed().shared()
+}
+
+fn max_tide_size(gap: Duration) -> usize {
+    let gaps = gap.clamp(MIN_TIDE_GAP, MAX_STRETCHED_GAP).div_duration_f64(MIN_TIDE_GAP);
+    (gaps * MAX_BYTES_PER_MIN_GAP as f64) as usize
+}
+
+/// Stores the second copy of a tide, from which any process can restore a lost or damaged tide
+/// (rule X3).
+async fn store_copy(bucket: Bucket, id: TideId, bytes: EncodedTide) {
+    if let Err(error) = bucket.put(ObjectKey::TideCopy(id.tide, id.term), bytes.await).await {
+        tracing::debug!(%error, tide = id.tide, "a tide has no second copy");
+    }
+}

@@ -1,0 +1,152 @@
+//! Load shedding by queue delay, as in CoDel, with one queue for each priority.
+//!
+//! Requests begin in *rounds*, each of which has a fixed number of *turns*. Between two rounds the
+//! thread polls its sockets and runs every task that is ready. Pulling and pushing need no turn, so
+//! they wait for one round at most. A backlog of requests builds up here, where it can be ordered
+//! and measured, and not in the runtime. So a read that has waited for a tide queues again for
+//! another turn.
+//!
+//! The only signal is how long the oldest request has been in the queue. That grows only while this
+//! replica has more requests than it can serve, which is also the only time when a refusal helps. A
+//! replica that is merely stalled empties its queues as soon as it runs again.
+//!
+//! `queues` has the rules, without I/O.
+
+mod queues;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidemark_crdt::RowKey;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout_at};
+
+use self::queues::{Entry, Queues};
+use crate::shared::Shared;
+use crate::{Error, Replica};
+
+/// A kind of request, from the highest priority to the lowest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum RequestKind {
+    /// A write, with all the rows that it must read.
+    Write,
+    /// A read of rows that are cached.
+    Read,
+    /// Any other read, a scan, a digest, or the start of a watch.
+    ColdRead,
+}
+
+/// Low-priority work. It is delayed but never refused, and its delay does not count as overload.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Background {
+    /// One step of a watch.
+    Watch,
+    /// Anything for a client that has shown no valid token.
+    Anonymous,
+    /// The load of an index or a filter that no read waits for.
+    Prefetch,
+}
+
+impl RequestKind {
+    const ALL: [Self; 3] = [Self::Write, Self::Read, Self::ColdRead];
+
+    fn count_refusals(self, refusals: u64) {
+        let kind = ["write", "read", "cold_read"][self as usize];
+        metrics::counter!("tidemark_shed_requests_total", "work" => kind).increment(refusals);
+    }
+}
+
+impl Replica {
+    /// Waits until a request of `kind` may begin, or refuses it at once if the CPU is overloaded.
+    ///
+    /// A server should call this before each call that a client asks for.
+    pub async fn admit(&self, kind: RequestKind, deadline: Instant) -> Result<(), Error> {
+        self.shared.cpu.admit(kind, deadline).await
+    }
+
+    /// Waits until the server may do a little work for a client that has shown no valid token.
+    pub async fn admit_anonymous(&self) {
+        self.shared.cpu.background_turn(Background::Anonymous).await;
+    }
+
+    /// The kind of request that a read of `keys` would be now.
+    pub fn read_kind(&self, keys: &[RowKey]) -> RequestKind {
+        let state = self.shared.lock();
+        if keys.iter().all(|key| state.row_cache().contains(key)) {
+            RequestKind::Read
+        } else {
+            RequestKind::ColdRead
+        }
+    }
+}
+
+/// The task that serves the replica's queues.
+pub(crate) async fn run_rounds(shared: Arc<Shared>) {
+    shared.cpu.run_rounds().await;
+}
+
+/// The queues of one replica. [`run_rounds`] must be running.
+pub(crate) struct CpuLoad {
+    queues: Mutex<Queues>,
+    has_waiters: Notify,
+}
+
+impl CpuLoad {
+    pub fn new() -> Self {
+        // An alert on a counter's rate misses the first refusals unless it has seen a zero.
+        RequestKind::ALL.iter().for_each(|kind| kind.count_refusals(0));
+        let runtime = tokio::runtime::Handle::try_current();
+        let threads = runtime.map_or(1, |it| it.metrics().num_workers());
+        Self { queues: Mutex::new(Queues::new(threads)), has_waiters: Notify::new() }
+    }
+
+    /// Whether the replica should signal backpressure, which lengthens the push and tide gaps.
+    pub fn is_under_pressure(&self) -> bool {
+        self.queues.lock().is_under_pressure(Instant::now())
+    }
+
+    /// How long the oldest request has been waiting for its turn.
+    pub fn delay(&self) -> Duration {
+        self.queues.lock().delay(RequestKind::ColdRead)
+    }
+
+    pub async fn admit(&self, kind: RequestKind, deadline: Instant) -> Result<(), Error> {
+        let entry = self.queues.lock().enter(kind);
+        match entry {
+            Entry::Begin => Ok(()),
+            Entry::Wait(turn) => {
+                self.has_waiters.notify_one();
+                // Boxed, so that a request which does not wait does not carry the state of a timer.
+                Box::pin(timeout_at(deadline, turn)).await.map(drop).map_err(|_| Error::Timeout)
+            }
+            Entry::Refuse => {
+                kind.count_refusals(1);
+                Err(Error::Overloaded)
+            }
+        }
+    }
+
+    /// Waits until one step of background work may begin.
+    pub async fn background_turn(&self, kind: Background) {
+        let turn = self.queues.lock().enter_background(kind);
+        self.has_waiters.notify_one();
+        turn.await.ok();
+    }
+
+    /// Starts one round after another, for as long as anything waits.
+    async fn run_rounds(&self) {
+        loop {
+            self.has_waiters.notified().await;
+            while self.queues.lock().has_waiters() {
+                let began = Instant::now();
+                // The runtime polls its sockets and timers, and runs all other tasks that are
+                // ready.
+                tokio::task::yield_now().await;
+                self.queues.lock().start_round(began, Instant::now());
+            }
+        }
+    }
+}

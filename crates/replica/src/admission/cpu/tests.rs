@@ -1,0 +1,201 @@
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use tidemark_bucket::Env;
+use tokio::sync::oneshot::Receiver;
+use tokio::time::Instant;
+
+use super::queues::{Entry, Queues};
+use super::{Background, CpuLoad, RequestKind};
+
+/// A thread that takes 1 ms for each turn, and serves its queues as `run_rounds` does.
+struct Model {
+    queues: Queues,
+    now: Instant,
+    round_began: Instant,
+    /// The requests that arrive in a second, by [`RequestKind`].
+    rates: [u32; 3],
+    pending_arrivals: [f64; 3],
+    /// The turns that have been given, and whose time has not passed yet.
+    turns: u32,
+    waiting: Vec<(RequestKind, Receiver<()>)>,
+    /// Each background task asks for its next turn as soon as it has had one.
+    background: Vec<(Background, Receiver<()>)>,
+    stats: Stats,
+}
+
+#[derive(Debug, Default)]
+struct Stats {
+    served: [u32; 3],
+    refused: [u32; 3],
+    background_turns: [u32; 2],
+    had_pressure: bool,
+}
+
+impl Model {
+    fn new(rates: [u32; 3]) -> Self {
+        let (queues, now) = (Queues::new(1), Instant::now());
+        let (pending_arrivals, waiting, background, stats) = Default::default();
+        Self {
+            queues,
+            now,
+            round_began: now,
+            rates,
+            pending_arrivals,
+            turns: 0,
+            waiting,
+            background,
+            stats,
+        }
+    }
+
+    /// Lets `ms` go by with no new round, and takes in the requests that arrive meanwhile.
+    fn pass(&mut self, ms: u32) {
+        self.now += Duration::from_millis(ms.into());
+        for kind in RequestKind::ALL.into_iter().rev() {
+            let pending_arrivals = &mut self.pending_arrivals[kind as usize];
+            *pending_arrivals += f64::from(self.rates[kind as usize] * ms) / 1000.0;
+            while *pending_arrivals >= 1.0 {
+                *pending_arrivals -= 1.0;
+                match self.queues.enter(kind) {
+                    Entry::Begin => {
+                        self.stats.served[kind as usize] += 1;
+                        self.turns += 1;
+                    }
+                    Entry::Wait(turn) => self.waiting.push((kind, turn)),
+                    Entry::Refuse => self.stats.refused[kind as usize] += 1,
+                }
+            }
+        }
+    }
+
+    /// Runs for `ms`, and returns what has happened since the last run.
+    fn run(&mut self, ms: u64) -> Stats {
+        let end = self.now + Duration::from_millis(ms);
+        while self.now < end {
+            self.queues.start_round(self.round_began, self.now);
+            self.round_began = self.now;
+            self.stats.had_pressure |= self.queues.is_under_pressure(self.now);
+            for (kind, _) in self.waiting.extract_if(.., |(_, turn)| turn.try_recv().is_ok()) {
+                self.stats.served[kind as usize] += 1;
+                self.turns += 1;
+            }
+            for (kind, turn) in &mut self.background {
+                if turn.try_recv().is_ok() {
+                    *turn = self.queues.enter_background(*kind);
+                    self.stats.background_turns[*kind as usize] += 1;
+                    self.turns += 1;
+                }
+            }
+            if self.turns == 0 {
+                self.pass(1);
+            }
+            while let turns @ 1.. = std::mem::take(&mut self.turns) {
+                self.pass(turns);
+            }
+        }
+        std::mem::take(&mut self.stats)
+    }
+}
+
+#[test]
+fn stalls_of_a_replica_that_has_room_refuse_nothing() {
+    let mut model = Model::new([30, 50, 20]);
+    for (stall, running) in [[(200, 50); 40].as_slice(), &[(5000, 2000); 2]].concat() {
+        model.pass(stall);
+        assert_eq!(model.run(running).refused, [0; 3]);
+    }
+}
+
+#[test]
+fn a_busy_machine_and_a_long_pause_refuse_nothing() {
+    let mut model = Model::new([30, 50, 20]);
+    for stall in [3, 45, 80, 25, 400, 30, 60, 9].repeat(20) {
+        model.pass(stall);
+        assert_eq!(model.run(100).refused, [0; 3]);
+    }
+    // Clients stop sending to a paused replica, here after 5 s.
+    model.pass(5000);
+    model.now += Duration::from_secs(55);
+    assert_eq!(model.run(5000).refused, [0; 3]);
+}
+
+#[test]
+fn a_short_stall_does_not_ask_for_longer_gaps() {
+    let mut model = Model::new([100, 150, 50]);
+    for _ in 0..10 {
+        model.pass(300);
+        assert!(!model.run(1000).had_pressure);
+    }
+}
+
+#[test]
+fn a_burst_is_queued_and_not_refused() {
+    let mut model = Model::new([1000, 1000, 1000]);
+    let burst = model.run(200);
+    model.rates = [30, 50, 20];
+    assert_eq!((burst.refused, model.run(3000).refused), ([0; 3], [0; 3]));
+}
+
+#[test]
+fn sustained_overload_refuses_the_lowest_priority_first_until_the_load_falls() {
+    for (rates, is_refused) in [
+        ([300, 400, 600], [false, false, true]),
+        ([500, 900, 100], [false, true, true]),
+        ([1500, 200, 200], [true, true, true]),
+    ] {
+        let mut model = Model::new(rates);
+        let stats = model.run(20_000);
+        assert_eq!(stats.refused.map(|count| count > 0), is_refused, "{stats:?}");
+        assert!(stats.had_pressure && stats.served.iter().sum::<u32>() > 19_000, "{stats:?}");
+
+        model.rates = [100; 3];
+        model.run(1500);
+        assert_eq!(model.run(1500).refused, [0; 3]);
+        let stats = model.run(5000);
+        assert!(stats.refused == [0; 3] && !stats.had_pressure, "{stats:?}");
+    }
+}
+
+#[test]
+fn the_long_steps_of_a_watch_cost_no_cold_read() {
+    let mut model = Model::new([0, 0, 300]);
+    for _ in 0..200 {
+        // One step reads dozens of rows.
+        model.pass(30);
+        model.queues.start_round(model.round_began, model.now);
+        model.round_began = model.now;
+    }
+    assert_eq!(model.stats.refused, [0; 3]);
+}
+
+#[test]
+fn background_work_slows_down_and_costs_no_request() {
+    let mut model = Model::new([300, 300, 100]);
+    for kind in [Background::Watch, Background::Anonymous] {
+        model.background.extend((0..1500).map(|_| (kind, model.queues.enter_background(kind))));
+    }
+    let stats = model.run(10_000);
+    assert!(stats.refused == [0; 3] && !stats.had_pressure, "{stats:?}");
+    assert!(stats.background_turns.iter().all(|&turns| turns > 1000), "{stats:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn other_tasks_do_not_wait_behind_a_flood_of_requests() {
+    let (load, served) = (Arc::new(CpuLoad::new()), Arc::new(AtomicUsize::new(0)));
+    let (env, rounds) = (Env::system(0), load.clone());
+    let _rounds = env.spawn(async move { rounds.run_rounds().await });
+    let request = |_| {
+        let (load, served) = (load.clone(), served.clone());
+        env.spawn(async move {
+            load.admit(RequestKind::Write, Instant::now() + Duration::from_secs(5)).await.unwrap();
+            served.fetch_add(1, Ordering::Relaxed);
+        })
+    };
+    let requests: Vec<_> = (0..1000).map(request).collect();
+    let count = served.clone();
+    let pull = async move { count.load(Ordering::Relaxed) };
+    assert!(env.spawn(pull).await < 200);
+    futures::future::join_all(requests).await;
+}

@@ -1,0 +1,127 @@
+//! Concurrency and rate limits on the ranged GETs of snapshot files, so that reads cannot overwhelm
+//! the store.
+//!
+//! - `concurrency` bounds the fetches in flight, and so the connections.
+//! - A token bucket bounds the fetches a second, while the store is throttling. Its rate
+//!   [follows from the 503s](Bucket::fetch_interval) that this process gets.
+//!
+//! A read is admitted or refused as a whole, when it first needs the bucket. A read that the caches
+//! can answer is never refused here. Tides and segments do not pass through these limits.
+
+mod concurrency;
+#[cfg(test)]
+mod tests;
+
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidemark_bucket::{Bucket, Error, Result};
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use self::concurrency::{ConcurrencyLimit, limit_for};
+use crate::admission::context::ReadContext;
+
+/// The maximum number of concurrent background fetches: of indexes, filters and whole files that no
+/// read waits for. Together with the tides that it catches up on, a starting replica then needs
+/// fewer than 50 connections.
+const MAX_BACKGROUND_FETCHES: usize = 12;
+/// While the rate is limited, background fetches may use this share of it.
+const BACKGROUND_SHARE: f64 = 0.5;
+/// The token bucket's capacity: unused tokens accumulate for this long.
+const BURST: Duration = Duration::from_millis(200);
+/// The fetches of one large read delay the next read by this much at most.
+const MAX_DEBT: Duration = Duration::from_secs(1);
+
+pub(crate) struct FetchLimiter {
+    bucket: Bucket,
+    concurrency: ConcurrencyLimit,
+    sharing_replicas: AtomicUsize,
+    /// The token bucket, stored as the time at which its balance is zero. A time in the future
+    /// means debt.
+    next_token_at: Mutex<Instant>,
+    /// One read may wait for the token bucket in each of these: one for requests, and one for
+    /// watches.
+    waiting_reads: [Semaphore; 2],
+    background: Semaphore,
+    /// Held while a background fetch waits for its share of the rate.
+    background_pacing: tokio::sync::Mutex<()>,
+}
+
+impl FetchLimiter {
+    pub fn new(bucket: Bucket) -> Self {
+        Self {
+            bucket,
+            concurrency: ConcurrencyLimit::default(),
+            sharing_replicas: AtomicUsize::new(1),
+            next_token_at: Mutex::new(Instant::now()),
+            waiting_reads: [Semaphore::new(1), Semaphore::new(1)],
+            background: Semaphore::new(MAX_BACKGROUND_FETCHES),
+            background_pacing: Default::default(),
+        }
+    }
+
+    /// The fetches allowed each second, if the store has made a limit necessary.
+    pub fn rate_limit(&self) -> Option<f64> {
+        self.bucket.fetch_interval().map(|interval| interval.as_secs_f64().recip())
+    }
+
+    /// Limits the fetches in flight to an even share among `replicas`.
+    pub fn share_among(&self, replicas: usize) {
+        self.sharing_replicas.store(replicas.max(1), Relaxed);
+    }
+
+    /// Runs `fetch` within the limits. Only a read can be refused: see [`ReadContext`].
+    pub(crate) async fn run<T>(&self, fetch: impl Future<Output = Result<T>>) -> Result<T> {
+        if !ReadContext::is_admitted(|| self.admit_read()).await {
+            return Err(Error::Unreachable("the replica is limiting its cold reads".into()));
+        }
+        if let Some(interval) = self.bucket.fetch_interval() {
+            let (mut next_token_at, now) = (self.next_token_at.lock(), Instant::now());
+            let burst_start = now.checked_sub(BURST).unwrap_or(now);
+            *next_token_at = (next_token_at.max(burst_start) + interval).min(now + MAX_DEBT);
+        }
+        let replicas = self.sharing_replicas.load(Relaxed);
+        let limit = limit_for(self.bucket.min_rtt(), self.bucket.has_pool(), replicas);
+        let _permit = self.concurrency.acquire(limit, ReadContext::is_for_watch()).await;
+        fetch.await
+    }
+
+    /// Waits until a fetch that no read waits for may begin. Keep the permit until it has ended.
+    pub async fn background_permit(&self, is_from_bucket: bool) -> SemaphorePermit<'_> {
+        let permit = self.background.acquire().await.expect("the semaphore is never closed");
+        if is_from_bucket && self.rate_limit().is_some() {
+            let _one_at_a_time = self.background_pacing.lock().await;
+            // The limit may have risen or gone during that wait.
+            if let Some(rate) = self.rate_limit() {
+                sleep(Duration::from_secs_f64(1.0 / (rate * BACKGROUND_SHARE))).await;
+            }
+        }
+        permit
+    }
+
+    /// Decides whether a read may fetch. An admitted read makes all the fetches that it needs, and
+    /// may put the token bucket in debt, which delays later reads. So no fetch is wasted on a read
+    /// that is then refused.
+    ///
+    /// One read at a time may wait for the rate to allow it, so a client that sends its reads one
+    /// after another is only slowed down. All others are refused at once. Watches wait separately,
+    /// since a busy watch would otherwise starve the requests.
+    async fn admit_read(&self) -> bool {
+        if self.bucket.fetch_interval().is_none() {
+            return true;
+        }
+        let waiters = &self.waiting_reads[usize::from(ReadContext::is_for_watch())];
+        let Ok(_waiting) = waiters.try_acquire() else {
+            metrics::counter!("tidemark_throttled_reads_total").increment(1);
+            return false;
+        };
+        let next_token_at = *self.next_token_at.lock();
+        if next_token_at > Instant::now() {
+            sleep_until(next_token_at).await;
+        }
+        true
+    }
+}

@@ -1,0 +1,98 @@
+use std::cell::Cell;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::concurrency::{ConcurrencyLimit, limit_for};
+
+const FAR: Duration = Duration::from_millis(200);
+
+/// Makes `rate` fetches a second for `seconds`, each given up after five seconds. `latency` gives a
+/// fetch's time in ms, from its number and the second in which it is sent. Returns the time that
+/// each took, and the most that were in flight in each second.
+async fn offer(
+    has_pool: bool,
+    rate: u64,
+    seconds: u64,
+    latency: impl Fn(u64, u64) -> u64,
+) -> (Vec<Duration>, Vec<usize>) {
+    struct InFlight<'a>(&'a Cell<usize>);
+    impl Drop for InFlight<'_> {
+        fn drop(&mut self) {
+            self.0.update(|count| count - 1);
+        }
+    }
+    let (limit, start, in_flight) = (ConcurrencyLimit::default(), Instant::now(), Cell::new(0));
+    let peaks = vec![Cell::new(0); seconds as usize + 6];
+    let fetch = async |number| {
+        let _permit = limit.acquire(limit_for(FAR, has_pool, 1), false).await;
+        let (_counted, second) = (InFlight(&in_flight), start.elapsed().as_secs());
+        in_flight.update(|count| count + 1);
+        peaks[second as usize].update(|peak| peak.max(in_flight.get()));
+        sleep(Duration::from_millis(latency(number, second))).await;
+    };
+    let read = async |number: u64| {
+        sleep(Duration::from_micros(number * 1_000_000 / rate)).await;
+        let began = Instant::now();
+        timeout(Duration::from_secs(5), fetch(number)).await.ok();
+        began.elapsed()
+    };
+    let times = tokio::task::unconstrained(join_all((0..rate * seconds).map(read))).await;
+    (times, peaks.iter().map(Cell::get).collect())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sudden_load_with_jitter_and_new_connections_does_not_queue() {
+    let latency = |number, second| match number % 25 {
+        _ if second == 0 => 650,
+        0 => 700,
+        other => 210 + 6 * other,
+    };
+    let (times, _) = offer(true, 2000, 5, latency).await;
+    assert!(times.iter().all(|&time| time < Duration::from_millis(710)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_does_not_wait_behind_the_fetches_of_a_watch() {
+    let (limit, start) = (ConcurrencyLimit::default(), Instant::now());
+    let fetch = async |is_for_watch| {
+        let _permit = limit.acquire(100, is_for_watch).await;
+        sleep(FAR).await;
+        start.elapsed()
+    };
+    let kinds = [true; 999].into_iter().chain([false]);
+    let times = tokio::task::unconstrained(join_all(kinds.map(fetch))).await;
+    assert_eq!(times[999], 2 * FAR);
+    assert_eq!(times[998], 10 * FAR, "the watch must get every permit that no request needs");
+}
+
+/// With the connection pool, the pool bounds the connections.
+#[tokio::test(start_paused = true)]
+async fn a_slow_store_gets_few_connections_without_the_pool_and_no_queue_outlasts_it() {
+    for has_pool in [false, true] {
+        let latency = |_, second| if second < 20 { 2000 } else { 250 };
+        let (times, peaks) = offer(has_pool, 200, 40, latency).await;
+        assert!(has_pool || peaks[10..20].iter().all(|&peak| peak <= 256), "{peaks:?}");
+        assert!(times[30 * 200..].iter().all(|&time| time < Duration::from_millis(260)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_queue_that_built_up_during_an_outage_clears() {
+    for has_pool in [false, true] {
+        let latency = |_, second| if second < 10 { 60_000 } else { 300 };
+        let (times, peaks) = offer(has_pool, 200, 30, latency).await;
+        assert!(has_pool || peaks[2..10].iter().all(|&peak| peak <= 256), "{peaks:?}");
+        assert!(times[20 * 200..].iter().all(|&time| time < Duration::from_secs(5)));
+    }
+}
+
+#[test]
+fn a_large_fleet_that_shares_the_rate_needs_no_more_connections_than_a_small_one() {
+    let in_flight = |replicas| replicas * limit_for(FAR, true, replicas);
+    assert_eq!(limit_for(FAR, true, 8), limit_for(FAR, true, 1));
+    assert!(
+        [100, 300, 1000].into_iter().all(|replicas| in_flight(replicas) <= in_flight(9) + 1000)
+    );
+}

@@ -1,0 +1,200 @@
+//! Admission control by memory: a budget for the answers in progress.
+//!
+//! Every read, scan, digest and watch takes a [`Reservation`] from one [`AnswerBudget`]. The
+//! reservation travels with the answer, so a server can keep it until the client has the last byte.
+//!
+//! Small requests are protected from large ones in two ways:
+//!
+//! - A reservation of up to [`MAX_UNCOUNTED`] bytes is always granted. The number of requests
+//!   bounds these.
+//! - A quarter of the budget is kept for small reservations, such as a page of 100 ordinary rows.
+//!
+//! No reservation counts as more than seven eighths of the rest. So no legal answer is too large to
+//! be sent, and only one at a time can exceed the budget.
+//!
+//! The size of an answer is not known in advance. `meter` measures it while the read runs.
+
+mod meter;
+mod pool;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout_at};
+
+pub(crate) use self::meter::{MemoryEstimate, Meter, charge, charge_or_stop, cooperate};
+use self::pool::{Pool, Share};
+use crate::Error;
+
+/// Reservations of up to this many bytes are not counted.
+const MAX_UNCOUNTED: usize = 32 << 10;
+/// A reservation is small if it is at most this fraction of the budget.
+const SMALL_DIVISOR: usize = 64;
+/// A reservation of up to this many bytes is small too, if two of them fit in the quarter for small
+/// reservations.
+const MIN_SMALL_LIMIT: usize = 1 << 20;
+/// How long a request waits for memory before it fails as overloaded.
+const WAIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long the budget counts as exhausted after a request has failed to get memory.
+const EXHAUSTED_DURATION: Duration = Duration::from_secs(2);
+
+/// Which part of the budget a read may use, and whose fetches go first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Priority {
+    /// A client waits for this answer. If it is small, it may use the part kept for small ones.
+    Request,
+    /// Work for a watch, which can make its reads smaller. It never uses the part kept for small
+    /// answers.
+    Background,
+}
+
+/// The memory that all answers in progress share.
+#[derive(Debug)]
+pub struct AnswerBudget {
+    small: Arc<Pool>,
+    general: Arc<Pool>,
+    max_small: usize,
+    last_refusal: Mutex<Option<Instant>>,
+}
+
+/// A part of the [`AnswerBudget`]. It is released when dropped.
+#[derive(Debug)]
+pub struct Reservation {
+    budget: Arc<AnswerBudget>,
+    priority: Priority,
+    held: Option<Share>,
+}
+
+impl AnswerBudget {
+    pub(crate) fn new(bytes: u64) -> Arc<Self> {
+        let bytes = usize::try_from(bytes).unwrap_or(usize::MAX);
+        Arc::new(Self {
+            small: Pool::new(bytes / 4),
+            general: Pool::new(bytes / 4 * 3),
+            max_small: (bytes / SMALL_DIVISOR).max(MIN_SMALL_LIMIT.min(bytes / 8)),
+            last_refusal: Mutex::new(None),
+        })
+    }
+
+    /// The bytes that are reserved now.
+    pub fn used(&self) -> usize {
+        self.small.used() + self.general.used()
+    }
+
+    /// Whether a request has just failed for lack of memory.
+    pub fn is_exhausted(&self) -> bool {
+        self.last_refusal.lock().is_some_and(|at| at.elapsed() < EXHAUSTED_DURATION)
+    }
+
+    /// A reservation of no bytes, to be resized later.
+    pub(crate) fn empty(self: &Arc<Self>, priority: Priority) -> Reservation {
+        Reservation { budget: self.clone(), priority, held: None }
+    }
+
+    /// Reserves `bytes`. Waits in a FIFO queue, for at most [`WAIT_TIMEOUT`] and not beyond
+    /// `deadline`.
+    pub(crate) async fn reserve(
+        self: &Arc<Self>,
+        bytes: usize,
+        priority: Priority,
+        deadline: Instant,
+    ) -> Result<Reservation, Error> {
+        let mut reservation = self.empty(priority);
+        if reservation.resize(bytes) {
+            return Ok(reservation);
+        }
+        let pool = if self.is_small(bytes, priority) { &self.small } else { &self.general };
+        let deadline = deadline.min(Instant::now() + WAIT_TIMEOUT);
+        // Boxed, so that a read which does not wait does not carry the state of the wait.
+        let Ok(share) = Box::pin(timeout_at(deadline, pool.take(bytes))).await else {
+            *self.last_refusal.lock() = Some(Instant::now());
+            return Err(Error::Overloaded);
+        };
+        reservation.held = Some(share);
+        Ok(reservation)
+    }
+
+    fn is_small(&self, bytes: usize, priority: Priority) -> bool {
+        priority == Priority::Request && bytes <= self.max_small
+    }
+}
+
+impl Reservation {
+    /// Roughly the bytes that the reservation covers, up to the size of the budget.
+    pub fn size(&self) -> usize {
+        self.held.as_ref().map_or(0, Share::size)
+    }
+
+    /// Makes the reservation cover `bytes`, without waiting. Returns false, and changes nothing, if
+    /// it would have to grow and there is no room.
+    #[must_use]
+    pub fn resize(&mut self, bytes: usize) -> bool {
+        if bytes <= MAX_UNCOUNTED {
+            self.held = None;
+            return true;
+        }
+        let budget = &*self.budget;
+        let small = budget.is_small(bytes, self.priority).then_some(&budget.small);
+        [Some(&budget.general), small].into_iter().flatten().any(|pool| match &mut self.held {
+            Some(share) if share.is_of(pool) => share.resize(bytes),
+            held => pool.try_take(bytes).map(|share| *held = Some(share)).is_some(),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+
+    async fn reserve(budget: &Arc<AnswerBudget>, bytes: usize) -> Result<Reservation, Error> {
+        budget.reserve(bytes, Priority::Request, Instant::now() + 5 * WAIT_TIMEOUT).await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn large_answers_always_leave_room_for_small_ones() {
+        let budget = AnswerBudget::new(64 << 20);
+        let mut huge = reserve(&budget, 500 * MIB).await.unwrap();
+        assert!(huge.resize(900 * MIB));
+        let rest = reserve(&budget, 6 * MIB).await.unwrap();
+        let small = reserve(&budget, MIB).await.unwrap();
+        assert!(!budget.empty(Priority::Background).resize(MIB));
+        assert!(!budget.is_exhausted());
+
+        let began = Instant::now();
+        assert_eq!(reserve(&budget, 2 * MIB).await.unwrap_err(), Error::Overloaded);
+        assert_eq!(began.elapsed(), WAIT_TIMEOUT);
+        assert!(budget.is_exhausted());
+
+        drop((huge, rest, small));
+        assert_eq!(budget.used(), 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_small_budget_leaves_room_for_small_answers_too() {
+        for (budget, small) in [(MIB, MIB / 8), (8 * MIB, MIB)] {
+            let budget = AnswerBudget::new(budget as u64);
+            let _huge = reserve(&budget, 500 * MIB).await.unwrap();
+            let _both =
+                [reserve(&budget, small).await, reserve(&budget, small).await].map(Result::unwrap);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_waiting_request_gets_what_another_gives_back() {
+        let budget = AnswerBudget::new(64 << 20);
+        let mut first = reserve(&budget, 40 * MIB).await.unwrap();
+        let shrink = async {
+            tokio::time::sleep(WAIT_TIMEOUT / 2).await;
+            let mut new = budget.empty(Priority::Request);
+            assert!(!new.resize(2 * MIB), "a new request must not overtake a waiting one");
+            assert!(first.resize(41 * MIB), "a running one may, or its work would be lost");
+            assert!(first.resize(10 * MIB));
+        };
+        let (second, ()) = tokio::join!(reserve(&budget, 30 * MIB), shrink);
+        assert!(second.is_ok());
+        assert_eq!(budget.used(), 40 * MIB);
+    }
+}

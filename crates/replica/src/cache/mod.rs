@@ -1,0 +1,14 @@
+//! Reading immutable SSTs through the block caches, in memory and on disk.
+
+mod blocks;
+mod cached_sst;
+mod disk;
+mod key_summary;
+mod quota;
+mod view;
+
+pub(crate) use self::blocks::Caches;
+pub(crate) use self::cached_sst::{CachedSst, IndexAndFilter, SharedFilter};
+pub(crate) use self::key_summary::KeySummary;
+pub(crate) use self::quota::{Quota, lock_and_open};
+pub(crate) use self::view::{LinkedTide, Snapshot, View};

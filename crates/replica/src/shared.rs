@@ -1,0 +1,254 @@
+//! What a replica's tasks and requests share: one lock around the [`State`], and the wake-ups.
+//!
+//! This is a monitor. A task waits for a condition with [`Shared::wait`]. Each step that changes
+//! the state records which tasks must look again, and releasing the lock wakes them. So no caller
+//! has to know who waits for its change.
+
+use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Mutex, MutexGuard};
+use tidemark_bucket::format::{Features, Manifest, Settings};
+use tidemark_bucket::timing::MAX_AGE_FOR_WRITES;
+use tidemark_bucket::{Bucket, Nonce};
+use tidemark_crdt::TideNo;
+use tokio::sync::futures::Notified;
+use tokio::sync::{Notify, Semaphore};
+use tokio::time::{Instant, timeout_at};
+
+use crate::admission::cpu::CpuLoad;
+use crate::cache::{Caches, Snapshot};
+use crate::config::Budget;
+use crate::state::{State, WakeUps};
+use crate::{AnswerBudget, Config, Error, RequestOptions, Session, Version};
+
+/// A digest reads every row, so only this many run at once.
+const DIGEST_CONCURRENCY: usize = 2;
+/// While a feature is switched off, requests for it reread the manifest at most this often.
+const FEATURE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) struct Shared {
+    pub bucket: Bucket,
+    pub config: Config,
+    /// A reaper shares its process and its metrics with a compactor.
+    pub is_reaper: bool,
+    pub budget: Budget,
+    pub database: Nonce,
+    pub settings: Settings,
+    pub caches: Arc<Caches>,
+    pub cpu: CpuLoad,
+    pub answers: Arc<AnswerBudget>,
+    state: Mutex<State>,
+    /// Wakes every task in [`Self::wait`].
+    changed: Notify,
+    push_wanted: Notify,
+    snapshot_wanted: Notify,
+    pub digests: Semaphore,
+    /// Held while the manifest is read for a status.
+    pub status_refresh: tokio::sync::Mutex<()>,
+}
+
+impl Shared {
+    pub fn new(
+        bucket: Bucket,
+        disk: Bucket,
+        config: Config,
+        manifest: Arc<Manifest>,
+        is_reaper: bool,
+    ) -> Self {
+        let budget = Budget::of(config.memory);
+        let caches = Arc::new(Caches::new(bucket.clone(), disk, &config, budget));
+        let snapshot = Snapshot::in_bucket(&manifest, &caches, None);
+        let env = bucket.env().clone();
+        Self {
+            answers: AnswerBudget::new(config.answer_memory),
+            bucket,
+            config,
+            is_reaper,
+            budget,
+            database: manifest.database,
+            settings: manifest.settings,
+            state: Mutex::new(State::new(manifest, snapshot, env, budget, Instant::now())),
+            caches,
+            cpu: CpuLoad::new(),
+            changed: Notify::new(),
+            push_wanted: Notify::new(),
+            snapshot_wanted: Notify::new(),
+            digests: Semaphore::new(DIGEST_CONCURRENCY),
+            status_refresh: Default::default(),
+        }
+    }
+
+    /// Locks the state. The lock must not be held across an `await`.
+    pub fn lock(&self) -> LockedState<'_> {
+        LockedState { shared: self, state: Some(self.state.lock()) }
+    }
+
+    /// Sends every notification that the replica's tasks wait for.
+    fn wake(&self, wake: WakeUps) {
+        if wake.waiters {
+            self.changed.notify_waiters();
+        }
+        if wake.pusher {
+            self.push_wanted.notify_one();
+        }
+        if wake.snapshot_manager {
+            self.snapshot_wanted.notify_one();
+        }
+    }
+
+    /// Asks the snapshot manager to check the snapshot in use now, since a file could not be read.
+    pub fn request_snapshot_check(&self) {
+        self.wake(WakeUps { snapshot_manager: true, ..WakeUps::default() });
+    }
+
+    /// Completes when the pusher should look at the own log again. Only the pusher may wait for it.
+    pub fn push_wanted(&self) -> Notified<'_> {
+        self.push_wanted.notified()
+    }
+
+    /// Completes when the snapshot in use should be checked. Only its manager may wait for it.
+    pub fn snapshot_wanted(&self) -> Notified<'_> {
+        self.snapshot_wanted.notified()
+    }
+
+    /// Calls `check` under the lock, now and after each change, until it returns a value.
+    pub async fn wait<T>(&self, mut check: impl FnMut(&mut State) -> Option<T>) -> T {
+        loop {
+            let changed = self.changed.notified();
+            if let Some(result) = check(&mut self.lock()) {
+                return result;
+            }
+            changed.await;
+        }
+    }
+
+    /// As [`Self::wait`], giving up at `deadline`.
+    pub async fn wait_until<T>(
+        &self,
+        deadline: Instant,
+        check: impl FnMut(&mut State) -> Option<T>,
+    ) -> Option<T> {
+        timeout_at(deadline, self.wait(check)).await.ok()
+    }
+
+    /// Waits for a tide after `tide`, giving up at `deadline`.
+    pub async fn next_tide(&self, tide: TideNo, deadline: Instant) -> Option<()> {
+        self.wait_until(deadline, |state| (state.header().tide > tide).then_some(())).await
+    }
+
+    /// Whether the bucket has stopped answering.
+    pub fn is_cut_off(&self, state: &mut State) -> bool {
+        state.is_cut_off(self.bucket.last_read(), Instant::now())
+    }
+
+    /// Whether a write that the server first saw at `arrived` may be stamped now (rule W7 in
+    /// `docs/protocol.md`).
+    pub fn may_write(&self, state: &mut State, arrived: Instant) -> Result<(), Error> {
+        let (now, is_halted) = (Instant::now(), self.bucket.check_not_halted().is_err());
+        if is_halted || state.is_closing() || state.may_predate_pause(arrived, now) {
+            return Err(Error::NotReady);
+        }
+        // A replica that can push but not pull cannot raise its floor, and so stops the tidemark.
+        // If it went on writing, its segments would win every slot against the gatherer's seal.
+        let caught_up = state.age(now).is_some_and(|age| age <= MAX_AGE_FOR_WRITES);
+        match state.own_log().map(|own| own.is_stalled(now)) {
+            Some(true) => Err(Error::BucketUnreachable),
+            Some(false) if caught_up => Ok(()),
+            _ if self.is_cut_off(state) => Err(Error::BucketUnreachable),
+            _ => Err(Error::NotReady),
+        }
+    }
+
+    /// The most likely reason why a request that needed the bucket has timed out.
+    pub fn timeout_error(&self) -> Error {
+        let mut state = self.lock();
+        let is_stalled = state.own_log().is_some_and(|own| own.is_stalled(Instant::now()));
+        if is_stalled || self.is_cut_off(&mut state) {
+            Error::BucketUnreachable
+        } else {
+            Error::Timeout
+        }
+    }
+
+    /// Rejects a session token that this database can never satisfy.
+    pub fn check_session(&self, options: &RequestOptions) -> Result<(), Error> {
+        if options.sessions().any(|session| session.database != self.database) {
+            let advice = "this session token is from another database; start a new session";
+            return Err(Error::Invalid(advice.into()));
+        }
+        if options.sessions().any(|session| self.lock().header().conflicts_with(session.tide)) {
+            let advice = "this session token names writes that the database no longer has, as \
+                          after a restore; start a new session";
+            return Err(Error::Invalid(advice.into()));
+        }
+        Ok(())
+    }
+
+    /// The token of a session that has been shown `version`.
+    pub fn session_at(&self, version: &Version) -> Session {
+        Session {
+            database: self.database,
+            tide: version.header.id(),
+            own_segment: version.own_segment,
+        }
+    }
+
+    /// Reads the bucket's manifest, and records it in the state.
+    pub async fn refresh_manifest(&self) -> tidemark_bucket::Result<Arc<Manifest>> {
+        let manifest = self.bucket.manifest().await?.value;
+        self.lock().record_manifest(&manifest, Instant::now());
+        Ok(manifest)
+    }
+
+    /// Fails unless the database has `feature` switched on.
+    pub async fn require_feature(&self, feature: Features, deadline: Instant) -> Result<(), Error> {
+        let (features, age) = {
+            let state = self.lock();
+            (state.manifest().features, state.manifest_age(Instant::now()))
+        };
+        if features.contains(feature) {
+            return Ok(());
+        }
+        if age > FEATURE_CHECK_INTERVAL {
+            let manifest = timeout_at(deadline, Box::pin(self.refresh_manifest()));
+            let manifest = manifest.await.ok().and_then(Result::ok);
+            if manifest.ok_or(Error::BucketUnreachable)?.features.contains(feature) {
+                return Ok(());
+            }
+        }
+        let why = format!("this database lacks {feature}; have an operator run `tidemark upgrade`");
+        Err(Error::Invalid(why))
+    }
+}
+
+/// The locked [`State`]. Dropping it releases the lock, and then wakes the tasks that the steps
+/// taken under the lock have named.
+pub(crate) struct LockedState<'a> {
+    shared: &'a Shared,
+    /// `None` only during the drop.
+    state: Option<MutexGuard<'a, State>>,
+}
+
+impl Deref for LockedState<'_> {
+    type Target = State;
+
+    fn deref(&self) -> &State {
+        self.state.as_ref().expect("the lock is held until the drop")
+    }
+}
+
+impl DerefMut for LockedState<'_> {
+    fn deref_mut(&mut self) -> &mut State {
+        self.state.as_mut().expect("the lock is held until the drop")
+    }
+}
+
+impl Drop for LockedState<'_> {
+    fn drop(&mut self) {
+        let wake = self.take_wake_ups();
+        self.state = None;
+        self.shared.wake(wake);
+    }
+}

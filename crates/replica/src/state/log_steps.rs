@@ -1,0 +1,97 @@
+//! The steps of [`State`] that concern the own log, in the order of its life.
+
+use tidemark_bucket::Nonce;
+use tidemark_bucket::format::SendTiming;
+use tidemark_crdt::{CommitMode, Dot, LogId, Op, Position, Receipt, Seq, WriteKey};
+use tokio::time::Instant;
+
+use super::own_log::CutSegment;
+use super::{ClockReadings, OwnLog, Stamped, State};
+
+impl State {
+    /// Starts the own log, if a tide has admitted the join request with `nonce`.
+    pub fn open_log(&mut self, nonce: Nonce) -> Option<LogId> {
+        assert!(self.own.is_none() && self.retired.is_none(), "the previous log is still open");
+        let log = self.header.log_of(nonce)?;
+        self.own = Some(OwnLog::new(log));
+        self.log_ends.insert(log, None);
+        self.admitted_in.get_or_insert(self.header.owners[&log].floor);
+        self.wake.waiters = true;
+        Some(log)
+    }
+
+    /// Adds a write to the own log, if there is one, as having seen the last tide applied.
+    /// `commit_mode` is given the write's place in the log.
+    pub fn stamp_write(
+        &mut self,
+        ops: Vec<Op>,
+        commit_mode: impl FnOnce(Dot) -> CommitMode,
+        clocks: ClockReadings,
+    ) -> Option<Stamped> {
+        assert!(!self.closing, "a write was stamped during shutdown");
+        let own = self.own.as_mut()?;
+        // If something is unsent already, the pusher is waiting for the end of the push gap.
+        self.wake.pusher |= !own.has_unsent();
+        let timestamp = self.clock.stamp(own.id(), clocks, &self.header);
+        Some(own.append(ops, commit_mode, &self.header, timestamp))
+    }
+
+    /// Records that the write with `key` was just stamped by the fast path.
+    pub fn record_fast_path(&mut self, key: &WriteKey, position: Position, receipt: Receipt) {
+        self.keys.add_to_own_log(key, position, receipt);
+    }
+
+    /// Makes the next segment ask for a drain. Returns its position, if there is an own log.
+    pub fn request_drain(&mut self) -> Option<Position> {
+        let position = self.own.as_mut()?.request_drain();
+        self.wake.pusher = true;
+        Some(position)
+    }
+
+    /// Makes the next segment name `home`, unless that was done recently. The gatherer then asks
+    /// that log to raise its floor, and seals the log if it does not.
+    pub fn request_home(&mut self, home: LogId, now: Instant) {
+        if let Some(own) = &mut self.own
+            && self.keys.may_request(home, &self.header, now)
+        {
+            own.request_home(home);
+            self.wake.pusher = true;
+        }
+    }
+
+    /// Closes the first unsent segment of the own log, if there is an own log.
+    pub fn cut_segment(
+        &mut self,
+        send_timing: SendTiming,
+        wall_clock_ms: u64,
+        now: Instant,
+    ) -> Option<CutSegment> {
+        Some(self.own.as_mut()?.cut(&self.header, send_timing, wall_clock_ms, now))
+    }
+
+    /// Records that the own log is in the bucket up to `position`, and answers those writes.
+    pub fn acknowledge(&mut self, position: Position) {
+        let Some(own) = &mut self.own else { return };
+        assert_eq!(own.id(), position.log, "a segment of another log was acknowledged");
+        own.acknowledge(position.seq);
+        self.wake.waiters = true;
+    }
+
+    /// Takes the own log out of the state, so that it takes no more writes and reads no longer
+    /// show its segments. The caller completes the writes that are still waiting.
+    pub fn close_log(&mut self) -> Option<OwnLog> {
+        self.own.take().or(self.retired.take())
+    }
+
+    /// Forgets a closed log. Returns its last segment according to the tides, if that is known.
+    pub fn forget_log(&mut self, log: LogId) -> Option<Seq> {
+        self.log_ends.remove(&log).flatten()
+    }
+
+    /// Refuses all further writes. The pusher saves those that are stamped, and seals the log.
+    pub fn begin_shutdown(&mut self) {
+        self.closing = true;
+        self.wake.waiters = true;
+        self.wake.pusher = true;
+    }
+}

@@ -1,0 +1,252 @@
+//! The replica's state: a state machine without I/O.
+//!
+//! Nothing here waits or reads a clock. The time is always an argument, `now`. The fields of
+//! [`State`] are private, and change only by its named steps:
+//!
+//! | Steps | File | Whom they wake |
+//! |---|---|---|
+//! | `open_log`, `acknowledge` | `log_steps` | Waiters |
+//! | `stamp_write`, `request_drain`, `request_home` | `log_steps` | The pusher |
+//! | `begin_shutdown` | `log_steps` | Waiters and the pusher |
+//! | `cut_segment`, `close_log` | `log_steps` | Nobody, since the pusher takes these steps |
+//! | `apply_tide` | `tide_steps` | Nobody, since `record_pull` follows at once |
+//! | `record_pull` | `tide_steps` | Waiters, and the pusher if it has work |
+//! | `resync` | `tide_steps` | The snapshot manager |
+//! | `install_snapshot`, `tick` | `tide_steps` | Waiters |
+//! | `request_tombstone_scan`, `finish_tombstone_scan` | `cache_steps` | Waiters |
+//!
+//! The other steps only keep records or fill caches. A step notes whom to wake in [`WakeUps`], and
+//! [`Shared`](crate::shared::Shared) wakes them when the lock is released.
+
+mod cache_steps;
+mod empty_ranges;
+mod health;
+mod layers;
+mod log_steps;
+mod overlay;
+mod own_log;
+mod recent_keys;
+mod row_cache;
+mod stamp_clock;
+mod tide_steps;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_bucket::Env;
+use tidemark_bucket::format::{Manifest, TideHeader};
+use tidemark_bucket::sst::KeyRange;
+use tidemark_crdt::{LogId, Position, Row, RowKey, Seq, TideNo};
+use tokio::time::Instant;
+
+pub(crate) use self::empty_ranges::EmptyRanges;
+use self::health::Health;
+use self::layers::Layers;
+pub(crate) use self::layers::RangeView;
+pub(crate) use self::overlay::OwnOp;
+pub(crate) use self::own_log::{OwnLog, SavedSegment, Stamped, WriteOutcome};
+use self::recent_keys::RecentKeys;
+pub(crate) use self::row_cache::CachedRow;
+use self::row_cache::RowCache;
+pub(crate) use self::stamp_clock::ClockReadings;
+use self::stamp_clock::StampClock;
+pub(crate) use self::tide_steps::TideRows;
+use crate::cache::Snapshot;
+use crate::config::Budget;
+use crate::{RequestOptions, Version};
+
+/// The layers, the caches and the own log all describe one moment: the end of the tide in `header`.
+pub(crate) struct State {
+    /// The header of the last tide applied.
+    header: Arc<TideHeader>,
+    layers: Layers,
+    /// The memory that the tides in `layers` may take.
+    tide_budget: usize,
+    rows: RowCache,
+    empty_ranges: EmptyRanges,
+    /// The keys that the tombstone scan is working on. They start with many deleted rows.
+    tombstone_scan: Option<KeyRange>,
+    /// The tide that gave this process its first log.
+    admitted_in: Option<TideNo>,
+    /// The log that takes writes. There is none while the replica waits to be admitted.
+    own: Option<OwnLog>,
+    /// The own log, from when a tide retires it until the pusher closes it.
+    retired: Option<OwnLog>,
+    /// The logs of this process that are not cleaned up yet, each with its last segment according
+    /// to the tides. That is unknown until the log is retired, and if a resync skipped that tide.
+    log_ends: BTreeMap<LogId, Option<Seq>>,
+    clock: StampClock,
+    keys: RecentKeys,
+    health: Health,
+    /// The newest manifest seen. It may be ahead of `header`, or behind `layers`.
+    manifest: Arc<Manifest>,
+    manifest_read_at: Instant,
+    overruled_writes: u64,
+    closing: bool,
+    wake: WakeUps,
+}
+
+/// The tasks that must be woken because of the steps taken since the lock was acquired.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct WakeUps {
+    /// Every task that waits for a condition on the state.
+    pub waiters: bool,
+    /// The task that pushes the own log's segments.
+    pub pusher: bool,
+    /// The task that moves reads to newer snapshots.
+    pub snapshot_manager: bool,
+}
+
+impl State {
+    /// The state at the end of `snapshot`, which is the snapshot of `manifest`.
+    pub fn new(
+        manifest: Arc<Manifest>,
+        snapshot: Snapshot,
+        env: Env,
+        budget: Budget,
+        now: Instant,
+    ) -> Self {
+        Self {
+            header: manifest.header.clone(),
+            layers: Layers::new(snapshot, env, budget.key_lists),
+            tide_budget: budget.tides,
+            rows: RowCache::new(budget.rows),
+            empty_ranges: EmptyRanges::default(),
+            tombstone_scan: None,
+            admitted_in: None,
+            own: None,
+            retired: None,
+            log_ends: BTreeMap::new(),
+            clock: StampClock::new(&manifest.header, now),
+            keys: RecentKeys::default(),
+            health: Health::new(now),
+            manifest,
+            manifest_read_at: now,
+            overruled_writes: 0,
+            closing: false,
+            wake: WakeUps::default(),
+        }
+    }
+
+    /// Returns and clears what the steps have noted.
+    pub fn take_wake_ups(&mut self) -> WakeUps {
+        std::mem::take(&mut self.wake)
+    }
+
+    /// The header of the last tide applied.
+    pub fn header(&self) -> &Arc<TideHeader> {
+        &self.header
+    }
+
+    pub fn layers(&self) -> &Layers {
+        &self.layers
+    }
+
+    pub fn row_cache(&self) -> &RowCache {
+        &self.rows
+    }
+
+    pub fn empty_ranges(&self) -> &EmptyRanges {
+        &self.empty_ranges
+    }
+
+    /// The keys that the tombstone scan is working on, if it is running.
+    pub fn tombstone_scan(&self) -> Option<&KeyRange> {
+        self.tombstone_scan.as_ref()
+    }
+
+    /// The log that takes writes, unless the replica is waiting to be admitted.
+    pub fn own_log(&self) -> Option<&OwnLog> {
+        self.own.as_ref()
+    }
+
+    pub fn recent_keys(&self) -> &RecentKeys {
+        &self.keys
+    }
+
+    /// The newest manifest seen.
+    pub fn manifest(&self) -> &Arc<Manifest> {
+        &self.manifest
+    }
+
+    /// The time since the manifest was last read.
+    pub fn manifest_age(&self, now: Instant) -> Duration {
+        now - self.manifest_read_at
+    }
+
+    /// How many own writes a concurrent delete has overruled.
+    pub fn overruled_writes(&self) -> u64 {
+        self.overruled_writes
+    }
+
+    /// Whether a clean shutdown has begun.
+    pub fn is_closing(&self) -> bool {
+        self.closing
+    }
+
+    /// The database's clock, estimated from the last tide.
+    pub fn database_ms(&self, now: Instant) -> u64 {
+        self.clock.database_ms(now)
+    }
+
+    /// The time since the replica last had the newest tide, or `None` if it never has.
+    pub fn pull_age(&self, now: Instant) -> Option<Duration> {
+        self.health.age(now)
+    }
+
+    /// As [`Self::pull_age`], but `None` until the replica has first caught up (rule R6 in
+    /// `docs/protocol.md`).
+    ///
+    /// The newest tide is not enough for that: while there is no gatherer, saved writes are in no
+    /// tide. The tide that admitted this process was cut after it started, and asked for a drain.
+    /// So the replica has caught up once that drain has read every log that is not damaged.
+    pub fn age(&self, now: Instant) -> Option<Duration> {
+        self.pull_age(now)
+            .filter(|_| self.admitted_in.is_some_and(|it| self.header.caught_up >= it))
+    }
+
+    /// See [`Health::is_cut_off`].
+    pub fn is_cut_off(&mut self, last_read: Option<Instant>, now: Instant) -> bool {
+        self.health.is_cut_off(last_read, now)
+    }
+
+    /// See [`Health::may_predate_pause`].
+    pub fn may_predate_pause(&mut self, arrived: Instant, now: Instant) -> bool {
+        self.health.may_predate_pause(arrived, now)
+    }
+
+    /// What a read would reflect now.
+    pub fn version(&self) -> Version {
+        Version {
+            header: self.header.clone(),
+            own_segment: self.own.as_ref().and_then(OwnLog::shown),
+        }
+    }
+
+    /// The own writes to the row `key` that reads show on top of the tides, if there are any.
+    pub fn shown_layer(&self, key: &RowKey) -> Option<Row> {
+        self.own.as_ref()?.shown_layer(key, self.header.tide)
+    }
+
+    /// As [`Self::shown_layer`], with the writes that are not saved yet.
+    pub fn stamped_layer(&self, key: &RowKey) -> Option<Row> {
+        self.own.as_ref()?.stamped_layer(key, self.header.tide)
+    }
+
+    /// Whether the replica has all that the sessions in `options` have been shown (rule R4).
+    pub fn has_reached(&self, options: &RequestOptions) -> bool {
+        // `rules_out` is true of a tide that is not applied yet, or is in another chain. A tide
+        // that is too old for the header's lineage is accepted.
+        let has = |position| self.has_saved(position);
+        options
+            .sessions()
+            .all(|it| !self.header.rules_out(it.tide) && it.own_segment.is_none_or(has))
+    }
+
+    /// Whether reads show the segment at `position`, if there is one.
+    pub fn has_saved(&self, position: Position) -> bool {
+        self.header.vector.includes(position)
+            || self.own.as_ref().is_some_and(|own| own.has_saved(position))
+    }
+}

@@ -1,0 +1,401 @@
+//! The replica's write-ahead log in memory: each write from its stamp until the tidemark has passed
+//! it.
+//!
+//! ```text
+//!  … covered by a tide │ saved, and shown on top of the tides │ being pushed │ unsent
+//!               `covered`                                `saved`
+//! ```
+
+mod overruled;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidemark_bucket::format::{Segment, SendTiming, Tide, TideHeader, TideId};
+use tidemark_bucket::sst::KeyRange;
+use tidemark_bucket::timing::MAX_AGE_FOR_WRITES;
+use tidemark_crdt::{
+    CommitMode, Dot, LogId, Op, Position, Row, RowKey, Seq, TideNo, Timestamp, Write,
+};
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use super::overlay::{Overlay, OwnOp};
+
+/// The memory that an operation takes here, besides its text.
+const OP_OVERHEAD: usize = 300;
+/// A segment takes no write that would bring its operations past this many bytes. A larger write
+/// has a segment to itself. This bounds the time to encode, upload, fetch and decode one.
+const MAX_SEGMENT_SIZE: usize = 1 << 20;
+/// The bytes that an operation takes in a segment, besides its text.
+const STORED_OP_OVERHEAD: usize = 16;
+/// Covered writes are kept only to report those that are overruled, and only up to this memory.
+const MAX_COVERED_MEMORY: usize = 8 << 20;
+
+/// What became of a stamped write. If the sender is dropped instead, the outcome is unknown.
+pub(crate) enum WriteOutcome {
+    Saved,
+    Refused,
+}
+
+/// A write that is in the own log.
+pub(crate) struct Stamped {
+    pub dot: Dot,
+    pub seen: TideId,
+    pub outcome: oneshot::Receiver<WriteOutcome>,
+}
+
+/// A segment that takes no more writes, and is still to be encoded.
+pub(crate) struct CutSegment {
+    position: Position,
+    segment: Segment,
+    /// Shared with the log's [`Sent`], so that the log gets the bytes without a second lock.
+    bytes: Arc<OnceLock<Bytes>>,
+}
+
+impl CutSegment {
+    /// Encodes and compresses the segment. Call this without the lock.
+    pub fn encode(self) -> (Position, Bytes) {
+        (self.position, self.bytes.get_or_init(|| self.segment.encode(self.position)).clone())
+    }
+}
+
+/// A segment that is in the bucket, with what is needed to store it again.
+#[derive(Clone)]
+pub(crate) struct SavedSegment {
+    pub position: Position,
+    pub sent_at: Instant,
+    pub bytes: Bytes,
+}
+
+/// When a segment was cut, and its bytes once [`CutSegment::encode`] has run.
+struct Sent {
+    at: Instant,
+    bytes: Arc<OnceLock<Bytes>>,
+}
+
+#[derive(Default)]
+struct OwnSegment {
+    writes: Vec<Arc<Write>>,
+    waiters: Vec<oneshot::Sender<WriteOutcome>>,
+    memory: usize,
+    /// The segment's approximate size in the bucket, before compression.
+    size: usize,
+    /// The indexes of the writes that were reported as overruled.
+    overruled: BTreeSet<usize>,
+    /// Present from the cut until a tide covers the segment.
+    sent: Option<Sent>,
+    /// The tide that covered the segment.
+    included_in: Option<TideNo>,
+}
+
+impl OwnSegment {
+    fn complete(&mut self, outcome: fn() -> WriteOutcome) {
+        for waiter in self.waiters.drain(..) {
+            waiter.send(outcome()).ok();
+        }
+    }
+}
+
+pub(crate) struct OwnLog {
+    id: LogId,
+    /// The segments sent and still remembered, the first of which is number `oldest`.
+    segments: VecDeque<OwnSegment>,
+    oldest: Seq,
+    /// Segments that are full and still unsent, each with its floor: the tide that the first write
+    /// after it had seen.
+    full: VecDeque<(OwnSegment, Arc<TideHeader>)>,
+    /// The last unsent segment, which takes new writes.
+    open: OwnSegment,
+    wants_drain: bool,
+    /// The homes for the next segment to name.
+    awaited_homes: Vec<LogId>,
+    /// Whether a tide since the last segment has named this log as an awaited home.
+    is_awaited: bool,
+    /// The last segment that a tide includes. It is never above `saved`.
+    covered: Seq,
+    /// The last segment that is known to be in the bucket, with all before it.
+    saved: Seq,
+    /// The last saved segment that had any writes.
+    last_with_writes: Seq,
+    overlay: Overlay,
+    uncovered_memory: usize,
+    covered_memory: usize,
+    /// The tide gap while the gatherer has stretched it, and otherwise zero.
+    min_push_gap: Duration,
+}
+
+impl OwnLog {
+    pub fn new(id: LogId) -> Self {
+        Self {
+            id,
+            segments: VecDeque::new(),
+            oldest: 1,
+            full: VecDeque::new(),
+            open: OwnSegment::default(),
+            wants_drain: false,
+            awaited_homes: Vec::new(),
+            is_awaited: false,
+            covered: 0,
+            saved: 0,
+            last_with_writes: 0,
+            overlay: Overlay::default(),
+            uncovered_memory: 0,
+            covered_memory: 0,
+            min_push_gap: Duration::ZERO,
+        }
+    }
+
+    pub fn id(&self) -> LogId {
+        self.id
+    }
+
+    /// Where the first unsent segment will go.
+    pub fn next_position(&self) -> Position {
+        Position { log: self.id, seq: self.oldest + self.segments.len() as Seq }
+    }
+
+    fn segment(&self, seq: Seq) -> Option<&OwnSegment> {
+        self.segments.get(seq.checked_sub(self.oldest)? as usize)
+    }
+
+    fn segment_mut(&mut self, seq: Seq) -> &mut OwnSegment {
+        &mut self.segments[(seq - self.oldest) as usize]
+    }
+
+    pub fn has_room_for(&self, ops: &[Op], budget: usize) -> bool {
+        self.uncovered_memory + memory_of(ops) <= budget
+    }
+
+    /// Stamps `ops` as having seen the tide with the header `applied`, and adds them to the log.
+    /// `commit_mode` is given the write's place in the log.
+    pub fn append(
+        &mut self,
+        ops: Vec<Op>,
+        commit_mode: impl FnOnce(Dot) -> CommitMode,
+        applied: &Arc<TideHeader>,
+        timestamp: Timestamp,
+    ) -> Stamped {
+        let size = ops.iter().map(Op::size).sum::<usize>() + STORED_OP_OVERHEAD * ops.len().max(1);
+        if self.open.size > 0 && self.open.size + size > MAX_SEGMENT_SIZE {
+            self.full.push_back((std::mem::take(&mut self.open), applied.clone()));
+        }
+        let seq = self.next_position().seq + self.full.len() as Seq;
+        let position = Position { log: self.id, seq };
+        let dot = Dot { position, index: self.open.writes.len() };
+        let commit_mode = commit_mode(dot);
+        let write = Arc::new(Write { commit_mode, ..Write::new(applied.tide, timestamp, ops) });
+        let (waiter, outcome) = oneshot::channel();
+        let memory = memory_of(&write.ops);
+        self.overlay.add(position, dot.index, &write);
+        self.uncovered_memory += memory;
+        self.open.memory += memory;
+        self.open.size += size;
+        self.open.writes.push(write);
+        self.open.waiters.push(waiter);
+        Stamped { dot, seen: applied.id(), outcome }
+    }
+
+    /// Makes the next segment ask the gatherer for a drain. Returns that segment's position.
+    pub fn request_drain(&mut self) -> Position {
+        self.wants_drain = true;
+        self.next_position()
+    }
+
+    /// Makes the next segment tell the gatherer that a resent write is waiting for `home`.
+    pub fn request_home(&mut self, home: LogId) {
+        if !self.awaited_homes.contains(&home) {
+            self.awaited_homes.push(home);
+        }
+    }
+
+    /// Whether a new gatherer, or a resent write at any replica, is waiting for this log's next
+    /// segment.
+    pub fn is_awaited(&self) -> bool {
+        self.is_awaited
+    }
+
+    /// The gap that the gatherer asks this log to keep between pushes.
+    pub fn min_push_gap(&self) -> Duration {
+        self.min_push_gap
+    }
+
+    /// Whether there is any reason to push, apart from raising the floor.
+    pub fn has_unsent(&self) -> bool {
+        let has_request = self.wants_drain || !self.awaited_homes.is_empty();
+        has_request || self.is_awaited || !self.open.writes.is_empty()
+    }
+
+    /// Whether the unsent writes need more than one segment.
+    pub fn has_full_segment(&self) -> bool {
+        !self.full.is_empty()
+    }
+
+    /// Closes the first unsent segment. `applied` is the header of the last tide applied, which
+    /// every write that is still to be stamped will have seen.
+    pub fn cut(
+        &mut self,
+        applied: &Arc<TideHeader>,
+        send_timing: SendTiming,
+        wall_clock_ms: u64,
+        now: Instant,
+    ) -> CutSegment {
+        let position = self.next_position();
+        let (mut segment, floor) = (self.full.pop_front())
+            .unwrap_or_else(|| (std::mem::take(&mut self.open), applied.clone()));
+        let (writes, wants_drain) = (segment.writes.clone(), std::mem::take(&mut self.wants_drain));
+        let (applied, floor, acknowledged) = (applied.id(), floor.tide, self.saved);
+        let awaited_homes = std::mem::take(&mut self.awaited_homes);
+        self.is_awaited = false;
+        let contents = Segment {
+            send_timing,
+            wall_clock_ms,
+            acknowledged,
+            applied,
+            floor,
+            wants_drain,
+            writes,
+            awaited_homes,
+        };
+        let bytes = Arc::new(OnceLock::new());
+        segment.sent = Some(Sent { at: now, bytes: bytes.clone() });
+        self.segments.push_back(segment);
+        CutSegment { position, segment: contents, bytes }
+    }
+
+    /// Notes that every segment up to `upto` is in the bucket, and answers their writes.
+    pub fn acknowledge(&mut self, upto: Seq) {
+        assert!(upto < self.next_position().seq, "an unsent segment was acknowledged");
+        for seq in self.saved + 1..=upto {
+            self.saved = seq;
+            let segment = self.segment_mut(seq);
+            segment.complete(|| WriteOutcome::Saved);
+            if !segment.writes.is_empty() {
+                self.last_with_writes = seq;
+            }
+        }
+    }
+
+    /// The last segment that is known to be in the bucket, with all before it.
+    pub fn saved(&self) -> Seq {
+        self.saved
+    }
+
+    pub fn has_saved(&self, position: Position) -> bool {
+        position.log == self.id && position.seq <= self.saved
+    }
+
+    /// Whether a segment has gone unanswered for so long that more writes would only pile up.
+    pub fn is_stalled(&self, now: Instant) -> bool {
+        let sent = self.segment(self.saved + 1).and_then(|segment| segment.sent.as_ref());
+        sent.is_some_and(|sent| now - sent.at > MAX_AGE_FOR_WRITES)
+    }
+
+    /// The saved segments that no tide has covered, oldest first.
+    pub fn uncovered(&self) -> impl Iterator<Item = SavedSegment> {
+        (self.covered + 1..=self.saved).map_while(|seq| {
+            let (position, sent) =
+                (Position { log: self.id, seq }, self.segment(seq)?.sent.as_ref()?);
+            Some(SavedSegment { position, sent_at: sent.at, bytes: sent.bytes.get()?.clone() })
+        })
+    }
+
+    /// Whether `header` includes segments under this log's id that this log never sent.
+    pub fn is_contradicted_by(&self, header: &TideHeader) -> bool {
+        header.vector.logs.get(&self.id).is_some_and(|&seq| seq >= self.next_position().seq)
+    }
+
+    /// Records what `tide` says about this log. This must come before [`Self::report_overruled`] is
+    /// called for its rows.
+    pub fn on_tide_received(&mut self, tide: &Tide) {
+        self.record_included(&tide.header);
+        let tide_gap = Duration::from_millis(tide.announcements.send_timing.gap_ms.into());
+        self.min_push_gap =
+            if tide.announcements.send_timing.pressure > 0 { tide_gap } else { Duration::ZERO };
+        self.is_awaited |= tide.announcements.awaited_homes.contains(&self.id);
+    }
+
+    /// Notes which segments are in the tide with `header`, or before it.
+    fn record_included(&mut self, header: &TideHeader) {
+        let Some(&covered) = header.vector.logs.get(&self.id) else { return };
+        // A tide can arrive before the answer to a PUT, and also proves that the segment is saved.
+        self.acknowledge(covered);
+        for seq in self.covered + 1..=covered {
+            let segment = self.segment_mut(seq);
+            segment.included_in = Some(header.tide);
+            segment.sent = None;
+            let memory = segment.memory;
+            self.uncovered_memory -= memory;
+            self.covered_memory += memory;
+        }
+        // Nothing has checked that the header of a resync follows the last one, so its vector could
+        // be behind.
+        self.covered = self.covered.max(covered);
+        assert!(self.covered <= self.saved, "a tide covers a segment that is not saved");
+    }
+
+    /// Stops showing the segments that `header` covers. Forgets those that the tidemark has passed,
+    /// since no later delete can be concurrent with their writes.
+    pub fn on_tide_applied(&mut self, header: &TideHeader) {
+        self.overlay.forget_layers();
+        // After a resync, `on_tide_received` has not been called.
+        self.record_included(header);
+        while let Some(segment) = self.segments.pop_front_if(|segment| {
+            segment
+                .included_in
+                .is_some_and(|at| at <= header.tidemark || self.covered_memory > MAX_COVERED_MEMORY)
+        }) {
+            segment.writes.iter().for_each(|write| self.overlay.forget(write));
+            self.covered_memory -= segment.memory;
+            self.oldest += 1;
+        }
+        assert!(self.oldest <= self.covered + 1, "a segment that no tide covers was forgotten");
+    }
+
+    /// The last segment that reads show on top of the tides, if any.
+    pub fn shown(&self) -> Option<Position> {
+        let seq = self.last_with_writes;
+        (seq > self.covered).then_some(Position { log: self.id, seq })
+    }
+
+    /// What reads show of the row `key` on top of `tide`, the last tide applied.
+    pub fn shown_layer(&self, key: &RowKey, tide: TideNo) -> Option<Row> {
+        self.overlay.layer(key, tide, self.covered, self.saved)
+    }
+
+    /// The operations that reads show within `keys`, leaving out the segments up to `after`.
+    pub fn shown_rows(&self, keys: &KeyRange, after: Seq) -> Vec<(RowKey, Vec<OwnOp>)> {
+        self.overlay.rows(keys, self.covered.max(after), self.saved)
+    }
+
+    /// What the next write has seen of the row `key` on top of `tide`, saved or not.
+    pub fn stamped_layer(&self, key: &RowKey, tide: TideNo) -> Option<Row> {
+        self.overlay.layer(key, tide, self.covered, Seq::MAX)
+    }
+
+    /// Tells the writers of segment `first` and all after it that their writes will never appear.
+    pub fn refuse_from(&mut self, first: Seq) {
+        let skipped = first.saturating_sub(self.oldest) as usize;
+        let unsent = self.full.iter_mut().map(|(full, _)| full).chain([&mut self.open]);
+        for segment in self.segments.iter_mut().skip(skipped).chain(unsent) {
+            segment.complete(|| WriteOutcome::Refused);
+        }
+    }
+}
+
+/// However a log ends, the writes that were never sent are refused. The outcome of the other
+/// waiting writes is unknown (rule W5 in `docs/protocol.md`).
+impl Drop for OwnLog {
+    fn drop(&mut self) {
+        self.refuse_from(self.next_position().seq);
+    }
+}
+
+fn memory_of(ops: &[Op]) -> usize {
+    // A write with no operation still has a receipt.
+    ops.iter().map(|op| op.size() + OP_OVERHEAD).sum::<usize>().max(OP_OVERHEAD)
+}

@@ -1,0 +1,189 @@
+//! The steps of [`State`] that follow the bucket and the time: tides, snapshots and ticks.
+
+use std::sync::Arc;
+
+use tidemark_bucket::format::{Manifest, Tide, TideHeader};
+use tidemark_bucket::sst::Block;
+use tidemark_crdt::{TideNo, Tombstone};
+use tokio::time::Instant;
+
+use super::{CachedRow, EmptyRanges, OwnLog, State};
+use crate::cache::{CachedSst, Snapshot};
+
+/// A tide's rows, decompressed and ready to be applied under the lock.
+pub(crate) enum TideRows {
+    /// The blocks of a small tide.
+    Decoded(Vec<Arc<Block>>),
+    /// The effects of a large tide, which were computed without the lock.
+    Staged(StagedRows),
+    /// A block could not be decoded.
+    Undecodable,
+}
+
+/// What a large tide changes in the caches.
+pub(crate) struct StagedRows {
+    /// The cached rows that the tide touches. A row without a new state leaves the cache.
+    pub rows: Vec<(Vec<u8>, Option<CachedRow>)>,
+    /// The empty ranges, without the tide's keys.
+    pub empty_ranges: EmptyRanges,
+    /// The tide's tombstones, in key order.
+    pub deletes: Vec<(Vec<u8>, Tombstone)>,
+}
+
+impl State {
+    /// Applies the next tide (rule G1 in `docs/protocol.md`). `sst` holds its rows, if it has any.
+    pub fn apply_tide(
+        &mut self,
+        tide: &Tide,
+        sst: Option<Arc<CachedSst>>,
+        rows: TideRows,
+        now: Instant,
+    ) {
+        assert_follows(&self.header, &tide.header);
+        if self.layers.push(tide.header.tide, sst, now) > self.tide_budget {
+            self.evict_tides(now);
+        }
+        if let Some(own) = &mut self.own {
+            own.on_tide_received(tide);
+        }
+        match rows {
+            TideRows::Decoded(blocks) => blocks.iter().for_each(|block| self.apply_block(block)),
+            TideRows::Staged(staged) => self.apply_staged(staged),
+            // With nothing cached, a read of these rows decodes the tide and gets the error.
+            TideRows::Undecodable => self.clear_caches(),
+        }
+        self.set_header(tide.header.clone(), now);
+    }
+
+    fn apply_block(&mut self, block: &Block) {
+        self.empty_ranges.exclude_keys_of(block);
+        for (at, key) in block.keys().enumerate() {
+            self.rows.update(key, || block.value(at), self.header.tidemark);
+        }
+        if let Some(own) = &mut self.own {
+            for (key, tombstone) in block.tombstones(|key| own.has_written(key)) {
+                self.overruled_writes += own.report_overruled(key, tombstone);
+            }
+        }
+    }
+
+    /// Begins to stage the next tide. Until that tide is applied, the row cache takes no new rows,
+    /// since they would miss it.
+    pub fn begin_staging(&mut self) -> StagedRows {
+        self.rows.pause_inserts();
+        StagedRows {
+            rows: Vec::new(),
+            empty_ranges: self.empty_ranges.clone(),
+            deletes: Vec::new(),
+        }
+    }
+
+    fn apply_staged(&mut self, staged: StagedRows) {
+        let StagedRows { rows, empty_ranges, deletes } = staged;
+        self.rows.resume_with(rows, self.header.tidemark);
+        // A range that a scan has added during the staging is dropped, and found again later.
+        self.empty_ranges = empty_ranges;
+        let Some(own) = &mut self.own else { return };
+        let delete_of = |key: &[u8]| {
+            let at = deletes.binary_search_by(|(other, _)| other[..].cmp(key)).ok()?;
+            Some(&deletes[at])
+        };
+        let deletes: Vec<_> =
+            own.written_rows().filter_map(|key| delete_of(key.as_bytes())).collect();
+        for (key, tombstone) in deletes {
+            self.overruled_writes += own.report_overruled(key, *tombstone);
+        }
+    }
+
+    /// Replaces all but the own log with `snapshot`, whose last tide has `header` (rule R3).
+    pub fn resync(&mut self, header: Arc<TideHeader>, snapshot: Snapshot, now: Instant) {
+        self.start_from(header, snapshot, now);
+        self.wake.snapshot_manager = true;
+    }
+
+    /// As [`Self::resync`], for the snapshot manager itself, when it finds a local snapshot at
+    /// startup. That snapshot may be older than the state that it replaces.
+    pub fn start_from(&mut self, header: Arc<TideHeader>, snapshot: Snapshot, now: Instant) {
+        assert_eq!(snapshot.tide, header.tide, "the snapshot does not end with the header's tide");
+        self.layers.resync(snapshot);
+        // Nothing cached may stay. A row that was deleted in the skipped tides would come back,
+        // since its tombstone may be gone from the snapshot.
+        self.clear_caches();
+        self.set_header(header, now);
+    }
+
+    fn clear_caches(&mut self) {
+        self.rows.clear();
+        self.empty_ranges = EmptyRanges::default();
+    }
+
+    /// Makes `header` the last tide applied, and releases the own segments that it covers.
+    fn set_header(&mut self, header: Arc<TideHeader>, now: Instant) {
+        for (log, end) in &mut self.log_ends {
+            if header.vector.is_retired(*log) && header.tide == self.header.tide + 1 {
+                *end = end.or(self.header.vector.logs.get(log).copied());
+            }
+        }
+        if let Some(own) = self.own.take_if(|own| header.vector.is_retired(own.id())) {
+            self.retired = Some(own);
+        }
+        if let Some(own) = &mut self.own {
+            own.on_tide_applied(&header);
+        }
+        self.clock.observe(&header, now);
+        self.keys.advance_to(&header, now);
+        self.header = header;
+    }
+
+    /// Ends one step of the tide reader: a tide, a resync, or a probe that found no new tide.
+    /// `current_at` is the last time at which the tides applied were all that existed.
+    pub fn record_pull(&mut self, current_at: Option<Instant>) {
+        self.health.record_pull(current_at);
+        self.wake.waiters = true;
+        // The pusher must close a log that was retired, and push at once for one that is awaited.
+        self.wake.pusher |= self.own.as_ref().is_none_or(OwnLog::is_awaited);
+    }
+
+    /// Sends reads to `snapshot`, if it ends among the known tides. Returns whether it does.
+    pub fn install_snapshot(&mut self, snapshot: Arc<Snapshot>) -> bool {
+        self.wake.waiters = true;
+        self.layers.install(snapshot, self.header.tide)
+    }
+
+    /// See [`Layers::extend_back`](super::Layers::extend_back).
+    pub fn add_older_tides(
+        &mut self,
+        after: TideNo,
+        tides: Vec<(TideNo, Arc<CachedSst>)>,
+        now: Instant,
+    ) {
+        self.layers.extend_back(after, tides, now);
+    }
+
+    /// Brings the tides' memory within its budget, as far as pins allow.
+    pub fn evict_tides(&mut self, now: Instant) {
+        self.layers.evict(self.tide_budget, now);
+    }
+
+    /// Records a manifest that was just read. Concurrent reads can finish in any order, so an older
+    /// manifest is ignored.
+    pub fn record_manifest(&mut self, manifest: &Arc<Manifest>, now: Instant) {
+        if self.manifest.generation <= manifest.generation {
+            (self.manifest, self.manifest_read_at) = (manifest.clone(), now);
+        }
+    }
+
+    /// Records that the process is running. Waiters are woken, since some wait for time to pass.
+    pub fn tick(&mut self, now: Instant) {
+        self.health.tick(now);
+        self.wake.waiters = true;
+    }
+}
+
+/// The tide reader rejects a header that breaks these rules as corrupt, so a failure here is a bug.
+/// The clock is left out, because `repair` may rebuild a tide with an earlier clock.
+fn assert_follows(last: &TideHeader, next: &TideHeader) {
+    assert_eq!(next.tide, last.tide + 1, "a tide would be applied twice, or skipped");
+    assert!(next.tidemark >= last.tidemark, "the tidemark would go back");
+    assert!(next.vector.descends_from(&last.vector), "the version vector would go back");
+}

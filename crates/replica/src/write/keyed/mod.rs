@@ -1,0 +1,232 @@
+//! Writes with an idempotency key, which take effect once however often they are sent.
+//!
+//! The first attempt to take effect leaves a receipt, and later attempts are answered from it. Two
+//! replicas may each get an attempt at the same time, so optimistic concurrency control decides
+//! between them (rules K1 to K5 in `docs/protocol.md`).
+//!
+//! Each attempt goes through these steps, under one hold of the lock:
+//!
+//! 1. If its receipt may be gone, the attempt is rejected. That is so if a dated key is older than
+//!    the database remembers, or an attempt with a plain key has waited here for too long.
+//! 2. If this replica's log is the key's *home* and the key is young, the write takes the **fast
+//!    path**. It is stamped with its receipt as an ordinary write, unless the own log has the key.
+//! 3. If there is a receipt that has not expired, that is the answer.
+//! 4. If the home could still take the fast path, the attempt waits, and starts again.
+//! 5. The write is stamped as a **proposal**, guarded by its receipt. Of several proposals the
+//!    gatherer accepts at most one. Nothing shows a proposal, or answers it, before a tide has.
+//!    The receipt names the accepted proposal, which tells an attempt whether it was the first.
+//! 6. If the proposal was dropped and there is still no receipt, the attempt starts again. A new
+//!    gatherer drops every proposal from before its term. The new stamp is the one that a resent
+//!    request would get, and it too is made only while the client is still waiting.
+//!
+//! A failed `if_exists` is recorded like a write, and every later attempt gets that answer. So
+//! before an attempt records such a failure, it waits for a drain, and starts again.
+//!
+//! `journal/keyed-writes.md` has the simpler designs, and why they are wrong.
+
+mod receipt;
+mod request_hash;
+mod step;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_bucket::format::Features;
+use tidemark_crdt::{Batch, Decision, GATHERER_LOG, Op, Position, Receipt, Row, TideNo, WriteKey};
+
+use self::receipt::ReceiptLookup;
+use self::request_hash::request_hash;
+use self::step::Step;
+use super::{Saved, WriteRequest, drain_before_write, when_writable};
+use crate::shared::Shared;
+use crate::state::State;
+use crate::{Error, Outcome, Replica, RequestOptions, WriteError};
+
+/// The answer to one attempt of a keyed write.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct KeyedAnswer {
+    /// [`Outcome::Refused`] concerns this attempt only, unless the error is [`Error::NoSuchRow`].
+    pub result: Result<Saved, WriteError>,
+    /// Whether the answer repeats the outcome of another attempt.
+    pub replayed: bool,
+}
+
+impl Replica {
+    /// As [`Self::write`], but all calls with one `key`, to any replicas, take effect only once.
+    /// After a failure, call it again with the same key.
+    pub async fn write_keyed(
+        &self,
+        key: &WriteKey,
+        batch: Batch,
+        if_exists: bool,
+        options: &RequestOptions,
+    ) -> KeyedAnswer {
+        self.write_keyed_unless(key, batch, if_exists, options, || false).await
+    }
+
+    /// As [`Self::write_keyed`], for a server: see [`Self::write_unless`].
+    pub async fn write_keyed_unless(
+        &self,
+        key: &WriteKey,
+        batch: Batch,
+        if_exists: bool,
+        options: &RequestOptions,
+        abandoned: impl Fn() -> bool,
+    ) -> KeyedAnswer {
+        let checksum = checksum(key, &batch, if_exists);
+        let request = WriteRequest::new(&batch, if_exists, options, abandoned);
+        let (shared, ops) = (&*self.shared, batch.into_ops());
+        let mut attempt = KeyedAttempt {
+            shared,
+            key,
+            checksum,
+            ops,
+            arrived_at_uptime: shared.lock().header().keys.uptime,
+            needs_receipt: key.home().is_none(),
+            looked_up: None,
+            cutoff_tide: None,
+            has_drained: false,
+        };
+        let answer = attempt.serve(&request).await;
+        answer.unwrap_or_else(|failure| KeyedAnswer { result: Err(failure), replayed: false })
+    }
+}
+
+/// The checksum of the request, for its receipt. A client library's keys have a home and are unique
+/// by construction, so they get half as many bits, which saves space in every tide.
+fn checksum(key: &WriteKey, batch: &Batch, if_exists: bool) -> u32 {
+    let hash = request_hash(batch, if_exists) as u32;
+    if key.home().is_some() { hash >> 16 } else { hash }
+}
+
+/// One attempt of a keyed write, at this replica.
+struct KeyedAttempt<'a> {
+    shared: &'a Shared,
+    key: &'a WriteKey,
+    checksum: u32,
+    ops: Vec<Op>,
+    /// The uptime of the last tide applied when this attempt arrived.
+    arrived_at_uptime: Duration,
+    /// Whether the attempt is known not to take the fast path.
+    needs_receipt: bool,
+    /// The receipt's row, as of the end of a tide.
+    looked_up: Option<(Arc<Row>, TideNo)>,
+    /// A tide whose clock has ended the key's fast path.
+    cutoff_tide: Option<TideNo>,
+    /// Whether the tides applied hold every write that was saved before this attempt arrived.
+    has_drained: bool,
+}
+
+impl KeyedAttempt<'_> {
+    async fn serve(
+        &mut self,
+        request: &WriteRequest<'_, impl Fn() -> bool>,
+    ) -> Result<KeyedAnswer, WriteError> {
+        let (shared, deadline) = (self.shared, request.deadline);
+        shared.check_session(request.options).map_err(WriteError::refused)?;
+        shared
+            .require_feature(Features::KEYED_WRITES, deadline)
+            .await
+            .map_err(WriteError::refused)?;
+        let (receipt, replayed) = loop {
+            match self.next_step(request).await.map_err(|error| self.failure(error))? {
+                Step::Fast(stamped, receipt) => {
+                    let saved = stamped.saved(shared, deadline).await?;
+                    if matches!(receipt.decision, Decision::NoSuchRow(_)) {
+                        break (receipt, false);
+                    }
+                    return Ok(KeyedAnswer { result: Ok(saved), replayed: false });
+                }
+                Step::InOwnLog(position, receipt) => {
+                    let is_saved = |state: &mut State| state.has_saved(position).then_some(());
+                    shared.wait_until(deadline, is_saved).await.ok_or_else(|| self.timed_out())?;
+                    // A vector includes every position of a retired log, but the log may have ended
+                    // before the other attempt's segment.
+                    if shared.lock().own_log().is_some_and(|own| own.has_saved(position)) {
+                        break (receipt, true);
+                    }
+                }
+                Step::Proposed(dot) => {
+                    if let Some(receipt) = self.decided(dot, deadline).await? {
+                        break (receipt, receipt.proposal != Some(dot));
+                    }
+                }
+                Step::Found(receipt) => break (receipt, true),
+                Step::LookUp => self.needs_receipt = true,
+                Step::Drain => {
+                    drain_before_write(shared, request).await.map_err(WriteError::refused)?;
+                    self.has_drained = true;
+                }
+                Step::Wait(tide) => {
+                    shared.next_tide(tide, deadline).await.ok_or_else(|| self.timed_out())?;
+                }
+            }
+        };
+        self.answer(receipt, replayed, request).await
+    }
+
+    /// Fetches the receipt and then the rows of `if_exists`, as far as they are needed, for one
+    /// step.
+    async fn next_step(
+        &mut self,
+        request: &WriteRequest<'_, impl Fn() -> bool>,
+    ) -> Result<Step, Error> {
+        let shared = self.shared;
+        // The pin keeps the tides that arrive while the rows are fetched, so that the receipt can
+        // still be brought up to date afterwards.
+        let _pin;
+        if self.needs_receipt {
+            let lookup = {
+                let state = &mut *shared.lock();
+                shared.may_write(state, request.arrived)?;
+                _pin = state.pin_new_tides();
+                self.current_receipt(state)
+            };
+            if let ReceiptLookup::NeedsFetch = lookup {
+                self.look_up(request.deadline).await?;
+            }
+        }
+        when_writable(shared, request, |state, missing| self.step(state, request, missing)).await
+    }
+
+    async fn answer(
+        &self,
+        receipt: Receipt,
+        replayed: bool,
+        request: &WriteRequest<'_, impl Fn() -> bool>,
+    ) -> Result<KeyedAnswer, WriteError> {
+        let reused = || WriteError::refused(Error::KeyReused);
+        if receipt.checksum != self.checksum {
+            return Err(reused());
+        }
+        let position = match receipt.decision {
+            Decision::SavedInTide(tide) => Position { log: GATHERER_LOG, seq: tide },
+            Decision::SavedAtHome(seq) => {
+                Position { log: self.key.home().ok_or_else(reused)?, seq }
+            }
+            Decision::NoSuchRow(index) => {
+                let row = self.ops.get(index as usize).ok_or_else(reused)?.row.clone();
+                let result = Err(WriteError::refused(Error::NoSuchRow(row)));
+                return Ok(KeyedAnswer { result, replayed });
+            }
+        };
+        // The own log may just have ended. What it showed then comes back with a tide.
+        let session = |state: &mut State| {
+            let is_shown = state.has_reached(request.options) && state.has_saved(position);
+            is_shown.then(|| self.shared.session_at(&state.version()))
+        };
+        let session = self.shared.wait_until(request.deadline, session).await;
+        let session = session.ok_or_else(|| self.timed_out())?;
+        Ok(KeyedAnswer { result: Ok(Saved { position, session }), replayed })
+    }
+
+    /// The failure of an attempt that was not stamped.
+    fn failure(&self, error: Error) -> WriteError {
+        let outcome = if error == Error::KeyExpired { Outcome::Unknown } else { Outcome::Refused };
+        WriteError { outcome, error }
+    }
+
+    fn timed_out(&self) -> WriteError {
+        WriteError::unknown(self.shared.timeout_error())
+    }
+}

@@ -1,0 +1,78 @@
+//! Finding the receipt of an attempt's key, and keeping that knowledge current as tides arrive.
+
+use tidemark_crdt::{Dot, ElementRange, Receipt};
+use tokio::time::Instant;
+
+use super::KeyedAttempt;
+use crate::rows::with_rows;
+use crate::state::State;
+use crate::{Error, WriteError};
+
+/// What is known about a key's receipt as of the last tide applied.
+pub(super) enum ReceiptLookup {
+    /// The receipt's row has not been fetched, or cannot be brought up to date from memory.
+    NeedsFetch,
+    /// There is no receipt, or it has expired.
+    Absent,
+    Found(Receipt),
+}
+
+impl KeyedAttempt<'_> {
+    /// Fetches the receipt's row.
+    pub(super) async fn look_up(&mut self, deadline: Instant) -> Result<(), Error> {
+        let rows = std::slice::from_ref(self.key.receipt_row());
+        let found = with_rows(self.shared, rows, deadline, |state, mut rows| {
+            (rows.remove(0).into_row(), state.header().tide)
+        });
+        self.looked_up = Some(found.await?);
+        Ok(())
+    }
+
+    /// Brings the fetched row of the receipt up to the last tide applied, and reads the receipt.
+    pub(super) fn current_receipt(&mut self, state: &State) -> ReceiptLookup {
+        let (key, header) = (self.key.receipt_row(), state.header());
+        let catch_up = |(row, tide)| state.layers().catch_up(key, row, &ElementRange::ALL, tide);
+        let Some(row) = self.looked_up.take().and_then(catch_up) else {
+            return ReceiptLookup::NeedsFetch;
+        };
+        let receipt = Receipt::from_row(&row).filter(|it| !it.has_expired(&header.keys));
+        self.looked_up = Some((row, header.tide));
+        receipt.map_or(ReceiptLookup::Absent, ReceiptLookup::Found)
+    }
+
+    /// Waits for the tide that decides the proposal at `dot`, and returns the key's receipt. If
+    /// there is none, the proposal was dropped and will never appear.
+    pub(super) async fn decided(
+        &mut self,
+        dot: Dot,
+        deadline: Instant,
+    ) -> Result<Option<Receipt>, WriteError> {
+        let shared = self.shared;
+        let is_decided = |state: &mut State| {
+            // Once another attempt has left its receipt, this proposal can only be dropped.
+            let has_receipt = matches!(self.current_receipt(state), ReceiptLookup::Found(_));
+            (has_receipt || state.header().vector.includes(dot.position)).then_some(())
+        };
+        shared.wait_until(deadline, is_decided).await.ok_or_else(|| self.timed_out())?;
+        loop {
+            let (lookup, is_expired) = {
+                let state = shared.lock();
+                (self.current_receipt(&state), self.is_expired(state.header()))
+            };
+            let receipt = match lookup {
+                ReceiptLookup::NeedsFetch => {
+                    self.look_up(deadline).await.map_err(WriteError::unknown)?;
+                    continue;
+                }
+                ReceiptLookup::Absent => None,
+                ReceiptLookup::Found(receipt) => Some(receipt),
+            };
+            // `KeyExpired` would tell the client that this attempt was not stored. And the receipt
+            // of a plain key may by now belong to a later use of the key.
+            if is_expired && receipt.is_none_or(|it| it.until.is_some()) {
+                return Err(WriteError::unknown(Error::Timeout));
+            }
+            return Ok(receipt);
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! The life cycle of the own log: ask for one, push until a seal ends it, clean up, and ask again.
+//!
+//! See rules W1, W5 and W6 in `docs/protocol.md`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{BoxStream, FuturesUnordered};
+use futures::{Stream, StreamExt, stream};
+use tidemark_bucket::format::{JoinRequest, Seal};
+use tidemark_bucket::log::{PutOutcome, delete_seals, is_true_seal, put_slot};
+use tidemark_bucket::timing::{JOIN_RESEND_INTERVAL, MAX_AGE_FOR_WRITES};
+use tidemark_bucket::{Backoff, Nonce, ObjectKey};
+use tidemark_crdt::Position;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::push::Pusher;
+use super::segment_repair::run_segment_repair;
+use crate::shared::Shared;
+use crate::state::{OwnLog, SavedSegment};
+
+/// The pause after a join request could not be stored.
+const JOIN_BACKOFF: Backoff = Backoff::from_millis(200);
+/// If the outcome of an ended log's writes is not known after this long, it is reported as unknown.
+const COMPLETION_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Runs one log after another. Returns only after a clean shutdown.
+pub(crate) async fn run_logs(shared: Arc<Shared>) {
+    let mut cleanups = FuturesUnordered::new();
+    while !shared.lock().is_closing() {
+        let lifecycle = async {
+            let nonce = request_log(&shared).await?;
+            // A join request that stayed in the bucket could be admitted a second time. The
+            // gatherer deletes it too, so the log does not wait for this DELETE.
+            let bucket = shared.bucket.clone();
+            let delete_join = async move { bucket.delete(&[ObjectKey::Join(nonce)]).await };
+            let _deleting = shared.bucket.env().spawn(delete_join);
+            Pusher::new(&shared).run().await
+        };
+        let mut lifecycle = std::pin::pin!(lifecycle);
+        let ended = loop {
+            tokio::select! {
+                biased;
+                ended = &mut lifecycle => break ended,
+                Some(()) = cleanups.next() => {}
+            }
+        };
+        cleanups.extend(ended.map(|ended| clean_up(&shared, ended)));
+    }
+    cleanups.count().await;
+}
+
+/// Asks for a log until a tide grants one, or the replica shuts down. Returns the nonce of the join
+/// request that was granted.
+async fn request_log(shared: &Shared) -> Option<Nonce> {
+    let nonce = Nonce(shared.bucket.env().random());
+    let config = &shared.config;
+    let join = JoinRequest::new(&config.name, &config.region);
+    let send_requests = async {
+        loop {
+            let request = join.encode(nonce, shared.bucket.env().wall_clock_ms());
+            let is_stored = shared.bucket.put(ObjectKey::Join(nonce), request).await.is_ok();
+            // The gatherer may be unable to list the join requests, so the nonce is also stored
+            // under one of a few keys that the gatherer knows.
+            if is_stored {
+                let mailbox =
+                    ObjectKey::Mailbox(shared.bucket.env().random() % ObjectKey::MAILBOXES);
+                shared.bucket.put(mailbox, nonce.to_string().into()).await.ok();
+            }
+            match is_stored {
+                true => sleep(JOIN_RESEND_INTERVAL).await,
+                false => JOIN_BACKOFF.wait(shared.bucket.env()).await,
+            }
+            // A replica that is behind cannot tell whether it has been admitted already.
+            let is_recent = |age: &Duration| *age <= MAX_AGE_FOR_WRITES;
+            shared.wait(|state| state.pull_age(Instant::now()).filter(is_recent)).await;
+        }
+    };
+    let admitted_or_closing = shared.wait(|state| {
+        let log = state.open_log(nonce);
+        (log.is_some() || state.is_closing()).then_some(log)
+    });
+    let log = tokio::select! {
+        biased;
+        log = admitted_or_closing => log,
+        never = send_requests => never,
+    };
+    match log {
+        Some(log) => tracing::info!(log, "joined"),
+        None => shared.bucket.delete(&[ObjectKey::Join(nonce)]).await.unwrap_or(()),
+    }
+    log.map(|_| nonce)
+}
+
+/// A log that takes no more writes.
+pub(super) struct EndedLog<'a> {
+    own: OwnLog,
+    /// The outcomes of the PUTs that were in flight, in the order of their slots.
+    stored: BoxStream<'a, (Position, PutOutcome)>,
+}
+
+/// Closes a log that another process has sealed, and refuses its unsent writes.
+pub(super) fn close_sealed_log<'a>(
+    shared: &Shared,
+    stored: impl Stream<Item = (Position, PutOutcome)> + Send + 'a,
+) -> Option<EndedLog<'a>> {
+    let mut own = shared.lock().close_log()?;
+    tracing::warn!(log = own.id(), "this replica's log was sealed");
+    own.refuse_from(own.next_position().seq);
+    Some(EndedLog { own, stored: stored.boxed() })
+}
+
+/// Completes an ended log's writes, repairs its segments until the log is retired, and then deletes
+/// its seals (rule L5). The next log does not wait for this.
+async fn clean_up(shared: &Shared, ended: EndedLog<'_>) {
+    let (last_saved, uncovered) = complete_writes(shared, ended).await;
+    let first_uncovered = || {
+        let header = shared.lock().header().clone();
+        uncovered.iter().find(|segment| !header.vector.includes(segment.position)).cloned()
+    };
+    let retired =
+        shared.wait(|state| state.header().vector.is_retired(last_saved.log).then_some(()));
+    tokio::select! {
+        biased;
+        () = retired => {}
+        () = run_segment_repair(&shared.bucket, first_uncovered) => {}
+    }
+    let end = shared.lock().forget_log(last_saved.log);
+    delete_seals(&shared.bucket, last_saved, end).await;
+}
+
+/// Answers each waiting write as saved or refused, where that can be shown. Returns the last
+/// segment that was saved, and the saved segments that the gatherer may still need.
+async fn complete_writes(shared: &Shared, ended: EndedLog<'_>) -> (Position, Vec<SavedSegment>) {
+    let EndedLog { mut own, mut stored } = ended;
+    let complete = async {
+        while let Some((position, put_outcome)) = stored.next().await {
+            if put_outcome == PutOutcome::Ours || own.has_saved(position) {
+                own.acknowledge(position.seq);
+                continue;
+            }
+            // A write at or after a true seal never counts. In every other case the outcome stays
+            // unknown, which is what dropping `own` reports (rule W5).
+            if put_outcome != PutOutcome::Other
+                && is_true_seal(&shared.bucket, position).await.unwrap_or(false)
+            {
+                own.refuse_from(position.seq);
+            }
+            break;
+        }
+    };
+    timeout(COMPLETION_TIMEOUT, complete).await.ok();
+    (Position { log: own.id(), seq: own.saved() }, own.uncovered().collect())
+}
+
+/// Ends the own log at a clean shutdown, when all its segments are stored.
+pub(super) async fn seal_own_log(shared: &Shared) -> Option<EndedLog<'_>> {
+    let own = shared.lock().close_log()?;
+    let key = ObjectKey::Segment(own.next_position());
+    put_slot(&shared.bucket, key, Seal::FINAL.encode(key)).await;
+    Some(EndedLog { own, stored: stream::empty().boxed() })
+}

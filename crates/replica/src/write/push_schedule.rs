@@ -1,0 +1,124 @@
+//! When to push: group commit at a fixed interval. No I/O.
+//!
+//! PUTs are most of the cost, so the interval cannot be short. The writes of far replicas are the
+//! last to be seen, so those replicas get a larger share of the PUTs and of the gatherer's probes.
+
+use std::time::Duration;
+
+use tidemark_bucket::format::SendTiming;
+use tokio::time::Instant;
+
+/// How a log is timed, given its replica's distance from the bucket.
+struct Timing {
+    gap: Duration,
+    /// The most that the gatherer is asked to wait for a slow PUT before its first probe. The
+    /// gatherer is near the bucket, so a probe that misses costs it little time.
+    max_jitter: Duration,
+}
+
+const NEAR: Timing =
+    Timing { gap: Duration::from_millis(115), max_jitter: Duration::from_millis(45) };
+const FAR: Timing =
+    Timing { gap: Duration::from_millis(80), max_jitter: Duration::from_millis(10) };
+/// The gap that a segment announces when the next one is sent straight after it. The gatherer asks
+/// for the next one this often, so it is not zero.
+const BURST_GAP_MS: u16 = 20;
+/// After this many segments with no pause between them, the log is announced as steady.
+const STEADY_AFTER: u32 = 5;
+
+/// What a replica knows about the store and the fleet when it pushes.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Conditions {
+    pub is_far: bool,
+    /// How much later than usual this replica's slowest PUTs are acknowledged.
+    pub jitter: Duration,
+    /// Whether this replica is short of CPU.
+    pub is_short_of_cpu: bool,
+    /// Whether the store is short of capacity for tides or segments.
+    pub is_throttled: bool,
+    /// The gap that the gatherer asks every replica to keep, while the fleet is under pressure.
+    pub min_gap: Duration,
+}
+
+impl Conditions {
+    fn pressure(&self) -> u8 {
+        let flag = |is_set: bool, flag: u8| if is_set { flag } else { 0 };
+        flag(self.is_short_of_cpu, SendTiming::SHORT_OF_CPU)
+            | flag(self.is_throttled, SendTiming::THROTTLED)
+    }
+}
+
+/// The schedule of one log's pushes.
+pub(super) struct PushSchedule {
+    fixed_gap: Option<Duration>,
+    origin: Instant,
+    /// The earliest time for the next push, and the gap that led to it.
+    next: Option<(Instant, Duration)>,
+    back_to_back: u32,
+}
+
+impl PushSchedule {
+    pub fn new(fixed_gap: Option<Duration>) -> Self {
+        Self { fixed_gap, origin: Instant::now(), next: None, back_to_back: 0 }
+    }
+
+    /// The earliest time for the next push.
+    pub fn earliest(&self) -> Instant {
+        self.next.map_or(self.origin, |(at, _)| at)
+    }
+
+    /// Notes that a segment is sent `now`, and returns the timing for it to announce.
+    pub fn push(&mut self, now: Instant, has_unsent: bool, conditions: Conditions) -> SendTiming {
+        // Consecutive pushes keep to an exact schedule, so that the gatherer can time its probes.
+        let on_schedule = self.next.filter(|&(due, gap)| has_unsent && now - due < gap / 10);
+        let at = on_schedule.map_or(now, |(due, _)| due);
+        self.back_to_back = match on_schedule {
+            Some(_) => (self.back_to_back + 1).min(2 * STEADY_AFTER),
+            None => self.back_to_back / 2,
+        };
+        let timing = if conditions.is_far { FAR } else { NEAR };
+        let gap = self.fixed_gap.unwrap_or(timing.gap).max(conditions.min_gap);
+        self.next = Some((at + gap, gap));
+        SendTiming {
+            at_ms: (at - self.origin).as_millis() as u64,
+            gap_ms: gap.as_millis().try_into().unwrap_or(u16::MAX),
+            steady: self.back_to_back >= STEADY_AFTER,
+            jitter_ms: conditions.jitter.min(timing.max_jitter).as_millis() as u16,
+            pressure: conditions.pressure(),
+        }
+    }
+
+    /// The timing of a segment that is sent `now` and is not the last of its burst. The next
+    /// segment stays due.
+    pub fn push_in_burst(&self, now: Instant) -> SendTiming {
+        let at_ms = (now - self.origin).as_millis() as u64;
+        SendTiming { at_ms, gap_ms: BURST_GAP_MS, ..SendTiming::default() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pushes_that_are_a_little_late_keep_to_the_schedule_and_a_pause_ends_it() {
+        for (is_far, gap_ms) in [(false, 115), (true, 80)] {
+            let (mut schedule, conditions) =
+                (PushSchedule::new(None), Conditions { is_far, ..Conditions::default() });
+            let mut push_after = |late_ms| {
+                schedule.push(
+                    schedule.earliest() + Duration::from_millis(late_ms),
+                    true,
+                    conditions,
+                )
+            };
+            push_after(0);
+            for number in 1..=20 {
+                let send_timing = push_after(3);
+                assert_eq!((send_timing.at_ms, send_timing.steady), (number * gap_ms, number >= 5));
+            }
+            push_after(500);
+            assert!(!push_after(500).steady);
+        }
+    }
+}

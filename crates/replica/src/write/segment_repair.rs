@@ -1,0 +1,52 @@
+//! Storing a saved segment again if the bucket has lost or damaged it.
+//!
+//! The gatherer cannot read a log beyond such a segment. The owner keeps each segment's bytes until
+//! a tide covers it, and so can repair it (rule X3 in `docs/protocol.md`).
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidemark_bucket::format::Seal;
+use tidemark_bucket::{Bucket, Error, ObjectKey, Result};
+use tidemark_crdt::Position;
+use tokio::time::sleep;
+
+use crate::state::SavedSegment;
+
+/// A saved segment that no tide has covered after this long is checked for damage or loss.
+const CHECK_SEGMENT_AFTER: Duration = Duration::from_secs(2);
+
+/// Keeps checking the oldest saved segment that no tide covers. Never returns.
+pub(super) async fn run_segment_repair(
+    bucket: &Bucket,
+    first_uncovered: impl Fn() -> Option<SavedSegment>,
+) {
+    loop {
+        sleep(CHECK_SEGMENT_AFTER / 2).await;
+        if let Some(SavedSegment { position, sent_at, bytes }) = first_uncovered()
+            && sent_at.elapsed() > CHECK_SEGMENT_AFTER
+        {
+            repair_segment(bucket, position, bytes).await.ok();
+        }
+    }
+}
+
+/// Makes sure that the saved segment at `position` still has its `bytes`.
+async fn repair_segment(bucket: &Bucket, position: Position, bytes: Bytes) -> Result<()> {
+    let key = ObjectKey::Segment(position);
+    match bucket.get_versioned(key).await? {
+        Some(held) if held.value == bytes || Seal::decode(key, &held.value).is_ok() => {}
+        Some(held) => {
+            tracing::warn!(%key, "writing a damaged segment again");
+            bucket.swap(key, bytes, &held.revision).await?;
+        }
+        // This replica is behind the tides, and the segment has been swept.
+        None if bucket.manifest().await?.value.header.vector.includes(position) => {}
+        None => {
+            Error::lost(key).raise_alarm();
+            tracing::warn!(%key, "writing a lost segment again");
+            bucket.create(key, bytes).await?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,42 @@
+"""What the web tests share: a cluster with the settings of `tidemark dev`, writes and a browser."""
+
+import contextlib
+import json
+import os
+import shutil
+from pathlib import Path
+
+from cluster import Cluster, send
+
+TOKENS = {"read": "only-looking", "admin": "all-hands"}
+
+
+@contextlib.contextmanager
+def running_cluster(folder, replicas=3, latency="none", tokens=False):
+    cluster = Cluster(Path(folder))
+    cluster.variables["TIDEMARK_SNAPSHOT_EVERY"] = "1s"
+    if tokens:
+        token_file = Path(folder, "tokens")
+        token_file.write_text("".join(f"{role} {token}\n" for role, token in TOKENS.items()))
+        cluster.variables["TIDEMARK_TOKEN_FILE"] = str(token_file)
+    try:
+        cluster.start(replicas, compactors=2, compactor_flags=["--expire"], latency=latency)
+        yield cluster
+    finally:
+        cluster.stop()
+
+
+def write(replica, *ops):
+    send("POST", f"{replica.url}/v1/write", json.dumps({"ops": ops}).encode(), TOKENS["admin"])
+
+
+def op(kind, key, field=None, table="shipments", **rest):
+    return {"op": kind, "table": table, "key": key, **({"field": field} if field else {}), **rest}
+
+
+def launch_chromium(playwright):
+    """The system's own Chromium, which is told to use no proxy."""
+    names = [os.environ.get("CHROMIUM", "chromium"), "chromium-browser", "google-chrome"]
+    path = next(filter(None, map(shutil.which, names)), None)
+    assert path, "install Chromium, or name it in the variable CHROMIUM"
+    return playwright.chromium.launch(executable_path=path, args=["--no-proxy-server"])

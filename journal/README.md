@@ -1,0 +1,166 @@
+# The journal
+
+These are Tidemark's design records. A **decision** gives a problem, the options with their measurements, and the
+choice. A **record** reports runs, tests or reviews. Both keep the failures and the wrong guesses.
+
+An entry describes the code at the commits that it names. For the system as it is now, read
+[the architecture](../docs/architecture.md) and [the protocol](../docs/protocol.md). A **superseded** entry stays, because it shows why its design was given up.
+*Version one* is the first complete design, up to `d10981a`, and *version two* is the work after it.
+
+To understand the design, start with [the sealed log](sealed-log.md), [gathering](gathering.md) and [the causal context](causal-context.md).
+
+## The protocol
+
+| Entry | Kind | Subject |
+|---|---|---|
+| [sealed-log](sealed-log.md) | Decision | How a paused writer is fenced without a lease. |
+| [gathering](gathering.md) | Decision | One sequencer, measured against every replica reading every log. |
+| [causal-context](causal-context.md) | Decision | One tide number as a write's causal context, and how a delete wins. |
+| [takeover](takeover.md) | Decision | Replacing a dead gatherer quickly, and letting a slow one finish. |
+| [strong-reads](strong-reads.md) | Decision | The drain, a read barrier over all logs. |
+| [sweeping](sweeping.md) | Decision | Garbage collection that is safe when a DELETE takes effect late. |
+| [keyed-writes](keyed-writes.md) | Decision | Writes that take effect once: receipts, proposals and homes. |
+| [plain-keys](plain-keys.md) | Decision | Any string as an idempotency key. |
+| [expiry](expiry.md) | Decision | Deleting expired rows without losing an extension. |
+| [clock](clock.md) | Decision, partly superseded by its own later sections | The database's clock: first a vote, now two witnesses. |
+| [outage-of-list](outage-of-list.md) | Decision | Working on while LIST or DELETE fails. |
+| [lost-objects](lost-objects.md) | Decision | Detecting lost objects, rolled-back buckets and reused prefixes. |
+
+## Latency and the store's client
+
+| Entry | Kind | Subject |
+|---|---|---|
+| [short-gaps](short-gaps.md) | Decision | The present push gap and tide gap. |
+| [gaps](gaps.md) | Superseded by [in-step](in-step.md), then [short-gaps](short-gaps.md) | The first choice of those gaps, and what each costs. |
+| [in-step](in-step.md) | Superseded by [short-gaps](short-gaps.md) | Timing each push to arrive just before a tide. |
+| [probe-estimator](probe-estimator.md) | Decision | One estimator for when to ask for a log's next slot. |
+| [probing](probing.md) | Superseded by [probe-estimator](probe-estimator.md) | The first rules for that, measured against blind polling. |
+| [hedging](hedging.md) | Decision, partly superseded by [probe-estimator](probe-estimator.md#hedges) | Hedged requests, and their budget. |
+| [connections](connections.md) | Decision | A connection pool that avoids handshakes and TCP slow start. |
+| [replay](replay.md) | Decision | Catching up on many tides after a time without compaction. |
+
+## Storage and caches
+
+| Entry | Kind | Subject |
+|---|---|---|
+| [snapshot-format](snapshot-format.md) | Decision | SSTs for which a cold read is one round trip. |
+| [tide-format](tide-format.md) | Decision | A columnar encoding that makes tides smaller and cheaper to apply. |
+| [compaction-policy](compaction-policy.md) | Decision | When runs are merged, and the write amplification. |
+| [large-rows](large-rows.md) | Decision | Storing and reading rows of any size. |
+| [caching](caching.md) | Decision | What a replica caches, and why. |
+| [scans](scans.md) | Decision | Scans that do not open every recent tide. |
+| [disk-quota](disk-quota.md) | Decision | Keeping a replica's files within `--disk`. |
+
+## Overload
+
+| Entry | Kind | Subject |
+|---|---|---|
+| [overload](overload.md) | Decision, partly superseded by its own later sections | The collapse at 300 replicas, and load shedding. |
+| [throttling](throttling.md) | Decision, partly superseded by its own later sections | Backpressure when the store answers 503. |
+| [fetch-limits](fetch-limits.md) | Decision, partly superseded by [throttling](throttling.md) | Admission control for cold reads. |
+| [answer-memory](answer-memory.md) | Decision | One memory budget for answers, and watches that keep up or end. |
+| [bounded-work](bounded-work.md) | Decision | Removing quadratic steps, and steps that block a replica. |
+| [adaptive-rules](adaptive-rules.md) | Record | A count of the feedback rules, and which were removed. |
+
+## The API, the clients and the operator's commands
+
+| Entry | Kind | Subject |
+|---|---|---|
+| [http-server](http-server.md) | Decision | The cost of a request, disconnected clients, and HTTP/2. |
+| [hostile-clients](hostile-clients.md) | Decision | Cross-origin requests, silent connections and forged tokens. |
+| [clients](clients.md) | Decision | Two wrong answers from the client libraries, and their fixes. |
+| [python-transport](python-transport.md) | Decision | The Python client's HTTP transport, under a server's load. |
+| [proving-a-store](proving-a-store.md) | Decision | How `init` tests a store's conditional writes. |
+| [import](import.md) | Decision | Loading 400 million unsorted rows, all or nothing. |
+| [export](export.md) | Decision | A consistent backup while compaction goes on. |
+| [repair](repair.md) | Decision | What `repair` can restore, and what it refuses to guess. |
+| [upgrade](upgrade.md) | Decision | Switching format features on in a rolling upgrade. |
+| [data-folder](data-folder.md) | Decision | Marking and locking the folder that `--data` names. |
+
+## Testing
+
+| Entry | Kind | Subject |
+|---|---|---|
+| [simulator](simulator.md) | Decision | Deterministic simulation of the real engine, and what it found. |
+| [simulating-losses](simulating-losses.md) | Decision | Adding lost objects, replaced buckets, wrong clocks and slow machines to it. |
+| [thread-races](thread-races.md) | Decision | A race between threads, and testing with randomized schedules. |
+| [torture](torture.md) | Decision | Fault injection on real processes, with a checked history. |
+| [checkers](checkers.md) | Decision | One set of conflict rules for torture and the benchmark. |
+| [planted-bugs](planted-bugs.md) | Record | Known bugs put into the code, and which checks caught them. |
+| [rare-failures](rare-failures.md) | Record | The last random runs that failed, each with its cause. |
+| [audit](audit.md) | Record | Runs of the independent black-box checker. |
+| [reviews](reviews.md) | Record | Defects found by reading the code. |
+| [changed-tests](changed-tests.md) | Record | Each fault test that was changed, and whether it is still as strict. |
+
+## The benchmark and the local store
+
+| Entry | Kind | Subject |
+|---|---|---|
+| [benchmark](benchmark.md) | Decision | How visible time is measured, and answers are checked, at 300 replicas. |
+| [spread-benchmark](spread-benchmark.md) | Decision | The benchmark on several machines. |
+| [store-durability](store-durability.md) | Decision | How the local store makes a PUT durable before it answers. |
+| [store-speed](store-speed.md) | Decision | Keeping the local store's CPU use and timing error small. |
+| [cloud-profile](cloud-profile.md) | Decision | The local store's model of S3's latency and limits. |
+
+## Measurements
+
+[Performance](../docs/performance.md) has the latest results.
+
+| Entry | Kind | Subject |
+|---|---|---|
+| [baseline](baseline.md) | Record | The first working commit, against later ones. |
+| [traffic](traffic.md) | Record | Hot rows, large writes, bursts and silence. |
+| [workloads](workloads.md) | Record | Four workloads from published studies. |
+| [stalls](stalls.md) | Record | The stalls and slow starts of the first half hour at full scale. |
+| [replica-cpu](replica-cpu.md) | Record | Where a replica's CPU time goes, and a target that was missed. |
+| [scale](scale.md) | Decision and record | 1,000 logs, and 300,000 writes a second. |
+| [three-sites](three-sites.md) | Record | Separate machines, with the delay in the network. |
+| [seaweedfs-cluster](seaweedfs-cluster.md) | Record | A distributed store under Tidemark: its safety and capacity. |
+| [slatedb](slatedb.md) | Record | Tidemark and SlateDB on the same store. |
+
+## The code itself
+
+| Entry | Kind | Subject |
+|---|---|---|
+| [redesign](redesign.md) | Decision | The present layout and vocabulary. |
+| [replica-state](replica-state.md) | Decision | Private state, named steps, and who wakes whom. |
+| [invariants](invariants.md) | Decision | What writers assert and readers check in headers and manifests. |
+
+## Former words and paths
+
+The entries use the present words. The commits that they cite use the former ones, and so may a name or a path that an entry quotes.
+
+| Formerly | Now |
+|---|---|
+| follower; leap, start over | tide reader; resync |
+| reign | term (of a gatherer), epoch (of a compactor) |
+| ledger | header builder |
+| pulse; beat; rhythm, cadence | send timing; tick; schedule |
+| twin | hedged request |
+| sign of life; patience | heartbeat; timeout |
+| table (a sorted file) | SST |
+| join (the object) | join request |
+| copy (of a keyed write); copy (on a replica's disk) | attempt; local snapshot |
+| guard (of an operation), fringe | causal context |
+| bare; settled; trim | value-only; stable; drop stable metadata |
+| slice; holdings; drafts | subcompaction; live files; pending files |
+| aids; barrens; wade | indexes and filters; empty ranges; skip tombstones |
+| bulk thread | background thread |
+| frozen, asleep; woke | paused; resumed |
+| storm | random run (in the simulator), fault round (in torture and the audit) |
+| story; calm | scenario; liveness phase |
+
+| Former path | Now |
+|---|---|
+| `crates/compactor/src/gather` | `crates/gatherer/src` |
+| its `reign.rs`, `ledger.rs`, `rhythm.rs`, `pressure.rs` | `term.rs`, `header_builder.rs`, `schedule.rs`, `backpressure.rs` |
+| `crates/compactor/src/tree` | `crates/lsm/src` |
+| `crates/bucket/src/store`, and its `http` | `crates/bucket/src/client`, and its `pool` |
+| `crates/bucket/src/table` | `crates/bucket/src/sst` |
+| `crates/replica/src/keep` | `crates/replica/src/snapshot` |
+| `crates/replica/src/layers` | `crates/replica/src/state` and `cache` |
+| `crates/replica/src/load`, `memory` | `crates/replica/src/admission` |
+| `crates/store` | `crates/devstore` |
+| `crates/sim`, `races`, `lab`, `acceptance`; `audit`, `fuzz` | The same names under `testing` |
+| `tests/stories`, in the simulator and the lab | `tests/scenarios` |
+| `comparisons`, and the examples that were measurements | `experiments` |

@@ -1,0 +1,160 @@
+# The last failing random runs
+
+## The problem
+
+Of about 143,000 random runs on b5893c6, seven failed. Earlier runs had left five more causes, whose seeds
+had since shifted. Each was traced on the commit where it failed. Each fix has a scenario, because any
+change shifts the schedules, and a seed that passes afterwards proves little.
+The seeds from 40000000 on are from a later run of 70,000 random runs, on f69ef5d.
+
+## Causes
+
+| Random run | Cause | Fix |
+|---|---|---|
+| `faults` 20011744: a read is told that a tide is corrupt | The tide was swept, and a false seal took its slot. The reader found too few bytes, and then asked for the object's size to recognise a seal. By then the seal had been deleted too. | The reader asks the manifest, as everyone else does who meets a seal. An unreadable tide that the snapshot covers is gone, and not corrupt. |
+| `loss` 20002496 and 20016640, `keyed-mixed` 20006172: a live owner does not store its lost segment again | The owner read one of its own segments back, got damaged bytes twice, and ended its log. It then dropped the saved segments that no tide had covered. | The owner keeps those segments, and repairs them until the log is retired. |
+| A replica asks for a new log 2 s late while LIST hangs | It first listed the old log's seals, to tell the waiting writes their outcome. | All work on an ended log now runs beside the next log. |
+| `keyed` 20015480: a replica has no log after 10 s | While LIST and DELETE hung, the gatherer waited a second for each in turn, and read the mailboxes only every 2.3 s. The replica's name was also overwritten there three times. | The gatherer no longer waits for the deletion. |
+| `keyed` 20020900, `clocks` 10019897: a read times out with `keep` 0 | One task both downloads the local snapshot and moves reads to the newest snapshot. While it downloaded, reads stayed on files that had been swept. | A read that finds a file gone interrupts the download. Files that are on the disk are kept. |
+| `clocks` 10014772: a new log is sealed after 2.9 s, with `retire-after` at 3 s | Each stored tide added the time since the previous tide to each log's silence, although up to 1.1 s of it came before the log was admitted or raised its floor. | The count begins at the next stored tide. |
+| `slow` 10010231: a large segment is not stored for 11 s after an outage | Each timeout of a large upload doubled the time allowed for its bytes, as it must on a slow link. An outage did the same, so the attempt that was lost at its end had the longest timeout. | The timeout does not double if small writes timed out during the attempt and none was answered. |
+| The scenario of a late attempt with `if_exists`, with tides every 50 ms: the answer takes 3.4 s | An awaited home's answer is an empty segment, which caused no tide. In a quiet database the write waited up to a second for the next one. | The answer causes a tide. In 200 seeds the longest wait was then 2.8 s. |
+| `loss` 10007004: the bucket is not compact in time | The check allows time for each file, but counted the files before the first compactor had folded the backlog. | It counts them afterwards. See [changed tests](changed-tests.md). |
+| `clocks` 40003468 and 40008182, `keyed-mixed` 40004113, `restore` 40005056 and 40005427: a replica has every tide, but takes no writes | A new tide reader counts as current only after one 404 has been checked against the manifest, and its first 404s had gone unchecked. While fetches are limited, a tide comes at every tick. Without writes those tides are not steady, so they get no calibration probes, and no 404 came again. | Such a tide reader asks for a slot that should still be free, as one does that every snapshot overtakes. |
+| `faults` 40002704: a digest is refused 10 s after the faults | The limit on fetches was still in force. Only one read may wait for it, and a watch had taken that place. | Watches have a place of their own. |
+
+## Rejected, and wrong guesses
+
+- *Reading a damaged slot until the same bytes come twice,* before the owner ends its log. Two answers
+  can be damaged in the same way, and a log can end for other reasons. Ending a log is always safe, so
+  the defect was to forget its segments.
+- *Doubling the timeout only if another write was answered meanwhile.* An import may send no other
+  write, and would then never get through a slow link.
+- The early seal in `clocks` 10014772 was first blamed on the 2 s that an awaited home has to answer.
+  The sum of the times between its tides explains it without that.
+- *Trusting a tide reader's estimate of the delay without a checked 404.* A lost tide that is put back looks
+  like one that has just been stored, so a replica that is far behind could believe that it is current.
+- *No tide at every tick while fetches are limited.* The limit would reach the replicas up to a second
+  late, and a long `tide-gap` gives the same pattern of tides.
+
+## What is left
+
+- With a `keep` of a few seconds, a scan or digest that takes longer than 5 s begins again whenever it loses a file
+  and a row has changed. A read can also lose a tide, which stays for only 2 s, if the replica has no memory for it.
+- An upload that is lost in an outage is still retried only after its timeout, which is 4 s and a second
+  for each megabyte.
+- Replicas can still overwrite each other in the mailboxes several times in a row.
+
+## 20,000 random runs of each kind, at `a2c8489`
+
+Of seeds 50000000 to 50019999 of the seven kinds, five failed. Of 50,000 more from seed 60000000, two failed.
+Each was traced at `cd17eb4`. The first two rows are from earlier runs, at `f69ef5d` and `942d316`.
+
+| Random run | Cause | Fix |
+|---|---|---|
+| `loss` 40001146: six saved writes are lost with no alarm | A standby read a log's seal, and the store then lost that seal. The owner saved writes behind it, and the log was sealed again. The standby took over, and retired the log at the first seal. The owner found a seal behind its last segment, and so saw nothing wrong. | See below. The writes are still [lost](../docs/lost-objects.md#limits), but the owner raises the alarm. |
+| `keyed-mixed` 7000660: `verify` does not name a lost segment | One tide took the last segments of a log and retired it. One of them was lost, and the owner deleted the seal. `verify` looked only in live logs, as in [`loss` 4751](lost-objects.md#four-random-runs-that-failed). | The fix for that random run covers this one, since later segments acknowledge the lost one. It did not cover the very last segment of a log. See below. A scenario has both cases. |
+| `restore` 50001420 and 60001714: a replica lacks a row, and `verify` finds nothing | After a rollback, an old compactor published the old chain over the new one. Its check had found the other chain's seal. But the whole check had 1 s, and was left out when its last GET was late. | Only the listing has a time limit. Without a listing, every slot is asked for. If a request fails, the check is repeated. |
+| `loss` 50003264: `verify` does not name a lost segment | Both reads of the next segment were garbled, so `verify` called that one corrupt and had no witness. It read copies only once. | It reads each object of the logs until it is intact or the same bytes come twice, as a sealer does. |
+| `loss` 50012554: a lost tide's slot is sealed | A standby examined the slot after its first loss, and was paused. The tide was put back, and then lost again together with its copy. The standby resumed and sealed the slot. Other processes had raised the alarm. | None. Another look before the seal would only move the gap, since a process can pause just before its PUT. It is among the [limits](../docs/lost-objects.md#limits). |
+| `clocks` 60003300, `keyed` 50014395 and `clocks` 50010814: a read times out | Each try lost a file to the sweeper. | [See below](#far-reads-that-time-out). |
+
+**Where a log ended.** A header does not list retired logs, and one tide could take a log's last segments and retire it. So
+nothing said where the log had ended. A new field in the tide would say it, but would need every tool to know of it. Instead
+the gatherer now retires a log only after a tide has listed its last segment, which costs at most one more tide. The owner compares
+that number with the last segment that it saved, and `verify` needs no other witness. The oracle lost an excuse and a guess.
+An owner that skips those tides still has only the seals to go by.
+
+## Random runs after those fixes
+
+| Random run | Cause | Fix |
+|---|---|---|
+| `keyed` 71000516: a replica in Sydney takes no writes 10 s after the faults | Its tide reader was examining a slot, and had found objects in the 32 slots after it. They were swept before it read them. It tried one after another, at 0.3 s each, and could not go on to the snapshot meanwhile. | If the last object shows nothing, all the others are read together. |
+| `loss` 70003421: a digest times out | Nothing was swept. A replica remembers stretches of deleted rows, and later writes had divided one into many. After each piece the digest opened all of its 29 SSTs again, which took two round trips. | A merge skips forward within the blocks that it has. |
+| The scenario of `verify` with garbled answers: an intact segment is called truncated | The same damaged bytes twice counted as damage in the bucket, but two answers can be cut short at the same place. | They must also have the object's size. |
+
+## Far reads that time out
+
+`keyed` 20007634 and 50014395, `clocks` 50010814 and 60003300, `keyed-mixed` 4854 and 40005097 gave no wrong answer. Each
+asks for about 20 rows at a replica in Sydney that has 2,000 bytes of memory, and so keeps no index. A try takes 0.3 s for the
+indexes, 0.3 s for the blocks, and more for rows that are too large for the cache. It may also wait 1 s for the limit on fetches.
+With `keep` 0, merges deleted some of its files within a second, and the next try did no better.
+
+**Replaced files now stay for 5 s, whatever `keep` says.** That is the default timeout of a read. In a scenario where every write
+changes every row, reads used to time out, and now take 2.3 s at most.
+
+- *Keeping what a try has fetched* is already done for finished rows. It cannot help a row whose own fetches take longer than
+  its files last.
+- *Waiting for the limit on fetches before taking a view* would delay reads that the caches can answer. The 5 s cover that wait.
+- *The same 5 s for tides* would be one rule less. But several scenarios need a tide to be swept within seconds.
+
+The price is that random runs seldom lose a file now. In 150 `faults` runs, replicas asked for a swept file 2 times, against 176
+before. A new scenario pauses a read, a scan and a digest until their files are swept.
+
+## The 10 s without a compactor
+
+In `faults` 72001062 and 80002145, a replica in Sydney starts while every compactor is dead and LIST is slow or hangs. The last
+gatherer had stored only the copy of a tide. The replica took no writes after 10 s. A scenario of this case took 8.1 to 15.6 s,
+and over 10 s in 20 of its 48 runs. It now takes 5.9 to 7.9 s, and demands 8.5 s.
+
+| Wait | Change |
+|---|---|
+| A standby's deadline included its estimate of the round trip. Each rise of that estimate looked like evidence of a live gatherer, and the standby began to prepare again. | The estimate is taken once. |
+| A free slot was compared with the later slots, and then with their copies: five round trips. | Both at once: three. |
+| A far replica began to prepare 1.6 s before its deadline, and needed up to eight round trips. | It begins that much earlier, but not before 1.4 s of silence. |
+| A new gatherer waited 1 s for a listing before it read the mailboxes, and 1 s in each later round. | It waits only for a listing that follows one which was answered. |
+| The first tide admitted nobody, so a new replica waited for a second drain. | A standby looks for join requests while it seals. A replica waits up to one round trip for them. |
+| A replica waited 1 s for a listing to check its local snapshot. | Up to 32 tides are checked without a listing, in one round trip. |
+
+With more tides than that after the snapshot, the last of these waits remains.
+
+After all these fixes, seeds 81000000 to 81004999 of the seven kinds passed.
+
+## The age of a read
+
+A replica that caught up across several terms answered `"stale": false` while it was 20 s behind, and no random run noticed. The oracle
+now demands that a read is at most 3 s further behind the newest tide than its `age_ms` says. With that defect put back, a new scenario fails.
+The check also failed in 10 of 964 `loss` runs, such as 81005046, by up to 24 s, and in `keyed-mixed` 81006559. In each a tide had been lost. That was not fixed.
+It is among the [limits](../docs/lost-objects.md#limits), and the check is left out once a random run has lost an object.
+
+## 84,000 random runs at `4c45aa0`
+
+These were 12,000 of each kind, from the seeds 91000000 and 93000000. Three failed the check of a read's
+age. In each the rows were right for the version that the read reported.
+
+A replica infers its age from the time between a probe that missed a tide and one that found it. That misleads it if the tide arrived much
+later than it was cut.
+
+| Random run | Age understated by | What the trace shows |
+|---|--:|---|
+| `slow` 93000677 | 3.9 s | A gatherer resumed from a pause, and stored a tide again that had been swept. A replica that had been paused too saw that tide appear. |
+| `clocks` 91002717 | 3.5 s | The first tides of a term arrived seconds late. A replica then waited as long for the next ones, which were on time. |
+| `clocks` 93004679 | 3.4 s | Not traced. |
+
+A fourth was found later: in `clocks` 100010033, eight tides that were cut over four seconds were stored together, and a slow reader took each for new.
+
+| Cure | Outcome |
+|---|---|
+| Infer the age only from probes that missed | Not built. A replica in step with the tides rarely sends one, so it would need more GETs or would answer `stale` on a healthy system. |
+| Compare the tide's clock with the store's | Not built. With every machine's clock behind, all tides would look old and no write would be taken. |
+| **Check the estimate against a bound that needs no estimate** | [Built](../crates/bucket/src/log/cut_time.rs). A tide that acknowledges a slot was cut after that slot was last seen free, and send times carry that bound forward. |
+
+If the estimate is more than 2.5 s later than the bound, the reader verifies a free slot again, as it does when it starts. That costs no request on a healthy
+system. In 20 `faults` runs it happened three times, each after a pause or a takeover. All four seeds pass, and a unit test fails without the check.
+
+## After the redesign
+
+At `93d1c43`, 140,280 random runs (20,040 of each kind, from seed 131000000) had one failure, which the code before the redesign shares.
+
+In `loss` 131018242 the store lost a segment, and its owner stored it again while the gatherer was checking the slot. The check answered only
+"lost" or "not lost", so the gatherer sent a seal to a slot that it knew to be filled. That is harmless unless the store loses the segment a second time
+before the seal arrives, which it did. Saved writes were lost. The check now has three answers, and only a slot with no evidence of a segment is sealed.
+A scenario and the planted bug `seal_refilled` cover it.
+
+With that fix (`3b70dde`), the same 20,040 `loss` runs pass. Of 28,800 new runs of the other kinds, from seed 132000000, two fail. Both also fail without the fix,
+and **neither is fixed**. On the code before the redesign these two seeds pass, but a seed takes another course there, so that does not show where they began.
+
+| Run | What the trace shows |
+|---|---|
+| `restore` 132002232 | **A saved write is lost.** The bucket was rolled back under a paused gatherer, which resumed and continued its own chain. A restarted replica sealed the older end of the log, and began a second chain. Both chains gave out log 5, so a write was saved in a slot that the first chain had swept. `verify` found nothing. |
+| `keyed` 132000638 | A keyed write with `if_exists` timed out three times in a row after the faults had ended. 68 writes were sent again at once, to a lone replica with 2,000 bytes of memory that was also the gatherer. No answer was wrong. It was not traced further. |

@@ -1,0 +1,52 @@
+# The present layout and vocabulary
+
+## The problem
+
+The design had held, but the code was hard to enter. It had a private vocabulary beside the field's, and many comments were riddles.
+What ships and what tests it lay side by side. The replica's state was open to every module, the engine had 12 assertions, and the
+protocol was spread over module comments and this journal.
+
+## What was done, and how it was checked
+
+Behaviour was meant to stay. The main evidence is the simulator's trace of every request, for 20 seeds of each of its 7 kinds: 1.7 million lines.
+Traces were compared with their words removed, so every time, key, size and checksum had to be equal.
+
+| Step | Traces |
+|---|---|
+| The layout, with `lsm` and `gatherer` as crates | Equal |
+| Names and comments, crate by crate | Equal |
+| [`seal.rs`](../crates/bucket/src/log/seal.rs), [`timing.rs`](../crates/bucket/src/timing.rs), the [invariants](invariants.md), assertions and spans | Equal |
+| [An owner for the replica's state](replica-state.md) | Five kinds differ. In the two that were opened, a request first moved by a few milliseconds, as it would if wake-ups were reordered. |
+| Jitter in the retries | Different, by design |
+
+The crate `api` and the feature `dev` were checked by the API's tests, and by comparing the OpenAPI document.
+The lab's [one set of conflict rules](checkers.md) has its own entry.
+
+For the steps whose traces differ, the evidence is [189,000 random runs](rare-failures.md#after-the-redesign), of which three failed, all 142
+[planted bugs](planted-bugs.md#the-latest-run), the thread races with 1,000 seeds each, [an audit](audit.md#after-the-redesign), and
+[a benchmark](../docs/performance.md#the-latest-runs) that shows the same speed and CPU.
+
+**Renaming by the compiler.** Words such as `Key`, `Table` and `Header` have other meanings in the same files, so a search and replace was not safe. Each
+definition was marked `#[deprecated]`, and the 5,000 warnings gave the exact places to edit.
+
+## What went wrong
+
+- **A search and replace made `Shared::wake` call itself.** A replica then hung at its first resync. The replica's own tests passed, and a review of the diff missed
+  it. The simulator's scenarios hang on it, but had not been run before the merge. It was on `main` for nine minutes.
+- **A seed did not always replay exactly,** also before the redesign. Two deletes of the sweeper waited on one `watch` channel inside one task, and Tokio wakes such
+  waiters in a random order. The comparison of traces found it, in 4 lines of 330,000. The deletes now wait in turn, and the comparisons above ignored their order.
+- **A new assertion could stop every gatherer.** A segment with a valid checksum and a floor in the future lifted the tidemark above its tide. No program writes one, but
+  it is now corrupt, which stops only its own log.
+- **One planted bug escaped,** `miss_behind_seal`, because the new [check of a reader's age](rare-failures.md#the-age-of-a-read) covers it. Its recipe now switches that check off too.
+- **The first draft of [the protocol](../docs/protocol.md) disagreed with the code in five rules, and lacked seven.** A reader who had never seen the project found them
+  by following a write, a read and a takeover. That reader could explain why each is safe.
+
+## What is left
+
+- **The code grew.** Without tests, what ships went from 40,800 lines to 43,200, and the engine from 27,400 to 29,400. Some of that is longer comments and longer names.
+  The engine has 50 assertions.
+- That reader found `tide_reader.rs`, `holes.rs` and the standby's timeouts hard at first sight, because the handling of lost objects is mixed into the normal path.
+- *Heartbeat*, *admit* and *stall* still have more than one meaning each.
+- Two functions of the replica may still decompress a block under its lock. [The reason](replica-state.md).
+- The tests of the LSM tree are still in `compactor`, whose fault injection they share.
+- The journal's entries got the new words, but were not rewritten sentence by sentence.

@@ -1,0 +1,98 @@
+//! The policies in `deploy/policies`, enforced by SeaweedFS: they allow enough, and not much more.
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use tidemark_acceptance::{Kind, Store, repository, succeed};
+use tidemark_bucket::format::Seal;
+use tidemark_bucket::{FileName, Nonce, ObjectKey, Prefix};
+use tidemark_crdt::Position;
+use tidemark_lab::cluster::{Cluster, ClusterConfig, Extras, Node};
+use tidemark_lab::torture::{scenarios, short_intervals};
+
+use crate::acquire_permit;
+
+const PREFIX: &str = "db";
+
+/// A store with one access key for each policy, named after it.
+async fn store_with_policies() -> Result<Store> {
+    let (mut identities, mut policies) = (Vec::new(), Vec::new());
+    for role in ["reader", "replica", "compactor", "operator"] {
+        let policy = std::fs::read_to_string(repository(&format!("deploy/policies/{role}.json")))?;
+        let policy = policy.replace("BUCKET", Store::BUCKET).replace("PREFIX", PREFIX);
+        policies.push(json!({"name": role, "content": policy}));
+        let credentials = json!([{"accessKey": role, "secretKey": Store::SECRET}]);
+        identities.push(json!({"name": role, "credentials": credentials, "policyNames": [role]}));
+    }
+    let config = tempfile::NamedTempFile::new()?;
+    serde_json::to_writer(&config, &json!({"identities": identities, "policies": policies}))?;
+    Store::start_with(Kind::SeaweedFs, &[format!("-s3.config={}", config.path().display())]).await
+}
+
+#[tokio::test]
+async fn every_role_can_do_its_work() -> Result<()> {
+    let _turn = acquire_permit().await;
+    let store = store_with_policies().await?;
+    let acting_as = |role| Extras { env: store.database_as(role, PREFIX).env, args: Vec::new() };
+    let cluster = Cluster::new(ClusterConfig {
+        external: Some(store.database_as("operator", PREFIX)),
+        replica: acting_as("replica"),
+        compactor: acting_as("compactor"),
+        ..short_intervals()
+    })?;
+    cluster.init().await?;
+    // Replicas first, so that they have to open the database, gather, and then hand over.
+    cluster.start_all(cluster.replicas()).await?;
+    cluster.start_all(cluster.compactors()).await?;
+    scenarios::end_to_end(&cluster).await?;
+    ensure!(cluster.compactor_that_is("gathering").await.is_some(), "no compactor took over");
+
+    for tool in ["status", "verify", "export"] {
+        let mut command = cluster.tool(tool);
+        command.envs(acting_as("reader").env);
+        succeed(command).await?;
+    }
+
+    let leaver = Node::Replica(0);
+    let log = serde_json::from_value(cluster.status(leaver).await?["log"].clone())?;
+    cluster.terminate(leaver).await?;
+    let left = store.connect(PREFIX)?.list(Prefix::Log(log), usize::MAX).await?;
+    ensure!(left.iter().all(|object| object.size != Seal::SIZE), "it could not delete its seal");
+    Ok(())
+}
+
+#[tokio::test]
+async fn no_role_can_do_more() -> Result<()> {
+    let _turn = acquire_permit().await;
+    let store = store_with_policies().await?;
+    let segment = ObjectKey::Segment(Position { log: 1, seq: 1 });
+    let (tide, file) =
+        (ObjectKey::Tide(Nonce(1), 1), ObjectKey::File(FileName { epoch: 1, id: Nonce(1) }));
+    let everything = [ObjectKey::Manifest, segment, tide, file];
+    // The manifest here is no real one, so each client is told the database's id.
+    let database = Nonce(0xdb);
+    let owner = store.connect(PREFIX)?.for_database(database);
+    for key in everything {
+        owner.put(key, "precious".into()).await?;
+    }
+    store.connect("other")?.put(ObjectKey::Manifest, "secret".into()).await?;
+
+    for (role, may_not_put, may_not_delete) in [
+        ("reader", &everything[..], &everything[..]),
+        ("replica", &[file], &[ObjectKey::Manifest, tide, file]),
+        ("compactor", &[ObjectKey::Join(Nonce(1))], &[ObjectKey::Manifest]),
+        ("operator", &[ObjectKey::Join(Nonce(1))], &[ObjectKey::Manifest, segment, tide]),
+    ] {
+        let bucket = store.connect_as(role, PREFIX)?.for_database(database);
+        ensure!(bucket.get(ObjectKey::Manifest).await?.is_some());
+        for &key in may_not_put {
+            ensure!(bucket.put(key, "junk".into()).await.is_err(), "a {role} can write {key}");
+        }
+        for &key in may_not_delete {
+            bucket.delete(&[key]).await.ok();
+            ensure!(owner.get(key).await?.is_some(), "a {role} can delete {key}");
+        }
+        let elsewhere = store.connect_as(role, "other")?.get(ObjectKey::Manifest).await;
+        ensure!(elsewhere.is_err(), "a {role} can read another database");
+    }
+    Ok(())
+}

@@ -1,0 +1,134 @@
+"""What the documents say of keys and of wrong clocks, one claim at a time."""
+
+import random
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from .claims_api import get, is_problem, op, write
+from .claims_losses import FAST, exported, save
+from .cluster import BUCKET
+from .keyed_workload import uuid7
+from .wire import call, eventually
+
+ONCE = "a keyed write counts once"
+REMEMBER = 30
+
+
+def keyed(node, key, *ops):
+    """Sends a keyed write until its answer is final."""
+    deadline = time.monotonic() + 20
+    while True:
+        answer = write(node, *ops, headers={"Idempotency-Key": key})
+        if answer.status not in (0, 429, 503, 504) or time.monotonic() > deadline:
+            return answer
+        time.sleep(0.2)
+
+
+def counted(node, key):
+    eventually(lambda: get(node, key).status == 200, 20)
+    row = get(node, key).body["row"]
+    return row and row["counters"]["f"]
+
+
+def check_keyed_writes(cluster, verdict):
+    cluster.run("init", "--bucket", BUCKET, *FAST, "--remember", f"{REMEMBER}s", check=True)
+    compactor = cluster.compactor(0)
+    near, other = [cluster.replica(index).await_ready() for index in range(2)]
+    now, change = int(time.time()), op("incr", "once", by=500)
+    for key in ("name", "1.", f"{now}.{'n' * 129}", f"{now}.a b", f"{now + 9999}.n", "-1.n"):
+        answer = keyed(near, f"tidemark:{key}", change)
+        rejected = is_problem(answer, "invalid") and answer.body["outcome"] == "refused"
+        verdict.expect("a malformed key is refused", rejected, answer, key)
+
+    keys = [f"tidemark:{now}.{'n' * 128}", uuid7(random, now)]
+    firsts = [keyed(near, key, change) for key in keys]
+    for node in (compactor, near):
+        node.restart()
+    for key, first in zip(keys, firsts, strict=True):
+        for again in (keyed(other, key, change), keyed(near, key, change)):
+            same = again.body.get("replayed") and again.body["saved"] == first.body["saved"]
+            verdict.expect("a repeat gets the first answer", same, again, first)
+        answer = keyed(other, key, change | {"by": 1})
+        verdict.expect("another write under a used key is rejected", answer.status == 422)
+    verdict.expect(ONCE, counted(other, "once") == 1000)
+    hidden = (
+        exported(cluster) == {"once"} and call(other.port, "GET", "/v1/digest").body["rows"] == 1
+    )
+    verdict.expect("exports and digests leave out receipts", hidden)
+
+    check_shell_resends(cluster, near, other, verdict)
+    time.sleep(max(0, now + REMEMBER + 8 - time.time()))
+    answer = keyed(other, keys[0], change)
+    verdict.expect("an old key is rejected", answer.status == 410, answer)
+    verdict.expect(ONCE, counted(other, "once") == 1000)
+
+
+def check_shell_resends(cluster, near, other, verdict):
+    """The first replica can store a write but never gets the store's answer."""
+    cluster.set_fault(near.name, {"lose_answer": 1.0, "only": "writes"})
+    done = cluster.run("incr", "t", "shell", "f", "--url", f"{near.url},{other.url}")
+    cluster.clear_fault(near.name)
+    verdict.expect("the shell resends until it has an answer", done.returncode == 0, done)
+    near.await_ready().process.send_signal(signal.SIGSTOP)
+    done = cluster.run("incr", "t", "shell", "f", "--url", f"{near.url},{other.url}")
+    near.process.send_signal(signal.SIGCONT)
+    verdict.expect("the shell resends until it has an answer", done.returncode == 0, done)
+    time.sleep(3)
+    total = counted(other, "shell")
+    verdict.expect(ONCE, total == 2, total)
+
+
+def check_attempts_in_sealed_log(cluster, verdict):
+    """Two attempts at a write wait at a replica that cannot read, until its log is sealed."""
+    cluster.run("init", "--bucket", BUCKET, *FAST, check=True)
+    cluster.compactor(0)
+    node, other = [cluster.replica(index).await_ready() for index in range(2)]
+    body = {"ops": [op("incr", "once", by=1)]}
+    headers = {"Idempotency-Key": f"tidemark:{int(time.time())}.twice"}
+    request = node.port, "POST", "/v1/write?timeout_ms=20000", body, headers, 22
+    cluster.set_fault(node.name, {"cut": "drop", "only": "reads"})
+    time.sleep(0.3)
+    with ThreadPoolExecutor(2) as threads:
+        attempts = [threads.submit(call, *request) for _ in range(2)]
+        time.sleep(7)  # Longer than --retire-after.
+        cluster.clear_fault(node.name)
+    saved = [sent.result().body for sent in attempts if sent.result().status == 200]
+    verdict.expect("the fault round did enough work to judge", saved, "neither attempt was saved")
+    firsts = [answer for answer in saved if not answer.get("replayed")]
+    verdict.expect("a repeat says replayed", len(firsts) <= 1, saved)
+    if saved:
+        verdict.expect(ONCE, counted(other, "once") == 1)
+
+
+def check_wrong_clocks(cluster, verdict):
+    cluster.run("init", "--bucket", BUCKET, *FAST, check=True)
+    cluster.compactor(0)
+    nodes = [cluster.replica(index).await_ready() for index in range(3)]
+    wrong = cluster.replica(3)
+    wrong.kill()
+    wrong.set_clock("+5y")
+    save(wrong.start(), "ahead", 3)
+    time.sleep(3)
+    # The far replica is cut off from reads, so its later write has not seen the earlier one.
+    for number, (first, second) in enumerate([(wrong, nodes[2]), (nodes[0], nodes[2])] * 2):
+        key = f"order{number}"
+        second.await_ready()
+        time.sleep(1)
+        cluster.set_fault(second.name, {"cut": "drop", "only": "reads"})
+        time.sleep(0.3)
+        answers = [write(first, op("set", key, value="first"))]
+        time.sleep(1.2)  # Clocks within a second of each other are trusted.
+        answers.append(write(second, op("set", key, value="second")))
+        cluster.clear_fault(second.name)
+        if all(answer.status == 200 for answer in answers):
+            eventually(lambda key=key: get(nodes[1], key).status == 200, 20)
+            row = get(nodes[1], key).body["row"]
+            right = row["registers"]["f"] == "second"
+            verdict.expect("a clock years ahead does not spoil the order", right, row, first.name)
+
+    wrong.kill()
+    wrong.set_clock("-70y")
+    wrong.start()
+    told = eventually(lambda: "1970" in str(call(wrong.port, "GET", "/readyz").body), 15)
+    verdict.expect("a clock before 1970 is reported", told, wrong.log.read_text()[-400:])

@@ -1,0 +1,232 @@
+//! The fault schedule: what fails, when, and for how long. [`super::nemesis`] injects it.
+
+use std::fmt;
+use std::num::NonZeroU32;
+use std::ops::{Range, RangeInclusive};
+use std::str::FromStr;
+
+use anyhow::{Context, Result, bail};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use serde::{Deserialize, Serialize};
+
+use super::clock::{Micros, SECOND, micros};
+use crate::cluster::{Node, Region, Share};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FaultKind {
+    Kill,
+    Wipe,
+    Pause,
+    Cut,
+    /// A fault that is injected from outside. The benchmark only counts the target as unhealthy.
+    Declare,
+    /// The target's processes share a few cores.
+    Cpu(CpuLimit),
+    /// This many more reads a second, of rows picked evenly from all.
+    Reads(NonZeroU32),
+    /// This many more writes a second, to rows picked evenly from all.
+    Writes(NonZeroU32),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CpuLimit {
+    Cores(u32),
+    /// A percentage of what the target used just before, rounded to whole cores.
+    Percent(u32),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Target {
+    Replicas(RangeInclusive<usize>),
+    AllReplicas,
+    Compactor(usize),
+    /// Whichever compactor is gathering when the fault starts.
+    ActiveCompactor,
+    /// The region's replicas, and in us-east the compactors too.
+    Region(Region),
+    /// The replicas and compactors of one machine, in a run that has several.
+    Share(Share),
+    Bucket,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fault {
+    pub kind: FaultKind,
+    pub target: Target,
+    pub during: Range<Micros>,
+}
+
+impl FaultKind {
+    /// Whether the fault is only extra requests, which the load sends.
+    pub fn is_load(self) -> bool {
+        matches!(self, FaultKind::Reads(_) | FaultKind::Writes(_))
+    }
+
+    /// A replica that is short of CPU or has more to do counts as healthy, because the purpose of
+    /// those faults is to measure how well it serves.
+    pub fn makes_unhealthy(self) -> bool {
+        !self.is_load() && !matches!(self, FaultKind::Cpu(_))
+    }
+}
+
+impl Target {
+    /// The replicas that the target includes, in a fleet whose replicas are in these regions.
+    pub fn replicas(&self, regions: &[Region]) -> Result<Vec<usize>> {
+        let all = 0..regions.len();
+        Ok(match self {
+            Target::Replicas(range) if all.contains(range.end()) => range.clone().collect(),
+            Target::Replicas(_) => bail!("this cluster has no {self}"),
+            Target::AllReplicas => all.collect(),
+            Target::Region(region) => all.filter(|&index| regions[index] == *region).collect(),
+            Target::Share(share) => all.filter(|&it| share.hosts(Node::Replica(it))).collect(),
+            Target::Compactor(_) | Target::ActiveCompactor | Target::Bucket => Vec::new(),
+        })
+    }
+}
+
+impl FromStr for FaultKind {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<FaultKind> {
+        Ok(match text.split_once('=').unwrap_or((text, "")) {
+            ("kill", "") => FaultKind::Kill,
+            ("wipe", "") => FaultKind::Wipe,
+            ("pause", "") => FaultKind::Pause,
+            ("cut", "") => FaultKind::Cut,
+            ("declare", "") => FaultKind::Declare,
+            ("cpu", limit) => FaultKind::Cpu(match limit.strip_suffix('%') {
+                Some(percent) => CpuLimit::Percent(percent.parse()?),
+                None => CpuLimit::Cores(limit.parse()?),
+            }),
+            ("reads", rate) => FaultKind::Reads(rate.parse()?),
+            ("writes", rate) => FaultKind::Writes(rate.parse()?),
+            _ => bail!(
+                "{text:?} is none of kill, wipe, pause, cut, declare, cpu=, reads= and writes="
+            ),
+        })
+    }
+}
+
+impl fmt::Display for FaultKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            FaultKind::Kill => write!(formatter, "kill"),
+            FaultKind::Wipe => write!(formatter, "wipe"),
+            FaultKind::Pause => write!(formatter, "pause"),
+            FaultKind::Cut => write!(formatter, "cut"),
+            FaultKind::Declare => write!(formatter, "declare"),
+            FaultKind::Cpu(CpuLimit::Cores(cores)) => write!(formatter, "cpu={cores}"),
+            FaultKind::Cpu(CpuLimit::Percent(percent)) => write!(formatter, "cpu={percent}%"),
+            FaultKind::Reads(rate) => write!(formatter, "reads={rate}"),
+            FaultKind::Writes(rate) => write!(formatter, "writes={rate}"),
+        }
+    }
+}
+
+impl FromStr for Target {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Target> {
+        Ok(match text.split_once(':').unwrap_or((text, "")) {
+            ("replica", "all") => Target::AllReplicas,
+            ("replica", which) => {
+                let (first, last) = which.split_once('-').unwrap_or((which, which));
+                Target::Replicas(first.parse()?..=last.parse()?)
+            }
+            ("compactor", "active") => Target::ActiveCompactor,
+            ("compactor", index) => Target::Compactor(index.parse()?),
+            ("region", name) => Target::Region(name.parse()?),
+            ("share", share) => Target::Share(share.parse()?),
+            ("bucket", "") => Target::Bucket,
+            _ => {
+                bail!("{text:?} is none of replica:I, compactor:I, region:R, share:I/N and bucket")
+            }
+        })
+    }
+}
+
+impl fmt::Display for Target {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Target::Replicas(it) if it.start() == it.end() => {
+                write!(formatter, "replica:{}", it.end())
+            }
+            Target::Replicas(it) => write!(formatter, "replica:{}-{}", it.start(), it.end()),
+            Target::AllReplicas => write!(formatter, "replica:all"),
+            Target::Compactor(index) => write!(formatter, "compactor:{index}"),
+            Target::ActiveCompactor => write!(formatter, "compactor:active"),
+            Target::Region(region) => write!(formatter, "region:{region}"),
+            Target::Share(share) => write!(formatter, "share:{share}"),
+            Target::Bucket => write!(formatter, "bucket"),
+        }
+    }
+}
+
+impl FromStr for Fault {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Fault> {
+        let parts = || {
+            let (what, when) = text.split_once('@')?;
+            Some((what.split_once(':')?, when.split_once('+')?))
+        };
+        let ((kind, target), (at, length)) =
+            parts().context("a fault looks like pause:replica:2@10s+30s")?;
+        let start = micros(humantime::parse_duration(at)?);
+        let during = start..start + micros(humantime::parse_duration(length)?);
+        Ok(Fault { kind: kind.parse()?, target: target.parse()?, during })
+    }
+}
+
+/// What `--faults` does in a run of this length. No two compactor faults overlap.
+pub fn standard(replicas: usize, length: Micros, seed: u64) -> Vec<Fault> {
+    let span = |start_percent, percent: u64, max_seconds| {
+        let start = length * start_percent / 100;
+        start..start + (length * percent / 100).min(max_seconds * SECOND)
+    };
+    let random = &mut SmallRng::seed_from_u64(seed);
+    let victims = rand::seq::index::sample(random, replicas, replicas.div_ceil(10));
+    let kinds = [FaultKind::Kill, FaultKind::Pause, FaultKind::Cut]
+        .into_iter()
+        .cycle()
+        .skip(seed as usize % 3);
+    let on_replica = |(victim, kind)| Fault {
+        kind,
+        target: Target::Replicas(victim..=victim),
+        during: span(10, 20, 90),
+    };
+    let on_compactor = |kind, during| Fault { kind, target: Target::ActiveCompactor, during };
+    let mut faults: Vec<Fault> = victims.into_iter().zip(kinds).map(on_replica).collect();
+    faults.push(on_compactor(FaultKind::Kill, span(45, 15, 30)));
+    faults.push(on_compactor(FaultKind::Pause, span(75, 15, 30)));
+    faults
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fault_parses_from_the_command_line() {
+        let (kind, target) = (FaultKind::Pause, Target::Replicas(2..=4));
+        let expected = Fault { kind, target, during: 10 * SECOND..610 * SECOND };
+        assert_eq!("pause:replica:2-4@10s+10m".parse::<Fault>().unwrap(), expected);
+        assert!("pause:replica:2".parse::<Fault>().is_err());
+        for kind in ["cpu=60%", "cpu=4", "reads=2000", "writes=1"] {
+            let fault: Fault = format!("{kind}:replica:all@1s+1s").parse().unwrap();
+            assert_eq!(
+                (fault.kind.to_string().as_str(), fault.target),
+                (kind, Target::AllReplicas)
+            );
+        }
+    }
+
+    #[test]
+    fn the_standard_faults_hit_a_tenth_and_leave_a_standby() {
+        let faults = standard(300, 60 * SECOND, 1);
+        let [replicas @ .., killed, paused] = faults.as_slice() else { unreachable!() };
+        assert_eq!(replicas.len(), 30);
+        assert!(killed.during.end < paused.during.start);
+    }
+}

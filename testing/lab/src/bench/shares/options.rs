@@ -1,0 +1,86 @@
+//! The command lines of a share, and of the merge.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::Args;
+
+use crate::bench::options::{Options, from_environment};
+use crate::bench::workload::trace::Trace;
+use crate::cluster::{ClusterConfig, ExternalBucket, Share};
+
+const LOOPBACK: &str = "127.0.0.1";
+
+/// What one machine runs. The flags of `bench` describe the whole run, and are the same on all.
+#[derive(Clone, Debug, Args)]
+#[command(mut_args = from_environment)]
+pub struct ShareOptions {
+    /// Which share this is, and how many there are: 0/3, 1/3 or 2/3 for three machines.
+    #[arg(long, value_name = "I/N")]
+    #[arg(conflicts_with_all = ["fleet", "json", "latency", "partition", "reuse", "watch"])]
+    pub(super) share: Share,
+    /// The name or IPv4 address by which the other machines reach this one. Unless it is the
+    /// default, the replicas and compactors listen on all interfaces, with no token.
+    #[arg(long, default_value = LOOPBACK)]
+    pub(super) host: String,
+    /// Where to create the database, such as s3://lab/run1. Each run needs a new prefix.
+    #[arg(long, value_name = "URL")]
+    pub(super) bucket: String,
+    /// The `tidemark store` that serves the bucket [default: any store, reached with the usual
+    /// variables of its cloud; the report then has no request counts or dollars].
+    #[arg(long, value_name = "URL")]
+    pub(super) store: Option<String>,
+    /// The database is already there, and holds exactly the rows of this run.
+    #[arg(long)]
+    pub(super) preloaded: bool,
+    /// Where to write this share's record.
+    #[arg(long, value_name = "FILE")]
+    pub(super) record: PathBuf,
+    /// How long to wait for the other shares after each step, the import included.
+    #[arg(long, value_name = "DURATION", default_value = "30m")]
+    #[arg(value_parser = humantime::parse_duration)]
+    pub(super) wait_for_shares: Duration,
+    #[command(flatten)]
+    pub(super) bench: Options,
+}
+
+/// Which records to merge.
+#[derive(Clone, Debug, Args)]
+pub struct MergeOptions {
+    /// The record of each share, in any order.
+    #[arg(required = true, value_name = "RECORD")]
+    pub(super) records: Vec<PathBuf>,
+    /// Where to write the report. A page of plots goes beside it, ending in .html.
+    #[arg(long, value_name = "FILE", default_value = "bench.json", env = "TIDEMARK_JSON")]
+    pub(super) json: PathBuf,
+}
+
+impl ShareOptions {
+    pub(super) fn config(&self, trace: Option<&Trace>) -> ClusterConfig {
+        ClusterConfig {
+            external: Some(ExternalBucket { url: self.bucket.clone(), env: Vec::new() }),
+            external_store: self.store.clone(),
+            share: self.share,
+            is_exposed: self.host != LOOPBACK,
+            ..self.bench.config(trace)
+        }
+    }
+
+    /// All that must be the same in every share, each with its name.
+    pub(super) fn common_settings(&self, trace: Option<&Trace>) -> Vec<String> {
+        let (bench, config) = (&self.bench, self.config(trace));
+        vec![
+            format!("version {}", env!("CARGO_PKG_VERSION")),
+            format!("{} shares", self.share.count),
+            format!("{} replicas and {} compactors", config.replicas, config.compactors),
+            format!("--seconds {:?} --warm-up {:?}", bench.seconds, bench.warm_up),
+            format!("--faults {} --fault {:?}", bench.faults, bench.fault),
+            format!("--check-one-in {:?}", bench.harness.check_one_in),
+            format!("--read-back-one-in {}", bench.harness.read_back_one_in),
+            format!("the trace {:?}", trace.map(|trace| trace.forecast)),
+            format!("{:?}", bench.shipments),
+            format!("{:?}", bench.traffic),
+            format!("{:?}", bench.keying),
+        ]
+    }
+}

@@ -1,0 +1,200 @@
+//! Command lines, and the order in which a cluster comes up.
+
+use std::fs::{self, File};
+use std::net::Ipv4Addr;
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::try_join_all;
+use object_store::ObjectStore;
+
+use super::{Cluster, ClusterConfig, Node};
+
+impl Cluster {
+    /// A new cluster, with every node ready.
+    pub async fn start(config: ClusterConfig) -> Result<Cluster> {
+        let cluster = Cluster::new(config)?;
+        cluster.bring_up().await?;
+        Ok(cluster)
+    }
+
+    /// Starts the store, creates and preloads the database, and waits until every node is ready.
+    pub async fn bring_up(&self) -> Result<()> {
+        self.start_store().await?;
+        self.init().await?;
+        if let Some(rows) = &self.config.import {
+            self.import(rows).await?;
+        }
+        self.start_all(self.compactors()).await?;
+        self.start_all(self.replicas()).await?;
+        Ok(())
+    }
+
+    /// Starts the local store and waits for it. With an external bucket there is nothing to do.
+    pub async fn start_store(&self) -> Result<()> {
+        self.start_all(self.config.external.is_none().then_some(Node::Store)).await.map(drop)
+    }
+
+    /// Creates the database.
+    pub async fn init(&self) -> Result<()> {
+        let mut command = self.tool("init");
+        command.args(&self.config.init.args).envs(self.config.init.env.iter().cloned());
+        succeed(command).await.map(drop)
+    }
+
+    async fn import(&self, rows: &Path) -> Result<()> {
+        let mut command = self.tool("import");
+        command.arg(rows);
+        succeed(command).await.map(drop)
+    }
+
+    /// Starts these nodes together, and says how long each took to become ready.
+    pub async fn start_all(&self, nodes: impl IntoIterator<Item = Node>) -> Result<Vec<Duration>> {
+        try_join_all(nodes.into_iter().map(|node| async move {
+            let started = Instant::now();
+            self.spawn(node)?;
+            self.wait_ready(node).await?;
+            Ok(started.elapsed())
+        }))
+        .await
+    }
+
+    /// Starts a node that is not running, without waiting for it.
+    pub fn spawn(&self, node: Node) -> Result<()> {
+        let mut incarnation = self.state(node).incarnation.lock();
+        ensure!(incarnation.running().is_none(), "{node} is already running");
+        fs::create_dir_all(self.data_dir(node))?;
+        let log = File::options().create(true).append(true).open(self.log_path(node))?;
+        let child = self.node_command(node).stdout(log.try_clone()?).stderr(log).spawn();
+        incarnation.begin(
+            child.with_context(|| format!("cannot run {}", self.binary_of(node).display()))?,
+        );
+        Ok(())
+    }
+
+    /// Waits until a replica takes writes, or until another node serves. Fails if the node exits.
+    pub async fn wait_ready(&self, node: Node) -> Result<()> {
+        let deadline = Instant::now() + self.config.start_stop_timeout;
+        // Polling hundreds of replicas too often would slow the start that is being timed.
+        let interval = Duration::from_millis(20.max(self.config.replicas as u64 / 2));
+        while !self.is_ready(node).await {
+            if let Some(status) = self.exit_status(node) {
+                bail!("{node} ended with {status}\n{}", self.log_tail(node));
+            }
+            ensure!(Instant::now() < deadline, "{node} is not ready\n{}", self.log_tail(node));
+            tokio::time::sleep(interval).await;
+        }
+        Ok(())
+    }
+
+    /// `tidemark SUBCOMMAND --bucket URL`, set up to reach the bucket without added latency.
+    pub fn tool(&self, subcommand: &str) -> Command {
+        let mut command = self.command(subcommand);
+        self.point_at_bucket(&mut command, &format!("local.{subcommand}"));
+        command
+    }
+
+    /// The bucket and the database's prefix in it, reached with the variables that a tool gets.
+    pub fn open_bucket(&self) -> Result<(Box<dyn ObjectStore>, object_store::path::Path)> {
+        let command = self.tool("status");
+        let given = command.get_envs().filter_map(|(name, it)| Some((name.into(), it?.into())));
+        let options = std::env::vars_os().chain(given).filter_map(|(name, value)| {
+            let name = name.to_str()?.to_lowercase();
+            let is_for_a_cloud =
+                ["aws_", "azure_", "google_"].iter().any(|it| name.starts_with(it));
+            is_for_a_cloud.then_some((name, value.into_string().ok()?))
+        });
+        // The default of 30 s is too short for what the shares of a long run exchange.
+        let options = options.chain([("timeout".into(), "5m".into())]);
+        Ok(object_store::parse_url_opts(&self.bucket_url().parse()?, options)?)
+    }
+
+    /// Runs [`Cluster::tool`] to its end and returns what it printed, or fails with its error
+    /// output.
+    pub async fn run_tool(&self, subcommand: &str, args: &[&str]) -> Result<String> {
+        let mut command = self.tool(subcommand);
+        command.args(args);
+        succeed(command).await
+    }
+
+    /// `tidemark SUBCOMMAND`, as a process that will not outlive the cluster.
+    pub fn command(&self, subcommand: &str) -> Command {
+        self.nice_command(&self.binary, subcommand, 0)
+    }
+
+    fn binary_of(&self, node: Node) -> &Path {
+        if node == Node::Store { &self.store_binary } else { &self.binary }
+    }
+
+    fn nice_command(&self, binary: &Path, subcommand: &str, niceness: u8) -> Command {
+        let mut command = Command::new(binary);
+        if niceness > 0 {
+            command = Command::new("nice");
+            command.args(["-n", &niceness.to_string()]).arg(binary);
+        }
+        command.arg(subcommand).stdin(Stdio::null()).env("NO_COLOR", "1");
+        self.watchdog.add(&mut command);
+        command
+    }
+
+    fn node_command(&self, node: Node) -> Command {
+        let (subcommand, extras) = match node {
+            Node::Store => ("store", &self.config.store),
+            Node::Compactor(_) => ("compactor", &self.config.compactor),
+            Node::Replica(_) => ("replica", &self.config.replica),
+        };
+        let niceness = if let Node::Replica(_) = node { self.config.replica_niceness } else { 0 };
+        let mut command = self.nice_command(self.binary_of(node), subcommand, niceness);
+        let mut address = self.address(node);
+        if self.config.is_exposed {
+            address.set_ip(Ipv4Addr::UNSPECIFIED.into());
+            command.arg("--insecure");
+        }
+        command.arg("--listen").arg(address.to_string());
+        command.arg("--data").arg(self.data_dir(node));
+        if node == Node::Store {
+            command.args(["--latency", &self.config.latency]);
+            command.args(self.config.partition.iter().flat_map(|limits| ["--partition", limits]));
+        } else {
+            self.point_at_bucket(&mut command, &format!("{}.{node}", node.region()));
+        }
+        if let Node::Replica(_) = node {
+            command.args(["--name", &node.to_string(), "--region", node.region().name()]);
+        }
+        command.args(&extras.args).envs(extras.env.iter().cloned());
+        let own = self.state(node).extras.lock();
+        command.args(&own.args).envs(own.env.iter().cloned());
+        command
+    }
+
+    /// The local store tells its clients and their regions apart by access key.
+    fn point_at_bucket(&self, command: &mut Command, access_key: &str) {
+        command.args(["--bucket", self.bucket_url()]);
+        match &self.config.external {
+            Some(bucket) if self.store.is_none() => command.envs(bucket.env.iter().cloned()),
+            _ => command
+                .env("AWS_ENDPOINT_URL", self.url(Node::Store))
+                .env("AWS_ACCESS_KEY_ID", access_key)
+                .env("AWS_SECRET_ACCESS_KEY", "unchecked")
+                .env("AWS_REGION", "us-east-1")
+                .env("AWS_ALLOW_HTTP", "true")
+                .env("NO_PROXY", "*"),
+        };
+    }
+}
+
+async fn succeed(command: Command) -> Result<String> {
+    let subcommand = command.get_args().next().unwrap_or_default().display().to_string();
+    let output = tokio::process::Command::from(command).kill_on_drop(true).output().await;
+    let output = output.with_context(|| format!("cannot run `tidemark {subcommand}`"))?;
+    let printed = String::from_utf8_lossy(&output.stdout);
+    ensure!(
+        output.status.success(),
+        "`tidemark {subcommand}` ended with {}\n{printed}{}",
+        output.status,
+        String::from_utf8_lossy(&output.stderr)
+    );
+    Ok(printed.into_owned())
+}

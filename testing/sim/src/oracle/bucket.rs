@@ -1,0 +1,318 @@
+//! The oracle's model of the bucket, updated and checked at every PUT and DELETE.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidemark_bucket::ObjectKey;
+use tidemark_bucket::format::{Manifest, Seal, Segment, Slot, Tide, TideHeader};
+use tidemark_bucket::sst::KeyRange;
+use tidemark_crdt::{Dot, LogId, Position, Seq, TideNo};
+use tokio::time::Instant;
+
+use super::losses::Replaced;
+use super::{Oracle, Promise, Violation, WriteId, ensure};
+use crate::machine::Process;
+use crate::store::Objects;
+use crate::world::OPERATOR;
+
+/// A replica's log.
+#[derive(Clone, Default)]
+pub(super) struct Log {
+    /// The first bytes stored in each slot.
+    pub first: BTreeMap<Seq, Bytes>,
+    /// The writes of each segment that counts: those with no gap or seal before them.
+    pub segments: Vec<Vec<WriteId>>,
+    /// Whether the slot after `segments` holds a seal.
+    pub sealed: bool,
+    pub owner: Option<Arc<Process>>,
+    /// The last slot that any stored segment says was filled.
+    pub acknowledged: Seq,
+    pub replaced: Option<Replaced>,
+}
+
+impl Log {
+    pub fn next_slot(&self) -> Seq {
+        self.segments.len() as Seq + 1
+    }
+
+    /// The slot after the last segment that tides may include.
+    pub fn end(&self) -> Seq {
+        self.replaced.filter(|slot| slot.ended_log).map_or(self.next_slot(), |slot| slot.seq)
+    }
+
+    pub fn has_live_owner(&self) -> bool {
+        self.owner.as_ref().is_some_and(|owner| owner.is_alive())
+    }
+}
+
+/// What was first stored in a slot of a term's log.
+#[derive(Clone)]
+pub(super) enum TideSlot {
+    /// A tide, and the proposals that it says were dropped.
+    Filled(Arc<TideHeader>, Vec<Dot>),
+    Sealed(Seal),
+}
+
+#[derive(Clone)]
+pub(super) struct TrueTide {
+    pub header: Arc<TideHeader>,
+    /// When this tide, and all before it, had been stored.
+    pub stored: Instant,
+    /// The header with which `repair` rebuilt this tide after it was lost. The rebuilt tide has the
+    /// same writes.
+    pub rebuilt: Option<Arc<TideHeader>>,
+}
+
+impl TrueTide {
+    pub fn new(header: Arc<TideHeader>) -> Self {
+        Self { header, stored: Instant::now(), rebuilt: None }
+    }
+
+    pub fn headers(&self) -> impl Iterator<Item = &Arc<TideHeader>> {
+        std::iter::once(&self.header).chain(&self.rebuilt)
+    }
+}
+
+fn undecodable(error: tidemark_bucket::Error) -> Violation {
+    Violation {
+        promise: Promise::NoCrash,
+        detail: format!("a process stored undecodable bytes: {error}"),
+    }
+}
+
+impl Oracle {
+    pub fn has_database(&self) -> bool {
+        self.manifest.is_some()
+    }
+
+    pub fn manifest(&self) -> &Arc<Manifest> {
+        self.manifest.as_ref().expect("a world begins with a manifest")
+    }
+
+    pub fn newest_tide(&self) -> &Arc<TideHeader> {
+        &self.tides.last().expect("a world begins with tide 1").header
+    }
+
+    pub(super) fn tide(&self, number: TideNo) -> Option<&TrueTide> {
+        self.tides.get(number.checked_sub(1)? as usize)
+    }
+
+    /// The first free slot of `log`, which anyone may seal.
+    pub fn end_of(&self, log: LogId) -> ObjectKey {
+        ObjectKey::Segment(Position { log, seq: self.logs.get(&log).map_or(1, Log::next_slot) })
+    }
+
+    /// Whether the seal at `position` may stay forever. It may not if the log's owner has lived to
+    /// delete it, unless this is a late duplicate of one that the owner deleted, or found lost.
+    pub fn may_leave_seal(&self, position: Position) -> bool {
+        let Some(log) = self.logs.get(&position.log) else { return false };
+        let is_owed = position.seq == log.next_slot()
+            && log.has_live_owner()
+            && !self.swept.contains(&ObjectKey::Segment(position))
+            && !self.losses.hidden_from_owner.contains(&position);
+        self.newest_tide().vector.is_retired(position.log) && !is_owed
+    }
+
+    /// Records that `sender` has stored `bytes`, and that the bucket now holds `objects`.
+    pub fn stored(
+        &mut self,
+        key: ObjectKey,
+        bytes: &Bytes,
+        sender: &Arc<Process>,
+        objects: &Objects,
+    ) -> Result<(), Violation> {
+        let is_slot = matches!(key, ObjectKey::Segment(_) | ObjectKey::Tide(..));
+        self.tally.late_puts += u64::from(is_slot && self.swept.contains(&key));
+        let was_lost = self.losses.missing.remove(&key);
+        if was_lost {
+            self.refilled(key, bytes, sender)?;
+            if let ObjectKey::Segment(position) = key
+                && &*sender.name == OPERATOR
+                && let Ok(Slot::Filled(segment)) = Slot::<Segment>::decode(key, bytes.clone())
+                && segment.writes.is_empty()
+            {
+                return self.skipped(position);
+            }
+        }
+        match key {
+            ObjectKey::Segment(position) => self.stored_segment(position, bytes, sender),
+            ObjectKey::Tide(..) => self.stored_tide(key, bytes),
+            ObjectKey::Manifest => {
+                self.published(Manifest::decode(bytes).map_err(undecodable)?, was_lost, objects)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn stored_segment(
+        &mut self,
+        at: Position,
+        bytes: &Bytes,
+        sender: &Arc<Process>,
+    ) -> Result<(), Violation> {
+        let is_seal = |bytes: &Bytes| bytes.len() as u64 == Seal::SIZE;
+        let log = self.logs.entry(at.log).or_default();
+        let first = log.first.entry(at.seq).or_insert_with(|| bytes.clone());
+        if !is_seal(bytes) {
+            let owner = log.owner.get_or_insert_with(|| sender.clone());
+            ensure!(Arc::ptr_eq(owner, sender), Saved, "log {} has two owners", at.log);
+            ensure!(is_seal(first) || first == bytes, Saved, "{at:?} was given two segments");
+        }
+        loop {
+            let log = self.logs.entry(at.log).or_default();
+            let position = Position { log: at.log, seq: log.next_slot() };
+            let Some(bytes) = log.first.get(&position.seq).cloned() else { return Ok(()) };
+            match Slot::<Segment>::decode(ObjectKey::Segment(position), bytes)
+                .map_err(undecodable)?
+            {
+                Slot::Filled(segment) => {
+                    log.segments.push(Vec::new());
+                    log.acknowledged = log.acknowledged.max(segment.acknowledged);
+                    for (index, write) in segment.writes.into_iter().enumerate() {
+                        let dot = Dot { position, index };
+                        match write.is_proposal() {
+                            true => drop(self.undecided.insert(dot, write)),
+                            false => drop(self.count(dot, write, None)?),
+                        }
+                    }
+                }
+                Slot::Sealed(_) => {
+                    log.sealed = true;
+                    return Ok(());
+                }
+            }
+        }
+    }
+
+    fn stored_tide(&mut self, key: ObjectKey, bytes: &Bytes) -> Result<(), Violation> {
+        let slot = match Slot::<Tide>::decode(key, bytes.clone()).map_err(undecodable)? {
+            Slot::Filled(Tide { header, announcements: timing, .. }) => {
+                let legitimate = self.terms.contains(&header.term);
+                ensure!(legitimate, Tides, "{key} is of a term that began with a false seal");
+                TideSlot::Filled(header, timing.dropped)
+            }
+            Slot::Sealed(seal) => TideSlot::Sealed(seal),
+        };
+        self.tide_slots.entry(key).or_insert(slot);
+        loop {
+            let term = *self.terms.last().expect("a world begins with a term");
+            match self.tide_slots.get(&ObjectKey::Tide(term, self.newest_tide().tide + 1)).cloned()
+            {
+                Some(TideSlot::Filled(header, dropped)) => self.record_tide(header, &dropped)?,
+                Some(TideSlot::Sealed(seal)) => {
+                    let is_new = !self.terms.contains(&seal.successor);
+                    ensure!(is_new, Tides, "the seal of {term} leads back to an earlier term");
+                    self.terms.push(seal.successor);
+                    self.tally.terms += 1;
+                }
+                None => return Ok(()),
+            }
+        }
+    }
+
+    /// Checks and records the next tide.
+    fn record_tide(&mut self, header: Arc<TideHeader>, dropped: &[Dot]) -> Result<(), Violation> {
+        let (last, tide) = (self.newest_tide().clone(), header.tide);
+        ensure!(header.vector.descends_from(&last.vector), Tides, "tide {tide} forgets segments");
+        ensure!(header.clock_ms >= last.clock_ms, Tides, "tide {tide} sets the clock back");
+        let (keys, before) = (header.keys, last.keys);
+        ensure!(keys.uptime >= before.uptime, Tides, "tide {tide} sets the uptime back");
+        ensure!(keys.horizon >= before.horizon, Tides, "tide {tide} sets the horizon back");
+        self.tally.remember_changes += u64::from(keys.remember != before.remember);
+        self.clocks.check_tide(&header)?;
+        let marks = last.tidemark..=tide;
+        ensure!(
+            marks.contains(&header.tidemark),
+            Tidemark,
+            "tide {tide} moves it out of {marks:?}"
+        );
+
+        let admitted = last.vector.next_log..header.vector.next_log;
+        for id in last.vector.logs.keys().copied().chain(admitted) {
+            let from = last.vector.logs.get(&id).map_or(0, |&seq| seq as usize);
+            let ends_early = header.vector.is_retired(id) && self.ends_early(id, from as Seq);
+            let log = self.logs.entry(id).or_default();
+            let upto = header.vector.logs.get(&id).map_or(log.end() - 1, |&seq| seq) as usize;
+            ensure!(upto <= log.segments.len(), Tides, "tide {tide} passes a gap in log {id}");
+            if header.vector.is_retired(id) {
+                ensure!(
+                    log.sealed || ends_early,
+                    Saved,
+                    "tide {tide} retires log {id}, which is not sealed"
+                );
+                ensure!(upto == from, Tides, "tide {tide} retires log {id}, and takes more of it");
+                self.tally.retired_logs += 1;
+            }
+            for write in log.segments[from..upto].concat() {
+                self.gathered(write, &last, &header)?;
+            }
+            self.decide_proposals(id, dropped, &last, &header)?;
+        }
+        self.tides.push(TrueTide::new(header));
+        self.tally.tides += 1;
+        Ok(())
+    }
+
+    fn published(
+        &mut self,
+        new: Manifest,
+        was_lost: bool,
+        objects: &Objects,
+    ) -> Result<(), Violation> {
+        let Manifest { generation, epoch, header, .. } = &new;
+        if let Some(old) = &self.manifest {
+            let forward = *generation == old.generation + 1
+                && *epoch >= old.epoch
+                && header.tide >= old.header.tide;
+            self.tally.epochs += u64::from(*epoch > old.epoch);
+            // A copy may be older than the lost manifest, but must not use its numbers again.
+            let restored = was_lost && *generation > old.generation && *epoch > old.epoch;
+            ensure!(
+                forward || restored,
+                Manifest,
+                "generation {generation} replaces {}",
+                old.generation
+            );
+        } else {
+            self.terms.push(header.term);
+            self.tides.push(TrueTide::new(header.clone()));
+        }
+        let is_true =
+            self.tide(header.tide).is_some_and(|tide| tide.headers().any(|it| it == header));
+        ensure!(is_true, Tides, "generation {generation} has another tide {}", header.tide);
+        for key in new.files().map(|file| file.key()) {
+            let was_stored = objects.contains(key) || self.losses.missing.contains(&key);
+            ensure!(was_stored, Manifest, "it names {key}, which is not there");
+        }
+        self.check_receipts_are_kept(&new)?;
+        self.tally.partial_merges += u64::from(new.runs.iter().any(|it| it.keys != KeyRange::ALL));
+        self.manifest = Some(Arc::new(new));
+        Ok(())
+    }
+
+    /// Records that `key` was deleted. Says whether it is a slot that its owner once filled.
+    pub fn deleted(&mut self, key: ObjectKey) -> Result<bool, Violation> {
+        self.swept.insert(key);
+        self.losses.missing.remove(&key);
+        let Manifest { header, .. } = &**self.manifest();
+        let (needed, was_filled) = match key {
+            ObjectKey::Segment(position) => {
+                let log = self.logs.get(&position.log);
+                let counts = log.is_some_and(|log| position.seq < log.end());
+                let is_end = log.is_some_and(|log| log.sealed && position.seq == log.next_slot());
+                let unread = is_end && !self.newest_tide().vector.is_retired(position.log);
+                (unread || counts && !header.vector.includes(position), counts)
+            }
+            ObjectKey::Tide(_, tide) => match self.tide_slots.get(&key) {
+                Some(TideSlot::Filled(..)) => (tide > header.tide, true),
+                Some(TideSlot::Sealed(seal)) => (self.terms.contains(&seal.successor), false),
+                None => (false, false),
+            },
+            ObjectKey::File(_) => (self.manifest().files().any(|file| file.key() == key), false),
+            _ => (key == ObjectKey::Manifest, false),
+        };
+        ensure!(!needed, Manifest, "{key} was deleted while it was still needed");
+        Ok(was_filled)
+    }
+}

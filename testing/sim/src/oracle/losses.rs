@@ -1,0 +1,346 @@
+//! What it may cost when the bucket loses an object.
+//!
+//! | Lost | May cost |
+//! |---|---|
+//! | A join, a second copy, or a segment that a tide includes | Nothing. |
+//! | A tide or a term's seal | Nothing. The same history goes on. |
+//! | A tide and its copy | Readers wait there until a snapshot covers it, `repair` rebuilds it with the same writes, or it is put back. |
+//! | The manifest | Every process stops until `repair` has put it back. No write is lost. |
+//! | A snapshot file | Reads of its rows fail until it is put back. |
+//! | A segment that no tide includes | Strong reads may miss the writes from there on while it is missing. `repair` may put an empty segment there, which loses its own writes. Or its log may end there, and lose them all. |
+//! | A log's seal | The writes that its owner stores from there on may be lost although they were reported saved, or appear although they were refused. |
+//!
+//! The writes that a log loses in either way are *forfeited*. Each one that was reported saved
+//! must be in a report of `repair`, which may not give up a segment whose owner could write it
+//! again. There is one exception: a log may end without `repair` if nothing in the bucket showed
+//! that the slot had been filled when its sealer found it free. Its owner must then raise an alarm,
+//! if it is still alive.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use tidemark_bucket::ObjectKey;
+use tidemark_bucket::format::{Seal, Slot, Tide, TideHeader};
+use tidemark_crdt::{LogId, Position, Seq};
+use tokio::time::Instant;
+
+use super::bucket::TideSlot;
+use super::writes::Counted;
+use super::{Oracle, Violation, WriteId, WriteSet, bail, ensure};
+use crate::machine::Process;
+use crate::store::Objects;
+
+#[derive(Clone, Default)]
+pub(super) struct Losses {
+    /// The objects that are lost, and have not been stored again.
+    pub missing: BTreeSet<ObjectKey>,
+    /// Every lost slot of a log, and when it was filled again.
+    holes: BTreeMap<Position, Option<Instant>>,
+    /// Who has found which slot free, and whether a later segment attested it at the last such
+    /// time.
+    found_free: BTreeMap<(Position, String), bool>,
+    /// The slots that were missing when their owner last listed its log.
+    pub hidden_from_owner: BTreeSet<Position>,
+    /// Whether the manifest has ever been lost.
+    pub manifest_was_lost: bool,
+    /// The slots that `repair` has said it gave up.
+    reported: Vec<(LogId, RangeInclusive<Seq>)>,
+    /// The lost slots that `repair` has filled with an empty segment.
+    pub skipped: BTreeSet<Position>,
+}
+
+/// A slot that has held both a segment and a seal, because the first of the two was lost.
+#[derive(Clone, Copy)]
+pub(super) struct Replaced {
+    pub seq: Seq,
+    /// Whether a later segment showed, when the sealer found the slot free, that the slot had been
+    /// filled.
+    was_attested: bool,
+    /// Whether the log was retired at the seal.
+    pub ended_log: bool,
+}
+
+impl Oracle {
+    /// Records that the bucket has lost `key`.
+    pub fn lost(&mut self, key: ObjectKey) {
+        self.losses.missing.insert(key);
+        if let ObjectKey::Segment(at) = key
+            && !self.newest_tide().vector.includes(at)
+        {
+            self.losses.holes.insert(at, None);
+        }
+        self.losses.manifest_was_lost |= key == ObjectKey::Manifest;
+        self.damage_done = true;
+        self.tally.lost_objects += 1;
+    }
+
+    /// Records that an operator has put `key` back as it was.
+    pub fn found(&mut self, key: ObjectKey) {
+        self.losses.missing.remove(&key);
+    }
+
+    /// Records that `reader` was told that there is no object at `key`.
+    pub fn found_free(&mut self, key: ObjectKey, reader: &Process) {
+        if let ObjectKey::Segment(at) = key {
+            let is_attested = self.logs.get(&at.log).is_some_and(|log| log.acknowledged >= at.seq);
+            self.losses.found_free.insert((at, reader.name.to_string()), is_attested);
+        }
+    }
+
+    /// Records that `reader` has listed the objects whose names start with `prefix`.
+    pub fn listed(&mut self, prefix: &str, reader: &Process) {
+        let is_listed_by_owner = |at: Position| {
+            let owner = self.logs.get(&at.log).and_then(|log| log.owner.as_ref());
+            owner.is_some_and(|owner| owner.number == reader.number)
+                && ObjectKey::Segment(at).to_string().starts_with(prefix)
+        };
+        self.losses.hidden_from_owner.retain(|&at| !is_listed_by_owner(at));
+        for &key in &self.losses.missing {
+            if let ObjectKey::Segment(at) = key
+                && is_listed_by_owner(at)
+            {
+                self.losses.hidden_from_owner.insert(at);
+            }
+        }
+    }
+
+    /// The lost objects that a process might still have to read.
+    pub fn needed_losses(&self) -> Vec<ObjectKey> {
+        let manifest = self.manifest();
+        let is_needed = |key: &ObjectKey| match *key {
+            ObjectKey::Manifest => true,
+            ObjectKey::File(_) => manifest.files().any(|file| file.key() == *key),
+            ObjectKey::Tide(_, tide) => tide > manifest.header.tide,
+            ObjectKey::Segment(at) => {
+                self.holds_segment(at) && !manifest.header.vector.includes(at)
+            }
+            _ => false,
+        };
+        self.losses.missing.iter().copied().filter(is_needed).collect()
+    }
+
+    fn holds_segment(&self, at: Position) -> bool {
+        self.logs.get(&at.log).is_some_and(|log| at.seq < log.end())
+    }
+
+    /// Whether the rest of the bucket holds a copy of `key`, or shows that it was stored.
+    pub fn is_attested(&self, key: ObjectKey, objects: &Objects) -> bool {
+        let has_copy = |term, tide| objects.contains(ObjectKey::TideCopy(tide, term));
+        match (key, self.tide_slots.get(&key)) {
+            (ObjectKey::Segment(at), _) => {
+                let log = self.logs.get(&at.log);
+                self.newest_tide().vector.includes(at)
+                    || log.is_some_and(|log| log.acknowledged >= at.seq)
+            }
+            (ObjectKey::Tide(_, tide), _) if tide <= self.manifest().header.tide => true,
+            (ObjectKey::Tide(term, tide), Some(TideSlot::Sealed(_))) => {
+                // A seal that leads to a tide must have a copy, unless that was lost too.
+                let is_copy_lost = self.losses.missing.contains(&ObjectKey::SealCopy(tide, term));
+                self.tide(tide).is_some() && !is_copy_lost
+            }
+            (ObjectKey::Tide(term, tide), _) => {
+                self.tide(tide).is_some_and(|it| it.header.term == term) && has_copy(term, tide)
+            }
+            (ObjectKey::Manifest, _) => {
+                let is_copy = |key: &ObjectKey| matches!(key, ObjectKey::ManifestCopy(_));
+                let newest_lost = self.losses.missing.iter().copied().filter(is_copy).max();
+                objects.keys().into_iter().filter(is_copy).max() > newest_lost
+            }
+            _ => true,
+        }
+    }
+
+    /// Whether the bucket proves that `key` was stored. A tide's own copy does not: its gatherer
+    /// may have died between the two PUTs.
+    pub fn is_proven(&self, key: ObjectKey, objects: &Objects) -> bool {
+        match self.tide_slots.get(&key) {
+            Some(TideSlot::Filled(..)) => self.is_attested_by_later_copy(key, objects),
+            _ => self.is_attested(key, objects),
+        }
+    }
+
+    /// Whether a later tide's copy says that the tide `key` was stored.
+    pub fn is_attested_by_later_copy(&self, key: ObjectKey, objects: &Objects) -> bool {
+        let (ObjectKey::Tide(term, tide), newest) = (key, self.newest_tide()) else { return false };
+        self.tide(tide).is_some_and(|it| it.header.term == term)
+            && newest.acknowledged >= tide
+            && objects.contains(ObjectKey::TideCopy(newest.tide, newest.term))
+    }
+
+    /// Whether the log has an owner who is alive and has not been stopped by a seal.
+    pub fn can_rewrite(&self, log: LogId) -> bool {
+        self.logs
+            .get(&log)
+            .is_some_and(|log| log.has_live_owner() && !log.sealed && log.replaced.is_none())
+    }
+
+    /// Whether `sender` is about to fork the tides at the lost slot `key`, and was already running
+    /// when that slot was free.
+    pub fn is_contested_loss(&self, key: ObjectKey, bytes: &Bytes, sender: &Process) -> bool {
+        let ObjectKey::Tide(_, tide) = key else { return false };
+        self.losses.missing.contains(&key)
+            && self.tide(tide).is_some_and(|tide| sender.started <= tide.stored)
+            && self.would_fork(key, bytes)
+    }
+
+    /// Whether `bytes` in the lost slot `key` would show a reader another history.
+    fn would_fork(&self, key: ObjectKey, bytes: &Bytes) -> bool {
+        let (ObjectKey::Tide(_, tide), Some(first)) = (key, self.tide_slots.get(&key)) else {
+            return false;
+        };
+        let is_covered = tide <= self.manifest().header.tide;
+        let true_term = self.tide(tide).map(|tide| tide.header.term);
+        let writes =
+            |header: &TideHeader| self.writes_where(|write| self.is_in(&header.vector, write));
+        match (first, Slot::<Tide>::decode(key, bytes.clone())) {
+            (TideSlot::Filled(first, _), Ok(Slot::Filled(new))) => {
+                writes(first) != writes(&new.header)
+            }
+            (TideSlot::Sealed(first), Ok(Slot::Sealed(new))) if *first == new => false,
+            // A seal that is put back leaves out the terms that stored nothing.
+            (TideSlot::Sealed(_), Ok(Slot::Sealed(new))) if Some(new.successor) == true_term => {
+                false
+            }
+            // Such a seal leads to a term with no tides, and from there to the snapshot.
+            (_, Ok(Slot::Sealed(_))) => !is_covered,
+            (TideSlot::Sealed(first), _) => self.terms.contains(&first.successor),
+            (TideSlot::Filled(..), Err(_)) => true,
+        }
+    }
+
+    /// Records that `bytes` were stored in place of the lost object `key`.
+    pub(super) fn refilled(
+        &mut self,
+        key: ObjectKey,
+        bytes: &Bytes,
+        sender: &Process,
+    ) -> Result<(), Violation> {
+        ensure!(!self.would_fork(key, bytes), Loss, "{key} was lost, and now holds something else");
+        if let ObjectKey::Tide(term, number) = key
+            && let Ok(Slot::Filled(new)) = Slot::<Tide>::decode(key, bytes.clone())
+            && let Some(tide) = self.tides.get_mut(number as usize - 1)
+            && tide.header.term == term
+        {
+            tide.rebuilt = Some(new.header);
+        }
+        if let ObjectKey::Segment(at) = key {
+            self.losses.holes.entry(at).and_modify(|filled| *filled = Some(Instant::now()));
+            self.refilled_segment(at, bytes, sender);
+        }
+        Ok(())
+    }
+
+    /// Records that `repair` has put an empty segment in place of the lost one at `at`.
+    pub(super) fn skipped(&mut self, at: Position) -> Result<(), Violation> {
+        let writes = self.logs.get(&at.log).and_then(|log| log.segments.get(at.seq as usize - 1));
+        let Some(writes) = writes.cloned() else { bail!(Loss, "{at:?} never held a segment") };
+        ensure!(
+            !self.newest_tide().vector.includes(at),
+            Loss,
+            "{at:?} is emptied after a tide has it"
+        );
+        self.losses.skipped.insert(at);
+        writes.into_iter().for_each(|write| self.forfeit(write));
+        Ok(())
+    }
+
+    fn refilled_segment(&mut self, at: Position, bytes: &Bytes, sender: &Process) {
+        let vector = self.newest_tide().vector.clone();
+        let log = self.logs.entry(at.log).or_default();
+        let (seq, by_seal) = (at.seq, bytes.len() as u64 == Seal::SIZE);
+        if by_seal && seq < log.next_slot() && !vector.includes(at) {
+            // A sealer that has never looked at the slot is judged by what the bucket shows now.
+            let at_last_look = self.losses.found_free.get(&(at, sender.name.to_string()));
+            let was_attested = at_last_look.copied().unwrap_or(log.acknowledged >= seq);
+            log.replaced = Some(Replaced { seq, was_attested, ended_log: false });
+        } else if !by_seal && log.sealed && seq == log.next_slot() {
+            let ended_log = vector.is_retired(at.log);
+            log.replaced = Some(Replaced { seq, was_attested: false, ended_log });
+            log.sealed = false;
+            log.first.remove(&seq);
+        }
+    }
+
+    /// Records that a tide retires `id`, after an earlier one had included `included` segments.
+    /// Says whether the log ends at a replaced slot.
+    pub(super) fn ends_early(&mut self, id: LogId, included: Seq) -> bool {
+        let log = self.logs.entry(id).or_default();
+        let Some(slot) = log.replaced.as_mut().filter(|slot| slot.seq == included + 1) else {
+            return false;
+        };
+        slot.ended_log = true;
+        for write in log.segments[slot.seq as usize - 1..].concat() {
+            self.forfeit(write);
+        }
+        true
+    }
+
+    pub(super) fn forfeit(&mut self, write: WriteId) {
+        self.forfeited.insert(write);
+        self.tally.forfeited += 1;
+    }
+
+    /// The writes at or behind a slot that has been a hole at some time `since` then.
+    pub(super) fn behind_holes(&self, since: Instant) -> WriteSet {
+        let holes =
+            self.losses.holes.iter().filter(|(_, filled)| filled.is_none_or(|at| at >= since));
+        let hides = |write: &Counted, hole: &Position| {
+            hole.log == write.dot.position.log && *hole <= write.dot.position
+        };
+        self.writes_where(|write| holes.clone().any(|(hole, _)| hides(write, hole)))
+    }
+
+    /// Whether a write that was refused may appear at `at`, because the seal before it was lost.
+    pub(super) fn is_behind_lost_seal(&self, at: Position) -> bool {
+        let replaced = self.logs.get(&at.log).and_then(|log| log.replaced);
+        replaced.is_some_and(|slot| slot.seq <= at.seq)
+    }
+
+    /// Records that `repair` has given up the `slots` of `log`.
+    pub fn repaired(&mut self, log: LogId, slots: RangeInclusive<Seq>) {
+        self.losses.reported.push((log, slots));
+    }
+
+    /// Checks that no object was called corrupt or lost in a run in which none can have been.
+    pub fn check_alarms(&self, alarms: &[ObjectKey]) -> Result<(), Violation> {
+        // A file may also be a replica's own copy, on a damaged disk.
+        let named = alarms.iter().find(|key| !matches!(key, ObjectKey::File(_)));
+        let is_allowed = named.is_none() || self.damage_done || self.was_replaced();
+        ensure!(is_allowed, Available, "a false alarm names {named:?}");
+        Ok(())
+    }
+
+    /// Checks that no saved write was lost silently. `alarms` are the objects named in alarms.
+    pub fn check_losses(&self, alarms: &[ObjectKey]) -> Result<(), Violation> {
+        let saved = self.saved();
+        let is_reported = |log, seq| {
+            self.losses.reported.iter().any(|(of, slots)| *of == log && slots.contains(&seq))
+        };
+        for at in &self.losses.skipped {
+            ensure!(is_reported(at.log, at.seq), Loss, "{at:?} was emptied without a report");
+        }
+        for (&id, log) in &self.logs {
+            let Some(slot) = log.replaced.filter(|slot| slot.ended_log) else { continue };
+            let unreported = (slot.seq..log.next_slot())
+                .filter(|&seq| !is_reported(id, seq))
+                .flat_map(|seq| &log.segments[seq as usize - 1])
+                .find(|&&write| saved.contains(write));
+            let Some(write) = unreported else { continue };
+            let seq = slot.seq;
+            ensure!(
+                !slot.was_attested,
+                Loss,
+                "log {id} was sealed at a hole, {seq}, losing {write}"
+            );
+            let alarmed =
+                alarms.iter().any(|key| matches!(key, ObjectKey::Segment(at) if at.log == id));
+            ensure!(
+                alarmed || !log.has_live_owner(),
+                Loss,
+                "log {id} lost write {write}, and its owner raised no alarm"
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,99 @@
+//! A naive reference implementation of the conflict rules, over full causal histories.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tidemark_crdt::{Change, Dot, Json, RowKey, RowValue, Text, Write};
+
+use super::{Oracle, WriteId, WriteSet};
+
+/// One operation, with every write that it has seen.
+#[derive(Clone)]
+pub(super) struct Event {
+    pub id: WriteId,
+    /// The operation's index among the write's operations.
+    pub index: usize,
+    pub dot: Dot,
+    pub write: Arc<Write>,
+    pub past: Arc<WriteSet>,
+}
+
+impl Event {
+    fn change(&self) -> &Change {
+        &self.write.ops[self.index].change
+    }
+
+    fn saw(&self, other: &Self) -> bool {
+        self.past.contains(other.id) || self.id == other.id && self.index > other.index
+    }
+}
+
+impl Oracle {
+    /// The row `key`, in a database of exactly `writes`.
+    pub fn row(&self, key: &RowKey, writes: &WriteSet) -> Option<RowValue> {
+        // Newest first, which only makes the searches below end sooner.
+        let all = self.events.get(key)?.iter().rev().filter(|event| writes.contains(event.id));
+        let deletes: Vec<_> = all.clone().filter(|it| *it.change() == Change::Delete).collect();
+        let counting: Vec<_> = all.filter(|it| deletes.iter().all(|each| it.saw(each))).collect();
+
+        let (registers, counters, sets) =
+            (registers(&counting), counters(&counting), sets(&counting));
+        let exists = !(registers.is_empty() && counters.is_empty() && sets.is_empty());
+        let (table, key) = (key.table().into(), key.key().into());
+        exists.then_some(RowValue { table, key, registers, counters, sets })
+    }
+
+    /// The names of all rows that were ever written, in order.
+    pub fn row_keys(&self) -> impl Iterator<Item = &RowKey> {
+        self.events.keys()
+    }
+
+    /// Every row, in a database of exactly `writes`.
+    pub fn rows(&self, writes: &WriteSet) -> impl Iterator<Item = RowValue> {
+        self.row_keys().filter_map(|key| self.row(key, writes))
+    }
+}
+
+/// A write beats all that it has seen. Timestamps decide only among those that nothing has seen.
+fn registers(events: &[&Event]) -> BTreeMap<Text, Json> {
+    let mut writes: BTreeMap<&Text, Vec<&Event>> = BTreeMap::new();
+    for event in events {
+        if let Change::Set { field, .. } | Change::Unset { field } = event.change() {
+            writes.entry(field).or_default().push(event);
+        }
+    }
+    let value = |rivals: Vec<&Event>| {
+        let unseen = rivals.iter().filter(|event| !rivals.iter().any(|other| other.saw(event)));
+        match unseen.max_by_key(|event| (event.write.timestamp, event.dot))?.change() {
+            Change::Set { field, value } => Some((field.clone(), value.clone())),
+            _ => None,
+        }
+    };
+    writes.into_values().filter_map(value).collect()
+}
+
+fn counters(events: &[&Event]) -> BTreeMap<Text, i128> {
+    let mut sums = BTreeMap::new();
+    for event in events {
+        if let Change::Incr { field, by } = event.change() {
+            *sums.entry(field.clone()).or_default() += i128::from(*by);
+        }
+    }
+    sums
+}
+
+/// An add holds unless a remove has seen it.
+fn sets(events: &[&Event]) -> BTreeMap<Text, Vec<Text>> {
+    let mut sets: BTreeMap<Text, BTreeSet<Text>> = BTreeMap::new();
+    let is_remove = |event: &&&Event| matches!(event.change(), Change::Remove { .. });
+    let removes: Vec<_> = events.iter().filter(is_remove).collect();
+    for event in events {
+        if let Change::Add { field, member } = event.change() {
+            let remove = Change::Remove { field: field.clone(), member: member.clone() };
+            if !removes.iter().any(|other| *other.change() == remove && other.saw(event)) {
+                sets.entry(field.clone()).or_default().insert(member.clone());
+            }
+        }
+    }
+    sets.into_iter().map(|(field, members)| (field, members.into_iter().collect())).collect()
+}

@@ -1,0 +1,128 @@
+//! Random runs in which clocks are wrong, by seconds or by years: those of any number of machines,
+//! or the store's, or both. The oracle checks tides, timestamps and expiry against the true time.
+//!
+//! In the liveness phase the store and one replica are right, and the others stay as they were.
+//! Register writes must then resolve in the order of real time, at every replica.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use tidemark_bucket::ObjectKey;
+use tidemark_crdt::{Change, Json, Op, RowKey};
+use tidemark_replica::Pull;
+use tokio::time::sleep;
+
+use super::Workload;
+use super::faults::{self, Omit};
+use crate::oracle::ensure;
+use crate::{Node, Plan, Request, SimRng, Violation, World};
+
+const YEAR_MS: i64 = 365 * 86_400_000;
+const ERRORS_MS: [i64; 6] = [4_000, 55_000, 600_000, YEAR_MS, 10 * YEAR_MS, 100 * YEAR_MS];
+/// Writes that are this far apart must resolve in order.
+const GAP: Duration = Duration::from_millis(1_500);
+/// A timestamp that is up to this far ahead is waited for before the order is checked.
+const MAX_AWAITED_LEAD: Duration = Duration::from_secs(60);
+
+/// Whose clocks go wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Wrong {
+    Machines,
+    Store,
+    Both,
+}
+
+pub(super) fn plan(mut plan: Plan, rng: &SimRng) -> Plan {
+    let size = rng.pick(&[3, 3, 4, 5]);
+    plan.replicas = plan.replicas.into_iter().cycle().take(size).collect();
+    Plan { expire: rng.chance(0.5), ..plan }
+}
+
+pub(super) async fn scenario(world: &World) -> Result<(), Violation> {
+    let rng = world.rng();
+    let workload = Workload::any(rng);
+    tracing::info!("{workload:?}");
+    let clients = workload.start(world);
+    let faults = world.spawn(faults::inject_faults(world.clone(), Omit::ClockJumps));
+
+    if rng.chance(0.5) {
+        sleep(rng.millis(1..=5_000)).await;
+    }
+    let wrong = rng.pick(&[Wrong::Machines, Wrong::Machines, Wrong::Store, Wrong::Both]);
+    let jumps = world.spawn(skew_clocks(world.clone(), wrong));
+    sleep(rng.millis(6_000..=24_000)).await;
+    drop((faults, jumps));
+
+    world.skew_store_clock(0);
+    rng.pick(&world.replicas).skew_clock(0);
+    super::heal(world);
+    drop(clients);
+    world.converge().await?;
+    let lead = if wrong == Wrong::Both { timestamp_lead(world).await? } else { Duration::ZERO };
+    if lead <= MAX_AWAITED_LEAD {
+        // The database's clock may run 1% slow.
+        sleep(lead + lead / 50).await;
+        for (index, later) in world.replicas.iter().enumerate() {
+            let earlier = &world.replicas[(index + 1) % world.replicas.len()];
+            later_write_wins(world, earlier, later).await?;
+        }
+    }
+    world.sweep().await
+}
+
+/// How far a timestamp is ahead of the database's clock and of the true time. If the store has
+/// confirmed a wrong clock's timestamp, later ones are only just above it, and so in no order until
+/// that time has come.
+async fn timestamp_lead(world: &World) -> Result<Duration, Violation> {
+    // A replica also stamps above its own writes that were never stored.
+    world.flows_within(super::FLOWS_IN).await?;
+    let tide = world.newest_tide();
+    let lead_ms = tide.max_timestamp.saturating_sub(tide.clock_ms.max(world.true_time_ms()));
+    tracing::info!("the highest timestamp is {lead_ms} ms ahead");
+    Ok(Duration::from_millis(lead_ms))
+}
+
+/// Makes clocks jump until it is dropped. Machines often jump together, as with one NTP server.
+async fn skew_clocks(world: World, wrong: Wrong) {
+    let rng = world.rng();
+    let any_error = || rng.pick(&ERRORS_MS) * rng.pick(&[1, 1, 1, -1, -1, 0]);
+    let max_fault_gap_ms = rng.pick(&[4_000, 20_000, 100_000]);
+    loop {
+        if wrong != Wrong::Store {
+            let (share, common) = (rng.pick(&[0.3, 0.7, 1.0]), any_error());
+            let is_common = rng.chance(0.5);
+            for node in world.nodes().filter(|_| rng.chance(share)) {
+                node.skew_clock(if is_common { common } else { any_error() });
+            }
+        }
+        if wrong != Wrong::Machines {
+            world.skew_store_clock(any_error());
+        }
+        sleep(rng.millis(100..=max_fault_gap_ms)).await;
+    }
+}
+
+/// Sets a register at two replicas, one after the other. The second is kept from reading tides
+/// meanwhile, so only the timestamps can put the two writes in order.
+async fn later_write_wins(world: &World, earlier: &Node, later: &Node) -> Result<(), Violation> {
+    let row = RowKey::new("order", later.name()).expect("it is a good key");
+    let value = |node: &Node| Json::of(&node.name()).expect("it is a string");
+    let write = async |node| {
+        let change = Change::Set { field: "writer".into(), value: value(node) };
+        let answer = world.client().write(node, vec![Op { row: row.clone(), change }]).await;
+        ensure!(answer.is_ok(), Available, "{} does not save a write: {answer:?}", node.name());
+        Ok(())
+    };
+    later.delay_answers(2 * GAP, |request| {
+        matches!(request, Request::Get { key: ObjectKey::Tide(..), .. })
+    });
+    let (first, second) = futures::join!(write(earlier), sleep(GAP).then(|()| write(later)));
+    later.reconnect();
+    first.and(second)?;
+
+    sleep(4 * GAP).await;
+    let answer = world.client().read(earlier, vec![row.clone()], Pull::Strong).await;
+    let winner = answer.map(|mut answer| answer.value.remove(0)?.registers.remove("writer"));
+    ensure!(winner == Ok(Some(value(later))), Order, "{} wrote last, not {winner:?}", later.name());
+    Ok(())
+}

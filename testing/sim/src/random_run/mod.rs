@@ -1,0 +1,123 @@
+//! Random runs: clients write and read under random faults, and then the liveness phase follows.
+//!
+//! Each seed draws only a few kinds of fault (swarm testing). That finds more than drawing from all
+//! of them every time, since a fault that is always present hides the paths that it cuts short.
+
+mod clocks;
+mod faults;
+mod keyed;
+mod loss;
+mod restore;
+mod slow;
+mod workload;
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use tracing::Level;
+
+pub use self::slow::large_write;
+pub use self::workload::Workload;
+use crate::{
+    Failure, Node, Plan, Promise, Report, RequestKind, SimRng, Violation, World, simulate,
+};
+
+/// Under load, `RECOVERS_IN` after the last fault, a write must again be shown everywhere within
+/// `FLOWS_IN`.
+const RECOVERS_IN: Duration = Duration::from_secs(10);
+const FLOWS_IN: Duration = Duration::from_secs(3);
+/// A watch may have to move to another replica before it receives the last changes.
+const WATCH_CATCHES_UP_IN: Duration = Duration::from_secs(10);
+
+/// The faults and workloads that a random run draws from. Every kind has the faults of the first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Kind {
+    /// Crashes, pauses, partitions, damage, and requests that land late or twice.
+    Faults,
+    /// Lognormal latency, throttling, little bandwidth, slow CPUs and large writes.
+    Slow,
+    /// The bucket loses objects.
+    Loss,
+    /// The bucket is rolled back, or emptied and initialised again.
+    Restore,
+    /// Any of the machines' clocks are wrong, or the store's, or both. In half, rows expire.
+    Clocks,
+    /// Most writes have a key, and are sent many times. In half of these random runs, rows expire.
+    Keyed,
+    /// Keyed writes, in a run of the kind slow, loss, restore or clocks.
+    KeyedMixed,
+}
+
+impl Kind {
+    /// Makes the random run of this kind that `seed` picks.
+    pub fn run(self, seed: u64, level: Level) -> Report {
+        let rng = SimRng::new(!seed);
+        self.run_with(seed, Plan::any(&rng), rng, level)
+    }
+
+    fn run_with(self, seed: u64, plan: Plan, rng: SimRng, level: Level) -> Report {
+        match self {
+            Self::Keyed => {
+                let plan = Plan { expire: rng.chance(0.5), ..keyed::plan(plan, &rng) };
+                simulate(seed, plan, level, scenario)
+            }
+            Self::KeyedMixed => {
+                let kind = rng.pick(&[Self::Slow, Self::Loss, Self::Restore, Self::Clocks]);
+                kind.run_with(seed, keyed::plan(plan, &rng), rng, level)
+            }
+            Self::Faults => simulate(seed, plan, level, scenario),
+            Self::Slow => simulate(seed, slow::plan(plan, &rng), level, slow::scenario),
+            Self::Loss => simulate(seed, plan, level, loss::scenario),
+            Self::Restore => simulate(seed, plan, level, restore::scenario),
+            Self::Clocks => simulate(seed, clocks::plan(plan, &rng), level, clocks::scenario),
+        }
+    }
+}
+
+/// Makes the random run of [`Kind::Faults`] that `seed` picks.
+pub fn random_run(seed: u64, level: Level) -> Report {
+    Kind::Faults.run(seed, level)
+}
+
+async fn scenario(world: &World) -> Result<(), Violation> {
+    let rng = world.rng();
+    let workload = Workload::any(rng);
+    tracing::info!("{workload:?}");
+    let watcher = world.watcher(workload.any_prefix(rng));
+    let clients = workload.start(world);
+    let faults = world.spawn(faults::inject_faults(world.clone(), faults::Omit::Nothing));
+    sleep(rng.millis(6_000..=24_000)).await;
+    drop(faults);
+
+    heal(world);
+    // Recovery needs only GET and PUT.
+    if rng.chance(0.2) {
+        world.fail_requests(RequestKind::List, Failure::any(rng));
+        world.fail_requests(RequestKind::Delete, Failure::any(rng));
+    }
+    if rng.chance(0.25) {
+        sleep(RECOVERS_IN).await;
+        world.flows_within(FLOWS_IN).await?;
+    }
+    drop(clients);
+    world.converge().await?;
+    if world.plan().plain_keys > 0.0 && rng.chance(0.7) {
+        keyed::resend_plain_keys(world).await;
+        heal(world);
+        world.converge().await?;
+    }
+    world.answers_every_key().await?;
+    world.within(WATCH_CATCHES_UP_IN, Promise::Watch, || watcher.is_current()).await?;
+    world.serve_all_requests();
+    world.sweep().await
+}
+
+/// Ends every fault, and leaves all, some or none of the compactors running.
+fn heal(world: &World) {
+    match world.rng().below(4) {
+        0 => world.compactors.iter().for_each(Node::kill),
+        1 => {}
+        _ => world.compactors.iter().for_each(Node::start),
+    }
+    world.heal();
+}

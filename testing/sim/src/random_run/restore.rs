@@ -1,0 +1,91 @@
+//! Random runs in which the bucket is rolled back to a backup, or emptied and initialised again.
+//!
+//! Replicas keep their disks and clients their tokens. `oracle::history` says what each may cost.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use super::Workload;
+use super::faults::{self, Omit};
+use crate::{Backup, Canary, Node, Promise, Violation, World};
+
+/// A running process must notice within this time that its database is gone.
+const HALT_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(super) async fn scenario(world: &World) -> Result<(), Violation> {
+    let rng = world.rng();
+    let workload = Workload::any(rng);
+    tracing::info!("{workload:?}");
+    let clients = workload.start(world);
+    let inject_faults = || world.spawn(faults::inject_faults(world.clone(), Omit::DamagedObjects));
+    let faults = inject_faults();
+    sleep(rng.millis(1_000..=10_000)).await;
+    let backup = world.back_up();
+    sleep(rng.long_or_short()).await;
+    drop(faults);
+
+    let is_new_database = rng.chance(1.0 / 3.0);
+    if is_new_database {
+        let paused = kill_or_pause_some(world);
+        world.empty_bucket();
+        sleep(rng.pick(&[Duration::ZERO, rng.millis(1..=3_000)])).await;
+        world.init();
+        resume(world, paused).await;
+    } else {
+        if rng.chance(0.5) {
+            roll_back_under_live_processes(world, &backup).await?;
+        }
+        world.restore(&backup).await;
+        resume(world, Vec::new()).await;
+    }
+
+    let faults = inject_faults();
+    sleep(rng.millis(2_000..=12_000)).await;
+    drop(faults);
+    super::heal(world);
+    world.within(HALT_TIMEOUT, Promise::History, || world.outdated_have_stopped()).await?;
+    drop(clients);
+    world.converge().await?;
+    world.sweep().await?;
+    world.is_intact().await
+}
+
+/// The runbook forbids a rollback under live processes, so it may leave a database that must be
+/// restored again. But then `verify` must say so.
+async fn roll_back_under_live_processes(world: &World, backup: &Backup) -> Result<(), Violation> {
+    let paused = kill_or_pause_some(world);
+    world.restore_carelessly(backup);
+    let canary = Canary::start(world);
+    resume(world, paused).await;
+    world.heal();
+    canary.check_rows_kept_or_reported().await
+}
+
+/// Kills some nodes and pauses others. Returns the paused ones.
+fn kill_or_pause_some(world: &World) -> Vec<&Node> {
+    let mut paused = Vec::new();
+    for node in world.nodes() {
+        match world.rng().below(3) {
+            0 => node.kill(),
+            1 => paused.push(node),
+            _ => {}
+        }
+    }
+    paused.iter().for_each(|node| node.pause_after(world.rng().below(20)));
+    paused
+}
+
+/// Starts the nodes that are down, in any order, and then resumes those that are `paused`.
+async fn resume(world: &World, paused: Vec<&Node>) {
+    let rng = world.rng();
+    let mut nodes: Vec<_> = world.nodes().collect();
+    while !nodes.is_empty() {
+        nodes.swap_remove(rng.below(nodes.len())).start();
+        sleep(rng.pick(&[Duration::ZERO, rng.millis(1..=2_000)])).await;
+    }
+    for node in paused {
+        sleep(rng.long_or_short()).await;
+        node.resume();
+    }
+}

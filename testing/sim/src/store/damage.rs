@@ -1,0 +1,55 @@
+//! The bucket's own failures: damaged objects and lost ones.
+
+use bytes::Bytes;
+use tidemark_bucket::ObjectKey;
+
+use super::{Damage, Network};
+use crate::machine::Process;
+
+impl Network {
+    /// Damages a stored object, as a failing disk in the store would.
+    pub fn damage(&self, key: ObjectKey, damage: Damage) {
+        if let Some(object) = self.objects.lock().0.get_mut(&key) {
+            tracing::info!("FAULT: {key} suffers a {damage:?}");
+            self.pristine.lock().entry(key).or_insert_with(|| object.clone());
+            damage.inject(&mut object.bytes, &self.rng);
+        }
+    }
+
+    /// Undoes the damage that nobody has repaired or swept.
+    pub fn restore(&self) {
+        let mut objects = self.objects.lock();
+        for (key, pristine) in std::mem::take(&mut *self.pristine.lock()) {
+            if let Some(object) = objects.0.get_mut(&key).filter(|it| it.tag == pristine.tag) {
+                tracing::info!("{key} is restored");
+                *object = pristine;
+            }
+        }
+    }
+
+    /// Removes an object that nobody has deleted.
+    pub fn lose(&self, key: ObjectKey) {
+        let Some(object) = self.objects.lock().0.remove(&key) else { return };
+        tracing::info!("FAULT: {key} is lost");
+        self.lost.lock().insert(key, object);
+        self.oracle.lock().lost(key);
+    }
+
+    /// Undoes the loss of a slot of the tides, if `sender` may still be competing for that slot.
+    ///
+    /// The slot's contents are all that stops a rival who decided long ago to write there. No
+    /// protocol survives losing them at that moment, so the simulator does not inject that fault.
+    pub(super) fn spare_contested_slot(&self, key: ObjectKey, bytes: &Bytes, sender: &Process) {
+        if self.oracle.lock().is_contested_loss(key, bytes, sender) {
+            self.put_back(key);
+        }
+    }
+
+    /// Puts a lost object back, as from a versioned bucket.
+    pub fn put_back(&self, key: ObjectKey) {
+        tracing::info!("{key} is put back");
+        let object = self.lost.lock().remove(&key).expect("only what was lost is put back");
+        self.objects.lock().0.insert(key, object);
+        self.oracle.lock().found(key);
+    }
+}

@@ -1,0 +1,33 @@
+//! The simulated object store, network and disks, with fault injection.
+//!
+//! - `objects` is a correct store, with the conditional writes of S3.
+//! - `network` stands between the processes and the bucket's objects. A request that has been sent
+//!   is independent of its sender: it may land late, twice, or after its sender has died.
+//! - `fault_rates` says how often that happens, and `link` has the faults of one node alone.
+//! - `outage` takes one kind of request out of service.
+//! - `damage` is what can go wrong with the stored objects themselves.
+//! - `service` and `bandwidth` are the limits of a store and a link that have no fault.
+//! - `disk` is a node's own store, with its own faults.
+//! - `adapter` makes a link or a disk look like the `ObjectStore` that Tidemark's code expects.
+
+mod adapter;
+mod bandwidth;
+mod damage;
+mod disk;
+mod fault_rates;
+mod link;
+mod network;
+mod objects;
+mod outage;
+mod service;
+
+pub(crate) use adapter::Adapter;
+pub(crate) use disk::Disk;
+pub use fault_rates::{Cut, FaultRates};
+pub(crate) use link::{Connection, Lag, NodeLink};
+pub(crate) use network::Network;
+pub(crate) use objects::Objects;
+pub use objects::{Damage, Request};
+pub use outage::{Failure, RequestKind};
+pub(crate) use service::Throttle;
+pub use service::{Latency, Partition};

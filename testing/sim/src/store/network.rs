@@ -1,0 +1,251 @@
+//! The simulated bucket, and the network that carries requests to it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use object_store::PutMode;
+use parking_lot::Mutex;
+use tidemark_bucket::format::{Manifest, Seal};
+use tidemark_bucket::{Nonce, ObjectKey};
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{sleep, timeout};
+
+use super::fault_rates::NetworkFault;
+use super::objects::{Object, Response};
+use super::{Damage, Failure, FaultRates, Latency, Objects, Request, RequestKind, Throttle};
+use crate::machine::{Process, WallClock};
+use crate::oracle::SharedOracle;
+use crate::{Region, SimRng};
+
+pub(super) const RESET: Response = Response::Failed("connection reset");
+
+pub(crate) struct Network {
+    /// Carries the requests, so that they go on when their senders do not.
+    pub(super) carrier: Arc<Process>,
+    pub(super) oracle: Arc<SharedOracle>,
+    pub(super) rng: SimRng,
+    /// The id of the database whose manifest is in the bucket, and its objects.
+    pub(super) database: Mutex<Option<Nonce>>,
+    pub objects: Mutex<Objects>,
+    /// What processes have stored under the ids of other databases.
+    leftovers: Mutex<Objects>,
+    /// The clock that dates the answers.
+    pub clock: Arc<WallClock>,
+    latency: Latency,
+    pub throttle: Mutex<Option<Throttle>>,
+    pub fault_rates: Mutex<FaultRates>,
+    pub outages: Mutex<Vec<(RequestKind, Failure)>>,
+    /// Delayed writes, each waiting for its key to change.
+    delayed_writes: Mutex<BTreeMap<ObjectKey, Vec<oneshot::Sender<()>>>>,
+    /// What the objects that are now damaged held before.
+    pub(super) pristine: Mutex<BTreeMap<ObjectKey, Object>>,
+    pub(super) lost: Mutex<BTreeMap<ObjectKey, Object>>,
+    healed: Notify,
+}
+
+impl Network {
+    pub fn new(
+        carrier: Arc<Process>,
+        oracle: Arc<SharedOracle>,
+        latency: Latency,
+        rng: SimRng,
+    ) -> Self {
+        Self {
+            carrier,
+            oracle,
+            rng,
+            database: Mutex::default(),
+            objects: Mutex::default(),
+            leftovers: Mutex::default(),
+            clock: WallClock::new(),
+            latency,
+            throttle: Mutex::default(),
+            fault_rates: Mutex::default(),
+            outages: Mutex::default(),
+            delayed_writes: Mutex::default(),
+            pristine: Mutex::default(),
+            lost: Mutex::default(),
+            healed: Notify::new(),
+        }
+    }
+
+    /// Ends the network faults, the throttling and the outages. Whatever is delayed lands now.
+    pub fn heal(&self) {
+        *self.fault_rates.lock() = FaultRates::default();
+        self.throttle.lock().take();
+        self.outages.lock().clear();
+        self.delayed_writes.lock().clear();
+        self.healed.notify_waiters();
+    }
+
+    /// Stores the first manifest of a database and its copy, as `init` does.
+    pub fn create_database(&self, manifest: &Manifest) {
+        *self.database.lock() = Some(manifest.database);
+        let bytes = manifest.encode();
+        for key in [ObjectKey::Manifest, ObjectKey::ManifestCopy(manifest.generation)] {
+            let bytes = bytes.clone();
+            self.land(&self.carrier, &Request::Put { key, bytes, mode: PutMode::Create });
+        }
+    }
+
+    /// Deletes every object.
+    pub fn empty(&self) {
+        *self.database.lock() = None;
+        *self.objects.lock() = Objects::default();
+    }
+
+    /// Lets `request` take effect on the objects of `database`, which the manifest's name lacks.
+    fn land_in(
+        &self,
+        database: Option<Nonce>,
+        sender: &Arc<Process>,
+        request: &Request,
+    ) -> Response {
+        if database.is_some() && database != *self.database.lock() {
+            return self.leftovers.lock().apply(request);
+        }
+        self.land(sender, request)
+    }
+
+    /// Lets `request` take effect.
+    pub fn land(&self, sender: &Arc<Process>, request: &Request) -> Response {
+        if let Request::Put { key, bytes, .. } = request {
+            self.spare_contested_slot(*key, bytes, sender);
+        }
+        let response = self.objects.lock().apply(request);
+        if request.is_write() {
+            tracing::debug!("{}: {request} → {response}", sender.name);
+        } else {
+            tracing::trace!("{}: {request} → {response}", sender.name);
+        }
+        if self.oracle.lock().is_suspended() {
+            return response;
+        }
+        if let Response::Stored { .. } | Response::Deleted = response
+            && !Arc::ptr_eq(sender, &self.carrier)
+        {
+            self.oracle.check(|oracle| oracle.check_writer(sender, request));
+        }
+        match (request, &response) {
+            (Request::Put { key, bytes, .. }, Response::Stored { .. }) => {
+                let objects = self.objects.lock();
+                self.oracle.check(|oracle| oracle.stored(*key, bytes, sender, &objects));
+                self.delayed_writes.lock().remove(key);
+            }
+            (Request::Get { key, .. }, Response::Missing) => {
+                self.oracle.lock().found_free(*key, sender);
+            }
+            (Request::List(prefix), Response::Listed(_)) => {
+                self.oracle.lock().listed(prefix, sender);
+            }
+            (Request::Delete(keys), _) => keys.iter().for_each(|&key| self.on_deleted(key)),
+            _ => {}
+        }
+        response
+    }
+
+    fn on_deleted(&self, key: ObjectKey) {
+        self.delayed_writes.lock().remove(&key);
+        let false_seal = self.fault_rates.lock().false_seal;
+        let was_filled = self.oracle.check(|oracle| oracle.deleted(key));
+        if was_filled == Some(true) && self.rng.chance(false_seal) {
+            let successor = Nonce(self.rng.bits());
+            let seal = if let ObjectKey::Tide(..) = key { Seal { successor } } else { Seal::FINAL };
+            self.land(&self.carrier, &Request::seal(key, seal));
+        }
+    }
+
+    /// Waits a long time, or for the worst moment: a delayed PUT lands just after its slot is
+    /// swept, and a delayed DELETE just after its key is written again.
+    async fn delay(&self, request: &Request) {
+        let target = match request {
+            Request::Put { key, .. } => Some(*key),
+            Request::Delete(keys) => Some(self.rng.pick(keys)),
+            Request::Get { .. } | Request::List(_) => None,
+        };
+        if let Some(key) = target.filter(|_| self.rng.chance(0.5)) {
+            let (release, released) = oneshot::channel();
+            self.delayed_writes.lock().entry(key).or_default().push(release);
+            released.await.ok();
+        } else {
+            self.random_delay().await;
+        }
+    }
+
+    async fn random_delay(&self) {
+        timeout(self.rng.long_or_short(), self.healed.notified()).await.ok();
+    }
+
+    fn draw_fault(&self, request: &Request) -> Option<NetworkFault> {
+        if self.throttle.lock().as_mut().is_some_and(|throttle| !throttle.admits(request)) {
+            self.oracle.lock().tally.throttled += 1;
+            return Some(NetworkFault::Unavailable);
+        }
+        if self.latency.fails(&self.rng) {
+            return Some(NetworkFault::Unavailable);
+        }
+        self.fault_rates.lock().draw_fault(request, &self.rng)
+    }
+
+    /// Takes `request` to the bucket, and its answer back. Dropping `reply` is a silent loss.
+    pub(super) async fn carry(
+        self: Arc<Self>,
+        sender: Arc<Process>,
+        database: Option<Nonce>,
+        request: Request,
+        region: Region,
+        reply: oneshot::Sender<Response>,
+    ) {
+        let travel = || sleep(self.latency.one_way(region, &self.rng));
+        travel().await;
+        let service = self.latency.service_time(&request, &self.objects.lock(), &self.rng);
+        if let Some((before_effect, _)) = service {
+            sleep(before_effect).await;
+        }
+        let kind = RequestKind::of(&request);
+        let failure = self.outages.lock().iter().find(|it| it.0 == kind).map(|it| it.1);
+        match failure {
+            Some(Failure::Hang) => return,
+            Some(Failure::Delay(time)) => drop(timeout(time, self.healed.notified()).await),
+            Some(Failure::Error) | None => {}
+        }
+        let fault = match failure {
+            Some(Failure::Error) => Some(NetworkFault::Unavailable),
+            _ => self.draw_fault(&request),
+        };
+        if let Some(fault) = fault {
+            tracing::debug!("{}: {request} meets a fault: {fault:?}", sender.name);
+        }
+        let land = || self.land_in(database, &sender, &request);
+        let mut response = match fault {
+            Some(NetworkFault::Unavailable) => Response::Failed("503 Service Unavailable"),
+            Some(NetworkFault::Conflict) => Response::Conflict,
+            Some(NetworkFault::Late | NetworkFault::Twice) => {
+                let first = if fault == Some(NetworkFault::Twice) { land() } else { RESET };
+                // The sender hears of the first attempt, or else waits for the second.
+                if self.rng.chance(0.6) {
+                    reply.send(first).ok();
+                    self.delay(&request).await;
+                    return drop(land());
+                }
+                self.delay(&request).await;
+                land()
+            }
+            _ => land(),
+        };
+        match (fault, &mut response) {
+            (Some(NetworkFault::LostAnswer), _) if self.rng.chance(0.5) => return,
+            (Some(NetworkFault::LostAnswer), response) => *response = RESET,
+            (Some(NetworkFault::SlowAnswer), _) => self.random_delay().await,
+            (Some(NetworkFault::Garbled), Response::Found(object)) => {
+                Damage::any(&self.rng).inject(&mut object.bytes, &self.rng);
+            }
+            _ => {}
+        }
+        if let Some((_, after_effect)) = service {
+            sleep(after_effect).await;
+        }
+        travel().await;
+        reply.send(response).ok();
+    }
+}

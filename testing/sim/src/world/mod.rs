@@ -1,0 +1,240 @@
+//! The simulated cluster that a scenario drives.
+//!
+//! A scenario starts, pauses, cuts off and kills [`Node`]s, and talks to them through [`Client`]s
+//! and [`Watcher`]s. A scenario need not check what clients are told: the oracle sees every answer.
+//! `liveness` ends a run, with everything healed, converged and swept. `losses`, `operator` and
+//! `canary` are for scenarios in which the bucket loses objects or is replaced.
+
+mod canary;
+mod client;
+mod keyed;
+mod liveness;
+mod losses;
+mod node;
+mod operator;
+mod program;
+mod watcher;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidemark_bucket::format::{Manifest, Seal, TideHeader};
+use tidemark_bucket::{Bucket, Nonce, ObjectKey, StoreClock, Task};
+use tidemark_crdt::LogId;
+use tokio::time::{Instant, sleep};
+
+pub use self::canary::Canary;
+pub use self::client::Client;
+pub use self::keyed::KeyedWrite;
+pub use self::node::Node;
+pub use self::operator::Backup;
+pub use self::watcher::Watcher;
+use crate::machine::{Process, Scheduler, WallClock};
+use crate::oracle::SharedOracle;
+use crate::store::{Adapter, Connection, Network, NodeLink, Throttle};
+use crate::{
+    Damage, Failure, FaultRates, Partition, Plan, Promise, Request, RequestKind, SimRng, Tally,
+    Violation, trace,
+};
+
+/// The name of the process that runs an operator's command.
+pub(crate) const OPERATOR: &str = "operator";
+
+/// What all of a world's nodes and clients share.
+struct SimContext {
+    plan: Plan,
+    rng: SimRng,
+    scheduler: Arc<Scheduler>,
+    oracle: Arc<SharedOracle>,
+    network: Arc<Network>,
+    /// Runs the simulator's own tasks, and never fails.
+    simulator: Arc<Process>,
+    keyed_writes: Mutex<Vec<KeyedWrite>>,
+}
+
+impl SimContext {
+    fn create_database(&self) {
+        let (database, term) = (Nonce(self.rng.bits()), Nonce(self.rng.bits()));
+        self.network.create_database(&Manifest::new(database, term, self.plan.settings));
+    }
+
+    /// A new client of the bucket, for `process`.
+    fn connect(&self, process: &Arc<Process>, link: &Arc<NodeLink>) -> Bucket {
+        let (network, clock) = (self.network.clone(), StoreClock::new(process.env()));
+        let connection = Connection {
+            network,
+            link: link.clone(),
+            process: process.clone(),
+            clock: clock.clone(),
+        };
+        Bucket::with_clock(Arc::new(Adapter(Arc::new(connection))), process.env(), clock)
+    }
+}
+
+/// A bucket, and the nodes around it. Clones share it.
+#[derive(Clone)]
+pub struct World {
+    context: Arc<SimContext>,
+    /// The replicas, in the order of the plan.
+    pub replicas: Vec<Node>,
+    /// The compactors.
+    pub compactors: Vec<Node>,
+}
+
+impl World {
+    /// Creates the database, and starts every node.
+    pub(crate) fn new(
+        plan: Plan,
+        rng: SimRng,
+        scheduler: Arc<Scheduler>,
+        oracle: Arc<SharedOracle>,
+    ) -> Self {
+        let simulator = Process::start("·", scheduler.clone(), WallClock::new(), rng.fork());
+        let network =
+            Arc::new(Network::new(simulator.clone(), oracle.clone(), plan.latency, rng.fork()));
+        let keyed_writes = Mutex::default();
+        let context =
+            Arc::new(SimContext { plan, rng, scheduler, oracle, network, simulator, keyed_writes });
+        context.create_database();
+        let replica = |(at, &plan)| Node::new(&context, format!("replica-{at}"), Some(plan));
+        let compactor = |at| Node::new(&context, format!("compactor-{at}"), None);
+        let world = Self {
+            replicas: context.plan.replicas.iter().enumerate().map(replica).collect(),
+            compactors: (0..context.plan.compactors).map(compactor).collect(),
+            context,
+        };
+        world.nodes().for_each(Node::start);
+        world
+    }
+
+    /// How the cluster was set up.
+    pub fn plan(&self) -> &Plan {
+        &self.context.plan
+    }
+
+    /// The generator for a scenario's own choices.
+    pub fn rng(&self) -> &SimRng {
+        &self.context.rng
+    }
+
+    /// Every node.
+    pub fn nodes(&self) -> impl Iterator<Item = &Node> {
+        self.replicas.iter().chain(&self.compactors)
+    }
+
+    /// Runs `work` beside the scenario, until the task is dropped.
+    pub fn spawn<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
+        self.context.simulator.env().spawn(work)
+    }
+
+    /// Waits until `holds`. If that takes longer than `limit`, `promise` is broken.
+    pub async fn within(
+        &self,
+        limit: Duration,
+        promise: Promise,
+        mut holds: impl FnMut() -> Result<(), String>,
+    ) -> Result<(), Violation> {
+        let deadline = Instant::now() + limit;
+        while let Err(why) = holds() {
+            if Instant::now() >= deadline {
+                return Err(Violation { promise, detail: format!("after {limit:?}, {why}") });
+            }
+            sleep((limit / 200).min(deadline - Instant::now())).await;
+        }
+        Ok(())
+    }
+
+    /// Sets the probabilities of network faults.
+    pub fn set_fault_rates(&self, fault_rates: FaultRates) {
+        tracing::info!("{fault_rates:?}");
+        self.context.oracle.lock().damage_done |= fault_rates.garbled > 0.0;
+        *self.context.network.fault_rates.lock() = fault_rates;
+    }
+
+    /// Limits the rate of requests, until everything heals.
+    pub fn throttle(&self, partition: Partition) {
+        tracing::info!("FAULT: the bucket is one {partition:?}");
+        *self.context.network.throttle.lock() = Some(Throttle::new(partition));
+    }
+
+    /// Makes every request of one `kind` fail, until that is ended or everything heals.
+    pub fn fail_requests(&self, kind: RequestKind, failure: Failure) {
+        tracing::info!("FAULT: every {kind:?} meets with {failure:?}");
+        self.context.network.outages.lock().push((kind, failure));
+    }
+
+    /// Ends what [`Self::fail_requests`] began.
+    pub fn serve_all_requests(&self) {
+        tracing::info!("every kind of request is served");
+        self.context.network.outages.lock().clear();
+    }
+
+    /// Sets the store's clock ahead of the true time, or behind it.
+    pub fn skew_store_clock(&self, skew_ms: i64) {
+        tracing::info!("FAULT: the clock of the store is off by {skew_ms} ms");
+        self.context.oracle.lock().clocks.store_skewed(skew_ms);
+        self.context.network.clock.set_skew(skew_ms);
+    }
+
+    /// What a correct clock shows, in milliseconds since 1970.
+    pub fn true_time_ms(&self) -> u64 {
+        self.context.oracle.lock().clocks.true_ms()
+    }
+
+    /// Damages an object in the bucket.
+    pub fn damage(&self, key: ObjectKey, damage: Damage) {
+        self.context.oracle.lock().damage_done = true;
+        self.context.network.damage(key, damage);
+    }
+
+    /// Undoes the damage to the bucket, as an operator with a backup would.
+    pub fn restore_damaged_objects(&self) {
+        self.context.network.restore();
+    }
+
+    /// Seals a replica's log from outside, as a gatherer that thinks it overdue does.
+    pub fn seal(&self, log: LogId) {
+        tracing::info!("FAULT: log {log} is sealed");
+        let key = self.context.oracle.lock().end_of(log);
+        self.context.network.land(&self.context.simulator, &Request::seal(key, Seal::FINAL));
+    }
+
+    /// What is in the bucket.
+    pub fn objects(&self) -> Vec<ObjectKey> {
+        self.context.network.objects.lock().keys()
+    }
+
+    /// False between emptying the bucket and initialising it again.
+    pub fn has_database(&self) -> bool {
+        self.context.oracle.lock().has_database()
+    }
+
+    /// The manifest.
+    pub fn manifest(&self) -> Arc<Manifest> {
+        self.context.oracle.lock().manifest().clone()
+    }
+
+    /// The header of the newest tide.
+    pub fn newest_tide(&self) -> Arc<TideHeader> {
+        self.context.oracle.lock().newest_tide().clone()
+    }
+
+    /// How much has happened so far.
+    pub fn tally(&self) -> Tally {
+        self.context.oracle.lock().tally
+    }
+
+    /// Whether an alarm has named the object `key`.
+    pub fn has_alarm_about(&self, key: ObjectKey) -> bool {
+        trace::alarmed_keys().contains(&key)
+    }
+
+    /// How many alarms the nodes have raised.
+    pub fn alarms(&self) -> u64 {
+        trace::alarms()
+    }
+}

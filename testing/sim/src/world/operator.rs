@@ -1,0 +1,146 @@
+//! What an operator does: `verify`, `repair`, `configure`, backups, and starting a database afresh.
+
+use std::sync::Arc;
+
+use tidemark_admin::configure::{Configured, set_remember};
+use tidemark_admin::repair::{Finding, Remedy, repair};
+use tidemark_admin::verify::{Problem, verify};
+use tidemark_bucket::Bucket;
+use tokio::time::{Duration, Instant, sleep};
+
+use super::{OPERATOR, World};
+use crate::machine::{Process, WallClock};
+use crate::oracle::{Oracle, ensure};
+use crate::store::{NodeLink, Objects};
+use crate::{Region, Violation};
+
+/// On a healthy network, every request has landed this long after it was sent.
+const DRAIN_TIME: Duration = Duration::from_secs(2);
+
+/// A copy of the bucket at one instant.
+pub struct Backup {
+    objects: Objects,
+    oracle: Oracle,
+    taken: Instant,
+}
+
+impl World {
+    /// Runs the real `verify`, and returns the problems that it finds.
+    pub async fn verify(&self) -> tidemark_admin::Result<Vec<Problem>> {
+        let command = |bucket| async move { verify(&bucket, Arc::new(())).await };
+        let problems = self.run_command(command).await.map(|report| report.problems);
+        tracing::info!("verify finds {problems:?}");
+        problems
+    }
+
+    /// Checks that `verify` finds nothing wrong with any object that is still needed.
+    pub async fn is_intact(&self) -> Result<(), Violation> {
+        let problems = self.verify().await;
+        let is_intact = problems.as_ref().is_ok_and(|all| all.iter().all(|it| !it.needed));
+        ensure!(is_intact, Loss, "verify finds {problems:?}");
+        Ok(())
+    }
+
+    /// Runs the real `repair`, which only says what it would do.
+    pub async fn plan_repair(&self) -> tidemark_admin::Result<Vec<Finding>> {
+        self.run_command(|bucket| async move { repair(&bucket, false, Arc::new(())).await }).await
+    }
+
+    /// Runs the real `repair --accept-loss`, and tells the oracle what it has given up.
+    pub async fn repair(&self) -> tidemark_admin::Result<Vec<Finding>> {
+        let command = |bucket| async move { repair(&bucket, true, Arc::new(())).await };
+        let findings = self.run_command(command).await;
+        tracing::info!("repair reports {findings:?}");
+        for finding in findings.iter().flatten().filter(|finding| finding.applied) {
+            let mut oracle = self.context.oracle.lock();
+            oracle.tally.repairs += 1;
+            match &finding.remedy {
+                Remedy::Retire(lost) => oracle.repaired(lost.log, lost.first..=lost.last),
+                Remedy::Skip { log, slots, .. } => oracle.repaired(*log, slots.clone()),
+                _ => {}
+            }
+        }
+        findings
+    }
+
+    /// Runs the real `configure`.
+    pub async fn set_remember(&self, remember: Duration) -> tidemark_admin::Result<Configured> {
+        tracing::info!("`remember` is set to {remember:?}");
+        self.run_command(|bucket| async move { set_remember(&bucket, remember).await }).await
+    }
+
+    /// Runs `command` in a process of its own, next to the bucket.
+    async fn run_command<F>(&self, command: impl FnOnce(Bucket) -> F) -> F::Output
+    where
+        F: Future<Output: Send + 'static> + Send + 'static,
+    {
+        let (scheduler, rng) = (self.context.scheduler.clone(), self.context.rng.fork());
+        let process = Process::start(OPERATOR, scheduler, WallClock::new(), rng);
+        let bucket = self.context.connect(&process, &Arc::new(NodeLink::new(Region::UsEast)));
+        process.env().spawn(command(bucket)).await
+    }
+
+    /// Copies the bucket.
+    pub fn back_up(&self) -> Backup {
+        tracing::info!("the bucket is backed up");
+        let objects = self.context.network.objects.lock().clone();
+        Backup { objects, oracle: self.context.oracle.lock().clone(), taken: Instant::now() }
+    }
+
+    /// Restores `backup` as the runbook says: with every process stopped. They stay stopped.
+    pub async fn restore(&self, backup: &Backup) {
+        self.stop_everything().await;
+        self.roll_back(backup);
+    }
+
+    /// Puts `backup` in place without stopping anything. The oracle checks nothing from then on,
+    /// until [`Self::restore`].
+    pub fn restore_carelessly(&self, backup: &Backup) {
+        self.roll_back(backup);
+        self.context.oracle.lock().suspend();
+    }
+
+    fn roll_back(&self, backup: &Backup) {
+        tracing::info!("FAULT: the bucket is rolled back");
+        *self.context.network.objects.lock() = backup.objects.clone();
+        let (mut oracle, next) =
+            (self.context.oracle.lock(), self.context.scheduler.next_process());
+        oracle.replace_history(backup.oracle.clone(), Some(backup.taken), next);
+    }
+
+    /// Deletes everything in the bucket. [`Self::init`] must come before the next use of it.
+    pub fn empty_bucket(&self) {
+        tracing::info!("FAULT: the bucket is emptied");
+        // A process that has not read a manifest yet belongs to whichever database comes next.
+        let starting: Vec<_> = self.nodes().filter(|node| node.is_starting()).collect();
+        starting.iter().for_each(|node| node.kill());
+        self.context.network.empty();
+        let next = self.context.scheduler.next_process();
+        self.context.oracle.lock().replace_history(Oracle::default(), None, next);
+        starting.iter().for_each(|node| node.start());
+    }
+
+    /// Creates a new database in the empty bucket.
+    pub fn init(&self) {
+        tracing::info!("a new database is created");
+        self.context.create_database();
+    }
+
+    /// Stops every process, cleanly or not, and waits until none of their requests is on its way.
+    async fn stop_everything(&self) {
+        self.context.network.heal();
+        for node in self.nodes() {
+            node.reconnect();
+            node.resume();
+            if self.rng().chance(0.5) { node.shut_down().await } else { node.kill() }
+        }
+        sleep(DRAIN_TIME).await;
+    }
+
+    /// Names a process that started before the bucket was last rolled back or emptied, if any
+    /// lives.
+    pub fn outdated_have_stopped(&self) -> Result<(), String> {
+        let outdated = self.nodes().find(|node| node.is_outdated());
+        outdated.map_or(Ok(()), |node| Err(format!("{} has not stopped", node.name())))
+    }
+}

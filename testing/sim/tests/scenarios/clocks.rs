@@ -1,0 +1,227 @@
+//! Wall clocks are wrong: one, most, all, or the store's.
+
+use tidemark_bucket::ObjectKey;
+use tidemark_replica::Pull;
+use tidemark_sim::{Node, Plan, Request, Violation, World};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    TEN_YEARS_MS, all_ready, expect, gatherer, key, millis, regions, run_scenario, secs, set,
+};
+
+/// Sydney writes just after US-East has, and so before it can have seen that write.
+async fn later_write_wins(world: &World) -> Result<(), Violation> {
+    let [us_east, _, sydney] = regions(world);
+    for number in 0..10 {
+        let name = format!("S{number}");
+        world.client().write(us_east, set(&name, "earlier")).await.unwrap();
+        world.client().write(sydney, set(&name, "later")).await.unwrap();
+        let answer = world.client().read(us_east, vec![key(&name)], Pull::Strong).await.unwrap();
+        assert_eq!(answer.value[0].as_ref().unwrap().registers["status"].as_str(), r#""later""#);
+    }
+    Ok(())
+}
+
+#[test]
+fn one_write_from_a_clock_years_ahead_does_not_spoil_the_order_of_later_ones() {
+    run_scenario(Plan::default(), async |world| {
+        let [_, london, _] = regions(world);
+        all_ready(world).await?;
+        london.skew_clock(TEN_YEARS_MS);
+        london.restart();
+        all_ready(world).await?;
+        world.client().write(london, set("other", "booked")).await.unwrap();
+        london.shut_down().await;
+
+        later_write_wins(world).await?;
+        world.quiesce().await
+    });
+}
+
+#[test]
+fn a_replica_with_a_clock_years_ahead_does_not_break_the_write_order_when_it_is_the_only_one_left()
+{
+    run_scenario(crate::short_timers(), async |world| {
+        let [us_east, london, sydney] = regions(world);
+        all_ready(world).await?;
+        london.skew_clock(TEN_YEARS_MS);
+        [us_east, sydney].into_iter().for_each(Node::kill);
+        sleep(secs(20)).await;
+        world.client().write(london, set("other", "booked")).await.unwrap();
+
+        world.heal();
+        all_ready(world).await?;
+        later_write_wins(world).await?;
+        world.quiesce().await
+    });
+}
+
+/// The milliseconds that the database's clock loses while `events` happen.
+async fn time_lost(world: &World, events: impl Future<Output = ()>) -> i64 {
+    let next_tide_clock = async || {
+        let last = world.newest_tide().tide;
+        while world.newest_tide().tide == last {
+            sleep(secs(1) / 100).await;
+        }
+        (world.newest_tide().clock_ms as i64, Instant::now())
+    };
+    let (before, began) = next_tide_clock().await;
+    events.await;
+    let (after, ended) = next_tide_clock().await;
+    (ended - began).as_millis() as i64 - (after - before)
+}
+
+#[test]
+fn the_clock_of_the_database_loses_no_time_in_a_takeover() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        sleep(secs(2)).await;
+        let take_over = async {
+            world.replicas.iter().for_each(Node::kill);
+            gatherer(world).kill();
+            sleep(secs(5)).await;
+        };
+        let lost = time_lost(world, take_over).await;
+        assert!(lost < 500, "{lost} ms");
+        Ok(())
+    });
+}
+
+#[test]
+fn the_dead_logs_of_a_restarted_fleet_do_not_hold_the_clock_back_until_they_are_retired() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        world.replicas[2].skew_clock(-TEN_YEARS_MS);
+        let restart = async {
+            world.nodes().for_each(Node::kill);
+            sleep(secs(30)).await;
+            world.nodes().for_each(Node::start);
+            sleep(secs(30)).await;
+        };
+        let lost = time_lost(world, restart).await;
+        assert!(lost < 1000, "{lost} ms");
+        Ok(())
+    });
+}
+
+/// Sets a register at `earlier`, and 1.5 s afterwards at `later`, which has not seen that.
+async fn assert_in_order(world: &World, earlier: &Node, later: &Node) {
+    later.delay_answers(secs(3), |it| matches!(it, Request::Get { key: ObjectKey::Tide(..), .. }));
+    world.client().write(earlier, set("S", "earlier")).await.unwrap();
+    sleep(millis(1_500)).await;
+    world.client().write(later, set("S", "later")).await.unwrap();
+    later.reconnect();
+    let answer = world.client().read(earlier, vec![key("S")], Pull::Strong).await.unwrap();
+    assert_eq!(answer.value[0].as_ref().unwrap().registers["status"].as_str(), r#""later""#);
+}
+
+/// Stops every node for 5 s, so that the next gatherer goes on from a clock that has lost time.
+async fn restart_all(world: &World) -> Result<(), Violation> {
+    world.nodes().for_each(Node::kill);
+    sleep(secs(5)).await;
+    world.nodes().for_each(Node::start);
+    all_ready(world).await
+}
+
+#[test]
+fn a_fast_machine_that_is_alone_for_a_moment_spoils_neither_the_clock_nor_the_order() {
+    run_scenario(Plan { compactors: 0, ..crate::short_timers() }, async |world| {
+        let [us_east, london, sydney] = regions(world);
+        all_ready(world).await?;
+        london.skew_clock(TEN_YEARS_MS);
+        [us_east, sydney].into_iter().for_each(Node::kill);
+        sleep(secs(20)).await;
+        restart_all(world).await?;
+        world.client().write(london, set("other", "booked")).await.unwrap();
+        assert_in_order(world, london, us_east).await;
+        assert_in_order(world, us_east, london).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_slow_machine_and_the_last_report_of_a_dead_log_do_not_hold_the_clock_back() {
+    run_scenario(Plan { compactors: 0, ..Plan::default() }, async |world| {
+        let [us_east, london, sydney] = regions(world);
+        london.skew_clock(-TEN_YEARS_MS);
+        all_ready(world).await?;
+        // Only the next gatherer reads this segment, whose wall clock is old by then.
+        gatherer(world).pause();
+        let other = world.replicas.iter().find(|it| it.name() != gatherer(world).name()).unwrap();
+        world.client().write(other, set("other", "booked")).await.unwrap();
+        sydney.skew_clock(-TEN_YEARS_MS);
+        restart_all(world).await?;
+        world.client().write(us_east, set("other", "delivered")).await.unwrap();
+        sleep(secs(2)).await;
+        assert_in_order(world, us_east, london).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn lost_time_is_made_up_although_the_gatherer_and_half_of_the_machines_are_behind() {
+    run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
+        let [us_east, london, _] = regions(world);
+        all_ready(world).await?;
+        [london, &world.compactors[0]].into_iter().for_each(|it| it.skew_clock(-TEN_YEARS_MS));
+        let restart = async {
+            world.nodes().for_each(Node::kill);
+            sleep(secs(5)).await;
+            world.compactors[0].start();
+            sleep(secs(10)).await;
+            world.replicas.iter().for_each(Node::start);
+            sleep(secs(30)).await;
+        };
+        let lost = time_lost(world, restart).await;
+        assert!(lost < 1000, "{lost} ms");
+        assert_in_order(world, us_east, london).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn writes_stay_in_order_while_every_machine_is_years_ahead() {
+    run_scenario(Plan::default(), async |world| {
+        let [us_east, london, _] = regions(world);
+        world.nodes().zip(1..).for_each(|(node, times)| node.skew_clock(times * TEN_YEARS_MS));
+        all_ready(world).await?;
+        sleep(secs(3)).await;
+        assert_in_order(world, london, us_east).await;
+        world.quiesce().await
+    });
+}
+
+#[test]
+fn a_store_whose_clock_is_years_ahead_changes_nothing() {
+    run_scenario(Plan::default(), async |world| {
+        world.skew_store_clock(TEN_YEARS_MS);
+        all_ready(world).await?;
+        later_write_wins(world).await?;
+        world.quiesce().await
+    });
+}
+
+#[test]
+fn the_timestamp_of_a_write_that_was_never_stored_is_forgotten_with_its_log() {
+    run_scenario(Plan::default(), async |world| {
+        let [_, london, _] = regions(world);
+        all_ready(world).await?;
+        let log = london.home().unwrap();
+        london.lose_requests(|it| matches!(it, Request::Put { .. }));
+        london.skew_clock(TEN_YEARS_MS);
+        world.skew_store_clock(TEN_YEARS_MS);
+        sleep(millis(1_500)).await;
+        world.client().write(london, set("refused", "booked")).await.unwrap_err();
+        london.skew_clock(0);
+        world.skew_store_clock(0);
+        world.seal(log);
+        london.reconnect();
+        let has_new_log = || london.is_ready() && london.home().is_some_and(|it| it != log);
+        expect(world, secs(30), "London has a new log", has_new_log).await?;
+
+        world.client().write(london, set("other", "booked")).await.unwrap();
+        sleep(secs(2)).await;
+        assert!(world.newest_tide().max_timestamp < world.true_time_ms() + 1_000);
+        later_write_wins(world).await
+    });
+}

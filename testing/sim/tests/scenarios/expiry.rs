@@ -1,0 +1,251 @@
+//! Rows with a deadline.
+
+use tidemark_bucket::{ObjectKey, Task};
+use tidemark_crdt::{Change, DEADLINE_FIELD, Json, Op};
+use tidemark_replica::Pull;
+use tidemark_sim::{Client, Damage, Node, Plan, Request, World};
+use tokio::time::sleep;
+
+use crate::{TEN_YEARS_MS, all_ready, key, regions, run_scenario, secs, set, shows};
+
+fn expiring() -> Plan {
+    Plan { expire: true, ..Plan::default() }
+}
+
+fn expires_in(world: &World, name: &str, seconds: u64) -> Vec<Op> {
+    expires_at(name, world.newest_tide().clock_ms / 1000 + seconds)
+}
+
+fn expires_at(name: &str, second: u64) -> Vec<Op> {
+    let value = Json::of(&second).unwrap();
+    vec![Op { row: key(name), change: Change::Set { field: DEADLINE_FIELD.into(), value } }]
+}
+
+/// Has `replica` stamp a write of `ops`, and pauses it before that is sent to the bucket.
+async fn pause_while_saving(client: &mut Client, replica: &Node, ops: Vec<Op>) {
+    client.disconnects = false;
+    let is_segment = |it: &Request| matches!(it, Request::Put { key: ObjectKey::Segment(_), .. });
+    let write = client.write(replica, ops);
+    let _ = tokio::join!(replica.pause_at(false, is_segment), write);
+}
+
+#[test]
+fn a_row_is_gone_within_a_minute_of_its_deadline_and_watchers_are_notified() {
+    run_scenario(expiring(), async |world| {
+        all_ready(world).await?;
+        let ([us_east, london, _], mut client) = (regions(world), world.client());
+        let watcher = world.watcher(key("S"));
+        for (name, seconds) in [("S1", 20), ("S2", 1_000)] {
+            let ops = [set(name, "delivered"), expires_in(world, name, seconds)].concat();
+            client.write(us_east, ops).await.unwrap();
+        }
+        sleep(secs(17)).await;
+        assert!(shows(world, london, "S1").await);
+        sleep(secs(60)).await;
+        assert!(!shows(world, london, "S1").await && shows(world, london, "S2").await);
+        assert_eq!(watcher.is_current(), Ok(()));
+        world.quiesce().await
+    });
+}
+
+/// Keeps writing `ops` until it is dropped, so that every tide touches their rows.
+fn keep_writing(world: &World, ops: Vec<Op>) -> Vec<Task<()>> {
+    let writer = |_| {
+        let (world, ops) = (world.clone(), ops.clone());
+        world.clone().spawn(async move {
+            let mut client = world.client();
+            loop {
+                client.write(&world.replicas[0], ops.clone()).await.ok();
+            }
+        })
+    };
+    (0..2).map(writer).collect()
+}
+
+#[test]
+fn a_row_that_is_written_after_its_deadline_does_not_delay_the_others() {
+    // If the deadline is written each time too, every fold makes a new file that is long overdue.
+    for rewrites_deadline in [false, true] {
+        run_scenario(expiring(), async |world| {
+            all_ready(world).await?;
+            let ([us_east, ..], mut client) = (regions(world), world.client());
+            // The busy row sorts last, and there are more rows than the reaper deletes at once.
+            let (names, busy) = (Vec::from_iter((0..600).map(|n| format!("S{n}"))), "T");
+            let mut ops = Vec::from_iter(names.iter().flat_map(|it| expires_in(world, it, 15)));
+            let overdue = expires_in(world, busy, 0);
+            ops.extend(overdue.clone());
+            client.write(us_east, ops).await.unwrap();
+            let writers =
+                keep_writing(world, if rewrites_deadline { overdue } else { set(busy, "moving") });
+
+            sleep(secs(15 + 60)).await;
+            let rows = names.iter().map(|name| key(name)).collect();
+            let rows = client.read(us_east, rows, Pull::Recent).await.unwrap().value;
+            assert_eq!(rows.iter().flatten().count(), 0);
+
+            client.write(us_east, expires_in(world, busy, 0)).await.unwrap();
+            drop(writers);
+            sleep(secs(60)).await;
+            assert!(!shows(world, us_east, busy).await, "it expires once it is left alone");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn an_extension_holds_although_it_reaches_the_bucket_long_after_the_deadline() {
+    run_scenario(expiring(), async |world| {
+        all_ready(world).await?;
+        let ([us_east, _, sydney], mut client) = (regions(world), world.client());
+        client.write(us_east, expires_in(world, "S1", 15)).await.unwrap();
+        sleep(secs(12)).await;
+        pause_while_saving(&mut client, sydney, expires_in(world, "S1", 1_000)).await;
+        sleep(secs(30)).await;
+        sydney.resume();
+        sleep(secs(60)).await;
+        assert!(shows(world, us_east, "S1").await);
+        Ok(())
+    });
+}
+
+#[test]
+fn an_extension_holds_although_the_tidemark_moves_between_the_deadline_and_its_arrival() {
+    run_scenario(expiring(), async |world| {
+        all_ready(world).await?;
+        let ([us_east, london, sydney], mut client) = (regions(world), world.client());
+        client.write(us_east, expires_in(world, "S1", 45)).await.unwrap();
+        sleep(secs(15)).await;
+        // London holds the tidemark at an earlier tide than Sydney will.
+        london.pause();
+        sleep(secs(27)).await;
+        pause_while_saving(&mut client, sydney, expires_in(world, "S1", 1_000)).await;
+        london.resume();
+        sleep(secs(25)).await;
+        sydney.resume();
+        sleep(secs(60)).await;
+        assert!(shows(world, us_east, "S1").await);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_compactor_whose_clock_is_years_ahead_deletes_nothing() {
+    let mut plan = expiring();
+    plan.replicas.truncate(1);
+    run_scenario(plan, async |world| {
+        all_ready(world).await?;
+        let replica = &world.replicas[0];
+        world.client().write(replica, expires_in(world, "S1", 1_000)).await.unwrap();
+        world.compactors.iter().for_each(|node| node.skew_clock(TEN_YEARS_MS));
+        sleep(secs(90)).await;
+        assert!(shows(world, replica, "S1").await);
+        Ok(())
+    });
+}
+
+#[test]
+fn no_row_expires_early_although_every_machine_is_years_ahead_and_then_the_store() {
+    run_scenario(expiring(), async |world| {
+        all_ready(world).await?;
+        let ([us_east, london, _], mut client) = (regions(world), world.client());
+        for (name, seconds) in [("S1", 20), ("S2", 1_000)] {
+            client.write(us_east, expires_in(world, name, seconds)).await.unwrap();
+        }
+        world.nodes().for_each(|node| node.skew_clock(TEN_YEARS_MS));
+        sleep(secs(80)).await;
+        assert!(!shows(world, london, "S1").await && shows(world, london, "S2").await);
+
+        world.nodes().for_each(|node| node.skew_clock(0));
+        sleep(secs(5)).await;
+        world.skew_store_clock(TEN_YEARS_MS);
+        sleep(secs(80)).await;
+        assert!(shows(world, london, "S2").await);
+        Ok(())
+    });
+}
+
+#[test]
+fn rows_expire_on_time_again_once_the_store_that_carried_the_clock_ahead_is_corrected() {
+    run_scenario(expiring(), async |world| {
+        all_ready(world).await?;
+        let ([us_east, london, _], mut client) = (regions(world), world.client());
+        london.skew_clock(TEN_YEARS_MS);
+        world.skew_store_clock(TEN_YEARS_MS);
+        sleep(secs(40)).await;
+        world.skew_store_clock(0);
+        assert!(world.newest_tide().clock_ms > world.true_time_ms() + 1_000_000);
+
+        for (name, seconds) in [("S1", 20), ("S2", 1_000)] {
+            let ops = expires_at(name, world.true_time_ms() / 1000 + seconds);
+            client.write(us_east, ops).await.unwrap();
+        }
+        sleep(secs(17)).await;
+        assert!(shows(world, london, "S1").await);
+        sleep(secs(60)).await;
+        assert!(!shows(world, london, "S1").await && shows(world, london, "S2").await);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_file_that_could_not_be_read_while_the_clock_was_ahead_is_visited_again() {
+    run_scenario(expiring(), async |world| {
+        all_ready(world).await?;
+        let [us_east, london, _] = regions(world);
+        world.client().write(us_east, expires_in(world, "S1", 150)).await.unwrap();
+        sleep(secs(60)).await;
+        world.manifest().files().for_each(|file| world.damage(file.key(), Damage::ZeroedBlock));
+        london.skew_clock(TEN_YEARS_MS);
+        world.skew_store_clock(TEN_YEARS_MS);
+        sleep(secs(60)).await;
+        world.skew_store_clock(0);
+        sleep(secs(5)).await;
+        world.restore_damaged_objects();
+        assert!(shows(world, us_east, "S1").await);
+        sleep(secs(90)).await;
+        assert!(!shows(world, us_east, "S1").await);
+        Ok(())
+    });
+}
+
+#[test]
+fn an_extension_that_is_made_in_time_holds_although_the_clock_was_once_carried_ahead() {
+    run_scenario(expiring(), async |world| {
+        all_ready(world).await?;
+        let ([us_east, london, sydney], mut client) = (regions(world), world.client());
+        london.skew_clock(TEN_YEARS_MS);
+        world.skew_store_clock(TEN_YEARS_MS);
+        sleep(secs(15)).await;
+        world.skew_store_clock(0);
+        sleep(secs(30)).await;
+
+        let deadline = world.true_time_ms() / 1000 + 15;
+        client.write(us_east, expires_at("S1", deadline)).await.unwrap();
+        sleep(secs(12)).await;
+        pause_while_saving(&mut client, sydney, expires_at("S1", deadline + 1_000)).await;
+        sleep(secs(30)).await;
+        sydney.resume();
+        sleep(secs(60)).await;
+        assert!(shows(world, us_east, "S1").await);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_row_that_is_written_again_survives_a_reaper_that_resumes_with_its_delete() {
+    let plan = Plan { compactors: 1, ..expiring() };
+    run_scenario(plan, async |world| {
+        all_ready(world).await?;
+        let ([us_east, london, _], mut client) = (regions(world), world.client());
+        client.write(us_east, expires_in(world, "S1", 0)).await.unwrap();
+        // So small a segment is not compressed.
+        let has_delete = |it: &Request| matches!(it, Request::Put { key: ObjectKey::Segment(_), bytes, .. } if bytes.windows(2).any(|it| it == b"S1"));
+        world.compactors[0].pause_at(false, has_delete).await;
+        client.write(us_east, expires_in(world, "S1", 1_000)).await.unwrap();
+        sleep(secs(10)).await;
+        world.compactors[0].resume();
+        sleep(secs(30)).await;
+        assert!(shows(world, london, "S1").await);
+        Ok(())
+    });
+}

@@ -1,0 +1,191 @@
+//! The bucket is restored from a backup, or emptied and initialised again.
+
+use tidemark_bucket::ObjectKey;
+use tidemark_bucket::format::Settings;
+use tidemark_replica::{Error, Pull};
+use tidemark_sim::{Cut, Node, Plan, Promise, Request, Violation, Workload, World};
+use tokio::time::sleep;
+
+use crate::{
+    all_ready, gatherer, key, millis, regions, run_scenario, secs, set, short_timers, shows,
+};
+
+async fn outdated_processes_stop(world: &World) -> Result<(), Violation> {
+    world.within(secs(10), Promise::History, || world.outdated_have_stopped()).await
+}
+
+#[test]
+fn replicas_that_keep_their_disks_follow_a_restored_bucket() {
+    // The restored history may or may not have passed the disk's tide when the replica starts.
+    for head_start in [secs(0), secs(60)] {
+        run_scenario(short_timers(), async |world| {
+            let [us_east, _, sydney] = regions(world);
+            all_ready(world).await?;
+            world.client().write(us_east, set("before", "booked")).await.unwrap();
+            sleep(secs(2)).await;
+            let backup = world.back_up();
+            let clients = Workload::default().start(world);
+            let mut old_session = world.client();
+            old_session.write(us_east, set("undone", "booked")).await.unwrap();
+            sleep(secs(5)).await;
+            old_session.read(us_east, vec![key("undone")], Pull::Recent).await.unwrap();
+            drop(clients);
+
+            world.restore(&backup).await;
+            world.compactors.iter().for_each(Node::start);
+            sleep(head_start).await;
+            world.replicas.iter().for_each(Node::start);
+            all_ready(world).await?;
+            assert!(shows(world, sydney, "before").await && !shows(world, sydney, "undone").await);
+            let clients = Workload::default().start(world);
+            sleep(secs(10)).await;
+            let answer = old_session.read(sydney, vec![key("undone")], Pull::Recent).await;
+            assert!(matches!(answer, Err(Error::Invalid(_))), "{answer:?}");
+            drop(clients);
+            world.quiesce().await?;
+            world.is_intact().await
+        });
+    }
+}
+
+#[test]
+fn processes_that_run_while_the_bucket_is_rolled_back_stop() {
+    run_scenario(short_timers(), async |world| {
+        let clients = Workload::default().start(world);
+        sleep(secs(4)).await;
+        let backup = world.back_up();
+        sleep(secs(8)).await;
+        world.restore_carelessly(&backup);
+        outdated_processes_stop(world).await?;
+
+        world.restore(&backup).await;
+        drop(clients);
+        world.quiesce().await
+    });
+}
+
+#[test]
+fn a_snapshot_of_tides_that_were_rolled_back_does_not_replace_the_new_history() {
+    compactor_resumes_after_a_rollback(|_| ());
+}
+
+#[test]
+fn a_compactor_checks_for_a_rollback_however_slow_its_reads_and_listings_are() {
+    compactor_resumes_after_a_rollback(|compactor| {
+        compactor.delay_answers(secs(1), |it| matches!(it, Request::Get { .. }));
+    });
+    compactor_resumes_after_a_rollback(|compactor| {
+        compactor.lose_requests(|it| matches!(it, Request::List(_)));
+    });
+}
+
+fn compactor_resumes_after_a_rollback(hinder: fn(&Node)) {
+    let settings = Settings { snapshot_every: secs(20), ..short_timers().settings };
+    run_scenario(Plan { compactors: 1, settings, ..short_timers() }, async |world| {
+        let ([us_east, london, _], compactor) = (regions(world), &world.compactors[0]);
+        all_ready(world).await?;
+        sleep(secs(2)).await;
+        let backup = world.back_up();
+        world.client().write(us_east, set("undone", "booked")).await.unwrap();
+        // It has folded tides that the backup lacks, and the manifest is still that of the backup.
+        compactor
+            .pause_at(true, |it| matches!(it, Request::Put { key: ObjectKey::File(_), .. }))
+            .await;
+        world.replicas.iter().for_each(Node::kill);
+        sleep(secs(1)).await;
+        world.restore_carelessly(&backup);
+
+        world.replicas.iter().for_each(Node::start);
+        all_ready(world).await?;
+        world.client().write(us_east, set("after", "booked")).await.unwrap();
+        hinder(compactor);
+        compactor.resume();
+        outdated_processes_stop(world).await?;
+        sleep(secs(15)).await;
+        assert!(shows(world, london, "after").await && !shows(world, london, "undone").await);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_replica_that_waits_behind_a_seal_which_was_rolled_back_stops() {
+    let settings = Settings { snapshot_every: secs(120), ..short_timers().settings };
+    run_scenario(Plan { settings, ..short_timers() }, async |world| {
+        let [us_east, london, sydney] = regions(world);
+        all_ready(world).await?;
+        let first = gatherer(world);
+        let second = world.compactors.iter().find(|it| it.name() != first.name()).unwrap();
+        [first, us_east, sydney].into_iter().for_each(Node::kill);
+        sleep(millis(200)).await;
+        let backup = world.back_up();
+        let copies_seal =
+            |it: &Request| matches!(it, Request::Put { key: ObjectKey::SealCopy(..), .. });
+        second.pause_at(false, copies_seal).await;
+        sleep(secs(1)).await;
+        // It has followed the seal. The first tides after that are undone, and later ones are not.
+        london.pause();
+        second.resume();
+        sleep(secs(1)).await;
+        world.restore_carelessly(&backup);
+        sleep(secs(3)).await;
+        second.kill();
+
+        us_east.start();
+        sleep(secs(8)).await;
+        london.resume();
+        outdated_processes_stop(world).await
+    });
+}
+
+#[test]
+fn a_compactor_of_the_old_database_deletes_nothing_of_the_new_one() {
+    run_scenario(short_timers(), async |world| {
+        let [old, new] = &world.compactors[..] else { unreachable!() };
+        new.kill();
+        let clients = Workload::default().start(world);
+        sleep(secs(8)).await;
+        // It has decided what to delete, and the new database will have segments of those numbers.
+        let deletes_segments = |request: &Request| matches!(request, Request::Delete(keys) if keys.iter().any(|key| matches!(key, ObjectKey::Segment(_))));
+        old.pause_at(false, deletes_segments).await;
+        world.replicas.iter().for_each(Node::kill);
+        world.empty_bucket();
+        world.init();
+
+        // Only replicas gather, so every segment stays needed.
+        world.replicas.iter().for_each(Node::start);
+        sleep(secs(20)).await;
+        old.resume();
+        outdated_processes_stop(world).await?;
+        drop(clients);
+        world.quiesce().await?;
+        world.is_intact().await
+    });
+}
+
+#[test]
+fn a_replica_of_the_old_database_stores_nothing_in_the_new_one() {
+    run_scenario(short_timers(), async |world| {
+        let [old, london, _] = regions(world);
+        all_ready(world).await?;
+        world.client().write(old, set("S1", "booked")).await.unwrap();
+        old.cut_off(Cut { reads: false, writes: true, silent: false });
+        let mut client = world.client();
+        client.timeout = millis(300);
+        client.write(old, set("in hand", "booked")).await.unwrap_err();
+        old.pause();
+        old.reconnect();
+        world.nodes().filter(|node| node.name() != old.name()).for_each(Node::kill);
+        world.empty_bucket();
+        world.init();
+
+        world.nodes().for_each(Node::start);
+        sleep(secs(3)).await;
+        old.resume();
+        outdated_processes_stop(world).await?;
+        let clients = Workload::default().start(world);
+        sleep(secs(5)).await;
+        assert!(!shows(world, london, "in hand").await);
+        drop(clients);
+        world.quiesce().await
+    });
+}

@@ -1,0 +1,280 @@
+//! The bucket loses a segment, or a log's seal.
+
+use tidemark_bucket::ObjectKey;
+use tidemark_bucket::format::Settings;
+use tidemark_crdt::Position;
+use tidemark_replica::Pull;
+use tidemark_sim::{Node, Plan, Request, Violation, World};
+use tokio::time::sleep;
+
+use crate::{
+    all_ready, expect, key, millis, regions, run_scenario, secs, set, short_timers, shows,
+};
+
+/// Has US-East save the rows `names`, one segment after another, and loses the first segment
+/// before any gatherer has read it.
+async fn lose_first_of(world: &World, names: &[&str]) -> Result<Position, Violation> {
+    let [us_east, ..] = regions(world);
+    all_ready(world).await?;
+    world.compactors.iter().for_each(Node::pause);
+    // The requests that they had already sent must not find it.
+    sleep(secs(1) / 5).await;
+    let mut positions = Vec::new();
+    for name in names {
+        positions.push(world.client().write(us_east, set(name, "booked")).await.unwrap().position);
+    }
+    // A hedged PUT that is still on its way would store it again.
+    sleep(secs(1) / 5).await;
+    world.lose(ObjectKey::Segment(positions[0]));
+    world.compactors.iter().for_each(Node::resume);
+    Ok(positions[0])
+}
+
+#[test]
+fn a_lost_segment_is_stored_again_by_its_owner() {
+    run_scenario(Plan::default(), async |world| {
+        let [us_east, london, _] = regions(world);
+        let lost = lose_first_of(world, &["lost"]).await?;
+        for number in 0..20 {
+            world.client().write(us_east, set(&format!("S{number}"), "booked")).await.unwrap();
+            sleep(secs(1) / 4).await;
+        }
+        assert!(shows(world, london, "lost").await);
+        assert!(world.has_alarm_about(ObjectKey::Segment(lost)));
+        world.quiesce().await
+    });
+}
+
+#[test]
+fn a_lost_segment_is_stored_again_after_its_owner_has_moved_to_another_log() {
+    run_scenario(Plan::default(), async |world| {
+        let [us_east, london, _] = regions(world);
+        all_ready(world).await?;
+        world.compactors.iter().for_each(Node::pause);
+        sleep(secs(1) / 5).await;
+        let lost = world.client().write(us_east, set("lost", "booked")).await.unwrap().position;
+        world.seal(lost.log);
+        world.lose(ObjectKey::Segment(lost));
+        assert!(world.client().write(us_east, set("refused", "booked")).await.is_err());
+        world.compactors.iter().for_each(Node::resume);
+
+        sleep(secs(6)).await;
+        assert!(shows(world, london, "lost").await);
+        world.quiesce().await
+    });
+}
+
+#[test]
+fn a_hole_in_a_dead_owners_log_is_not_sealed_but_waits_for_repair() {
+    run_scenario(short_timers(), async |world| {
+        let [us_east, london, sydney] = regions(world);
+        let lost = lose_first_of(world, &["lost", "behind"]).await?;
+        us_east.kill();
+
+        sleep(4 * world.plan().settings.retire_after).await;
+        assert!(world.has_alarm_about(ObjectKey::Segment(lost)));
+        assert!(!world.newest_tide().vector.is_retired(lost.log));
+        let strong = world.client().read(london, vec![key("behind")], Pull::Strong).await;
+        assert!(strong.is_err(), "a strong read passes over a known hole");
+        world.client().write(london, set("other", "booked")).await.unwrap();
+        sleep(secs(2)).await;
+        assert!(shows(world, sydney, "other").await, "the other logs go on");
+
+        world.recover_from_losses().await?;
+        world.quiesce().await?;
+        assert_eq!((world.tally().repairs, world.tally().forfeited), (1, 1));
+        world.nothing_was_lost_silently()
+    });
+}
+
+#[test]
+fn one_repair_overcomes_a_hole_and_a_lost_manifest() {
+    run_scenario(short_timers(), async |world| {
+        let [us_east, ..] = regions(world);
+        lose_first_of(world, &["lost", "behind"]).await?;
+        us_east.kill();
+        sleep(secs(10)).await;
+        expect(world, secs(5), "the manifest has a copy", || {
+            world.is_attested(ObjectKey::Manifest)
+        })
+        .await?;
+        world.lose(ObjectKey::Manifest);
+        sleep(secs(10)).await;
+
+        world.recover_from_losses().await?;
+        world.quiesce().await?;
+        assert_eq!(world.tally().forfeited, 1);
+        world.nothing_was_lost_silently()
+    });
+}
+
+#[test]
+fn an_owner_whose_last_segment_was_lost_while_it_was_paused_raises_an_alarm() {
+    run_scenario(short_timers(), async |world| {
+        let [us_east, ..] = regions(world);
+        let lost = lose_first_of(world, &["lost"]).await?;
+        us_east.pause();
+        let is_retired = || world.manifest().header.vector.is_retired(lost.log);
+        expect(world, secs(20), "its log is retired", is_retired).await?;
+
+        world.quiesce().await?;
+        assert_eq!(world.tally().forfeited, 1);
+        world.nothing_was_lost_silently()
+    });
+}
+
+#[test]
+fn a_lost_seal_of_a_dead_owner_is_stored_again() {
+    run_scenario(short_timers(), async |world| {
+        let [us_east, ..] = regions(world);
+        all_ready(world).await?;
+        let saved = world.client().write(us_east, set("S1", "booked")).await.unwrap().position;
+        world.compactors.iter().for_each(Node::pause);
+        sleep(secs(1) / 5).await;
+        us_east.kill();
+        world.seal(saved.log);
+        world
+            .objects()
+            .into_iter()
+            .filter(|&key| is_log_seal(world, key))
+            .for_each(|key| world.lose(key));
+
+        world.quiesce().await?;
+        assert_eq!((world.tally().lost_objects, world.tally().forfeited), (1, 0));
+        world.is_intact().await
+    });
+}
+
+#[test]
+fn an_owner_that_resumes_after_its_seal_was_lost_loses_no_write_silently() {
+    run_scenario(short_timers(), async |world| {
+        let [.., sydney] = regions(world);
+        all_ready(world).await?;
+        let mut client = world.client();
+        client.write(sydney, set("earlier", "booked")).await.unwrap();
+        let pause = async {
+            let is_segment =
+                |it: &Request| matches!(it, Request::Put { key: ObjectKey::Segment(_), .. });
+            sydney.pause_at(false, is_segment).await;
+            sleep(secs(15)).await;
+            let seal = world.objects().into_iter().find(|&key| is_log_seal(world, key));
+            world.lose(seal.unwrap());
+            sydney.resume();
+        };
+        client.timeout = secs(300);
+        futures::join!(pause, client.write(sydney, set("S1", "booked"))).1.ok();
+
+        world.quiesce().await?;
+        assert!(!shows(world, sydney, "S1").await);
+        world.nothing_was_lost_silently()
+    });
+}
+
+#[test]
+fn an_owner_who_saved_behind_a_lost_seal_raises_an_alarm_although_its_log_is_sealed_again() {
+    run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
+        let ([us_east, ..], compactor) = (regions(world), &world.compactors[0]);
+        all_ready(world).await?;
+        let last = world.client().write(us_east, set("earlier", "booked")).await.unwrap().position;
+        sleep(millis(500)).await;
+        let seal = ObjectKey::Segment(Position { seq: last.seq + 1, ..last });
+        let reads_slot =
+            move |it: &Request| matches!(it, Request::Get { key, head: false, .. } if *key == seal);
+        compactor.pause_at(true, reads_slot).await;
+        // That request finds the seal, and the gatherer gets its answer when it resumes.
+        world.seal(last.log);
+        sleep(millis(200)).await;
+        world.lose(seal);
+        let behind = world.client().write(us_east, set("S1", "booked")).await.unwrap().position;
+        world.seal(last.log);
+        compactor.resume();
+
+        sleep(secs(5)).await;
+        assert!(!shows(world, us_east, "S1").await);
+        assert!(world.has_alarm_about(ObjectKey::Segment(behind)));
+        world.nothing_was_lost_silently()
+    });
+}
+
+fn is_log_seal(world: &World, key: ObjectKey) -> bool {
+    matches!(key, ObjectKey::Segment(_)) && world.is_seal(key)
+}
+
+#[test]
+fn verify_names_a_lost_segment_of_a_log_that_the_gatherer_found_sealed() {
+    let settings = Settings { snapshot_every: secs(120), ..Settings::DEFAULT };
+    run_scenario(Plan { settings, ..Plan::default() }, async |world| {
+        let [us_east, ..] = regions(world);
+        all_ready(world).await?;
+        // The next gatherer finds the segment and the seal together.
+        world.compactors.iter().for_each(Node::kill);
+        let saved = world.client().write(us_east, set("S1", "booked")).await.unwrap().position;
+        us_east.kill();
+        world.seal(saved.log);
+        world.compactors.iter().for_each(Node::start);
+        let is_retired = || world.newest_tide().vector.is_retired(saved.log);
+        expect(world, secs(10), "its log is retired", is_retired).await?;
+
+        world.lose(ObjectKey::Segment(saved));
+        let problems = world.verify().await.unwrap();
+        assert!(problems.iter().any(|problem| problem.key == ObjectKey::Segment(saved)));
+        Ok(())
+    });
+}
+
+#[test]
+fn verify_names_any_lost_segment_of_a_retired_log_whose_owner_has_deleted_the_seal() {
+    let settings = Settings { snapshot_every: secs(120), ..Settings::DEFAULT };
+    for lost in 0..2 {
+        run_scenario(Plan { settings, ..Plan::default() }, async |world| {
+            let [us_east, ..] = regions(world);
+            all_ready(world).await?;
+            world.compactors.iter().for_each(Node::kill);
+            let mut saved = Vec::new();
+            for name in ["S1", "S2"] {
+                saved.push(world.client().write(us_east, set(name, "booked")).await.unwrap());
+            }
+            world.seal(saved[0].position.log);
+            world.compactors.iter().for_each(Node::start);
+            let is_deleted = || !world.objects().into_iter().any(|key| is_log_seal(world, key));
+            expect(world, secs(10), "the seal is deleted", is_deleted).await?;
+
+            let lost = ObjectKey::Segment(saved[lost].position);
+            world.lose(lost);
+            assert!(world.verify().await.unwrap().iter().any(|problem| problem.key == lost));
+            Ok(())
+        });
+    }
+}
+
+/// From the random run `loss` 131018242, in which the segment was lost again before the seal came.
+#[test]
+fn a_slot_that_is_filled_again_during_the_gatherers_check_is_not_sealed() {
+    run_scenario(Plan { compactors: 1, ..short_timers() }, async |world| {
+        let ([us_east, london, _], compactor) = (regions(world), &world.compactors[0]);
+        let position = lose_first_of(world, &["lost", "behind"]).await?;
+        let (lost, log) = (ObjectKey::Segment(position), position.log);
+        us_east.pause();
+
+        // The check probes far ahead for evidence, and at last looks at the slot itself again.
+        let (far, mut has_probed) = (Position { log, seq: position.seq + 256 }, false);
+        let looks_again = move |request: &Request| {
+            let &Request::Get { key, head: true, .. } = request else { return false };
+            has_probed |= key == ObjectKey::Segment(far);
+            has_probed && key == lost
+        };
+        compactor.pause_at(false, looks_again).await;
+        us_east.resume();
+        sleep(millis(1500)).await;
+        assert!(world.objects().contains(&lost), "the owner has not stored it again");
+
+        let seals_it = move |request: &Request| {
+            request.is_seal() && matches!(request, Request::Put { key, .. } if *key == lost)
+        };
+        compactor.resume();
+        let sealing = tokio::time::timeout(secs(3), compactor.pause_at(false, seals_it)).await;
+        assert!(sealing.is_err(), "the gatherer tried to seal a slot that it knew to be filled");
+        assert!(shows(world, london, "behind").await);
+        world.quiesce().await
+    });
+}

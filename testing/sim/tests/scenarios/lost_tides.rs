@@ -1,0 +1,304 @@
+//! The bucket loses a tide, a term's seal or the manifest. The same history must go on.
+
+use tidemark_bucket::ObjectKey;
+use tidemark_bucket::format::Settings;
+use tidemark_replica::{Hold, Pull};
+use tidemark_sim::{Damage, Node, Plan, Request, Violation, Workload, World};
+use tokio::time::sleep;
+
+use crate::{
+    all_ready, expect, gatherer, key, millis, regions, run_scenario, secs, set, short_timers, shows,
+};
+
+/// No new snapshot covers the lost tide within the scenario.
+fn rare_snapshots() -> Plan {
+    Plan {
+        settings: Settings { snapshot_every: secs(120), ..short_timers().settings },
+        ..short_timers()
+    }
+}
+
+/// Writes a row, and returns the slot of a tide that every replica has applied since.
+async fn applied_tide(world: &World) -> Result<ObjectKey, Violation> {
+    let [us_east, ..] = regions(world);
+    all_ready(world).await?;
+    let saved = world.client().write(us_east, set("S1", "booked")).await.unwrap();
+    let is_gathered = || world.newest_tide().vector.includes(saved.position);
+    expect(world, secs(2), "the write is in a tide", is_gathered).await?;
+    let tide = world.newest_tide().id().key();
+    sleep(millis(600)).await;
+    Ok(tide)
+}
+
+#[test]
+fn a_replica_that_starts_at_a_lost_tide_does_not_fork_the_history() {
+    run_scenario(rare_snapshots(), async |world| {
+        let [_, london, _] = regions(world);
+        let clients = Workload::default().start(world);
+        let lost = applied_tide(world).await?;
+        let terms = world.tally().terms;
+        world.lose(lost);
+        world.verify_names_losses().await?;
+
+        london.restart();
+        all_ready(world).await?;
+        world.flows_within(secs(3)).await?;
+        assert_eq!(world.tally().terms, terms);
+        assert!(world.has_alarm_about(lost));
+        drop(clients);
+        world.converge().await
+    });
+}
+
+#[test]
+fn a_replica_that_is_too_small_to_keep_its_tides_puts_a_lost_one_back() {
+    let mut plan = Plan { compactors: 0, ..short_timers() };
+    plan.replicas[1].memory = 1;
+    plan.replicas[1].disk = 1;
+    run_scenario(plan, async |world| {
+        let [_, london, _] = regions(world);
+        let lost = applied_tide(world).await?;
+        sleep(secs(3)).await;
+        world.lose(lost);
+        assert!(shows(world, london, "S1").await);
+        assert!(world.has_alarm_about(lost));
+        world.converge().await
+    });
+}
+
+#[test]
+fn a_lost_last_tide_of_a_dead_gatherer_is_not_sealed_by_a_new_compactor() {
+    run_scenario(Plan { compactors: 1, ..rare_snapshots() }, async |world| {
+        let ([us_east, london, _], compactor) = (regions(world), &world.compactors[0]);
+        all_ready(world).await?;
+        let saved = world.client().write(us_east, set("S1", "booked")).await.unwrap();
+        let is_gathered = || world.newest_tide().vector.includes(saved.position);
+        expect(world, secs(2), "the write is in a tide", is_gathered).await?;
+        compactor.kill();
+        sleep(secs(1)).await;
+        assert!(shows(world, london, "S1").await);
+
+        // The replicas have applied that tide, and would put it back themselves.
+        world.replicas.iter().for_each(Node::pause);
+        world.lose(world.newest_tide().id().key());
+        compactor.start();
+        sleep(secs(4)).await;
+        world.heal();
+        all_ready(world).await?;
+        world.flows_within(secs(5)).await?;
+        world.converge().await
+    });
+}
+
+#[test]
+fn a_lost_seal_between_two_terms_is_put_back() {
+    run_scenario(rare_snapshots(), async |world| {
+        all_ready(world).await?;
+        let (old_gatherer, old_term) = (gatherer(world), world.newest_tide().term);
+        old_gatherer.kill();
+        world.flows_within(secs(4)).await?;
+        let is_last_seal = |key: &ObjectKey| {
+            matches!(key, ObjectKey::Tide(term, _) if *term == old_term) && world.is_seal(*key)
+        };
+        let seal = world.objects().into_iter().find(is_last_seal).unwrap();
+        world.lose(seal);
+        world.verify_names_losses().await?;
+
+        world.nodes().for_each(Node::restart);
+        all_ready(world).await?;
+        assert!(world.is_seal(seal) && world.has_alarm_about(seal));
+        world.converge().await
+    });
+}
+
+#[test]
+fn a_tide_that_is_lost_with_its_copy_is_not_sealed_but_waits_for_repair() {
+    run_scenario(rare_snapshots(), async |world| {
+        let [_, london, _] = regions(world);
+        let lost @ ObjectKey::Tide(term, tide) = applied_tide(world).await? else { unreachable!() };
+        sleep(secs(3)).await;
+        world.nodes().for_each(Node::kill);
+        world.lose(lost);
+        world.lose(ObjectKey::TideCopy(tide, term));
+
+        world.nodes().for_each(Node::start);
+        sleep(secs(20)).await;
+        assert!(world.has_alarm_about(lost) && !world.objects().contains(&lost));
+        let read = world.client().read(london, vec![key("S1")], Pull::Strong).await;
+        assert!(read.is_err());
+
+        world.recover_from_losses().await?;
+        world.converge().await?;
+        assert!(shows(world, london, "S1").await);
+        world.is_intact().await
+    });
+}
+
+#[test]
+fn a_lost_manifest_stops_every_process_until_repair_puts_it_back() {
+    run_scenario(short_timers(), async |world| {
+        let clients = Workload::default().start(world);
+        sleep(secs(8)).await;
+        world.lose(ObjectKey::Manifest);
+        sleep(secs(10)).await;
+        assert!(!world.replicas.iter().any(Node::is_ready));
+
+        world.recover_from_losses().await?;
+        drop(clients);
+        world.quiesce().await?;
+        world.is_intact().await
+    });
+}
+
+#[test]
+fn a_tide_that_waited_behind_a_free_slot_does_not_restart_the_wait_for_a_takeover() {
+    let gap = Some(millis(20));
+    run_scenario(
+        Plan { compactors: 1, push_gap: gap, tide_gap: gap, ..rare_snapshots() },
+        async |world| {
+            let clients = Workload::default().start(world);
+            sleep(secs(5)).await;
+            // The bucket is left as if the gatherer had died with two of its last PUTs unsent.
+            world.replicas.iter().for_each(Node::pause);
+            sleep(millis(80)).await;
+            world.compactors[0].kill();
+            sleep(millis(200)).await;
+            let last = world.newest_tide();
+            assert!(last.acknowledged < last.tide - 1);
+            world.lose(ObjectKey::Tide(last.term, last.tide - 1));
+            world.lose(ObjectKey::TideCopy(last.tide, last.term));
+            drop(clients);
+
+            world.heal();
+            expect(world, secs(6), "a replica gathers", || world.newest_tide().term != last.term)
+                .await
+        },
+    );
+}
+
+#[test]
+fn a_damaged_last_tide_of_a_dead_gatherer_is_replaced_by_its_copy() {
+    run_scenario(rare_snapshots(), async |world| {
+        applied_tide(world).await?;
+        world.nodes().for_each(Node::kill);
+        sleep(secs(1)).await;
+        let damaged = world.newest_tide().id().key();
+        world.damage(damaged, Damage::FlippedBit);
+
+        world.replicas.iter().for_each(Node::start);
+        world.converge().await?;
+        assert!(world.has_alarm_about(damaged));
+        world.is_intact().await
+    });
+}
+
+#[test]
+fn a_truncated_tide_and_a_damaged_seal_of_dead_gatherers_are_replaced_by_their_copies() {
+    run_scenario(rare_snapshots(), async |world| {
+        let tide = applied_tide(world).await?;
+        gatherer(world).kill();
+        world.flows_within(secs(4)).await?;
+        world.nodes().for_each(Node::kill);
+        let last = *world.newest_tide().lineage.last().unwrap();
+        world.damage(tide, Damage::Truncation);
+        world.damage(ObjectKey::Tide(last.term, last.tide + 1), Damage::FlippedBit);
+
+        world.nodes().for_each(Node::start);
+        world.converge().await?;
+        world.is_intact().await
+    });
+}
+
+#[test]
+fn a_seal_that_has_grown_is_not_replaced_by_the_tide_that_it_kept_out() {
+    run_scenario(rare_snapshots(), async |world| {
+        applied_tide(world).await?;
+        let old_gatherer = gatherer(world);
+        old_gatherer.pause();
+        world.flows_within(secs(4)).await?;
+        old_gatherer.resume();
+        sleep(secs(1)).await;
+        world.nodes().for_each(Node::kill);
+        let last = *world.newest_tide().lineage.last().unwrap();
+        assert!(world.objects().contains(&ObjectKey::TideCopy(last.tide + 1, last.term)));
+        let seal = ObjectKey::Tide(last.term, last.tide + 1);
+        world.damage(seal, Damage::ZeroedBlock);
+
+        world.nodes().for_each(Node::start);
+        world.converge().await?;
+        assert!(world.is_seal(seal));
+        world.is_intact().await
+    });
+}
+
+#[test]
+fn the_seal_before_a_term_without_tides_is_put_back() {
+    run_scenario(rare_snapshots(), async |world| {
+        all_ready(world).await?;
+        let (first, old_term) = (gatherer(world), world.newest_tide().term);
+        let second = world.compactors.iter().find(|it| it.name() != first.name()).unwrap();
+        first.kill();
+        second
+            .pause_at(false, |it| matches!(it, Request::Put { key: ObjectKey::SealCopy(..), .. }))
+            .await;
+        second.kill();
+        let has_gatherer = || world.newest_tide().term != old_term;
+        expect(world, secs(10), "a replica gathers", has_gatherer).await?;
+        world.nodes().for_each(Node::kill);
+        let seal = ObjectKey::Tide(old_term, world.newest_tide().lineage.last().unwrap().tide + 1);
+        world.lose(seal);
+
+        world.nodes().for_each(Node::start);
+        world.converge().await?;
+        assert!(world.is_seal(seal) && world.has_alarm_about(seal));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_replica_that_gives_up_its_local_snapshot_puts_back_a_lost_tide_that_all_have_passed() {
+    let mut plan = Plan { compactors: 0, ..short_timers() };
+    plan.replicas[2].hold = Hold::All;
+    plan.replicas[2].memory = 200_000;
+    run_scenario(plan, async |world| {
+        let [.., sydney] = regions(world);
+        let lost = applied_tide(world).await?;
+        let clients = Workload::default().start(world);
+        sleep(secs(20)).await;
+        drop(clients);
+        world.lose(lost);
+        sydney.set_disk_full(true);
+        expect(world, secs(10), "it is put back", || world.objects().contains(&lost)).await?;
+        world.converge().await
+    });
+}
+
+#[test]
+fn verify_names_the_lost_seal_of_an_old_term_without_tides() {
+    run_scenario(short_timers(), async |world| {
+        all_ready(world).await?;
+        let (first, old_term) = (gatherer(world), world.newest_tide().term);
+        let second = world.compactors.iter().find(|it| it.name() != first.name()).unwrap();
+        first.kill();
+        second
+            .pause_at(false, |it| matches!(it, Request::Put { key: ObjectKey::SealCopy(..), .. }))
+            .await;
+        let has_gatherer = || world.newest_tide().term != old_term;
+        expect(world, secs(10), "a replica gathers", has_gatherer).await?;
+        let slot = world.newest_tide().lineage.last().unwrap().tide + 1;
+        first.start();
+        let is_covered = || world.manifest().header.tide > slot;
+        expect(world, secs(30), "the snapshot passes the seals", is_covered).await?;
+        let fences_second = |&key: &ObjectKey| {
+            matches!(key, ObjectKey::Tide(term, tide) if term != old_term && tide == slot)
+                && world.is_seal(key)
+        };
+        let seal = world.objects().into_iter().find(fences_second).unwrap();
+        world.lose(seal);
+
+        assert!(world.verify().await.unwrap().iter().any(|problem| problem.key == seal));
+        world.repair().await.unwrap();
+        assert!(world.is_seal(seal));
+        world.quiesce().await
+    });
+}

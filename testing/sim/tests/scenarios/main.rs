@@ -1,0 +1,134 @@
+//! Hand-written scenarios of hard failures, and a fixed set of random runs.
+//!
+//! The oracle checks every answer in every scenario, so a scenario asserts only what is particular
+//! to it.
+
+mod clocks;
+mod cold_reads;
+mod compactors;
+mod damage;
+mod disk;
+mod expiry;
+mod gathering;
+mod heavy_traffic;
+mod histories;
+mod keyed;
+mod large_tides;
+mod lost_segments;
+mod lost_tides;
+mod outages;
+mod partial_outages;
+mod paused_processes;
+mod paused_replica;
+mod plain_keys;
+mod proposals;
+mod random_runs;
+mod replay;
+mod restarts;
+mod scans;
+mod sessions;
+mod slowness;
+mod takeovers;
+mod throttling;
+
+use std::num::NonZero;
+use std::ops::{ControlFlow, Range};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidemark_bucket::format::Settings;
+use tidemark_crdt::{Change, Json, Op, RowKey};
+use tidemark_replica::Pull;
+use tidemark_sim::{
+    Level, Node, Plan, Promise, Report, Violation, World, for_each_in_parallel, simulate,
+};
+
+/// The lines of a trace that are shown with a failure.
+const TRACE_SHOWN: usize = 80;
+const TEN_YEARS_MS: i64 = 10 * 365 * 86_400_000;
+
+/// Runs `scenario` with each of a few seeds.
+fn run_scenario(plan: Plan, scenario: impl AsyncFn(&World) -> Result<(), Violation> + Sync) {
+    check_each(0..6, |seed| simulate(seed, plan.clone(), Level::INFO, &scenario));
+}
+
+/// Makes a run for each of `numbers`, and fails the test at the first that breaks a promise.
+fn check_each(numbers: Range<u64>, run: impl Fn(u64) -> Report + Sync) {
+    let failure = Mutex::new(None);
+    let threads = std::thread::available_parallelism().map_or(1, NonZero::get).min(6);
+    for_each_in_parallel(numbers, threads, |number| {
+        let report = run(number);
+        if report.violation.is_none() {
+            return ControlFlow::Continue(());
+        }
+        *failure.lock() = Some((number, report));
+        ControlFlow::Break(())
+    });
+    if let Some((number, report)) = failure.into_inner() {
+        let lines: Vec<_> = report.trace.lines().collect();
+        let ending = lines[lines.len().saturating_sub(TRACE_SHOWN)..].join("\n");
+        panic!("{ending}\n\nin run {number}, {report}");
+    }
+}
+
+/// The default cluster, with short timers for retiring, folding and sweeping.
+fn short_timers() -> Plan {
+    let settings = Settings {
+        retire_after: secs(5),
+        snapshot_every: secs(1),
+        keep: secs(0),
+        ..Settings::DEFAULT
+    };
+    Plan { settings, ..Plan::default() }
+}
+
+fn secs(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+fn millis(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+fn key(name: &str) -> RowKey {
+    RowKey::new("shipments", name).unwrap()
+}
+
+fn set(name: &str, status: &str) -> Vec<Op> {
+    let change = Change::Set { field: "status".into(), value: Json::of(&status).unwrap() };
+    vec![Op { row: key(name), change }]
+}
+
+fn delete(name: &str) -> Vec<Op> {
+    vec![Op { row: key(name), change: Change::Delete }]
+}
+
+/// Whether a new session at `replica` is shown the row `name`.
+async fn shows(world: &World, replica: &Node, name: &str) -> bool {
+    world.client().read(replica, vec![key(name)], Pull::Recent).await.unwrap().value[0].is_some()
+}
+
+/// Waits for `holds`, which is described by `what`.
+async fn expect(
+    world: &World,
+    limit: Duration,
+    what: &str,
+    mut holds: impl FnMut() -> bool,
+) -> Result<(), Violation> {
+    let holds = || if holds() { Ok(()) } else { Err(format!("it is still not true that {what}")) };
+    world.within(limit, Promise::Available, holds).await
+}
+
+async fn all_ready(world: &World) -> Result<(), Violation> {
+    expect(world, secs(10), "all are ready", || world.replicas.iter().all(Node::is_ready)).await
+}
+
+/// The replicas of the default plan: US-East, London and Sydney.
+fn regions(world: &World) -> &[Node; 3] {
+    world.replicas.first_chunk().unwrap()
+}
+
+/// The node that wrote the newest tide.
+fn gatherer(world: &World) -> &Node {
+    world.nodes().find(|node| node.name() == world.newest_tide().gatherer.name).unwrap()
+}

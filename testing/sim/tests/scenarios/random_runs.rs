@@ -1,0 +1,97 @@
+//! A fixed set of random runs. `tidemark-sim --seeds N --trace` replays any of them.
+
+use parking_lot::Mutex;
+use tidemark_sim::{Kind, Level, Tally, random_run};
+
+use crate::check_each;
+
+#[test]
+fn random_runs_break_no_promise() {
+    let total = Mutex::new(Tally::default());
+    check_each(0..150, |seed| {
+        let report = random_run(seed, Level::INFO);
+        *total.lock() += report.tally;
+        report
+    });
+
+    // They would also pass if the faults stopped everything, or no longer had any effect.
+    let total = total.into_inner();
+    let Tally { saved, refused, saved_unknowingly, answers, strong_answers, .. } = total;
+    assert!(saved > 5_000 && answers > 15_000 && strong_answers > 500, "{total:?}");
+    assert!(refused > 1_000 && saved_unknowingly > 300, "{total:?}");
+    let Tally { terms, epochs, partial_merges, retired_logs, late_puts, .. } = total;
+    assert!(terms > 250 && epochs > 200 && retired_logs > 150, "{total:?}");
+    assert!(partial_merges > 200 && late_puts > 1_000, "{total:?}");
+}
+
+/// Makes the first `seeds` random runs of `kind`, and says how much happened in them.
+fn tally_of(kind: Kind, seeds: u64) -> Tally {
+    let total = Mutex::new(Tally::default());
+    check_each(0..seeds, |seed| {
+        let report = kind.run(seed, Level::INFO);
+        *total.lock() += report.tally;
+        report
+    });
+    total.into_inner()
+}
+
+#[test]
+fn slow_random_runs_break_no_promise() {
+    let total = tally_of(Kind::Slow, 40);
+    assert!(total.saved > 1_000 && total.throttled > 1_000, "{total:?}");
+}
+
+#[test]
+fn lost_objects_cost_no_more_than_they_must() {
+    let total @ Tally { lost_objects, named_losses, repairs, .. } = tally_of(Kind::Loss, 100);
+    assert!(lost_objects > 80 && named_losses > 15 && repairs > 10, "{total:?}");
+}
+
+#[test]
+fn a_replaced_bucket_never_forks_silently() {
+    let total = tally_of(Kind::Restore, 40);
+    assert!(total.saved > 500 && total.halts > 15, "{total:?}");
+}
+
+#[test]
+fn wrong_clocks_leave_writes_in_order_and_expire_nothing_early() {
+    assert!(tally_of(Kind::Clocks, 30).saved > 500);
+}
+
+#[test]
+fn a_seed_with_an_operator_replays_exactly() {
+    check_each(0..12, |seed| {
+        let [first, second] = [(); 2].map(|()| Kind::Loss.run(seed, Level::DEBUG));
+        assert!(first.trace == second.trace, "seed {seed}");
+        first
+    });
+}
+
+#[test]
+fn keyed_writes_take_effect_once_in_random_runs() {
+    let total = tally_of(Kind::Keyed, 100);
+    let Tally { accepted_proposals, dropped_proposals, replayed, expired_keys, .. } = total;
+    assert!(accepted_proposals > 500 && dropped_proposals > 300, "{total:?}");
+    assert!(replayed > 1_000 && expired_keys > 500 && total.expired_rows > 50, "{total:?}");
+    assert!(total.reused_keys > 50 && total.remember_changes > 10, "{total:?}");
+}
+
+#[test]
+fn keyed_writes_take_effect_once_in_every_other_kind_of_random_run() {
+    let total = tally_of(Kind::KeyedMixed, 100);
+    let Tally { accepted_proposals, replayed, throttled, lost_objects, halts, .. } = total;
+    assert!(accepted_proposals > 300 && replayed > 500, "{total:?}");
+    assert!(throttled > 100 && lost_objects > 10 && halts > 5, "{total:?}");
+}
+
+#[test]
+fn a_seed_replays_exactly_however_much_is_traced() {
+    check_each(0..12, |seed| {
+        let [first, second] = [(); 2].map(|()| random_run(seed, Level::TRACE));
+        let difference = first.trace.lines().zip(second.trace.lines()).find(|(a, b)| a != b);
+        assert_eq!(difference, None, "seed {seed}");
+        assert_eq!(first.trace.len(), second.trace.len(), "seed {seed}");
+        assert_eq!(first.tally, random_run(seed, Level::ERROR).tally, "seed {seed}");
+        first
+    });
+}

@@ -1,0 +1,248 @@
+//! A slow gatherer must be left to finish, and a dead or stuck one must be replaced.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tidemark_bucket::ObjectKey;
+use tidemark_replica::{Hold, Pull};
+use tidemark_sim::{
+    CpuCost, Damage, Level, Node, Plan, Region, ReplicaPlan, Request, Violation, Workload, World,
+    large_write, simulate,
+};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    all_ready, check_each, expect, gatherer, key, millis, regions, run_scenario, secs, set,
+};
+
+/// Runs `scenario` in a cluster with room for large writes, once all its `replicas` are ready.
+fn run_large(replicas: usize, scenario: impl AsyncFn(&World) -> Result<(), Violation> + Sync) {
+    run_large_with_seeds(2, replicas, scenario);
+}
+
+/// As `run_large`, with this many `seeds`.
+fn run_large_with_seeds(
+    seeds: u64,
+    replicas: usize,
+    scenario: impl AsyncFn(&World) -> Result<(), Violation> + Sync,
+) {
+    let replica = ReplicaPlan { memory: 2 << 30, ..ReplicaPlan::roomy(Region::UsEast, Hold::Hot) };
+    let mut plan = Plan { replicas: vec![replica; replicas], ..Plan::default() };
+    plan.compaction.file_size = 4 << 20;
+    let when_ready = async |world: &World| {
+        all_ready(world).await?;
+        scenario(world).await
+    };
+    check_each(0..seeds, |seed| simulate(seed, plan.clone(), Level::INFO, when_ready));
+}
+
+async fn save(world: &World, replica: &Node, size: usize) {
+    let ops = large_write(&key(replica.name()), size, world.rng());
+    let mut client = world.client();
+    client.timeout = secs(60);
+    client.write(replica, ops).await.unwrap();
+}
+
+/// Keeps the first replica's log moving, while each of the others saves `size` bytes.
+async fn burst_beside_small_writes(world: &World, size: usize) -> impl Sized {
+    let small = world.clone();
+    let small = world.spawn(async move {
+        while small.client().write(&small.replicas[0], Vec::new()).await.is_ok() {}
+    });
+    join_all(world.replicas[1..].iter().map(|replica| save(world, replica, size))).await;
+    small
+}
+
+fn is_large_tide(request: &Request) -> bool {
+    matches!(request, Request::Put { key: ObjectKey::Tide(..) | ObjectKey::TideCopy(..), bytes, .. }
+        if bytes.len() > 1 << 20)
+}
+
+#[test]
+fn gatherers_on_slow_links_do_not_keep_replacing_each_other() {
+    run_large(11, async |world| {
+        world.compactors.iter().for_each(|node| node.set_bandwidth(Some(5_000_000)));
+        let terms = world.tally().terms;
+        let _small = burst_beside_small_writes(world, 4_000_000).await;
+        world.catches_up_within(secs(60)).await?;
+        assert!(world.tally().terms - terms <= 3, "{} takeovers", world.tally().terms - terms);
+        Ok(())
+    });
+}
+
+/// Each gatherer stores small tides, and then decodes the large segments for seconds on end.
+#[test]
+fn small_segments_do_not_hide_that_no_gatherer_lasts_long_enough_for_the_large_ones() {
+    run_large(5, async |world| {
+        for node in &world.compactors {
+            node.set_bandwidth(Some(5_000_000));
+            node.set_cpu_cost(CpuCost {
+                per_byte: Duration::from_nanos(400),
+                ..CpuCost::default()
+            });
+        }
+        let _small = burst_beside_small_writes(world, 3_000_000).await;
+        world.catches_up_within(secs(60)).await
+    });
+}
+
+#[test]
+fn gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any() {
+    run_large_with_seeds(48, 2, async |world| {
+        world.compactors.iter().for_each(|node| node.set_bandwidth(Some(1_500_000)));
+        let _clients = Workload::default().start(world);
+        save(world, &world.replicas[0], 4_000_000).await;
+        world.catches_up_within(secs(60)).await?;
+
+        save(world, &world.replicas[1], 4_000_000).await;
+        for _ in 0..5 {
+            // The download takes 2 s, and the upload of the tide and its copy 4 s more.
+            sleep(millis(3_500)).await;
+            let is_gathering =
+                |node: &&Node| node.compactor_status().is_some_and(|it| it.gathering);
+            let terms = world.tally().terms;
+            world.compactors.iter().find(is_gathering).expect("a compactor gathers").restart();
+            let is_sealed = || world.tally().terms > terms;
+            expect(world, secs(2), "the term is sealed", is_sealed).await?;
+        }
+        world.catches_up_within(secs(60)).await
+    });
+}
+
+#[test]
+fn a_gatherer_that_sends_heartbeats_but_never_stores_its_tide_is_replaced() {
+    run_large(1, async |world| {
+        let stuck = gatherer(world);
+        stuck.lose_requests(is_large_tide);
+        save(world, &world.replicas[0], 3_000_000).await;
+        sleep(secs(3)).await;
+        assert!(world.objects().iter().any(|key| matches!(key, ObjectKey::Heartbeat(..))));
+        world.catches_up_within(secs(7)).await?;
+        assert_ne!(gatherer(world).name(), stuck.name());
+        world.quiesce().await
+    });
+}
+
+#[test]
+fn false_takeovers_do_not_delay_a_takeover_once_the_backlog_is_gathered() {
+    run_large(2, async |world| {
+        let _clients = Workload::default().start(world);
+        for _ in 0..5 {
+            sleep(secs(2)).await;
+            let victim = gatherer(world);
+            victim.pause();
+            world.flows_within(secs(2)).await?;
+            victim.resume();
+        }
+        Ok(())
+    });
+}
+
+/// No log can be read, so every handover leaves a backlog.
+#[test]
+fn false_takeovers_do_not_delay_a_compactor_after_a_replica_has_stepped_down() {
+    let reads_segment =
+        |it: &Request| matches!(it, Request::Get { key: ObjectKey::Segment(_), .. });
+    run_large(2, async |world| {
+        let compactor = &world.compactors[0];
+        for _ in 0..4 {
+            world.compactors.iter().for_each(Node::kill);
+            world.nodes().for_each(|node| node.lose_requests(reads_segment));
+            let has_replica = || gatherer(world).replica_status().is_some();
+            expect(world, secs(15), "a replica gathers", has_replica).await?;
+            compactor.start();
+            let started = Instant::now();
+            while gatherer(world).name() != compactor.name() {
+                assert!(started.elapsed() < secs(60), "the replica does not hand over");
+                let last = world.newest_tide().tide;
+                expect(world, secs(3), "the tides go on", || world.newest_tide().tide > last)
+                    .await?;
+            }
+        }
+        world.quiesce().await
+    });
+}
+
+#[test]
+fn a_log_that_waits_for_repair_does_not_make_takeovers_slower() {
+    for compactors in [1, 2] {
+        run_scenario(Plan { compactors, ..Plan::default() }, async |world| {
+            let [us_east, london, _] = regions(world);
+            all_ready(world).await?;
+            world.compactors.iter().for_each(Node::pause);
+            let saved = world.client().write(us_east, set("damaged", "booked")).await.unwrap();
+            world.damage(ObjectKey::Segment(saved.position), Damage::FlippedBit);
+            us_east.kill();
+            world.compactors.iter().for_each(Node::resume);
+            // Each round is a false takeover, and with one compactor also a handover.
+            for _ in 0..7 {
+                sleep(secs(12)).await;
+                let (victim, terms) = (gatherer(world), world.tally().terms);
+                assert!(world.compactors.iter().any(|node| node.name() == victim.name()));
+                victim.pause();
+                expect(world, secs(6), "the term is sealed", || world.tally().terms > terms)
+                    .await?;
+                victim.resume();
+            }
+            world.client().write(london, set("sound", "booked")).await.unwrap();
+            Ok(())
+        });
+    }
+}
+
+/// The slowest write is that of a session which moves to another replica during the takeover. It
+/// waits there for the session's previous write, and only then is stamped and pushed.
+#[test]
+fn sydney_follows_a_takeover_without_needless_round_trips() {
+    let regions = [Region::UsEast, Region::London, Region::Sydney, Region::Sydney];
+    let replicas = regions.map(|region| ReplicaPlan::roomy(region, Hold::Hot)).into();
+    let mut plan = Plan { replicas, ..Plan::default() };
+    plan.compaction.file_size = 4 << 20;
+    run_scenario(plan, async |world| {
+        all_ready(world).await?;
+        let session = async |number: usize| {
+            sleep(millis(10 * number as u64)).await;
+            let (mut client, row) = (world.client(), format!("S{number}"));
+            client.write(&world.replicas[number % 4], set(&row, "booked")).await.unwrap();
+            let moved = Instant::now();
+            client.write(&world.replicas[2], set(&row, "sailing")).await.unwrap();
+            client.read(&world.replicas[3], vec![key(&row)], Pull::None).await.unwrap();
+            moved.elapsed()
+        };
+        let fault = async {
+            sleep(world.rng().millis(4_000..=4_100)).await;
+            gatherer(world).pause();
+        };
+        let (times, ()) = tokio::join!(join_all((0..600).map(session)), fault);
+        let slowest = times.into_iter().max().unwrap();
+        assert!(slowest < secs(2), "a write took {slowest:?} to show");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_replica_that_catches_up_across_several_terms_does_not_believe_that_it_is_current() {
+    run_scenario(Plan::default(), async |world| {
+        let [us_east, _, sydney] = regions(world);
+        all_ready(world).await?;
+        let (writing, writer) = (world.clone(), us_east.clone());
+        let _writes = world.spawn(async move {
+            loop {
+                writing.client().write(&writer, set("S1", "booked")).await.ok();
+            }
+        });
+        sleep(secs(2)).await;
+        sydney.pause();
+        for _ in 0..3 {
+            sleep(secs(2)).await;
+            gatherer(world).restart();
+            sleep(secs(5)).await;
+        }
+        sydney.resume();
+        for _ in 0..200 {
+            world.client().read(sydney, Vec::new(), Pull::None).await.unwrap();
+            sleep(millis(50)).await;
+        }
+        Ok(())
+    });
+}
