@@ -59,8 +59,9 @@ def check_keyed_writes(cluster, verdict):
 
     check_shell_resends(cluster, near, other, verdict)
     time.sleep(max(0, now + REMEMBER + 8 - time.time()))
-    answer = keyed(other, keys[0], change)
-    verdict.expect("an old key is rejected", answer.status == 410, answer)
+    for key in keys:
+        answer = keyed(other, key, change)
+        verdict.expect("an old key is rejected", answer.status == 410, answer)
     verdict.expect(ONCE, counted(other, "once") == 1000)
 
 

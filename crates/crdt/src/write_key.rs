@@ -8,7 +8,7 @@ use crate::{Invalid, LogId, RowKey, limits};
 /// For this long after a key's `BORN`, its home stores the write without a proposal (rule K4 in
 /// `docs/protocol.md`).
 pub const FAST_PATH_MS: u64 = 3000;
-/// The prefix of every dated key.
+/// A key with this prefix must be a valid dated key.
 const DATED_PREFIX: &str = "tidemark:";
 /// `BORN` is stored with this many digits, so that receipts sort by it.
 const BORN_DIGITS: usize = 10;
@@ -17,8 +17,8 @@ const MAX_BORN: u64 = 10u64.pow(BORN_DIGITS as u32) - 1;
 /// Identifies one write, so that it takes effect once however often it is sent.
 ///
 /// A *dated* key is `tidemark:BORN.NAME`, where `BORN` is the Unix second of its first sending. A
-/// client library ends `NAME` with `@HOME`, the log of the replica that it tries first. Any other
-/// string of bytes is a *plain* key.
+/// client library ends `NAME` with `@HOME`, the log of the replica that it tries first. A UUIDv7,
+/// and `BORN.NAME` without the prefix, are dated too. Any other string of bytes is a *plain* key.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct WriteKey {
     born: Option<u64>,
@@ -54,6 +54,9 @@ impl WriteKey {
         if let Some(dated) = bytes.strip_prefix(DATED_PREFIX.as_bytes()) {
             return Self::parse_dated(&String::from_utf8_lossy(dated));
         }
+        if let Some(dated) = str::from_utf8(bytes).ok().and_then(Self::parse_unprefixed) {
+            return Ok(dated);
+        }
         if !(1..=limits::WRITE_KEY).contains(&bytes.len()) {
             let (max, length) = (limits::WRITE_KEY, bytes.len());
             let why = format!("an idempotency key has 1 to {max} bytes, and this one has {length}");
@@ -69,6 +72,14 @@ impl WriteKey {
             None => Self::parse_dated(row.key()),
         };
         key.ok().filter(|key| key.receipt_row == *row)
+    }
+
+    /// The dated key that `text` is, if it carries a time without having the prefix.
+    fn parse_unprefixed(text: &str) -> Option<Self> {
+        match uuid_v7_millis(text) {
+            Some(millis) => Self::new(millis / 1000, &text.to_ascii_lowercase()).ok(),
+            None => Self::parse_dated(text).ok(),
+        }
     }
 
     fn parse_dated(text: &str) -> Result<Self, Invalid> {
@@ -130,17 +141,31 @@ fn decimal(text: &str) -> Option<u64> {
     text.parse().ok().filter(|_| text.bytes().all(|byte| byte.is_ascii_digit()))
 }
 
+/// The time in `text`, if that is a UUID of version 7 (RFC 9562).
+fn uuid_v7_millis(text: &str) -> Option<u64> {
+    let is_in_place = |(at, byte): (usize, u8)| match at {
+        8 | 13 | 18 | 23 => byte == b'-',
+        14 => byte == b'7',
+        _ => byte.is_ascii_hexdigit(),
+    };
+    if text.len() != 36 || !text.bytes().enumerate().all(is_in_place) {
+        return None;
+    }
+    let hex = |digits| u64::from_str_radix(digits, 16).ok();
+    Some(hex(&text[..8])? << 16 | hex(&text[9..13])?)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
-    fn only_a_key_with_the_prefix_has_a_time_and_perhaps_a_home() {
+    fn only_a_dated_key_has_a_time_and_perhaps_a_home() {
         for (text, born, home) in [
             ("tidemark:1800000000.order.17", Some(1_800_000_000), None),
             ("tidemark:7.x-1@12", Some(7), Some(12)),
-            ("7.x-1@12", None, None),
-            ("017F22E2-79B0-7CC3-98C4-DC0C0C07398F", None, None),
+            ("7.me@example.org", None, None),
+            ("1800000000000.x", None, None),
             ("017f22e2-79b0-4cc3-98c4-dc0c0c07398f", None, None),
             ("Tidemark: é", None, None),
             (&"x".repeat(255), None, None),
@@ -149,6 +174,21 @@ mod tests {
             assert_eq!((key.born(), key.home()), (born, home));
             assert_eq!(key.to_string(), text);
             assert_eq!(WriteKey::of_receipt(key.receipt_row()), Some(key));
+        }
+    }
+
+    #[test]
+    fn a_key_that_carries_a_time_is_dated_without_the_prefix_too() {
+        let uuid = "017f22e2-79b0-7cc3-98c4-dc0c0c07398f";
+        for (text, dated) in [
+            ("1800000000.order.17", "1800000000.order.17"),
+            ("007.x-1@12", "7.x-1@12"),
+            (uuid, &format!("1645557742.{uuid}")),
+            (&uuid.to_ascii_uppercase(), &format!("1645557742.{uuid}")),
+        ] {
+            let key: WriteKey = text.parse().unwrap();
+            assert!(key.born().is_some(), "{text}");
+            assert_eq!(key, format!("tidemark:{dated}").parse().unwrap());
         }
     }
 

@@ -49,10 +49,10 @@ async fn a_repeat_gets_the_first_answer_from_any_replica() {
 }
 
 #[tokio::test]
-async fn any_string_of_up_to_255_bytes_is_a_key_of_its_own() {
+async fn any_other_string_of_up_to_255_bytes_is_a_plain_key() {
     let (_cluster, client) = start(1, &[]).await;
-    let (longest, old_uuid) = ("k".repeat(255), "017f22e2-79b0-7cc3-98c4-dc0c0c07398f");
-    let keys = ["a", "A", "\" a\"", "a b", "é", "me@example.org", "1042.3@1", old_uuid, &longest];
+    let (longest, uuid_v4) = ("k".repeat(255), "017f22e2-79b0-4cc3-98c4-dc0c0c07398f");
+    let keys = ["a", "A", "\" a\"", "a b", "é", "me@example.org", "1042.3@x", uuid_v4, &longest];
     for _ in 0..2 {
         let write = async |key| send(&client, key, json!({"ops": [incr(1)]})).await.ok();
         futures::future::join_all(keys.map(write)).await;
@@ -106,8 +106,10 @@ async fn if_exists_finds_a_row_that_was_just_saved_at_another_replica() {
 async fn a_dated_key_must_carry_a_time_that_the_database_remembers() {
     let (_cluster, client) = start(1, &[]).await;
     let write = async |key: &str| send(&client, key, json!({"ops": [incr(1)]})).await;
-    let expired = write(&format!("tidemark:{}.x", now() - 7200)).await;
-    assert_eq!(expired.problem(410, "key_expired")["outcome"], "unknown");
+    let (old, old_uuid_v7) = (now() - 7200, "017f22e2-79b0-7cc3-98c4-dc0c0c07398f");
+    for key in [&format!("tidemark:{old}.x"), &format!("{old}.x"), old_uuid_v7] {
+        assert_eq!(write(key).await.problem(410, "key_expired")["outcome"], "unknown");
+    }
     for key in [
         "",
         "tidemark:order-17",
