@@ -13,21 +13,21 @@ from .wire import call, eventually, own_address
 REGIONS = ["us-east", "london", "sydney"]
 BUCKET = "s3://audit/db"
 FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
-PORTS_GIVEN_OUT = set()  # The port of a process that is down looks free, but is not.
+# The port of a process that is down looks free, but is not. As in the other harnesses, holding the
+# UDP port claims the TCP port of that number.
+PORT_CLAIMS = []
 
 
 def free_ports(count=1):
     """The first of some free ports, below the range of outgoing ones so a restart finds it free."""
     while True:
         first = random.SystemRandom().randrange(10_000, 30_000)
-        ports = range(first, first + count)
-        if not PORTS_GIVEN_OUT.isdisjoint(ports):
-            continue
         try:
-            for port in ports:
+            for port in range(first, first + count):
+                PORT_CLAIMS.append(claim := socket.socket(type=socket.SOCK_DGRAM))
+                claim.bind(("127.0.0.1", port))
                 with socket.socket() as probe:
                     probe.bind(("", port))
-            PORTS_GIVEN_OUT.update(ports)
             return first
         except OSError:
             continue

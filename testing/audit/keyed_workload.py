@@ -17,9 +17,10 @@ def uuid7(random, seconds):
 
 
 def key_time(key):
-    """The Unix second that a dated key carries. A plain key has none, and never expires."""
-    prefix, _, dated = key.partition(":")
-    return int(dated.split(".")[0]) if prefix == "tidemark" else math.inf
+    """The Unix second that a key carries. A plain key has none, and never expires."""
+    if key.startswith("tidemark:"):
+        return int(key.removeprefix("tidemark:").split(".")[0])
+    return math.inf if key.startswith("plain-") else (uuid.UUID(key).int >> 80) // 1000
 
 
 def is_final(entry):
@@ -33,7 +34,8 @@ class KeyedSession(Session):
         home = self.fault_round.homes.get(node.name)
         if home and self.random.random() < 0.6:
             return f"tidemark:{int(now)}.{name}@{home}"
-        return self.random.choice([f"tidemark:{int(now)}.{name}", uuid7(self.random, now)])
+        dated = [f"tidemark:{int(now)}.{name}", uuid7(self.random, now)]
+        return self.random.choice([*dated, f"plain-{name}"])
 
     def send(self, node, body, key, kind="write"):
         timeout_ms = self.random.choice(KEYED_TIMEOUTS_MS)

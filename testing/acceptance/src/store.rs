@@ -125,6 +125,11 @@ impl Store {
         Ok(Bucket::new(Arc::new(PrefixStore::new(store, prefix)), Env::system(1)))
     }
 
+    /// The id of the store's process.
+    pub fn pid(&self) -> u32 {
+        self.process.id()
+    }
+
     /// Where the store listens, as `AWS_ENDPOINT_URL` takes it.
     pub fn endpoint(&self) -> String {
         match self.kind {

@@ -61,3 +61,20 @@ macro_rules! supported {
 supported!(local, Kind::Local);
 supported!(seaweedfs, Kind::SeaweedFs);
 supported!(azurite, Kind::Azurite);
+
+/// SeaweedFS binds its ports some seconds after they are chosen.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn no_other_test_can_claim_a_port_of_seaweedfs() -> Result<()> {
+    let _turn = acquire_permit().await;
+    let store = Store::start(Kind::SeaweedFs).await?;
+    let flags = std::fs::read_to_string(format!("/proc/{}/cmdline", store.pid()))?;
+    let ports = flags.split('\0').filter(|flag| flag.contains(".port"));
+    let ports = ports.filter_map(|flag| flag.split_once('=')?.1.parse().ok());
+    let ports: Vec<u16> = ports.filter(|&port| port != 0).collect();
+    assert_eq!(ports.len(), 8, "{flags}");
+    for port in ports {
+        assert!(std::net::UdpSocket::bind(("127.0.0.1", port)).is_err(), "{port} has no claim");
+    }
+    Ok(())
+}

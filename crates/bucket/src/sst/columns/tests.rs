@@ -28,10 +28,14 @@ fn assert_round_trip(entries: &Entries) {
         .collect();
     assert_eq!(block.tombstones(|_| true), tombstones);
     for (at, (_, value)) in entries.iter().enumerate() {
-        let has_no_element =
-            |row: Row| row.tombstone().is_some() && row.into_elements().count() == 0;
-        assert_eq!(block.is_only_tombstone(at), Row::decode(value).is_ok_and(has_no_element));
+        assert_eq!(block.is_only_tombstone(at), Row::decode(value).is_ok_and(is_only_tombstone));
     }
+}
+
+/// Whether `row` equals the row that has its tombstone and three empty lists of fields.
+fn is_only_tombstone(row: Row) -> bool {
+    let without_fields = postcard::to_stdvec(&(row.tombstone(), [0u8; 3])).unwrap();
+    row.tombstone().is_some() && Row::decode(&without_fields) == Ok(row)
 }
 
 fn gathered(writes: &[(LogId, Write)]) -> Entries {
@@ -85,6 +89,12 @@ fn more_repeated_cells_than_the_dictionary_holds_round_trip() {
     assert_round_trip(&gathered(&(0..1200).map(write).collect::<Vec<_>>()));
 }
 
+/// No writer makes such a row, but random bytes can be one. It has a field and yet no element.
+#[test]
+fn a_tombstone_beside_a_set_without_members_round_trips() {
+    assert_round_trip(&vec![(vec![0], vec![1, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0])]);
+}
+
 proptest! {
     #[test]
     fn gathered_rows_are_cut_into_cells_and_round_trip(writes in vec(any_write(), 1..60)) {
@@ -92,6 +102,9 @@ proptest! {
         assert_round_trip(&entries);
         for (_, row) in &entries {
             prop_assert_eq!(visit_cells(row, |_, _| {}), Ok(()));
+            let row = Row::decode(row).unwrap();
+            let has_no_element = row.tombstone().is_some() && row.clone().into_elements().count() == 0;
+            prop_assert_eq!(is_only_tombstone(row), has_no_element);
         }
     }
 
