@@ -149,6 +149,9 @@ impl Fleet {
             let hints = tokio::spawn(async { request.send().await?.json().await });
             if let Ok(Ok(Ok(hints))) = timeout(HOME_CHECK_TIMEOUT, hints).await {
                 self.keys.record_hints(replica, hints);
+                if self.options.single_write {
+                    self.keys.forget_home(replica);
+                }
             }
         };
         self.has_asked_for_home.get_or_init(ask).await;

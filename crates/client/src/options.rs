@@ -19,12 +19,16 @@ pub struct Options {
     /// Use HTTP/1.1, with a connection for each call in flight. By default all calls to a replica
     /// share one HTTP/2 connection. Set this for an `http://` proxy that does not support HTTP/2.
     pub http1: bool,
+    /// Name no home in the first write's key. That write then takes one more round trip to the
+    /// bucket, but never the 3 s that a wrong home costs behind a load balancer. Set this for a
+    /// client that makes only one write.
+    pub single_write: bool,
 }
 
 impl Default for Options {
     fn default() -> Self {
         let (timeout, retry_for) = (Duration::from_secs(5), Duration::from_secs(15));
-        Self { token: None, ca_pem: None, timeout, retry_for, http1: false }
+        Self { token: None, ca_pem: None, timeout, retry_for, http1: false, single_write: false }
     }
 }
 
@@ -35,6 +39,7 @@ impl fmt::Debug for Options {
             .field("timeout", &self.timeout)
             .field("retry_for", &self.retry_for)
             .field("http1", &self.http1)
+            .field("single_write", &self.single_write)
             .finish_non_exhaustive()
     }
 }

@@ -127,6 +127,14 @@ async fn bash_completes_verbs_and_flags() -> Result<()> {
     Ok(())
 }
 
+/// Behind a load balancer, the replica that names a home is rarely the one that gets the write.
+#[tokio::test]
+async fn a_verb_names_no_home_in_its_key() -> Result<()> {
+    let cluster = Cluster::start(small()).await?;
+    assert_eq!(ask(&cluster, "incr shipments S1 scans").await?["saved"]["log"], 0);
+    Ok(())
+}
+
 #[tokio::test]
 async fn a_write_that_is_run_twice_with_one_key_counts_once() -> Result<()> {
     let cluster = Cluster::start(small()).await?;

@@ -47,7 +47,8 @@ impl Target {
         };
         let ca_pem = tls_ca.map(read).transpose()?;
         // A verb makes one call at a time, and HTTP/1.1 passes every proxy.
-        let options = Options { token, ca_pem, timeout, retry_for, http1: true };
+        let options =
+            Options { token, ca_pem, timeout, retry_for, http1: true, single_write: true };
         let client = Client::with_options(url, options)?;
         Ok(match session {
             Some(token) => client.resume(token),
