@@ -1,0 +1,244 @@
+#!/usr/bin/env python3
+"""Shows that the judge can fail: `doctor.py FOLDER`, on a record of the mix `sampler`. Each forgery changes the record
+in one way, and the judge must then report its promise more often than before. Exits with 1 if one goes unnoticed."""
+import pickle, sys
+sys.dont_write_bytecode = True
+import history, judge, rows
+from history import marks
+
+FORGERIES = []
+
+
+def forges(promise):
+    def register(function): FORGERIES.append((promise, function)); return function
+    return register
+
+
+def batches(h):
+    """Answers with a group's ledger, contested row and mirror. They share their dictionaries with the record."""
+    for r in h.reads:
+        if r.kind == "batch":
+            ledger, contested, mirror = r.answer["rows"]
+            yield r, [h.writes[n] for n in marks(ledger)], ledger, contested, mirror
+
+
+def count(row, w, times):
+    row["counters"]["sum"] += rows.amount(w.id) * (times - row["counters"].pop(f"w{w.id}", 0))
+    if times: row["counters"][f"w{w.id}"] = times
+
+
+def recount(h, wanted, times):
+    w, ledger, mirror = next((w, ledger, mirror) for _, shown, ledger, _, mirror in batches(h) for w in shown if wanted(w))
+    count(ledger, w, times); count(mirror, w, times)
+
+
+def line_of(lines, entry): return next(l for l in lines if l["e"] == entry.e and all(l[k] == getattr(entry, k) for k in l))
+def first_version(h): return {"tide": 1, "next_log": 1, "logs": {"0": 1}}
+def fault(h, kind): return next(f for f in h.all["fault"] if f.kind == kind and f.t1 - f.t0 > 1)
+def set_back(h, reads): [r.answer.update(version=first_version(h)) for r in reads]
+def during_cut(h, calls): cut = fault(h, "cut"); return [c for c in calls if c.node == cut.target and cut.since + 7.2 < c.t0 and c.t1 < cut.until]
+def contested_rows(h): return [(shown, m) for _, shown, _, m, _ in batches(h) if m]
+
+
+@forges("B2")
+def a_saved_write_is_dropped_from_an_answer(h, lines): recount(h, lambda w: w.fate == "saved", 0)
+
+@forges("B2")
+def a_saved_write_is_dropped_from_the_bucket(h, lines):
+    w = next(w for w in h.writes.values() if w.fate == "saved"); count(h.final.rows[rows.ledger(w.group)], w, 0)
+
+@forges("D1")
+def a_write_is_doubled(h, lines): recount(h, lambda w: not w.key, 2)
+
+@forges("K1")
+def a_keyed_write_is_doubled(h, lines): recount(h, lambda w: w.key and not w.good_until, 2)
+
+@forges("K8")
+def a_write_with_a_plain_key_is_doubled(h, lines): recount(h, lambda w: w.good_until, 2)
+
+@forges("K8")
+def a_plain_key_is_rejected(h, lines):
+    line_of(lines, next(c for c in h.copies if c.write.good_until and c.answer.get("replayed"))).update(status=410, answer={"outcome": "unknown"})
+
+@forges("D2")
+def a_refused_write_appears(h, lines):
+    w = next(w for w in h.writes.values() if w.fate == "never" and w.copies and not w.impostor); count(h.final.rows[rows.ledger(w.group)], w, 1)
+
+@forges("D4")
+def an_answer_is_ahead_of_its_version(h, lines): set_back(h, [next(r for r, shown, *_ in batches(h) if shown)])
+
+@forges("D5")
+def half_of_a_write_shows(h, lines):
+    w, mirror = next((shown[0], mirror) for _, shown, _, _, mirror in batches(h) if shown); count(mirror, w, 0)
+
+@forges("D10")
+def a_sum_is_off_by_one(h, lines): next(batches(h))[2]["counters"]["sum"] += 1
+
+@forges("B8")
+def a_deleted_row_is_revived_everywhere(h, lines):
+    w, d = next((w, d) for w in h.writes.values() for d in h.groups[w.group] if w.action == "change" and d.action == "delete" and d.landed and w.acked < d.sent
+                and h.final.rows[rows.contested(w.group)] is None)
+    h.final.found.append({"table": "t", "key": w.group + "/m", "registers": {}, "counters": {f"w{w.id}": 1}, "sets": {}})
+    for dump in h.dumps[:-1]: line_of(lines, dump)["status"] = 1
+    lines[:] = [l for l in lines if l["e"] not in ("read", "event")]
+
+@forges("B7")
+def compaction_changes_a_row(h, lines):
+    next(row for (_, key), row in h.final.rows.items() if row and key.endswith("/m"))["sets"]["other"] = ["x"]
+
+@forges("D12")
+def a_write_after_a_delete_is_overruled(h, lines):
+    w = next(w for w in h.writes.values() if w.id in marks(h.final.rows[rows.contested(w.group)])
+             and {h.why_seen(w.live, d) for d in h.groups[w.group] if d.action == "delete" and d.landed} == {"D12"})
+    for view in h.views: (view.rows.get(rows.contested(w.group)) or {}).get("counters", {}).pop(f"w{w.id}", None)
+
+@forges("D9")
+def an_older_register_wins(h, lines):
+    old, m = next((a, m) for shown, m in contested_rows(h) for a in shown for b in shown
+                  if a.register == b.register == "set" and {a.id, b.id} <= set(marks(m)) and a.acked + 1 < b.sent)
+    for view in h.views:
+        if row := view.rows.get(("t", m["key"])): row["registers"]["r"] = {"id": old.id, "a": 0}
+
+@forges("D11")
+def members_vanish(h, lines):
+    for view in h.views: [row["sets"].clear() for row in view.rows.values() if row]
+
+@forges("D13")
+def if_exists_makes_a_row(h, lines):
+    m = contested_rows(h)[0][1]
+    for line in lines:
+        if line["e"] == "write" and line["id"] in marks(m): line["if_exists"] = True
+
+@forges("K5")
+def no_such_row_is_said_of_a_row_that_exists(h, lines):
+    w = next(w for w in h.writes.values() if w.key and w.if_exists and len(w.copies) == 1 and not any(d.action == "delete" for d in h.groups[w.group])
+             and any(o.action == "change" and o.acked < w.sent for o in h.groups[w.group]))
+    line_of(lines, w.copies[0]).update(status=409, answer={"outcome": "refused"})
+
+@forges("K2")
+def two_copies_get_a_first_answer(h, lines): [c.answer.pop("replayed", None) for c in h.copies]
+
+@forges("K3")
+def a_reused_key_is_taken(h, lines):
+    line_of(lines, next(c for c in h.copies if c.status == 422)).update(status=200, answer={"saved": {"log": 0, "seq": 1}, "replayed": True})
+
+@forges("K4")
+def a_key_expires_early(h, lines):
+    line_of(lines, next(c for c in h.copies if not c.write.good_until and c.answer.get("replayed"))).update(status=410, answer={"outcome": "unknown"})
+
+@forges("B3")
+def a_session_misses_its_write(h, lines): set_back(h, [next(r for r in h.reads if any(r.had_written))])
+
+@forges("B4")
+def a_session_goes_backward(h, lines): set_back(h, [next(r for r in h.reads if any(r.had_read))])
+
+@forges("D8")
+def a_replica_goes_backward(h, lines): set_back(h, [next(r for r in h.reads if r.probe and any(r.had_shown))])
+
+@forges("D6")
+def a_strong_read_is_old(h, lines): set_back(h, [next(r for r in h.reads if r.pull == "strong" and r.t0 > 10)])
+
+@forges("D7")
+def an_old_answer_is_not_called_stale(h, lines): set_back(h, [next(r for r in h.reads if r.pull == "recent" and r.t0 > 10)])
+
+@forges("U2")
+def a_replica_answers_before_it_has_caught_up(h, lines): set_back(h, [next(r for r in h.reads if r.life > 1)])
+
+@forges("B6")
+def a_read_has_no_version(h, lines): del h.reads[0].answer["version"]
+
+@forges("D3")
+def one_version_has_two_digests(h, lines):
+    a, b, *_ = [r for r in h.reads if r.final]; b.answer.update(version=a.version, digest="0")
+
+@forges("B9")
+def a_replica_converges_after_eleven_seconds(h, lines):
+    quiet = h.all["quiet"][0]; set_back(h, [r for r in h.reads if r.node == "r5" and quiet.t0 < r.t0 < quiet.t0 + 11])
+
+@forges("B9")
+def the_replicas_end_with_different_data(h, lines): next(r for r in h.reads if r.final).answer["digest"] = "0"
+
+@forges("B10")
+def a_replica_shows_nothing_new_for_twelve_seconds(h, lines): set_back(h, [r for r in h.reads if r.node == "r5" and 6 < r.t0 < 18])
+
+@forges("L2")
+def a_replica_saves_nothing_for_eleven_seconds(h, lines):
+    for l in lines:
+        if l["e"] == "copy" and l["node"] == "r5" and 6 < l["t1"] < 17: l.update(status=503, answer={"code": "not_ready", "outcome": "refused"})
+
+@forges("B1")
+def a_write_is_saved_with_no_bucket(h, lines):
+    line_of(lines, next(c for c in during_cut(h, h.copies) if c.write.probe)).update(status=200, answer={"saved": {"log": 1, "seq": 1}})
+
+@forges("B5")
+def a_cut_off_replica_does_not_refuse(h, lines): during_cut(h, h.copies)[0].answer["outcome"] = "unknown"
+
+@forges("L1")
+def a_cut_off_replica_is_not_stale(h, lines): next(r for r in during_cut(h, h.reads) if r.pull == "recent").answer["stale"] = False
+
+@forges("L10")
+def a_cut_off_replica_is_ready(h, lines): line_of(lines, during_cut(h, h.all["ready"])[0])["status"] = 200
+
+@forges("D14")
+def a_write_that_waited_out_a_freeze_is_saved(h, lines):
+    f = fault(h, "freeze"); c = next(c for c in h.copies if c.node == f.target and not c.write.key and f.since + 0.2 < c.t0 < f.until - 0.2)
+    line_of(lines, c).update(status=200, answer={"saved": {"log": 1, "seq": 1}})
+
+@forges("L5")
+def a_call_outlasts_its_timeout(h, lines): line_of(lines, next(r for r in h.reads if r.node == "r5" and r.t0 > 10))["t1"] += 7
+
+@forges("L6")
+def a_healthy_replica_is_not_ready(h, lines):
+    line_of(lines, next(r for r in h.reads if r.node == "r5" and r.t0 > 20)).update(status=503, answer={"code": "not_ready"})
+
+@forges("L7")
+def a_process_dies(h, lines): lines.append({"e": "crash", "node": "r1", "t": 1, "why": "forged"})
+
+@forges("E1")
+def an_extended_lease_expires(h, lines):
+    w = next(w for w in h.writes.values() if w.lease and not w.deadline and len(marks(h.final.rows["leases", w.lease])) > 1)
+    h.final.found.remove(h.final.rows["leases", w.lease])
+
+@forges("E2")
+def a_due_row_stays(h, lines):
+    lines.append({"e": "leases", "t0": 500, "answer": {"rows": [{"registers": {"_expires": h.run.wall}}]}})
+
+@forges("W1")
+def a_watch_misses_a_change(h, lines):
+    key = [e for e in h.all["event"] if e.type == "change" and e.answer["table"] == "notes"][-1].answer["key"]
+    lines[:] = [l for l in lines if l["e"] != "event" or l["answer"].get("key") != key]
+
+@forges("W4")
+def a_stream_falls_silent(h, lines): next(s for s in h.all["stream"] if s.status == 200 and s.t0 > 6 and s.t1 - s.t0 > 7 and s.node not in ("r1", "r3")).heard.clear()
+
+@forges("O1")
+def an_export_lacks_a_write(h, lines):
+    w = next(w for w in h.writes.values() if w.acked < h.dumps[0].t0); count(h.dumps[0].rows[rows.ledger(w.group)], w, 0)
+
+@forges("O3")
+def verify_cries_wolf(h, lines): line_of(lines, h.all["verify"][0])["status"] = 1
+
+@forges("D15")
+def a_scan_skips_a_row(h, lines):
+    found = next(r for r in h.reads if r.kind == "scan" and "after" in r.target).answer["rows"]
+    found.remove(next(row for row in found if row["key"].endswith("~")))
+
+@forges("B11")
+def nothing_is_swept(h, lines): lines.append({"e": "bucket", "t": 100, "objects": 5000})
+
+
+def main(folder):
+    genuine, missed = pickle.dumps(history.load(folder)), 0
+    before = judge.Judge(pickle.loads(genuine)).broken
+    for promise, forge in FORGERIES:
+        lines = pickle.loads(genuine)
+        try:
+            forge(history.History(lines), lines)
+            verdict = "caught" if len(judge.Judge(lines).broken.get(promise, [])) > len(before.get(promise, [])) else "MISSED"
+        except (StopIteration, IndexError): verdict = "NO CASE"
+        missed += verdict != "caught"
+        print(f"{verdict:8}{promise:4}{forge.__name__.replace('_', ' ')}", flush=True)
+    return int(missed > 0)
+
+
+if __name__ == "__main__": sys.exit(main(sys.argv[1]))
