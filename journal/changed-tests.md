@@ -440,6 +440,8 @@ The same reader checked that the faster search for deletes in `check/ledger.rs` 
 
 ## When any string became a key
 
+A UUIDv7 and `BORN.NAME` have since [become dated again](bugs/unprefixed_key_counts_twice.md), and their tests are back.
+
 | Test | Change | Reason |
 |---|---|---|
 | Every test, the torture and the audit, where they make a dated key | The key starts with `tidemark:`. | Without the prefix it would be a plain key. |

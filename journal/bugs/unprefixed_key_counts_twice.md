@@ -11,6 +11,7 @@ got `key_expired`. When [any string became a key](../plain-keys.md) they became 
 `a_dated_key_must_carry_a_time_that_the_database_remembers` in the API's tests. The audit again demands `key_expired` for an old UUIDv7.
 
 **Changed tests.** The tests that took `1042.3@1` and an old UUIDv7 for plain keys now use `1042.3@x` and a UUIDv4. The audit's keyed rounds
-used UUIDv7s as their plain keys, so they have gained keys of the form `plain-…`.
+used UUIDv7s as their plain keys, so they have gained keys of the form `plain-…`. A second reader found that the tests of a repeat
+and of a key from the future still lacked the forms without the prefix, and they have them again.
 
 **The cost.** An id such as `1042.3`, or a UUIDv7 that is older than `remember`, is rejected even on its first delivery. A word in front of it makes it a plain key.

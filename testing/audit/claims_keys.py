@@ -41,7 +41,7 @@ def check_keyed_writes(cluster, verdict):
         rejected = is_problem(answer, "invalid") and answer.body["outcome"] == "refused"
         verdict.expect("a malformed key is refused", rejected, answer, key)
 
-    keys = [f"tidemark:{now}.{'n' * 128}", uuid7(random, now)]
+    keys = [f"tidemark:{now}.{'n' * 128}", f"{now}.bare", uuid7(random, now)]
     firsts = [keyed(near, key, change) for key in keys]
     for node in (compactor, near):
         node.restart()
@@ -51,7 +51,7 @@ def check_keyed_writes(cluster, verdict):
             verdict.expect("a repeat gets the first answer", same, again, first)
         answer = keyed(other, key, change | {"by": 1})
         verdict.expect("another write under a used key is rejected", answer.status == 422)
-    verdict.expect(ONCE, counted(other, "once") == 1000)
+    verdict.expect(ONCE, counted(other, "once") == 500 * len(keys))
     hidden = (
         exported(cluster) == {"once"} and call(other.port, "GET", "/v1/digest").body["rows"] == 1
     )
@@ -62,7 +62,7 @@ def check_keyed_writes(cluster, verdict):
     for key in keys:
         answer = keyed(other, key, change)
         verdict.expect("an old key is rejected", answer.status == 410, answer)
-    verdict.expect(ONCE, counted(other, "once") == 1000)
+    verdict.expect(ONCE, counted(other, "once") == 500 * len(keys))
 
 
 def check_shell_resends(cluster, near, other, verdict):

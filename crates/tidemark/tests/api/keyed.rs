@@ -35,7 +35,10 @@ async fn two_replicas() -> (Cluster, Client, Client) {
 #[tokio::test]
 async fn a_repeat_gets_the_first_answer_from_any_replica() {
     let (_cluster, first, second) = two_replicas().await;
-    for key in [format!("tidemark:{}.order-17", now()), "order-17".into()] {
+    let millis = format!("{:012x}", now() * 1000);
+    let uuid_v7 = format!("{}-{}-7cc3-98c4-dc0c0c07398f", &millis[..8], &millis[8..]);
+    let (prefixed, bare) = (format!("tidemark:{}.order-16", now()), format!("{}.order-17", now()));
+    for key in [prefixed, bare, uuid_v7, "order-17".into()] {
         let saved = send(&first, &key, json!({"ops": [incr(500)]})).await.ok();
         let again = send(&second, &key, json!({"ops": [incr(500)]})).await.ok();
         assert_eq!((&again["saved"], &again["replayed"]), (&saved["saved"], &json!(true)));
@@ -44,7 +47,7 @@ async fn a_repeat_gets_the_first_answer_from_any_replica() {
         send(&second, &key, json!({"ops": [incr(1)]})).await.refused(422, "key_reused");
     }
     let read = first.get("/v1/tables/t/rows/k?pull=strong&timeout_ms=60000").await.ok();
-    assert_eq!(read["row"]["counters"]["n"], 1000);
+    assert_eq!(read["row"]["counters"]["n"], 2000);
     assert_eq!(first.get("/v1/digest").await.ok()["rows"], 1);
 }
 
@@ -114,6 +117,7 @@ async fn a_dated_key_must_carry_a_time_that_the_database_remembers() {
         "",
         "tidemark:order-17",
         &format!("tidemark:{}.x", now() + 7200),
+        &format!("{}.x", now() + 7200),
         &format!("tidemark:{}.a@b", now()),
     ] {
         write(key).await.refused(400, "invalid");
