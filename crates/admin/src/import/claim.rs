@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_bucket::format::{File, Manifest};
-use tidemark_bucket::{Bucket, ObjectKey, Prefix, Versioned};
+use tidemark_bucket::{Bucket, Nonce, ObjectKey, Prefix, Versioned};
 
 use crate::backup::KeySettings;
 use crate::{Error, Result};
@@ -25,6 +25,7 @@ pub(super) struct Claim<'a> {
 impl<'a> Claim<'a> {
     /// Takes a new epoch, if the database is still untouched.
     pub async fn make(bucket: &'a Bucket) -> Result<Self> {
+        let nonce = Some(Nonce(bucket.env().random()));
         for _ in 0..MAX_ATTEMPTS {
             let old = bucket.manifest().await?;
             if old.value.opened {
@@ -33,21 +34,28 @@ impl<'a> Claim<'a> {
             if old.value.files().next().is_some() {
                 return Err(Error::NotEmpty("this database already has imported rows"));
             }
-            let epoch = old.value.epoch + 1;
-            let compactor = Manifest::IMPORTER.into();
-            let new = Manifest { epoch, compactor, ..Manifest::clone(&old.value) };
-            // Without a clear success the epoch may be another process's, so the next round takes
-            // another.
-            if let Some(manifest) = bucket.swap_manifest(&old, new).await? {
-                let claim = Self { bucket, manifest };
-                // An earlier import that was killed can no longer publish what it left.
-                claim.delete_files(|of| of < epoch).await?;
-                return Ok(claim);
+            // The answer to a claim may be lost, or be the rejection of its own hedge.
+            if old.value.claim == nonce && old.value.compactor == Manifest::IMPORTER {
+                return Self::begin(bucket, old).await;
+            }
+            let (epoch, compactor) = (old.value.epoch + 1, Manifest::IMPORTER.into());
+            let new = Manifest { epoch, compactor, claim: nonce, ..Manifest::clone(&old.value) };
+            match bucket.swap_manifest(&old, new).await {
+                Ok(Some(manifest)) => return Self::begin(bucket, manifest).await,
+                Ok(None) | Err(tidemark_bucket::Error::Unreachable(_)) => {}
+                Err(error) => return Err(error.into()),
             }
             tokio::time::sleep(RETRY_DELAY).await;
         }
-        let why = "the bucket rejected every change to the manifest";
+        let why = "the bucket accepted no change to the manifest";
         Err(tidemark_bucket::Error::Unreachable(why.into()).into())
+    }
+
+    async fn begin(bucket: &'a Bucket, manifest: Versioned<Arc<Manifest>>) -> Result<Self> {
+        let claim = Self { bucket, manifest };
+        // An earlier import that was killed can no longer publish what it left.
+        claim.delete_files(|of| of < claim.epoch()).await?;
+        Ok(claim)
     }
 
     pub fn epoch(&self) -> u64 {

@@ -166,6 +166,20 @@ async fn a_swap_that_collides_with_itself_is_a_success() {
     assert_eq!(db.export().await.unwrap(), lines(10).concat());
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_claim_that_collides_with_itself_is_a_success() {
+    let db = TestDb::on(Arc::new(Intercepted::new(|request| match request {
+        Request::Put(body) if Manifest::decode(&body).is_ok_and(|it| it.epoch > 0) => {
+            ready(Action::Duplicate)
+        }
+        _ => ready(Action::Pass),
+    })))
+    .await;
+    db.import(&lines(10).concat(), &low_memory()).await.unwrap();
+    assert_eq!(db.export().await.unwrap(), lines(10).concat());
+    assert_eq!(db.bucket.manifest().await.unwrap().value.epoch, 1);
+}
+
 /// A database whose store rejects the first `count` swaps of the manifest that `chosen` picks.
 async fn rejecting(count: u32, chosen: fn(&Manifest) -> bool) -> TestDb {
     let rejected = AtomicU32::new(0);

@@ -16,6 +16,8 @@ use crate::{FileName, Nonce, ObjectKey, Result};
 const RETENTION: u16 = 1;
 /// The tag of the extension that holds each file's [`SstMeta::earliest_deadline_ms`], in order.
 const DEADLINES: u16 = 3;
+/// The tag of the extension that holds [`Manifest::claim`].
+const CLAIM: u16 = 4;
 
 /// What every process of a database agrees on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,6 +76,10 @@ pub struct Manifest {
     /// What the sweeper still keeps. It is stored as an extension.
     #[serde(skip)]
     pub retention: Retention,
+    /// Chosen by the process that claimed the epoch, so that it can recognise a claim that took
+    /// effect without a clear answer. It is stored as an extension.
+    #[serde(skip)]
+    pub claim: Option<Nonce>,
 }
 
 /// A sorted run: one layer of the snapshot's LSM tree.
@@ -123,6 +129,7 @@ impl Manifest {
             header,
             runs: vec![bottom],
             retention: Retention::default(),
+            claim: None,
         }
     }
 
@@ -140,6 +147,7 @@ impl Manifest {
     pub fn encode(&self) -> Bytes {
         let mut extensions = Extensions::new();
         frame::put_extension(&mut extensions, RETENTION, &self.retention);
+        frame::put_extension(&mut extensions, CLAIM, &self.claim);
         let deadlines: Vec<_> = self.files().map(|file| file.meta.earliest_deadline_ms).collect();
         if deadlines.iter().any(|&deadline| deadline > 0) {
             frame::put_extension(&mut extensions, DEADLINES, &deadlines);
@@ -159,6 +167,7 @@ impl Manifest {
             frame::unpack(ObjectKey::Manifest, Kind::Manifest, bytes)?;
         manifest.retention =
             frame::get_extension(ObjectKey::Manifest, &extensions, RETENTION).unwrap_or_default();
+        manifest.claim = frame::get_extension(ObjectKey::Manifest, &extensions, CLAIM)?;
         let deadlines: Vec<u64> =
             frame::get_extension(ObjectKey::Manifest, &extensions, DEADLINES)?;
         let files = manifest.runs.iter_mut().flat_map(|run| &mut run.files);

@@ -93,6 +93,7 @@ fn manifest(bottom: File, upper: File) -> Manifest {
     let keys = KeyRange { from: b"a".to_vec(), until: Some(b"z".to_vec()) };
     Manifest {
         retention: Default::default(),
+        claim: None,
         database: Nonce(0xdb),
         features: Features::NONE,
         generation: 12,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_bucket::format::{Features, Manifest};
-use tidemark_bucket::{Error, Versioned};
+use tidemark_bucket::{Error, Nonce, Versioned};
 use tokio::time::{Instant, sleep};
 
 use super::FoldTask;
@@ -18,10 +18,12 @@ impl FoldTask {
     /// Returns the first manifest of an epoch that is certainly ours. Before `not_before`, this
     /// only polls the manifest.
     ///
-    /// Standbys cannot livelock: each claim is a new generation, and so restarts every timeout.
+    /// Standbys cannot livelock: each claim is a new generation, and so restarts every timeout,
+    /// and a claim that took effect is never followed by a second from the same standby.
     pub(super) async fn claim(&self, not_before: Instant) -> Versioned<Arc<Manifest>> {
         let mut unchanged: Option<(u64, Instant)> = None;
-        let mut last_claim: Option<Manifest> = None;
+        let nonce = Some(Nonce(self.bucket.env().random()));
+        let mut claimed_generation = None;
         loop {
             let asked = Instant::now();
             match self.bucket.manifest().await {
@@ -31,15 +33,16 @@ impl FoldTask {
                     self.tide_buffer.forget_up_to(header.tide);
                     unchanged.take_if(|(known, _)| known != generation);
                     let (_, since) = *unchanged.get_or_insert((*generation, Instant::now()));
-                    // If our last claim took effect although it seemed to fail, nobody works in its
-                    // epoch.
-                    let abandoned = last_claim.as_ref() == Some(&*manifest.value);
+                    // The answer to a claim may be lost, or be the rejection of its own hedge.
+                    if manifest.value.claim == nonce && claimed_generation == Some(*generation) {
+                        self.store_manifest_copy(&manifest.value).await;
+                        return manifest;
+                    }
                     let is_quiet = asked - since >= takeover_timeout(&manifest.value);
-                    if asked >= not_before && (abandoned || is_quiet) {
-                        let claim = self.next_epoch(&manifest.value, since.elapsed());
-                        last_claim = Some(claim.clone());
-                        // Only a clear success counts: another compactor's claim can have the same
-                        // bytes.
+                    if asked >= not_before && is_quiet {
+                        let next = self.next_epoch(&manifest.value, since.elapsed());
+                        let claim = Manifest { claim: nonce, ..next };
+                        claimed_generation = Some(claim.generation);
                         if let Ok(Some(won)) = self.bucket.swap_manifest(&manifest, claim).await {
                             self.store_manifest_copy(&won.value).await;
                             return won;

@@ -232,9 +232,8 @@ impl<'a> Epoch<'a> {
                 return Some(swapped);
             }
             bucket.check_not_halted().ok()?;
-            // The swap may have conflicted with its own earlier attempt. Unlike for a claim,
-            // comparing the contents proves that: nobody else publishes in an epoch that was
-            // clearly won.
+            // The swap may have conflicted with its own earlier attempt. Comparing the contents
+            // proves that, since nobody else publishes in this epoch.
             match bucket.manifest().await {
                 Ok(found) if *found.value == new => return Some(found),
                 Ok(found) if found.value.generation >= new.generation => return None,

@@ -1,5 +1,7 @@
 //! Network faults, and their probabilities.
 
+use std::time::Duration;
+
 use object_store::PutMode;
 
 use super::Request;
@@ -24,6 +26,9 @@ pub struct FaultRates {
     pub garbled: f64,
     /// The chance that a slot, once swept, is at once sealed by a process that was paused.
     pub false_seal: f64,
+    /// How much longer than a rejection it takes to answer a PUT that was stored. So the rejection
+    /// of a hedge can come before the success of its original.
+    pub sync_time: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,7 +48,7 @@ impl FaultRates {
     pub(crate) fn any(rng: &SimRng) -> Self {
         let severity = rng.pick(&[0.0, 0.3, 1.0, 1.0, 3.0]);
         let rate = || severity * rng.pick(&[0.0, 0.0, 0.01, 0.04]);
-        Self {
+        let rates = Self {
             unavailable: rate(),
             conflict: rate(),
             lost_answer: rate(),
@@ -52,6 +57,12 @@ impl FaultRates {
             twice: 3.0 * rate(),
             garbled: rate(),
             false_seal: rng.pick(&[0.0, 0.0, 0.1, 0.6]),
+            sync_time: Duration::ZERO,
+        };
+        // Writes to one key conflict in a store that takes long to finish each of them.
+        Self {
+            sync_time: Duration::from_millis(if rates.conflict > 0.0 { 250 } else { 0 }),
+            ..rates
         }
     }
 

@@ -242,6 +242,10 @@ impl Network {
             }
             _ => {}
         }
+        let sync_time = self.fault_rates.lock().sync_time;
+        if matches!(response, Response::Stored { .. }) && !sync_time.is_zero() {
+            sleep(sync_time).await;
+        }
         if let Some((_, after_effect)) = service {
             sleep(after_effect).await;
         }

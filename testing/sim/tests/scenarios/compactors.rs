@@ -4,8 +4,10 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidemark_bucket::format::Settings;
 use tidemark_bucket::{ObjectKey, Task};
 use tidemark_crdt::RowKey;
 use tidemark_replica::{Pull, Scan};
@@ -158,4 +160,44 @@ fn two_compactors_race() {
 #[test]
 fn three_compactors_race() {
     run_scenario(plan(3), race);
+}
+
+/// Expects the snapshot to pass the tide that is now the newest.
+async fn compacts_within(world: &World, limit: Duration) -> Result<(), Violation> {
+    let newest = world.newest_tide().tide;
+    expect(world, limit, "the snapshot moves on", || world.manifest().header.tide > newest).await
+}
+
+#[test]
+fn a_claim_counts_although_the_rejection_of_its_hedge_comes_first() {
+    run_scenario(plan(2), async |world| {
+        let _standby = start_standby_late(world);
+        sleep(secs(5)).await;
+        world.set_fault_rates(FaultRates { sync_time: millis(700), ..FaultRates::default() });
+        let epoch = world.manifest().epoch;
+        world.compactors[0].shut_down().await;
+        compacts_within(world, secs(20)).await?;
+        assert_eq!(world.manifest().epoch, epoch + 1, "the first claim is the only one");
+        world.compactors[0].start();
+        world.quiesce().await
+    });
+}
+
+#[test]
+fn a_standby_whose_writes_land_unanswered_does_not_keep_a_healthy_compactor_out() {
+    // The wait for a takeover is longer than a request's timeout.
+    let settings = Settings { snapshot_every: secs(5), ..plan(2).settings };
+    run_scenario(Plan { settings, ..plan(2) }, async |world| {
+        let (healthy, deaf) = (&world.compactors[0], &world.compactors[1]);
+        let _standby = start_standby_late(world);
+        compacts_within(world, secs(20)).await?;
+        deaf.delay_answers(secs(3_600), |request| matches!(request, Request::Put { .. }));
+        healthy.shut_down().await;
+        expect(world, secs(20), "it has claimed", || world.manifest().compactor == deaf.name())
+            .await?;
+        healthy.start();
+        compacts_within(world, secs(30)).await?;
+        deaf.reconnect();
+        world.quiesce().await
+    });
 }
