@@ -3,6 +3,8 @@
 use crate::ObjectKey;
 
 const THROTTLED: &str = "it is throttling requests";
+pub(crate) const CONFLICT: &str = "another write to the object was in progress";
+pub(crate) const NO_BUCKET: &str = "the store has no bucket of that name";
 
 /// The result of anything that involves the bucket.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -58,6 +60,16 @@ impl Error {
     /// Whether the store rejected the request because of its rate limit.
     pub fn is_throttled(&self) -> bool {
         matches!(self, Self::Unreachable(why) if why.starts_with(THROTTLED))
+    }
+
+    /// Whether the store stored nothing, because another write to the object was in progress.
+    pub(crate) fn is_conflict(&self) -> bool {
+        matches!(self, Self::Unreachable(why) if why.ends_with(CONFLICT))
+    }
+
+    /// Whether the store said that the bucket does not exist.
+    pub(crate) fn is_missing_bucket(&self) -> bool {
+        matches!(self, Self::Unreachable(why) if why.ends_with(NO_BUCKET))
     }
 
     /// Whether a process that meets this error must stop using the bucket.

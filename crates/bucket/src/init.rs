@@ -3,6 +3,7 @@
 use std::iter::once;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::try_join_all;
 
 use crate::format::{Manifest, Settings};
@@ -142,6 +143,11 @@ async fn test_sequentially(
     Ok(())
 }
 
+/// A racer may use up its attempts while the winner's write is still in progress.
+fn lost_if_conflict<T: Default>(result: Result<T, Error>) -> Result<T, Error> {
+    result.or_else(|error| if error.is_conflict() { Ok(T::default()) } else { Err(error) })
+}
+
 /// Tests that conditional writes are atomic, with concurrent requests for one key.
 async fn race(racers: &[&Bucket], key: ObjectKey) -> Result<(), InitError> {
     let check_winners = |what: &str, winners: usize| match winners {
@@ -155,11 +161,13 @@ async fn race(racers: &[&Bucket], key: ObjectKey) -> Result<(), InitError> {
     let body = |what: &str, racer: usize| Bytes::from(format!("{what} {racer}"));
     let numbered = || racers.iter().enumerate();
 
-    let creates = numbered().map(|(number, racer)| racer.create(key, body("create", number)));
+    let creates = numbered()
+        .map(|(number, racer)| racer.create(key, body("create", number)).map(lost_if_conflict));
     check_winners("create", try_join_all(creates).await?.into_iter().filter(|&won| won).count())?;
 
     let Some(created) = racers[0].get_versioned(key).await? else { return Ok(()) };
-    let swaps =
-        numbered().map(|(number, racer)| racer.swap(key, body("swap", number), &created.revision));
+    let swaps = numbered().map(|(number, racer)| {
+        racer.swap(key, body("swap", number), &created.revision).map(lost_if_conflict)
+    });
     check_winners("replace", try_join_all(swaps).await?.into_iter().flatten().count())
 }

@@ -36,6 +36,10 @@ impl Bucket {
             }
             s3 = s3.with_config(AmazonS3ConfigKey::S3Endpoint, gateway);
         }
+        Self::connect_with(s3, url, env)
+    }
+
+    pub(super) fn connect_with(s3: AmazonS3Builder, url: &str, env: Env) -> Result<Self> {
         check_plain_http(url, &s3)?;
         let (clock, lacks_pool) = (StoreClock::new(env.clone()), Arc::default());
         let store = open(url, s3, &env, &clock, &lacks_pool).map_err(|why| {
@@ -45,7 +49,7 @@ impl Bucket {
             ))
         })?;
         let sender = Sender::new(env.clone(), false);
-        let shared = Shared { store, env, sender, clock: Some(clock), lacks_pool };
+        let shared = Shared { store, env, sender, clock: Some(clock), lacks_pool, is_http: true };
         Ok(Self { shared: Arc::new(shared), database: Arc::default() })
     }
 }

@@ -6,7 +6,7 @@ use object_store::GetOptions;
 use tokio::time::Instant;
 
 use super::Fetched;
-use crate::error::twice_if_corrupt;
+use crate::error::{NO_BUCKET, twice_if_corrupt};
 use crate::format::{Manifest, invariants};
 use crate::{Backoff, Bucket, Error, ObjectKey, Prefix, Result, Versioned};
 
@@ -41,10 +41,16 @@ impl Bucket {
         let known = self.database.manifest.lock().as_ref().map(|(known, _)| known.clone());
         let if_none_match = known.as_ref().and_then(|known| known.revision.0.e_tag.clone());
         let options = GetOptions { if_none_match, ..GetOptions::default() };
-        let mut fetched = self.fetch(ObjectKey::Manifest, options.clone()).await?;
+        let mut fetched = match self.fetch(ObjectKey::Manifest, options.clone()).await {
+            // Once the bucket has been seen, the likely cause is a gateway with a wrong route.
+            Err(error) if error.is_missing_bucket() && known.is_none() => {
+                return Err(Error::Misconfigured(format!("{NO_BUCKET}; check the URL")));
+            }
+            fetched => fetched?,
+        };
         if matches!(fetched, Fetched::Missing) && known.is_some() {
-            // A gateway that has no route to the store answers every request with 404. A listing
-            // fails then, whereas it succeeds in a bucket that was emptied.
+            // The process stops if this is true, so one answer is not enough. A store that has lost
+            // touch with its data may deny every key, but a listing fails then.
             self.list(Prefix::Copies, 1).await?;
             fetched = self.fetch(ObjectKey::Manifest, options).await?;
         }

@@ -32,6 +32,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, TryStreamExt};
+use object_store::path::Path;
 use object_store::{
     GetOptions, GetResult, GetResultPayload, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion,
 };
@@ -87,6 +88,7 @@ struct Shared {
     clock: Option<StoreClock>,
     /// Set once a request has been sent by the standard HTTP client, in place of the pool.
     lacks_pool: Arc<AtomicBool>,
+    is_http: bool,
 }
 
 impl Bucket {
@@ -122,7 +124,8 @@ impl Bucket {
         is_local: bool,
     ) -> Self {
         let sender = Sender::new(env.clone(), is_local);
-        let shared = Shared { store, env, sender, clock, lacks_pool: Arc::default() };
+        let shared =
+            Shared { store, env, sender, clock, lacks_pool: Arc::default(), is_http: false };
         Self { shared: Arc::new(shared), database: Arc::default() }
     }
 
@@ -242,12 +245,26 @@ impl Bucket {
     pub async fn head(&self, key: ObjectKey) -> Result<Option<u64>> {
         let path = self.path(key).await?;
         let attempt = || async {
-            match self.shared.store.head(&path).await {
+            match self.size_of(&path).await {
                 Err(object_store::Error::NotFound { .. }) => Ok(None),
-                other => Ok(Some(other?.size)),
+                other => Ok(Some(other?)),
             }
         };
         self.shared.sender.send_hedged(RequestClass::read_of(key), 0, attempt).await
+    }
+
+    /// Over HTTP this is a GET of one byte. The answer to a HEAD has no body, so its 404 does not
+    /// say whether the object is missing, or the bucket, or a gateway's route.
+    async fn size_of(&self, path: &Path) -> object_store::Result<u64> {
+        if self.shared.is_http {
+            let options = GetOptions { range: Some((0..1).into()), ..GetOptions::default() };
+            match self.shared.store.get_opts(path, options).await {
+                // An empty object has no first byte.
+                Err(error @ object_store::Error::Generic { .. }) if is_about_range(&error) => {}
+                answer => return Ok(answer?.meta.size),
+            }
+        }
+        Ok(self.shared.store.head(path).await?.size)
     }
 
     /// A byte range of an object that is expected to exist.
@@ -258,8 +275,7 @@ impl Bucket {
             Ok(Some(got)) if got.value.len() as u64 == range.end - range.start => Ok(got.value),
             Ok(Some(_)) => Err(truncated()),
             Ok(None) => Err(Error::Gone(key)),
-            // `object_store` has no error of its own for a range that starts past the end.
-            Err(error) if error.to_string().to_lowercase().contains("range") => {
+            Err(error) if is_about_range(&error) => {
                 let is_short = self.head(key).await?.is_some_and(|size| size < range.end);
                 Err(if is_short { truncated() } else { error })
             }
@@ -394,6 +410,12 @@ impl Bucket {
         }
         Ok(())
     }
+}
+
+/// `object_store` has no error of its own for a range that starts past the end.
+fn is_about_range(error: &impl ToString) -> bool {
+    let text = error.to_string().to_lowercase();
+    text.contains(" range") || text.contains("content-range")
 }
 
 enum Fetched {

@@ -116,7 +116,8 @@ fn a_store_that_sends_no_date_is_refused() {
     let endpoint = format!("http://{}", store.local_addr().unwrap());
     std::thread::spawn(move || {
         for mut socket in store.incoming().flatten() {
-            let answer = "HTTP/1.1 404 Not Found\r\nconnection: close\r\ncontent-length: 0\r\n\r\n";
+            let answer = "HTTP/1.1 404 Not Found\r\nconnection: close\r\n\r\n\
+                          <Error><Code>NoSuchKey</Code></Error>";
             std::thread::spawn(move || {
                 BufReader::new(&socket).lines().map_while(Result::ok).find(String::is_empty);
                 socket.write_all(answer.as_bytes()).ok();

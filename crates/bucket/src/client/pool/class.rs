@@ -22,7 +22,8 @@ impl PoolClass {
     /// Classifies a request. The path is parsed from its end, since the database's prefix is
     /// arbitrary.
     pub fn of(request: &HttpRequest) -> Self {
-        if request.headers().contains_key(RANGE) {
+        // A request for one byte only asks whether the object exists.
+        if request.headers().contains_key(RANGE) && range_length(request) != Some(1) {
             return Self::Other;
         }
         let mut path = Cow::from(request.uri().path());

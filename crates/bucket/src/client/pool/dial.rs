@@ -21,7 +21,7 @@ use tower_service::Service;
 
 use super::tcp::TcpConnector;
 
-const DEFAULT_USER_AGENT: &str = concat!("tidemark/", env!("CARGO_PKG_VERSION"));
+pub const DEFAULT_USER_AGENT: &str = concat!("tidemark/", env!("CARGO_PKG_VERSION"));
 const DEFAULT_CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The most that a connection reads at once. It keeps its buffer while it is idle, and a process
 /// may have over a thousand connections.
@@ -95,7 +95,7 @@ impl Dialer {
 }
 
 /// The spellings that `object_store` accepts.
-fn is_true(value: &str) -> bool {
+pub fn is_true(value: &str) -> bool {
     ["1", "true", "on", "yes", "y"].iter().any(|word| value.eq_ignore_ascii_case(word))
 }
 

@@ -18,6 +18,10 @@ const THROTTLED_SHARE: f64 = 0.05;
 /// The store is silent after this many ticks without an answer. Ticks are counted, and not time, so
 /// that a pause of this process does not look like silence.
 const SILENT_TICKS: u32 = 6;
+/// The quickest recent read is that of the last one or two periods of this many ticks.
+const RECENT_TICKS: u32 = 16;
+/// If even the quickest recent read took longer than this, the cause is not distance.
+const MAX_DISTANCE: Duration = Duration::from_millis(300);
 /// A body that takes this long after its headers has waited for the congestion window. With a
 /// shorter round trip, such waits do not matter.
 pub const MIN_WINDOW_WAIT: Duration = Duration::from_millis(20);
@@ -29,6 +33,9 @@ pub struct StoreEstimates {
     pub idle_timeout: Duration,
     pub last_dial_failed: bool,
     min_latency: Option<Duration>,
+    /// The least latency in this period and in the one before.
+    recent_min: [Option<Duration>; 2],
+    ticks: u32,
     /// Exponential moving averages of the latency of reads, and of the share of throttled requests.
     latency: Duration,
     refused_share: f64,
@@ -43,6 +50,8 @@ impl StoreEstimates {
             idle_timeout: IDLE_TIMEOUT,
             last_dial_failed: false,
             min_latency: None,
+            recent_min: [None; 2],
+            ticks: 0,
             latency: Duration::ZERO,
             refused_share: 0.0,
             unanswered_ticks: None,
@@ -63,8 +72,10 @@ impl StoreEstimates {
             && self.unanswered_ticks.is_none_or(|ticks| ticks < SILENT_TICKS)
     }
 
+    /// A path that has become longer stops counting as slow within seconds.
     fn slow_latency(&self) -> Duration {
-        2 * self.round_trip() + SLOW_MARGIN
+        let recent = self.recent_min.into_iter().flatten().min().unwrap_or_default();
+        2 * self.round_trip().max(recent.min(MAX_DISTANCE)) + SLOW_MARGIN
     }
 
     /// Whether a small congestion window delays answers enough to pay for warm-up requests.
@@ -74,6 +85,10 @@ impl StoreEstimates {
 
     /// Returns whether the store has become silent with this tick.
     pub fn tick(&mut self) -> bool {
+        self.ticks = (self.ticks + 1) % RECENT_TICKS;
+        if self.ticks == 0 && self.recent_min[0].is_some() {
+            self.recent_min = [None, self.recent_min[0]];
+        }
         self.unanswered_ticks = self.unanswered_ticks.map(|ticks| ticks.saturating_add(1));
         self.unanswered_ticks == Some(SILENT_TICKS)
     }
@@ -96,15 +111,27 @@ impl StoreEstimates {
         }
     }
 
-    /// A read was answered after `latency`, which includes no handshake if it was `established`.
-    pub fn timed_read(&mut self, latency: Duration, established: bool) {
+    /// The store itself served a read after `latency`. An error may come from a nearby gateway, and
+    /// so says nothing about the distance.
+    pub fn read_served(&mut self, latency: Duration) {
         // The minimum rises slowly, so that a path which has become longer is accepted in the end.
         let min = self.min_latency.map_or(latency, |min| latency.min(min + min / 4096));
         self.min_latency = Some(min);
+        self.recent_min[0] = Some(self.recent_min[0].map_or(latency, |min| min.min(latency)));
+    }
+
+    /// A read was answered after `latency`, which includes no handshake if it was `established`.
+    pub fn read_answered(&mut self, latency: Duration, established: bool) {
         if established {
             // A sample is limited, so that a few very late answers do not decide the average.
             self.latency = (self.latency * 15 + latency.min(3 * self.slow_latency())) / 16;
         }
+    }
+
+    #[cfg(test)]
+    pub fn timed_read(&mut self, latency: Duration, established: bool) {
+        self.read_served(latency);
+        self.read_answered(latency, established);
     }
 
     pub fn store_closed_idle_connection(&mut self, idle_time: Duration) {

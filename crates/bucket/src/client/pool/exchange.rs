@@ -10,8 +10,8 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::BoxFuture;
+use futures::{FutureExt, stream};
 use http::header::CONNECTION;
 use http::response::Parts;
 use http::{Method, Response, StatusCode};
@@ -21,8 +21,10 @@ use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse, 
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
+use super::answer::{self, Checked, Verdict};
 use super::class::{PoolClass, range_length};
 use super::estimates::MIN_WINDOW_WAIT;
+use super::failures::spoils_connection;
 use super::host::{HostPool, Lease, spawn};
 
 /// A larger transfer is not finished in the background, since a new connection is cheaper.
@@ -31,12 +33,12 @@ const MAX_BACKGROUND_BYTES: u64 = 1 << 20;
 const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(1);
 const BACKGROUND_ROUND_TRIPS: u32 = 6;
 
-/// Sends `request`, and returns when the headers of its answer have arrived.
+/// Sends `request`, and returns when enough of its answer has arrived for a verdict.
 pub async fn send(
     pool: &Arc<HostPool>,
     class: PoolClass,
     request: &HttpRequest,
-) -> Result<HttpResponse, HttpError> {
+) -> Result<(HttpResponse, Verdict), HttpError> {
     let is_get = request.method() == Method::GET;
     let answer_size = if is_get { range_length(request) } else { Some(0) };
     let mut may_resend = true;
@@ -46,21 +48,36 @@ pub async fn send(
         let exchange = call.0.as_mut().expect("it was just set");
         match poll_fn(|context| exchange.poll_head(context)).await {
             Ok(head) => {
+                let latency = exchange.sent.elapsed();
+                let chunks = stream::poll_fn(|context| {
+                    let data = |frame: Frame<Bytes>| frame.into_data().unwrap_or_default();
+                    exchange.poll_body(context).map_ok(data).map_err(interrupted)
+                });
+                let Checked { verdict, body } = answer::check(request, &head, chunks).await?;
+                exchange.judged(verdict, latency);
                 if class == PoolClass::Tide {
                     let found = is_get && head.status == StatusCode::OK;
-                    let size = exchange.remaining_bytes().filter(|_| found);
+                    let size = exchange.remaining_bytes();
+                    let size = size.filter(|_| found && verdict == Verdict::Served);
                     pool.state.lock().warm_up.answered(request, size, Instant::now());
                 }
-                let body = HttpResponseBody::new(AnswerBody(Mutex::new(call)));
-                return Ok(Response::from_parts(head, body));
+                let unread = || HttpResponseBody::new(AnswerBody(Mutex::new(call)));
+                return Ok((
+                    Response::from_parts(head, body.map_or_else(unread, Into::into)),
+                    verdict,
+                ));
             }
             // The store may have closed the connection while the request was on its way.
             Err(_) if exchange.was_established && std::mem::take(&mut may_resend) => {
                 count_extra_request(request.method(), "resend");
             }
-            Err(error) => return Err(HttpError::new(HttpErrorKind::Interrupted, error)),
+            Err(error) => return Err(interrupted(error)),
         }
     }
+}
+
+fn interrupted(error: hyper::Error) -> HttpError {
+    HttpError::new(HttpErrorKind::Interrupted, error)
 }
 
 /// Sends `request` only for its effect on the connection. Returns whether it had that effect.
@@ -146,9 +163,23 @@ impl Exchange {
         state.groups[*class as usize].budget.answered();
         state.store.answered(head.status, conn_state.requests, is_last);
         if self.is_read {
-            state.store.timed_read(now - self.sent, self.was_established);
+            state.store.read_answered(now - self.sent, self.was_established);
         }
         Poll::Ready(Ok(head))
+    }
+
+    /// Learns from the `verdict` on an answer whose headers took `latency`.
+    fn judged(&mut self, verdict: Verdict, latency: Duration) {
+        let Lease { pool, class, is_spoilt, .. } = &mut self.lease;
+        let mut state = pool.state.lock();
+        if self.is_read && verdict == Verdict::Served {
+            state.store.read_served(latency);
+        }
+        let are_all_failing = state.failures[*class as usize].answered(verdict, Instant::now());
+        if are_all_failing {
+            state.groups[*class as usize].retain_idle(|_, _| false);
+        }
+        *is_spoilt = are_all_failing || spoils_connection(verdict);
     }
 
     fn poll_body(
@@ -190,6 +221,7 @@ impl Exchange {
 
     fn is_worth_finishing(&self) -> bool {
         !matches!(self.stage, Stage::Ended)
+            && !self.lease.is_spoilt
             && self.received + self.remaining_bytes().unwrap_or(0) <= MAX_BACKGROUND_BYTES
     }
 
@@ -236,7 +268,6 @@ impl Body for AnswerBody {
         if matches!(exchange.stage, Stage::Ended) {
             *call = None;
         }
-        let interrupted = |error| HttpError::new(HttpErrorKind::Interrupted, error);
         Poll::Ready(frame.map(|frame| frame.map_err(interrupted)))
     }
 }

@@ -18,6 +18,7 @@ use super::connection_state::ConnectionState;
 use super::dial::{Connection, DialError, Dialer};
 use super::estimates::StoreEstimates;
 use super::exchange;
+use super::failures::Failures;
 use super::group::{Group, Need, Taken, Ticket};
 use super::warm_up::WarmUp;
 use crate::while_clock_is_valid;
@@ -35,6 +36,7 @@ pub struct HostPool {
 
 pub struct State {
     pub groups: [Group<Connection, Reply>; PoolClass::ALL.len()],
+    pub failures: [Failures; PoolClass::ALL.len()],
     pub store: StoreEstimates,
     pub warm_up: WarmUp,
 }
@@ -62,8 +64,8 @@ impl Counters {
 impl HostPool {
     pub fn start(dialer: Dialer) -> Arc<Self> {
         let groups = PoolClass::ALL.map(Group::new);
-        let state =
-            Mutex::new(State { groups, store: StoreEstimates::new(), warm_up: WarmUp::new() });
+        let (failures, store) = (Default::default(), StoreEstimates::new());
+        let state = Mutex::new(State { groups, failures, store, warm_up: WarmUp::new() });
         let pool = Arc::new(Self { dialer, state, counters: PoolClass::ALL.map(Counters::new) });
         spawn(maintain(Arc::downgrade(&pool)));
         pool
@@ -82,7 +84,7 @@ impl HostPool {
     ) -> Result<Lease, HttpError> {
         let (mut receiver, deadline) = {
             let (mut state, now) = (self.state.lock(), Instant::now());
-            let State { groups, store, warm_up } = &mut *state;
+            let State { groups, store, warm_up, .. } = &mut *state;
             if class == PoolClass::Tide {
                 // A process that follows the tides may get its first write or cold read at any
                 // time.
@@ -194,7 +196,7 @@ impl HostPool {
     /// Sends a warm-up request if one is needed and the budget allows it. Returns whether it did.
     fn start_warm_up(self: &Arc<Self>) -> bool {
         let (mut state, now) = (self.state.lock(), Instant::now());
-        let State { groups, store, warm_up } = &mut *state;
+        let State { groups, store, warm_up, .. } = &mut *state;
         let group = &mut groups[PoolClass::Tide as usize];
         let goal = warm_up.goal(store, now);
         let Some(taken) = goal.and_then(|goal| group.take_for_warm_up(goal, store, now)) else {
@@ -254,6 +256,8 @@ pub struct Lease {
     pub pool: Arc<HostPool>,
     pub class: PoolClass,
     pub conn_state: ConnectionState,
+    /// Whether the connection is to be closed, because of an answer that it gave.
+    pub is_spoilt: bool,
     connection: Option<Connection>,
     ticket: Ticket,
 }
@@ -261,7 +265,14 @@ pub struct Lease {
 impl Lease {
     fn new(pool: &Arc<HostPool>, class: PoolClass, taken: Taken<Connection>) -> Self {
         let Taken { connection, conn_state, ticket } = taken;
-        Self { pool: pool.clone(), class, conn_state, connection: Some(connection), ticket }
+        Self {
+            pool: pool.clone(),
+            class,
+            conn_state,
+            is_spoilt: false,
+            connection: Some(connection),
+            ticket,
+        }
     }
 
     pub fn connection(&mut self) -> &mut Connection {
@@ -271,7 +282,7 @@ impl Lease {
 
 impl Drop for Lease {
     fn drop(&mut self) {
-        let connection = self.connection.take_if(|connection| connection.is_reusable());
+        let connection = self.connection.take_if(|it| !self.is_spoilt && it.is_reusable());
         let mut state = self.pool.state.lock();
         let conn_state = ConnectionState { idle_since: Instant::now(), ..self.conn_state };
         state.groups[self.class as usize]

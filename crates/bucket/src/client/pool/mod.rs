@@ -14,18 +14,23 @@
 //!   connections.
 //! - `host` carries out those decisions, with the connections that `dial` and `tcp` open.
 //! - `exchange` runs one request, to its end even if the caller stops waiting.
+//! - `answer` decides whether an answer is the store's, and `failures` closes connections that
+//!   keep giving errors.
 //!
 //! Whatever this client does not support (proxies, HTTP/2, unusual certificate settings, redirects)
-//! goes to the standard client of `object_store`. Either way, the date of each answer is noted.
+//! goes to the `standard` client. Either way, each answer is checked, and its date is noted.
 
+mod answer;
 mod budget;
 mod class;
 mod connection_state;
 mod dial;
 mod estimates;
 mod exchange;
+mod failures;
 mod group;
 mod host;
+mod standard;
 mod tcp;
 #[cfg(test)]
 mod tests;
@@ -38,7 +43,8 @@ use std::time::UNIX_EPOCH;
 
 use async_trait::async_trait;
 use http::StatusCode;
-use http::header::{DATE, LOCATION};
+use http::header::DATE;
+use http_body_util::BodyExt;
 use hyper_util::client::proxy::matcher::Matcher;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
@@ -47,9 +53,11 @@ use object_store::client::{
 use object_store::{ClientConfigKey, ClientOptions};
 use tokio::time::Instant;
 
+use self::answer::{Checked, Verdict};
 use self::class::PoolClass;
 use self::dial::Dialer;
 use self::host::HostPool;
+use self::standard::Standard;
 use crate::StoreClock;
 
 /// The pool is used only if each of these options has its default value.
@@ -69,7 +77,8 @@ pub(super) enum Connector {
     /// own timeout. The dates of the answers go to the clock. The flag is set if the pool turns out
     /// not to be usable.
     Pooled(StoreClock, Arc<AtomicBool>),
-    /// For the source of credentials: the standard client, which is not built until it is used.
+    /// For the source of credentials: the client of `object_store`, which is not built until it is
+    /// used.
     Standard,
 }
 
@@ -79,8 +88,8 @@ impl HttpConnector for Connector {
         let is_default = |key| options.get_config_value(key) == defaults.get_config_value(key);
         let supported = UNSUPPORTED_OPTIONS.iter().all(is_default);
         let (clock, lacks_pool) = match self {
-            Self::Pooled(clock, lacks_pool) => (Some(clock.clone()), lacks_pool.clone()),
-            Self::Standard => (None, Arc::default()),
+            Self::Pooled(clock, lacks_pool) => (clock.clone(), lacks_pool.clone()),
+            Self::Standard => return Ok(HttpClient::new(Lazy(options.clone(), OnceLock::new()))),
         };
         let client = Client {
             clock,
@@ -91,24 +100,38 @@ impl HttpConnector for Connector {
         };
         if !supported {
             // A mistake in these options is reported now, and not by every request.
-            client.standard(PoolClass::Other)?;
-        }
-        if !supported || matches!(self, Self::Standard) {
+            let invalid = |source| object_store::Error::Generic { store: "HTTP client", source };
+            client.standard[PoolClass::Other as usize].client(options).map_err(invalid)?;
             client.pool.get_or_init(|| None);
         }
         Ok(HttpClient::new(client))
     }
 }
 
+/// A client that is built when it is first used, since loading the system's certificates is slow.
+#[derive(Debug)]
+struct Lazy(ClientOptions, OnceLock<HttpClient>);
+
+#[async_trait]
+impl HttpService for Lazy {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let Self(options, cell) = self;
+        if cell.get().is_none() {
+            let invalid = |error| HttpError::new(HttpErrorKind::InvalidRequest, error);
+            cell.set(ReqwestConnector::default().connect(options).map_err(invalid)?).ok();
+        }
+        cell.get().expect("it was just set").execute(request).await
+    }
+}
+
 struct Client {
-    clock: Option<StoreClock>,
+    clock: StoreClock,
     lacks_pool: Arc<AtomicBool>,
     options: ClientOptions,
     /// The pool for the host of the first request, which is how the store's address becomes known.
     pool: OnceLock<Option<Arc<HostPool>>>,
-    /// A standard client for each class. Building one loads the system's certificates, which is
-    /// slow.
-    standard: [OnceLock<HttpClient>; PoolClass::ALL.len()],
+    /// A standard client for each class.
+    standard: [Standard; PoolClass::ALL.len()],
 }
 
 impl Client {
@@ -126,27 +149,24 @@ impl Client {
         self.pool.get_or_init(start).as_ref().filter(|pool| pool.dialer.reaches(uri))
     }
 
-    fn standard(&self, class: PoolClass) -> object_store::Result<&HttpClient> {
-        let cell = &self.standard[class as usize];
-        if let Some(client) = cell.get() {
-            return Ok(client);
-        }
-        let client = ReqwestConnector::default().connect(&self.options)?;
-        Ok(cell.get_or_init(|| client))
-    }
-
-    async fn send(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+    async fn send(&self, request: HttpRequest) -> Result<(HttpResponse, Verdict), HttpError> {
         let class = PoolClass::of(&request);
         if let Some(pool) = self.pool(request.uri()) {
-            let response = exchange::send(pool, class, &request).await?;
-            if !(response.status().is_redirection() && response.headers().contains_key(LOCATION)) {
-                return Ok(response);
+            let (response, verdict) = exchange::send(pool, class, &request).await?;
+            if verdict != Verdict::Redirect {
+                return Ok((response, verdict));
             }
         } else {
             self.lacks_pool.store(true, Ordering::Relaxed);
         }
-        let invalid = |error| HttpError::new(HttpErrorKind::InvalidRequest, error);
-        self.standard(class).map_err(invalid)?.execute(request).await
+        let standard = &self.standard[class as usize];
+        let invalid = |error| HttpError::new_boxed(HttpErrorKind::InvalidRequest, error);
+        let client = standard.client(&self.options).map_err(invalid)?;
+        let (head, mut unread) = client.execute(request.clone()).await?.into_parts();
+        let Checked { verdict, body } =
+            answer::check(&request, &head, (&mut unread).into_data_stream()).await?;
+        standard.answered(verdict);
+        Ok((HttpResponse::from_parts(head, body.map_or(unread, Into::into)), verdict))
     }
 }
 
@@ -154,11 +174,10 @@ impl Client {
 impl HttpService for Client {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let sent = Instant::now();
-        let response = self.send(request).await?;
-        if let Some(clock) = &self.clock
-            && let Some(seconds) = store_date(&response)
-        {
-            clock.observe(sent, seconds);
+        let (response, verdict) = self.send(request).await?;
+        verdict.allow(response.status())?;
+        if let Some(seconds) = store_date(&response) {
+            self.clock.observe(sent, seconds);
         }
         Ok(response)
     }

@@ -13,11 +13,14 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use super::Connector;
-use super::host::spawn;
+use super::estimates::StoreEstimates;
+use super::host::{HostPool, spawn};
+use super::{Connector, Dialer, PoolClass, exchange};
 use crate::{Env, StoreClock};
 
 const TIDE: &str = "tides/database/0/term/000000000004";
+const OBJECT: &str = "etag: \"1\"\r\nlast-modified: Fri, 15 Jan 2027 08:00:00 GMT";
+const NO_SUCH_KEY: &str = "<Error><Code>NoSuchKey</Code></Error>";
 
 /// Answers each request according to its path, with the number of its connection.
 #[derive(Default)]
@@ -31,6 +34,8 @@ struct Server {
     close_below: AtomicUsize,
     /// The connections with a lower number never answer.
     drop_below: AtomicUsize,
+    /// The connections with a lower number answer with the status that the path names.
+    fail_below: AtomicUsize,
     release: Notify,
 }
 
@@ -69,9 +74,12 @@ impl Server {
                 self.release.notified().await;
             }
             let (status, body) = match &*path {
-                "moved" => ("307 Moved\r\nlocation: /here", String::new()),
+                _ if number < self.fail_below.load(Ordering::SeqCst) => {
+                    (path.rsplit('/').next()?, String::new())
+                }
+                "moved" => ("307 Moved\r\nlocation: /here/moved", String::new()),
                 _ if path.ends_with("dated") => {
-                    ("404 Not Found\r\ndate: Fri, 15 Jan 2027 08:00:00 GMT", String::new())
+                    ("404 Not Found\r\ndate: Fri, 15 Jan 2027 08:00:00 GMT", NO_SUCH_KEY.into())
                 }
                 _ if path.ends_with("failed") => {
                     ("502 Bad Gateway\r\ndate: Thu, 15 Jan 2037 08:00:00 GMT", String::new())
@@ -80,7 +88,8 @@ impl Server {
                 "large" => ("200 OK", "x".repeat(8 << 20)),
                 _ => ("200 OK", number.to_string()),
             };
-            let head = format!("HTTP/1.1 {status}\r\ncontent-length: {}\r\n\r\n", body.len());
+            let length = body.len();
+            let head = format!("HTTP/1.1 {status}\r\n{OBJECT}\r\ncontent-length: {length}\r\n\r\n");
             if path == TIDE {
                 // As from a distant store.
                 sleep(Duration::from_millis(100)).await;
@@ -194,10 +203,61 @@ async fn spare_connections_for_tides_are_warmed_up_and_kept_from_other_requests(
 }
 
 #[tokio::test]
+async fn connections_that_give_only_errors_are_replaced_also_behind_a_proxy() {
+    let replaced = async |status: u16, is_proxied: bool| {
+        let (server, mut client) = Server::start().await;
+        if is_proxied {
+            let options = ClientOptions::new().with_allow_http(true).with_proxy_url(&server.url);
+            client = connector().connect(&options).unwrap();
+        }
+        server.get(&client, "first").await.unwrap();
+        server.fail_below.store(server.accepted.load(Ordering::SeqCst), Ordering::SeqCst);
+        // Fewer requests than a connection may serve, in less than its idle timeout.
+        for _ in 0..50 {
+            let body = get(&client, &format!("{}/{status}", server.url)).await;
+            if body.is_ok_and(|body| !body.is_empty()) {
+                return;
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+        panic!("a connection that answers {status} is kept; proxied: {is_proxied}");
+    };
+    let cases =
+        [404, 502, 503].into_iter().flat_map(|it| [replaced(it, false), replaced(it, true)]);
+    futures::future::join_all(cases).await;
+}
+
+#[tokio::test]
+async fn an_error_is_not_taken_for_the_round_trip_to_the_store() {
+    let (server, _) = Server::start().await;
+    let options = ClientOptions::new().with_allow_http(true);
+    let pool = HostPool::start(Dialer::new(&server.url.parse().unwrap(), &options).unwrap());
+    for path in [TIDE, "failed"] {
+        let request = http::Request::get(format!("{}/{path}", server.url));
+        let request = request.body(HttpRequestBody::empty()).unwrap();
+        exchange::send(&pool, PoolClass::Other, &request).await.unwrap();
+    }
+    assert!(pool.state.lock().store.round_trip() >= Duration::from_millis(100));
+}
+
+#[test]
+fn a_path_that_has_become_longer_soon_counts_as_healthy_but_a_queue_does_not() {
+    for (latency_ms, is_healthy) in [(320, true), (2_000, false)] {
+        let mut store = StoreEstimates::new();
+        store.timed_read(Duration::from_millis(1), true);
+        for _ in 0..40 {
+            store.tick();
+            store.timed_read(Duration::from_millis(latency_ms), true);
+        }
+        assert_eq!(store.is_healthy(), is_healthy);
+    }
+}
+
+#[tokio::test]
 async fn a_redirect_is_followed() {
     let (server, client) = Server::start().await;
     server.get(&client, "moved").await.unwrap();
-    assert_eq!(server.connections_of("here").len(), 1);
+    assert_eq!(server.connections_of("here/moved").len(), 1);
 }
 
 #[tokio::test]
