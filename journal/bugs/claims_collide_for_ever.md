@@ -16,3 +16,8 @@ manifest, and has won if it finds its nonce (rule C2).
 **Changed tests.** The simulator's store has a new fault, `sync_time`, which delays only the answers to stored
 PUTs. Random runs that draw conflicts have it too, at 250 ms. No fault was removed, and the seeds draw the
 same rates.
+
+`a_claim_without_a_clear_success_is_lost` demanded the old rule, which was the bug. Its purpose was that no
+compactor works in an epoch that may be another's. Its replacement,
+`of_two_claims_without_a_clear_answer_only_the_stored_one_counts`, checks that directly under the same fault,
+with two compactors of one name. It fails if the nonce is not compared.

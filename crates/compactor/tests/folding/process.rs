@@ -160,15 +160,23 @@ async fn a_swap_that_collides_with_itself_keeps_the_epoch() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_claim_without_a_clear_success_is_lost() {
+async fn of_two_claims_without_a_clear_answer_only_the_stored_one_counts() {
     let rig = database(Settings::default()).await;
-    let (compactor, faults) = start(&rig, "a").await;
-    faults.lock().lose_answers = Some("manifest");
-    sleep(secs(5)).await;
-    assert!(manifest(&rig).await.epoch > 0 && !compactor.status().compacting);
-    faults.lock().lose_answers = None;
-    sleep(secs(1)).await;
-    assert!(compactor.status().compacting);
+    // With one name, and at one moment, their claims differ only in the nonce.
+    let together = tokio::time::Instant::now() + secs(1);
+    let twin = async || {
+        let (compactor, faults) = start(&rig, "a").await;
+        faults.lock().held_until = Some(together);
+        faults.lock().lose_answers = Some("manifest");
+        compactor
+    };
+    let twins = [twin().await, twin().await];
+    let compacting = || twins.iter().filter(|it| it.status().compacting).count();
+    for _ in 0..500 {
+        sleep(secs(1) / 100).await;
+        assert!(compacting() <= 1);
+    }
+    assert_eq!((manifest(&rig).await.epoch, compacting()), (1, 1));
 }
 
 #[tokio::test(start_paused = true)]
