@@ -10,7 +10,7 @@ got `key_expired`. When [any string became a key](../plain-keys.md) they became 
 **The tests** are `a_key_that_carries_a_time_is_dated_without_the_prefix_too` in `write_key.rs`, and
 `a_dated_key_must_carry_a_time_that_the_database_remembers` in the API's tests. The audit again demands `key_expired` for an old UUIDv7.
 
-**Changed tests.** The tests that took `1042.3@1` and an old UUIDv7 for plain keys now use `1042.3@x` and a UUIDv4. The audit's keyed rounds
+**Changed tests.** The tests that took `1042.3@1` and an old UUIDv7 for plain keys now use `1042.3@x` and a UUIDv4, and the simulator's plain keys end likewise. The audit's keyed rounds
 used UUIDv7s as their plain keys, so they have gained keys of the form `plain-…`. A second reader found that the tests of a repeat
 and of a key from the future still lacked the forms without the prefix, and they have them again.
 

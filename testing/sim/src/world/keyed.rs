@@ -40,7 +40,7 @@ impl World {
 
     /// A new plain key, which may look like one with a time and a home.
     pub fn new_plain_key(&self) -> WriteKey {
-        let (start, end) = self.rng().pick(&[("", ""), ("1042.", "@1")]);
+        let (start, end) = self.rng().pick(&[("", ""), ("1042.", "@x")]);
         format!("{start}{:x}{end}", self.rng().bits()).parse().expect("it is a good key")
     }
 
