@@ -98,7 +98,8 @@ recently written row decompresses a whole block. At 1,500 standard writes, on a 
 compressed, and 1.5 are the keys. A shorter checksum would let more reused keys pass as repeats. A second
 object would save all 5.9, but adds a PUT to every tide, and an object that can be lost or late. It was
 not built. Those figures are too high: the trial gave each receipt a checksum of four bytes, where a library's key
-has one of two. Corrected, a receipt takes 3.9 bytes.
+has one of two. Corrected, a receipt takes 3.9 bytes. The checksum has [since grown](bugs/other_write_is_told_saved.md) to
+eight bytes, and a receipt to 9.9.
 
 **Nonces stay in the header.** They are 8 of its 14 bytes for each log. A successor needs them so that
 it does not admit a join request twice, and leaving them out would take a new rule for when a join request is surely gone.

@@ -36,7 +36,7 @@ pub struct Receipt {
     pub decision: Decision,
     /// A checksum of the request, which distinguishes a retry from a different write under the same
     /// key.
-    pub checksum: u32,
+    pub checksum: u64,
     /// The attempt that took effect, if it was a proposal. Only that attempt is told that it was
     /// the first.
     pub proposal: Option<Dot>,
@@ -132,8 +132,12 @@ impl Write {
     }
 }
 
-const KIND_SHIFT: u32 = 32;
-const NUMBER_SHIFT: u32 = 34;
+/// A dated key's counter has the checksum in bits 32 to 95, and the answer in the bits below and
+/// above. The answer is two bits of kind and then the number, so it usually fits below. Tides then
+/// store it in a column of its own, where it compresses.
+const CHECKSUM_SHIFT: u32 = 32;
+const HIGH_ANSWER_SHIFT: u32 = 96;
+const KIND_BITS: u32 = 2;
 /// How an encoded row starts if it has no tombstone, and one value-only register with an empty
 /// name.
 const ONE_REGISTER: &[u8] = &[0, 1, 0, 1, 0, 1];
@@ -152,7 +156,10 @@ impl Receipt {
             let register = (Text::default(), Register::value_only(value));
             return Row { registers: Fields::sorted([register].into_iter()), ..Row::default() };
         }
-        let packed = i128::from(number) << NUMBER_SHIFT | kind << KIND_SHIFT | i128::from(checksum);
+        let answer: u64 = number << KIND_BITS | kind;
+        let packed = i128::from(answer >> CHECKSUM_SHIFT) << HIGH_ANSWER_SHIFT
+            | i128::from(checksum) << CHECKSUM_SHIFT
+            | i128::from(answer as u32);
         let counter = (dot, Counter::of(None, packed));
         Row { counters: Fields::sorted([counter].into_iter()), ..Row::default() }
     }
@@ -163,13 +170,15 @@ impl Receipt {
             let mut parts = register.value()?.as_str().trim_matches('"').split(' ');
             let mut next = |radix| u64::from_str_radix(parts.next()?, radix).ok();
             let (until, decision) = (Some(next(10)?), Decision::of_kind(next(10)?, next(10)?));
-            let (checksum, proposal) = (next(16)? as u32, Dot::from_name(parts.next()?));
+            let (checksum, proposal) = (next(16)?, Dot::from_name(parts.next()?));
             return Some(Self { decision, checksum, proposal, until });
         }
         let (name, packed) = row.counters.visible(Counter::value).next()?;
-        let (kind, number) = ((packed >> KIND_SHIFT & 3) as u64, (packed >> NUMBER_SHIFT) as u64);
-        let (decision, proposal) = (Decision::of_kind(kind, number), Dot::from_name(&name));
-        Some(Self { decision, checksum: packed as u32, proposal, until: None })
+        let answer =
+            ((packed >> HIGH_ANSWER_SHIFT) as u64) << CHECKSUM_SHIFT | u64::from(packed as u32);
+        let decision = Decision::of_kind(answer % (1 << KIND_BITS), answer >> KIND_BITS);
+        let checksum = (packed >> CHECKSUM_SHIFT) as u64;
+        Some(Self { decision, checksum, proposal: Dot::from_name(&name), until: None })
     }
 
     /// The `until` of the `encoded` row `key`, if the row is a plain key's receipt. Every merge
@@ -204,9 +213,9 @@ mod tests {
     fn a_receipt_round_trips_through_a_value_only_row() {
         use Decision::*;
         let key = RowKey::of_plain_receipt(b"k");
-        for decision in [SavedAtHome(u64::MAX), SavedInTide(9), NoSuchRow(0)] {
+        for decision in [SavedAtHome(u64::MAX >> KIND_BITS), SavedInTide(9), NoSuchRow(0)] {
             let dot = Dot { position: Position { log: u32::MAX, seq: u64::MAX }, index: 3 };
-            for (checksum, proposal) in [(0, None), (u32::MAX, Some(dot))] {
+            for (checksum, proposal) in [(0, None), (u64::MAX, Some(dot))] {
                 for until in [None, Some(0), Some(u64::MAX)] {
                     let receipt = Receipt { decision, checksum, proposal, until };
                     let (row, mut encoded) = (receipt.to_row(9), Vec::new());

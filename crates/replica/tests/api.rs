@@ -258,3 +258,23 @@ async fn a_segment_whose_floor_is_in_the_future_does_not_stop_the_gatherer() {
     tokio::time::sleep(Duration::from_secs(5)).await;
     assert_eq!(count(&replicas[0], "a", &RequestOptions::default()).await, Some(2));
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_other_write_is_told_saved_under_a_used_key() {
+    let (_, [replica, _]) = two_replicas().await;
+    let (born, home) = (replica.clock_ms() / 1000, replica.home().unwrap());
+    let (key, options) = (WriteKey::new(born, &format!("a@{home}")).unwrap(), Default::default());
+    let pay = async |by: i64| {
+        let op = json!({"op": "incr", "table": "t", "key": "k", "field": "n", "by": by});
+        replica.write_keyed(&key, batch(json!([op])), false, &options).await.result
+    };
+    // The hashes of these two requests have the same lowest 32 bits.
+    let [first, other] = [37_710, 50_562];
+    pay(first).await.unwrap();
+    // The home answers from its memory at first, and later from the receipt in a tide.
+    for _ in 0..2 {
+        assert_eq!(pay(other).await.unwrap_err().error, Error::KeyReused);
+        pay(first).await.unwrap();
+        tokio::time::sleep(Duration::from_secs(10)).await;
+    }
+}

@@ -15,7 +15,7 @@ const IMPORTED_TIDE: TideNo = 1;
 struct Line {
     /// The key, with one character for each of its bytes.
     tidemark_receipt: String,
-    checksum: u32,
+    checksum: u64,
     /// Only a plain key has this.
     #[serde(skip_serializing_if = "Option::is_none")]
     until: Option<u64>,

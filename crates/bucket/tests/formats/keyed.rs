@@ -15,8 +15,12 @@ use tidemark_crdt::{
 use crate::objects::MANIFEST;
 
 const POSITION: Position = Position { log: 2, seq: 17 };
-const RECEIPT: Receipt =
-    Receipt { decision: Decision::SavedAtHome(17), checksum: 0xbeef, proposal: None, until: None };
+const RECEIPT: Receipt = Receipt {
+    decision: Decision::SavedAtHome(17),
+    checksum: 0xfeed_face_cafe_beef,
+    proposal: None,
+    until: None,
+};
 
 /// The fixture called `name`. With `SAMPLES_TO` set, `fresh` is written there under that name.
 fn fixture(name: &str, fresh: Bytes) -> [Bytes; 2] {

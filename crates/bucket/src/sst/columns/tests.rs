@@ -62,7 +62,8 @@ fn any_op() -> impl Strategy<Value = Op> {
 
 fn any_write() -> impl Strategy<Value = (LogId, Write)> {
     let log = prop_oneof![1..4u32, any::<u32>()];
-    let receipt = prop::option::of(any::<(u16, u64, u32)>());
+    let receipt =
+        prop::option::of((any::<u16>(), prop_oneof![0..1u64 << 30, 0..1u64 << 59], any::<u64>()));
     (log, TIDE - 3..TIDE, any::<u64>(), vec(any_op(), 1..4), any::<bool>(), receipt).prop_map(
         |(log, seen, timestamp, ops, is_proposal, receipt)| {
             let receipt = receipt.map(|(name, seq, checksum)| {

@@ -73,7 +73,7 @@ impl Replica {
         options: &RequestOptions,
         abandoned: impl Fn() -> bool,
     ) -> KeyedAnswer {
-        let checksum = checksum(key, &batch, if_exists);
+        let checksum = request_hash(&batch, if_exists);
         let request = WriteRequest::new(&batch, if_exists, options, abandoned);
         let (shared, ops) = (&*self.shared, batch.into_ops());
         let mut attempt = KeyedAttempt {
@@ -92,18 +92,11 @@ impl Replica {
     }
 }
 
-/// The checksum of the request, for its receipt. A client library's keys have a home and are unique
-/// by construction, so they get half as many bits, which saves space in every tide.
-fn checksum(key: &WriteKey, batch: &Batch, if_exists: bool) -> u32 {
-    let hash = request_hash(batch, if_exists) as u32;
-    if key.home().is_some() { hash >> 16 } else { hash }
-}
-
 /// One attempt of a keyed write, at this replica.
 struct KeyedAttempt<'a> {
     shared: &'a Shared,
     key: &'a WriteKey,
-    checksum: u32,
+    checksum: u64,
     ops: Vec<Op>,
     /// The uptime of the last tide applied when this attempt arrived.
     arrived_at_uptime: Duration,
