@@ -114,15 +114,20 @@ async fn supervise(
             () = run_overdue_metric(&replica, &earliest_ms) => {}
         }
         metrics::gauge!(OVERDUE_METRIC).set(0);
-        // Only this replica can delete its log's seal, so it stays for as long as the process does.
-        let process_ends = async {
-            stopping.wait_for(|&is_stopping| is_stopping).await.ok();
+        // Only this replica can delete its log's seal, so it stays until the process ends or needs
+        // a new reaper. If DELETE still fails then, the seal is left behind, as after a crash.
+        let must_end = async {
+            tokio::select! {
+                biased;
+                _ = stopping.wait_for(|&is_stopping| is_stopping) => {}
+                () = until_active_is(true) => {}
+            }
             sleep(SHUTDOWN_TIMEOUT).await;
         };
         tokio::select! {
             biased;
             () = replica.close() => {}
-            () = process_ends => {}
+            () = must_end => {}
         }
     }
 }

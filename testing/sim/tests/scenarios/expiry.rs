@@ -3,10 +3,10 @@
 use tidemark_bucket::{ObjectKey, Task};
 use tidemark_crdt::{Change, DEADLINE_FIELD, Json, Op};
 use tidemark_replica::Pull;
-use tidemark_sim::{Client, Damage, Node, Plan, Request, World};
+use tidemark_sim::{Client, Damage, Failure, Node, Plan, Request, RequestKind, World};
 use tokio::time::sleep;
 
-use crate::{TEN_YEARS_MS, all_ready, key, regions, run_scenario, secs, set, shows};
+use crate::{TEN_YEARS_MS, all_ready, expect, key, regions, run_scenario, secs, set, shows};
 
 fn expiring() -> Plan {
     Plan { expire: true, ..Plan::default() }
@@ -248,4 +248,30 @@ fn a_row_that_is_written_again_survives_a_reaper_that_resumes_with_its_delete() 
         assert!(shows(world, london, "S1").await);
         Ok(())
     });
+}
+
+#[test]
+fn a_compactor_that_gets_its_job_back_expires_rows_while_delete_fails() {
+    for failure in [Failure::Error, Failure::Hang] {
+        run_scenario(expiring(), async |world| {
+            all_ready(world).await?;
+            let ([us_east, london, _], mut client) = (regions(world), world.client());
+            sleep(secs(5)).await;
+            world.fail_requests(RequestKind::Delete, failure);
+            let is_active = |node: &&Node| node.name() == world.manifest().compactor;
+            let first = world.compactors.iter().find(is_active).unwrap();
+            first.pause();
+            expect(world, secs(120), "the standby has taken over", || !is_active(&first)).await?;
+            first.resume();
+            sleep(secs(10)).await;
+            world.compactors.iter().find(is_active).unwrap().kill();
+            expect(world, secs(120), "it has its job back", || is_active(&first)).await?;
+
+            client.write(us_east, expires_in(world, "S1", 0)).await.unwrap();
+            // Join requests cannot be deleted, so a dead one holds the tidemark back again and again.
+            sleep(secs(180)).await;
+            assert!(!shows(world, london, "S1").await);
+            Ok(())
+        });
+    }
 }
