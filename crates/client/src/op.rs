@@ -6,6 +6,8 @@ use serde::Serialize;
 use tidemark_api::{JsonOp, OpKind};
 use tidemark_crdt::Json;
 
+use crate::Error;
+
 /// Names a row, and makes the operations that change it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
 pub struct RowId {
@@ -20,7 +22,23 @@ pub struct RowId {
 /// [`Client::write`]: crate::Client::write
 #[derive(Clone, Debug, Serialize)]
 #[must_use = "an operation does nothing until it is written"]
-pub struct Op(JsonOp);
+#[serde(transparent)]
+pub struct Op {
+    json: JsonOp,
+    /// Why no write can have this operation.
+    #[serde(skip)]
+    invalid: Option<String>,
+}
+
+impl Op {
+    fn valid(json: JsonOp) -> Self {
+        Self { json, invalid: None }
+    }
+
+    pub(crate) fn check(&self) -> Result<(), Error> {
+        self.invalid.clone().map_or(Ok(()), |why| Err(Error::Usage(why)))
+    }
+}
 
 impl RowId {
     /// The row `key` of `table`.
@@ -29,44 +47,53 @@ impl RowId {
     }
 
     /// Gives a register a value. Of two concurrent values, the later one wins.
+    ///
+    /// If an object in the value starts with the name that `serde_json` reserves, the write fails
+    /// with [`Error::Usage`].
     pub fn set(&self, field: &str, value: impl Into<serde_json::Value>) -> Op {
-        self.set_json(field, Json::of(&value.into()).expect("a JSON value can be written as JSON"))
+        match Json::of(&value.into()) {
+            Ok(value) => self.set_json(field, value),
+            Err(why) => Op {
+                json: self.op(OpKind::Set, Some(field)),
+                invalid: Some(format!("the value of {field:?} cannot be written: {why}")),
+            },
+        }
     }
 
     /// As [`Self::set`], for a value from [`Json::of`], or one whose digits must stay as they are.
     pub fn set_json(&self, field: &str, value: Json) -> Op {
-        Op(JsonOp { value: Some(value), ..self.op(OpKind::Set, Some(field)) })
+        Op::valid(JsonOp { value: Some(value), ..self.op(OpKind::Set, Some(field)) })
     }
 
     /// Removes a register's value.
     pub fn unset(&self, field: &str) -> Op {
-        Op(self.op(OpKind::Unset, Some(field)))
+        Op::valid(self.op(OpKind::Unset, Some(field)))
     }
 
     /// Adds to a counter. `by` may be negative.
     pub fn incr(&self, field: &str, by: i64) -> Op {
-        Op(JsonOp { by: Some(by), ..self.op(OpKind::Incr, Some(field)) })
+        Op::valid(JsonOp { by: Some(by), ..self.op(OpKind::Incr, Some(field)) })
     }
 
     /// Puts a member in a set. It wins over a concurrent remove.
     pub fn add(&self, field: &str, member: &str) -> Op {
-        Op(JsonOp { member: Some(member.into()), ..self.op(OpKind::Add, Some(field)) })
+        Op::valid(JsonOp { member: Some(member.into()), ..self.op(OpKind::Add, Some(field)) })
     }
 
     /// Takes a member out of a set.
     pub fn remove(&self, field: &str, member: &str) -> Op {
-        Op(JsonOp { member: Some(member.into()), ..self.op(OpKind::Remove, Some(field)) })
+        Op::valid(JsonOp { member: Some(member.into()), ..self.op(OpKind::Remove, Some(field)) })
     }
 
     /// Deletes the row. It wins over every concurrent change.
     pub fn delete(&self) -> Op {
-        Op(self.op(OpKind::Delete, None))
+        Op::valid(self.op(OpKind::Delete, None))
     }
 
     /// Has the row deleted some time after `after`, in whole seconds, has passed since this write.
     pub fn expire(&self, after: Duration) -> Op {
         let after_s = after.as_secs().saturating_add(u64::from(after.subsec_nanos() > 0));
-        Op(JsonOp { after_s: Some(after_s), ..self.op(OpKind::Expire, None) })
+        Op::valid(JsonOp { after_s: Some(after_s), ..self.op(OpKind::Expire, None) })
     }
 
     fn op(&self, op: OpKind, field: Option<&str>) -> JsonOp {

@@ -104,12 +104,14 @@ impl Client {
             hints: Hints,
         }
         key.as_deref().map_or(Ok(()), check_key).map_err(WriteError::Refused)?;
+        let ops: Vec<_> = ops.into_iter().collect();
+        ops.iter().try_for_each(Op::check).map_err(WriteError::Refused)?;
         let attempts = Attempts { may_be_stored: key.is_some(), key, ..Attempts::default() };
         let session = self.session_token();
         if let Err(error) = check_token(session) {
             return Err(attempts.into_error(error));
         }
-        let body = json_body(&Write { ops: ops.into_iter().collect(), if_exists });
+        let body = json_body(&Write { ops, if_exists });
         if attempts.key.is_none() {
             self.fleet.prepare_first_key().await;
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use reqwest::header::RETRY_AFTER;
-use reqwest::{Method, RequestBuilder, Response};
+use reqwest::{Method, Request, RequestBuilder, Response, StatusCode};
 use serde::Deserialize;
 use tidemark_api::Outcome;
 use tokio::time::timeout;
@@ -16,6 +16,9 @@ use crate::{Code, Error};
 /// Added to the timeout. A replica answers at its deadline with an outcome, which is worth the
 /// wait.
 const RESPONSE_MARGIN: Duration = Duration::from_secs(1);
+/// A replica's limit on the URL and headers. Far beyond it, HTTP/2 closes the connection, which
+/// would look like a failed replica.
+const MAX_HEAD_SIZE: usize = 64 << 10;
 
 /// One request to one replica.
 #[derive(Clone, Copy)]
@@ -68,24 +71,37 @@ impl Attempt<'_> {
 
     /// Sends the request, and returns the answer if it is a success.
     pub async fn send(self, request: RequestBuilder) -> Result<Response, Failure> {
+        let bad_request = |why| Failure::unsent(Error::Usage(format!("bad request: {why}")));
+        let (connections, request) = request.build_split();
+        let request = request.map_err(|error| bad_request(root_cause(&error)))?;
+        if self.head_size(&request) > MAX_HEAD_SIZE {
+            return Err(bad_request("the URL and headers may have 64 KiB".into()));
+        }
         // A short timeout is for failing over from a paused replica, so it does not cover a long
         // body.
         let limit = match self.timeout < self.fleet.options.timeout {
             true => self.timeout + RESPONSE_MARGIN.min(self.timeout / 4),
             false => Duration::MAX,
         };
-        match timeout(limit, request.send()).await.map_err(|_| self.timed_out(limit))? {
+        match timeout(limit, connections.execute(request))
+            .await
+            .map_err(|_| self.timed_out(limit))?
+        {
             Ok(response) if response.status().is_success() => Ok(response),
             Ok(response) => Err(self.read_problem(response).await),
-            Err(error) if error.is_builder() => {
-                Err(Failure::unsent(Error::Usage(format!("bad request: {}", root_cause(&error)))))
-            }
+            Err(error) if error.is_builder() => Err(bad_request(root_cause(&error))),
             Err(error) if error.is_connect() => {
                 let (replica, why) = (self.url(), root_cause(&error));
                 Err(Failure::unsent(Error::Unreachable { replica, why }))
             }
             Err(error) => Err(self.broken(&error)),
         }
+    }
+
+    fn head_size(self, request: &Request) -> usize {
+        let headers: usize = request.headers().values().map(|value| value.len()).sum();
+        let token = self.fleet.options.token.as_ref().map_or(0, String::len);
+        request.url().as_str().len() + headers + token
     }
 
     /// The connection or the answer broke, after the request may have arrived.
@@ -138,11 +154,26 @@ impl Attempt<'_> {
         let (status, retry_after) = (response.status(), retry_after(&response));
         // Only a replica's own answer makes a write refused. A proxy's 502 proves nothing.
         let Ok(Problem { code, detail, outcome, hints }) = response.json().await else {
-            return self.unanswered(format!("something else answered {status}"));
+            return self.bare_status(status);
         };
         let error = Error::Answered { replica: self.url(), code, detail };
         let refused = outcome == Some(Outcome::Refused);
         Failure { refused, hints, retry_after, ..Failure::unsent(error) }
+    }
+
+    /// The failure for an error that a proxy or the HTTP/2 layer has answered with.
+    fn bare_status(self, status: StatusCode) -> Failure {
+        match status {
+            // The fault lies with this request, so it is not repeated, and moves no session.
+            StatusCode::PAYLOAD_TOO_LARGE
+            | StatusCode::URI_TOO_LONG
+            | StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE => {
+                let (replica, detail) = (self.url(), status.to_string());
+                let error = Error::Answered { replica, code: Code::TooLarge, detail };
+                Failure { refused: false, ..Failure::unsent(error) }
+            }
+            _ => self.unanswered(format!("something else answered {status}")),
+        }
     }
 
     fn url(self) -> String {

@@ -116,3 +116,20 @@ async fn a_token_carries_the_session_to_another_region() -> Result<()> {
     assert_eq!(forged.unwrap_err().code(), Some(Code::Invalid));
     Ok(())
 }
+
+#[tokio::test]
+async fn a_value_with_the_name_that_serde_reserves_is_an_error_and_no_panic() -> Result<()> {
+    let cluster = start(1).await?;
+    let (mut db, row) = (client(&cluster)?, shipment("S1"));
+    // Parsing sorts the members, which puts the reserved name first.
+    let text = r#"{"a":1,"$serde_json::private::RawValue":"1"}"#;
+    db.write([row.set_json("stored", serde_json::from_str(text)?)]).await?;
+    let read = db.get(&row, Pull::None).await?.value.unwrap();
+    let value: serde_json::Value = read.register("stored")?.unwrap();
+    let copied = db.write([row.incr("scans", 1), row.set("copy", value)]).await;
+    assert!(matches!(copied, Err(WriteError::Refused(Error::Usage(_)))), "{copied:?}");
+    db.write([row.set_json("copy", read.registers["stored"].clone())]).await?;
+    let read = db.get(&row, Pull::None).await?.value.unwrap();
+    assert!(read.registers["copy"].as_str() == text && read.counters.is_empty());
+    Ok(())
+}

@@ -121,6 +121,37 @@ async fn a_token_that_a_ready_replica_never_reaches_moves_no_other_session() -> 
 }
 
 #[tokio::test]
+async fn a_request_that_is_too_long_fails_for_good_and_moves_no_other_session() -> Result<()> {
+    let cluster = start(1).await?;
+    let (proxy, row) = (TcpListener::bind("127.0.0.1:0").await?, shipment("S1"));
+    let urls = [format!("http://{}", proxy.local_addr()?), cluster.url(FIRST)];
+    tokio::spawn(async move {
+        while let Ok((mut stream, _)) = proxy.accept().await {
+            let answer = b"HTTP/1.1 431 Too Long\r\ncontent-length: 0\r\nconnection: close\r\n\r\n";
+            stream.read_u8().await.ok();
+            stream.write_all(answer).await.ok();
+            tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.ok();
+        }
+    });
+    let timeout = Duration::from_secs(60);
+    let options = Options { http1: true, timeout, ..without_retries() };
+    let mut db = Client::with_options(urls, options)?;
+    // A session that had moved would get an answer from the replica.
+    for _ in 0..2 {
+        assert!(!db.get(&row, Pull::None).await.unwrap_err().is_transient());
+    }
+
+    // Over HTTP/2, a replica answers with a bare 431, or closes the connection.
+    for token_length in [0, 100, 1000, 100_000] {
+        let options = Options { token: Some("x".repeat(token_length)), ..without_retries() };
+        let mut db = Client::with_options([cluster.url(FIRST)], options)?;
+        let error = db.get(&shipment(&"k".repeat(65_400)), Pull::None).await.unwrap_err();
+        assert!(!error.is_transient(), "{token_length}: {error}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn all_sessions_leave_a_replica_that_is_behind_because_it_is_cut_off() -> Result<()> {
     let cluster = start(2).await?;
     let (db, row) = (client(&cluster)?, shipment("S1"));
