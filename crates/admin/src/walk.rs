@@ -1,11 +1,12 @@
 //! Reading the tides once, from a manifest to their end.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
 
 use futures::StreamExt;
-use tidemark_bucket::format::{Manifest, Slot, Tide, TideHeader, TideId};
-use tidemark_bucket::log::slots_from;
+use tidemark_bucket::format::{Entry, Manifest, Slot, Tide, TideHeader, TideId};
+use tidemark_bucket::log::{read_slot, read_tide_copy, slots_from};
 use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey};
 
 use crate::verify::{Damage, Problem};
@@ -39,6 +40,10 @@ pub(crate) struct Walk {
     pub terms: Vec<Nonce>,
     /// What is wrong with the slot at which the walk ended, unless that is free.
     pub damage: Option<Damage>,
+    /// The tides whose copies are read if their slots are free.
+    copies: BTreeSet<ObjectKey>,
+    /// The free slots in whose place the walk has read a copy.
+    read_from_copies: Vec<ObjectKey>,
 }
 
 /// How a tide that some replica had applied relates to the tides of a [`Walk`].
@@ -55,14 +60,25 @@ pub(crate) enum Ancestry {
 impl Walk {
     /// Passes every tide after a manifest to `visitor`.
     pub async fn to_end(bucket: &Bucket, visitor: &mut impl Visitor) -> Result<Self> {
-        let mut walk = Self::at(bucket.manifest().await?.value);
+        Self::through_copies(bucket, BTreeSet::new(), visitor).await
+    }
+
+    /// As [`Self::to_end`], but if the slot of one of the tides `copies` is free, reads the tide's
+    /// copy. The tide was lost or is yet to be stored, and the next gatherer would store that copy.
+    pub async fn through_copies(
+        bucket: &Bucket,
+        copies: BTreeSet<ObjectKey>,
+        visitor: &mut impl Visitor,
+    ) -> Result<Self> {
+        let mut walk = Self::at(bucket.manifest().await?.value, copies);
         walk.resume(bucket, visitor).await?;
         Ok(walk)
     }
 
-    fn at(manifest: Arc<Manifest>) -> Self {
+    fn at(manifest: Arc<Manifest>, copies: BTreeSet<ObjectKey>) -> Self {
         let head = manifest.header.clone();
-        Self { manifest, terms: vec![head.term], head, damage: None }
+        let (terms, read_from_copies) = (vec![head.term], Vec::new());
+        Self { manifest, terms, head, damage: None, copies, read_from_copies }
     }
 
     /// Passes to `visitor` the tides that have been stored since the walk ended.
@@ -70,11 +86,14 @@ impl Walk {
         self.damage = None;
         for _ in 0..MAX_ATTEMPTS {
             self.read_to_end(bucket, visitor).await?;
+            while self.read_copy(bucket, visitor).await? {
+                self.read_to_end(bucket, visitor).await?;
+            }
             let manifest = bucket.manifest().await?.value;
-            if manifest.header.tide <= self.head.tide {
+            if manifest.header.tide <= self.head.tide && !self.has_read_beaten_copy(bucket).await? {
                 return Ok(());
             }
-            *self = Self::at(manifest);
+            *self = Self::at(manifest, std::mem::take(&mut self.copies));
             visitor.restart();
         }
         Err(Error::TooSlow(
@@ -104,6 +123,30 @@ impl Walk {
             false if !self.head.conflicts_with(applied) => Ancestry::Shared,
             _ => Ancestry::Foreign,
         }
+    }
+
+    /// Reads the copy of the tide at which the walk ended, if it may. Returns whether it did.
+    async fn read_copy(&mut self, bucket: &Bucket, visitor: &mut impl Visitor) -> Result<bool> {
+        let (key, id) = (self.end(), TideId { term: self.term(), tide: self.head.tide + 1 });
+        if self.damage.is_some() || !self.copies.contains(&key) {
+            return Ok(false);
+        }
+        let Some((_, bytes)) = read_tide_copy(bucket, id).await? else { return Ok(false) };
+        let tide = Tide::decode(key, bytes)?;
+        visitor.visit(&self.head, &tide).await?;
+        self.head = tide.header;
+        self.read_from_copies.push(key);
+        Ok(true)
+    }
+
+    /// Whether a seal has won the slot of a tide that was read from its copy.
+    async fn has_read_beaten_copy(&self, bucket: &Bucket) -> Result<bool> {
+        for &key in &self.read_from_copies {
+            if let Some(Slot::Sealed(_)) = read_slot::<Tide>(bucket, key).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     async fn read_to_end(&mut self, bucket: &Bucket, visitor: &mut impl Visitor) -> Result<()> {

@@ -1,10 +1,11 @@
 //! The first stage of an export: copies one consistent version of the database to the local disk.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidemark_bucket::format::{File, Manifest};
 use tidemark_bucket::sst::{KeyRange, SstOptions, SstWriter, Value};
-use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey};
+use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey, Prefix};
 use tidemark_crdt::{KeyWindow, Span, TideNo, VersionVector};
 
 use super::Options;
@@ -60,7 +61,7 @@ pub(super) async fn capture(
     let mut files = FileProgress::new("copying", DOWNLOAD_CONCURRENCY);
     // Where there is no database, say so before listing anything.
     let database = bucket.manifest().await?.value.database;
-    let listing = Listing::take(bucket).await?;
+    let (listing, copies) = futures::try_join!(Listing::take(bucket), copied_tides(bucket))?;
     // A version that is known to hold every write that was saved before the export began.
     let mut sufficient: Option<(TideNo, VersionVector)> = None;
     loop {
@@ -69,7 +70,7 @@ pub(super) async fn capture(
         let (mut tide, mut rest) = (manifest.header.tide, Ungathered::none(&manifest.header));
         // Once the snapshot has passed that version, it is enough on its own.
         if sufficient.as_ref().is_none_or(|it| tide < it.0 || !rest.vector.descends_from(&it.1)) {
-            let mut walk = Walk::to_end(bucket, &mut tides).await?;
+            let mut walk = Walk::through_copies(bucket, copies.clone(), &mut tides).await?;
             rest = listing.read_ungathered(bucket, &mut walk, &mut tides).await?;
             (manifest, tide) = (walk.manifest, walk.head.tide);
             match rest.damage.first() {
@@ -97,6 +98,22 @@ pub(super) async fn capture(
             });
         }
     }
+}
+
+/// The tides that have a copy, except where a seal is known to have won the slot.
+///
+/// Only its tide shows that a proposal is saved, and nothing shows that the last tide is lost. A
+/// copy that is stored after this listing is not read, so a live gatherer cannot prolong the walk.
+async fn copied_tides(bucket: &Bucket) -> Result<BTreeSet<ObjectKey>> {
+    let listed = bucket.list(Prefix::Copies, usize::MAX).await?;
+    let copies: BTreeSet<_> = listed.iter().map(|object| object.key).collect();
+    let tide_of = |&key: &ObjectKey| match key {
+        ObjectKey::TideCopy(tide, term) if !copies.contains(&ObjectKey::SealCopy(tide, term)) => {
+            Some(ObjectKey::Tide(term, tide))
+        }
+        _ => None,
+    };
+    Ok(copies.iter().filter_map(tide_of).collect())
 }
 
 fn runs(

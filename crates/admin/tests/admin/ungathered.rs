@@ -143,3 +143,37 @@ async fn a_refused_write_that_lands_in_place_of_a_deleted_seal_is_left_out() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn the_last_tides_are_read_from_their_copies_if_they_are_lost() {
+    let mut db = TestDb::in_use().await;
+    db.pipelined = true;
+    // Like an accepted proposal, this write can be read only from its tide.
+    let segment = db.push(1, vec![incr("only-in-the-tide", 1)]).await;
+    let log = db.admit("london-2");
+    let tides = [db.tide().await, db.tide().await];
+    db.push(log, vec![incr("in-no-tide", 1)]).await;
+    for tide in tides {
+        db.copy(tide).await;
+    }
+    db.lose(&[segment, tides[0], tides[1]]).await;
+    let exported = db.export().await.unwrap();
+    db.tide().await;
+    assert!(exported == db.expected());
+}
+
+#[tokio::test]
+async fn the_copy_of_a_tide_that_a_seal_has_beaten_is_not_exported() {
+    let mut db = TestDb::in_use().await;
+    let mut replaced = db.clone();
+    let segment = replaced.push(1, vec![incr("dropped", 1)]).await;
+    let slot = replaced.tide().await;
+    replaced.copy(slot).await;
+    db.lose(&[segment, slot]).await;
+    let ObjectKey::Tide(term, tide) = db.take_over().await else { unreachable!() };
+    assert!(db.export().await.unwrap() == db.expected());
+
+    db.bucket.put(ObjectKey::SealCopy(tide, term), db.bytes(slot).await).await.unwrap();
+    db.lose(&[slot]).await;
+    assert!(db.export().await.unwrap() == db.expected());
+}
