@@ -1,7 +1,7 @@
 //! The backup file: an export between a header line and a trailer line.
 //!
 //! ```text
-//! {"tidemark_backup":1,"database":"5f0c9a1e7b3d2c48","tide":1234,"clock":1800000000,"remember_ms":3600000,"uptime_ms":86400000}
+//! {"tidemark_backup":1,"database":"5f0c9a1e7b3d2c48","tide":1234,"clock":1800000000,"remember_ms":3600000,"uptime_ms":86400000,"next_log":7}
 //! {"table":"shipments","key":"S1","registers":{"status":"booked"},"counters":{},"sets":{}}
 //! {"tidemark_receipt":"order-17","checksum":3735928559,"until":90000}
 //! {"tidemark_backup_end":1,"rows":2,"xxh3":"9b1f0e6c2d7a4853"}
@@ -13,8 +13,12 @@
 //!
 //! A backup has the [receipts](receipt) of plain keys, which expire by `uptime_ms`. `clock` is a
 //! Unix second after all its writes. The imported database rejects the dated keys that were created
-//! by then, so only later ones need their receipts. `remember_ms` is the database's setting. Older
-//! backups lack some of these.
+//! by then, so only later ones need their receipts. Such a key may name a home, which would take
+//! its write without looking for the receipt. So the imported database numbers its logs from
+//! `next_log`, and every earlier home counts as retired. `remember_ms` is the database's setting.
+//! Older backups lack some of these.
+//!
+//! If the export has left out what was damaged, the header has `"incomplete":true`.
 
 pub(crate) mod receipt;
 
@@ -27,7 +31,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tempfile::NamedTempFile;
 use tidemark_bucket::Nonce;
-use tidemark_crdt::{KeyWindow, TideNo};
+use tidemark_crdt::{KeyWindow, LogId, TideNo, VersionVector};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::{Error, Result};
@@ -40,17 +44,41 @@ const MAX_TRAILER: usize = 128;
 const READ_SIZE: u64 = 256 << 10;
 const TRUNCATED: &str = "it does not end with its trailer, so it was cut short or added to";
 
-/// What a header says about idempotency keys. Plain JSON Lines say nothing.
+/// What a header says about idempotency keys, and whether anything was left out. Plain JSON Lines
+/// say nothing.
 #[derive(Clone, Copy, Default, serde::Deserialize)]
 pub(crate) struct KeySettings {
     clock: Option<u64>,
     remember_ms: Option<u64>,
     uptime_ms: Option<u64>,
+    next_log: Option<LogId>,
+    #[serde(default)]
+    pub incomplete: bool,
+}
+
+/// What an export puts in a header.
+pub(crate) struct Origin {
+    pub database: Nonce,
+    pub tide: TideNo,
+    pub keys: KeyWindow,
+    pub next_log: LogId,
+    pub is_complete: bool,
+}
+
+/// Where an incomplete export is kept, if the backup was to be at `path`.
+pub fn incomplete_path(path: &Path) -> PathBuf {
+    path.with_added_extension("incomplete")
 }
 
 impl KeySettings {
     pub fn remember(&self) -> Option<Duration> {
         self.remember_ms.map(Duration::from_millis)
+    }
+
+    /// The vector of the imported database, in which all logs of the original are retired.
+    pub fn vector(&self) -> VersionVector {
+        let empty = VersionVector::default();
+        VersionVector { next_log: empty.next_log.max(self.next_log.unwrap_or(0)), ..empty }
     }
 
     /// The window of the imported database, which was created with the setting `remember`.
@@ -112,15 +140,17 @@ impl BackupWriter {
     }
 
     /// Writes the header, and returns a writer for the rows.
-    pub fn begin(&self, database: Nonce, tide: TideNo, keys: KeyWindow) -> io::Result<Appender> {
+    pub fn begin(&self, origin: Origin) -> io::Result<Appender> {
+        let Origin { database, tide, keys, next_log, is_complete } = origin;
         let file = self.file.as_file().try_clone()?;
         let mut rows = Appender { file, summary: self.summary.clone() };
         let clock = keys.horizon.saturating_sub(1);
         let header = format!(
             "{HEADER_START}{VERSION},\"database\":\"{database}\",\"tide\":{tide},\"clock\":{clock},\
-             \"remember_ms\":{},\"uptime_ms\":{}}}\n",
+             \"remember_ms\":{},\"uptime_ms\":{},\"next_log\":{next_log}{}}}\n",
             keys.remember.as_millis(),
             keys.uptime.as_millis(),
+            if is_complete { "" } else { r#","incomplete":true"# },
         );
         rows.write_all(header.as_bytes())?;
         Ok(rows)

@@ -26,7 +26,8 @@ use tidemark_crdt::{TideNo, VersionVector};
 
 use self::capture::Version;
 use self::print::Format;
-use crate::backup::BackupWriter;
+pub use crate::backup::incomplete_path;
+use crate::backup::{BackupWriter, Origin};
 use crate::{Error, LostRange, Progress, Result};
 
 /// How to export.
@@ -81,18 +82,25 @@ pub async fn export(
 
 /// As [`export`], but into a backup file that an import can check, and that has the receipts of
 /// plain keys. The file appears at `path`, replacing any earlier one, only once it is whole and on
-/// the disk.
+/// the disk. If [`Options::skip_corrupt`] has left anything out, it appears at [`incomplete_path`]
+/// instead.
 pub async fn export_to_file(
     bucket: &Bucket,
     path: &Path,
     options: &Options,
     progress: Arc<dyn Progress>,
 ) -> Result<Exported> {
-    let backup = BackupWriter::create(path).map_err(Error::Output)?;
+    let mut backup = BackupWriter::create(path).map_err(Error::Output)?;
     let mut version = capture::capture(bucket, options, &*progress).await?;
     // Nearly all receipts of dated keys are left out, so the horizon passes those keys.
     version.keys.horizon = version.keys.horizon.max(version.clock_ms / 1000 + 1);
-    let out = backup.begin(version.database, version.tide, version.keys).map_err(Error::Output)?;
+    let is_complete = version.lost.is_empty() && version.stopped_at.is_empty();
+    if !is_complete {
+        backup = BackupWriter::create(&incomplete_path(path)).map_err(Error::Output)?;
+    }
+    let Version { database, tide, keys, .. } = version;
+    let origin = Origin { database, tide, keys, next_log: version.vector.next_log, is_complete };
+    let out = backup.begin(origin).map_err(Error::Output)?;
     let exported = write_rows(bucket, version, Format::Backup, out, options, &*progress).await?;
     crate::run_blocking(|| backup.finish()).await.map_err(Error::Output)?;
     Ok(exported)

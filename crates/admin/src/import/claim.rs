@@ -81,6 +81,7 @@ impl<'a> Claim<'a> {
         new.runs[0].files = files;
         let keys = backup.window(new.settings.remember);
         (new.settings.remember, Arc::make_mut(&mut new.header).keys) = (keys.remember, keys);
+        Arc::make_mut(&mut new.header).vector = backup.vector();
         for _ in 0..MAX_ATTEMPTS {
             if let Ok(Some(_)) = self.bucket.swap_manifest(&self.manifest, new.clone()).await {
                 return Ok(());

@@ -69,6 +69,8 @@ pub struct Imported {
     pub invalid_deadlines: Option<InvalidDeadlines>,
     /// The setting that the database has taken from the backup, if the backup had it.
     pub remember: Option<Duration>,
+    /// Whether the backup is from an export that left out what was damaged.
+    pub incomplete: bool,
 }
 
 /// Rows with an `_expires` that a write may not have. They are stored unchanged, and never expire.
@@ -118,6 +120,7 @@ pub async fn import(
             bytes: files.iter().map(|file| file.size()).sum(),
             invalid_deadlines: deadlines.total(),
             remember: keys.remember(),
+            incomplete: keys.incomplete,
         };
         claim.publish(files, keys).await.map(|()| imported)
     };

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
-use tidemark_admin::export::{Exported, export_to_file};
+use tidemark_admin::export::{self, Exported, export_to_file};
 use tidemark_admin::import::{InvalidDeadlines, Options};
 use tidemark_admin::{Error, Result};
 
@@ -98,4 +98,29 @@ async fn a_backup_from_an_earlier_version_is_restored_and_its_invalid_deadlines_
     let lines: Vec<_> = backup.split_inclusive('\n').collect();
     assert_eq!(db.export().await.unwrap(), lines[1..lines.len() - 1].concat());
     assert_eq!(db.files().await[0].meta.earliest_deadline_ms, 4_000_000_000_000);
+}
+
+#[tokio::test]
+async fn an_incomplete_export_never_takes_the_name_of_the_backup() {
+    let (db, folder) = (TestDb::in_use().await, tempfile::tempdir().unwrap());
+    let (path, rest) = (folder.path().join("backup"), folder.path().join("backup.incomplete"));
+    let options = export::Options { skip_corrupt: true, ..Default::default() };
+    let back_up = async |db: &TestDb| {
+        export_to_file(&db.bucket, &path, &options, Arc::new(())).await.unwrap()
+    };
+    back_up(&db).await;
+    let earlier = fs::read(&path).unwrap();
+    assert!(!rest.exists());
+
+    // The export stops at a damaged tide, and leaves out a damaged block of a file.
+    for damaged in [db.header.id().key(), db.files().await[0].key()] {
+        let intact = db.bytes(damaged).await;
+        db.flip(damaged, |_| 20).await;
+        let rows = back_up(&db).await.rows;
+        assert!(fs::read(&path).unwrap() == earlier);
+        let (text, restored) = (fs::read_to_string(&rest).unwrap(), TestDb::new().await);
+        let imported = restored.import(&text, &small()).await.unwrap();
+        assert_eq!((imported.rows, imported.incomplete), (rows, true));
+        db.bucket.put(damaged, intact).await.unwrap();
+    }
 }

@@ -50,3 +50,16 @@ async fn a_restored_backup_rejects_the_keys_whose_receipts_it_lacks() {
     let keys = restored.bucket.manifest().await.unwrap().value.header.keys;
     assert_eq!(keys.horizon, BORN + 1);
 }
+
+#[tokio::test]
+async fn a_chain_of_restores_on_which_nothing_runs_keeps_the_horizon_and_the_retired_logs() {
+    let (mut db, folder) = (with_ungathered_keyed_writes().await, tempfile::tempdir().unwrap());
+    let (path, next_log) = (folder.path().join("backup"), db.header.vector.next_log);
+    for _ in 0..3 {
+        export_to_file(&db.bucket, &path, &Default::default(), Arc::new(())).await.unwrap();
+        db = TestDb::new().await;
+        db.import(&std::fs::read_to_string(&path).unwrap(), &Default::default()).await.unwrap();
+        let header = db.bucket.manifest().await.unwrap().value.header.clone();
+        assert_eq!((header.keys.horizon, header.vector.next_log), (BORN + 1, next_log));
+    }
+}
