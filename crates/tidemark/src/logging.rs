@@ -4,6 +4,8 @@ use std::io::{self, IsTerminal};
 
 use tracing_subscriber::EnvFilter;
 
+use crate::output::note;
+
 /// How much to log, and in what form.
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Logging", next_display_order = 900)]
@@ -43,7 +45,7 @@ impl LogFlags {
     /// Says why a command failed.
     pub fn report(&self, error: &anyhow::Error) {
         match self.log_format {
-            Format::Text => eprintln!("error: {error:#}"),
+            Format::Text => note!("error: {error:#}"),
             Format::Json => tracing::error!("{error:#}"),
         }
     }

@@ -5,6 +5,9 @@
 //! - [`commands`] has one module for each subcommand, and [`flags`] what they have in common.
 //! - [`server`] is the lifecycle of a replica or a compactor. It serves the [`api`] over [`http`].
 //! - [`logging`], [`telemetry`] and [`process`] set up what the commands run in.
+//! - [`output`] prints without aborting.
+
+#![deny(clippy::print_stdout, clippy::print_stderr)]
 
 mod api;
 mod bar;
@@ -12,6 +15,7 @@ mod commands;
 mod flags;
 mod http;
 mod logging;
+mod output;
 mod process;
 mod server;
 mod telemetry;

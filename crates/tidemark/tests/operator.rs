@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::os::fd::OwnedFd;
 use std::process::{Command, Output};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -256,6 +257,67 @@ async fn a_backup_carries_a_dated_key_from_a_client_whose_clock_is_ahead() {
     send(&new).await;
     assert!(new.succeeds("export --bucket s3://lab/db", "").contains(r#""n":500"#));
     new.succeeds("verify --bucket s3://lab/db", "");
+}
+
+#[tokio::test]
+async fn no_log_of_a_restored_database_is_the_home_of_a_key_that_has_counted() {
+    let (old, new) = (Operator::start().await, Operator::start().await);
+    old.succeeds("init --bucket s3://lab/db", "");
+    let replica = old.serve();
+    assert_eq!(keyed_incr(&replica, b"first", 0, false).await.0, 200);
+    // A home takes a key from up to 30 s ahead, without looking for its receipt.
+    let key = format!("tidemark:{}.a@1", SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 25);
+    assert_eq!(keyed_incr(&replica, key.as_bytes(), 500, false).await.0, 200);
+    old.succeeds("export --bucket s3://lab/db --to backup", "");
+
+    new.succeeds("init --bucket s3://lab/db", "");
+    let backup = fs::read_to_string(old.cluster.dir().join("backup")).unwrap();
+    new.succeeds("import --bucket s3://lab/db -", &backup);
+    let (status, answer) = keyed_incr(&new.serve(), key.as_bytes(), 500, false).await;
+    assert!(status == 410 || answer["replayed"] == true, "{answer}");
+    assert!(new.succeeds("export --bucket s3://lab/db", "").contains(r#""n":500"#));
+}
+
+/// Outputs that take no bytes: a pipe whose reader has gone, and a full disk.
+fn broken_outputs() -> impl Iterator<Item = OwnedFd> {
+    let full = fs::File::options().write(true).open("/dev/full").ok();
+    [std::io::pipe().unwrap().1.into()].into_iter().chain(full.map(OwnedFd::from))
+}
+
+#[tokio::test]
+async fn the_exit_status_says_what_a_command_did_although_it_can_print_nothing() {
+    for output in broken_outputs() {
+        let operator = Operator::start().await;
+        let status_of = |line: &str| {
+            let [stdout, stderr] = [(); 2].map(|()| output.try_clone().unwrap());
+            operator.command(line).stdout(stdout).stderr(stderr).status().unwrap().code()
+        };
+        fs::write(operator.cluster.dir().join("rows"), rows()).unwrap();
+        for (command, status) in [
+            ("verify", 1),
+            ("init", 0),
+            ("init", 1),
+            ("import rows", 0),
+            ("export", 1),
+            ("export --to backup", 0),
+            ("verify", 0),
+            ("repair", 0),
+            ("upgrade", 0),
+            ("configure --remember 2h", 0),
+            ("init --unknown", 2),
+        ] {
+            let line = format!("{command} --bucket s3://lab/db");
+            assert_eq!(status_of(&line), Some(status), "{command}");
+        }
+
+        let replica = operator.serve();
+        assert_eq!(keyed_incr(&replica, b"first", 1, false).await.0, 200);
+        assert_eq!(status_of(&format!("incr t k n 500 --retry-for 60s --url {replica}")), Some(0));
+        assert!(operator.succeeds("export --bucket s3://lab/db", "").contains(r#""n":501"#));
+        operator.cluster.kill(REPLICA).await.unwrap();
+        let unknown = format!("incr t k n --idempotency-key a --retry-for 1s --url {replica}");
+        assert_eq!(status_of(&unknown), Some(3));
+    }
 }
 
 #[tokio::test]

@@ -8,6 +8,7 @@ use tidemark_admin::configure::set_remember;
 use tidemark_bucket::Env;
 
 use crate::flags::{self, BucketFlag};
+use crate::output::say;
 use crate::process;
 
 #[derive(Debug, clap::Args)]
@@ -27,9 +28,9 @@ impl Args {
             let bucket = self.bucket.connect_for_command(Env::system(1))?;
             let done = set_remember(&bucket, self.remember).await?;
             let [before, after] = [done.before, self.remember].map(format_duration);
-            println!("The setting `remember` was {before}, and is now {after}.");
+            say!("The setting `remember` was {before}, and is now {after}.");
             if !done.is_in_use {
-                println!(
+                say!(
                     "No gatherer is running. The setting applies once a compactor or a replica starts."
                 );
             }

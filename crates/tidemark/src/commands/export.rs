@@ -8,10 +8,11 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::HumanCount;
 use tidemark_admin::Error;
-use tidemark_admin::export::{Options, export, export_to_file};
+use tidemark_admin::export::{Options, export, export_to_file, incomplete_path};
 use tidemark_bucket::Env;
 
 use crate::flags::BucketFlag;
+use crate::output::note;
 use crate::{bar, process};
 
 #[derive(Debug, clap::Args)]
@@ -37,7 +38,8 @@ pub struct Args {
 
     /// Leave out the rows that are affected by damaged objects, and name them on stderr
     ///
-    /// The other rows are written, and then the command fails if it has left any out.
+    /// The other rows are written, and then the command fails if it has left any out. With --to
+    /// they are then in FILE.incomplete, and FILE is unchanged.
     #[arg(long, env = "TIDEMARK_SKIP_CORRUPT")]
     skip_corrupt: bool,
 }
@@ -67,14 +69,19 @@ impl Args {
                 done => done?,
             };
             for range in &done.skipped {
-                eprintln!("Left out {range}.");
+                note!("Left out {range}.");
             }
             for object in done.stopped_at.iter().map(|&key| bucket.name_of(key)) {
-                eprintln!("Left out every change from the damaged {object} on.");
+                note!("Left out every change from the damaged {object} on.");
             }
-            eprintln!("Exported {} rows as of tide {}.", HumanCount(done.rows), done.tide);
+            note!("Exported {} rows as of tide {}.", HumanCount(done.rows), done.tide);
+            let is_complete = done.skipped.is_empty() && done.stopped_at.is_empty();
+            if let Some(path) = to.filter(|_| !is_complete) {
+                let rest = incomplete_path(&path);
+                note!("They are in {}, and {} is unchanged.", rest.display(), path.display());
+            }
             ensure!(
-                done.skipped.is_empty() && done.stopped_at.is_empty(),
+                is_complete,
                 "the export is incomplete. A replica that holds every row may still have the rest, \
                  so read \"A snapshot file is lost or damaged\" in the runbook before you stop any"
             );

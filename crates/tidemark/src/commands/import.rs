@@ -11,6 +11,7 @@ use tidemark_admin::import::{InvalidDeadlines, Options, import};
 use tidemark_bucket::Env;
 
 use crate::flags::{self, BucketFlag};
+use crate::output::{note, say};
 use crate::{bar, process};
 
 #[derive(Debug, clap::Args)]
@@ -48,20 +49,26 @@ impl Args {
             let done =
                 bar::with_progress(async |bar| import(&bucket, input, size, &options, bar).await);
             let (done, took) = (done.await?, began.elapsed().as_secs_f64());
-            println!(
+            say!(
                 "Imported {} rows in {took:.1} s ({} a second), stored as {}.",
                 HumanCount(done.rows),
                 HumanCount((done.rows as f64 / took) as u64),
                 HumanBytes(done.bytes),
             );
             if done.receipts > 0 {
-                println!("It remembers {} idempotency keys.", HumanCount(done.receipts));
+                say!("It remembers {} idempotency keys.", HumanCount(done.receipts));
             }
             if let Some(remember) = done.remember.map(humantime::format_duration) {
-                println!("The setting `remember` is {remember}, as in the backup.");
+                say!("The setting `remember` is {remember}, as in the backup.");
+            }
+            if done.incomplete {
+                note!(
+                    "This backup is incomplete: its export left out what was damaged. Rows may be \
+                     missing or old, and no earlier write may be sent again."
+                );
             }
             if let Some(InvalidDeadlines { rows, first_line }) = done.invalid_deadlines {
-                eprintln!(
+                note!(
                     "In {} rows, `_expires` is not a time in Unix seconds; the first is on line \
                      {first_line}. They were imported unchanged, and never expire.",
                     HumanCount(rows),

@@ -7,6 +7,7 @@ use tidemark_bucket::format::Settings;
 use tidemark_bucket::{Bucket, Env, init_with_gateways};
 
 use crate::flags::{self, BucketFlag};
+use crate::output::say;
 use crate::process;
 
 #[derive(Debug, clap::Args)]
@@ -57,8 +58,8 @@ impl Args {
             init_with_gateways(&bucket.connect_for_command(env)?, &gateways, settings)
                 .await
                 .with_context(|| format!("cannot create a database in {}", bucket.url))?;
-            println!("The store honours conditional writes, also in a race.");
-            println!("Created a database in {}.", bucket.url);
+            say!("The store honours conditional writes, also in a race.");
+            say!("Created a database in {}.", bucket.url);
             Ok(())
         })
     }

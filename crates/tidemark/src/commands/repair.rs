@@ -5,6 +5,7 @@ use tidemark_admin::repair::{Finding, Remedy, repair};
 use tidemark_bucket::Env;
 
 use crate::flags::BucketFlag;
+use crate::output::say;
 use crate::{bar, process};
 
 /// The most findings to print that need no action. A lost history can leave thousands.
@@ -31,19 +32,19 @@ impl Args {
                 .iter()
                 .partition(|it| matches!(it.remedy, Remedy::Later | Remedy::Unneeded));
             let shown = major.iter().chain(minor.iter().take(MAX_MINOR_FINDINGS));
-            shown.for_each(|finding| println!("{finding}\n"));
+            shown.for_each(|finding| say!("{finding}\n"));
             if let Some(more) = minor.len().checked_sub(MAX_MINOR_FINDINGS).filter(|&n| n > 0) {
-                println!("{more} more objects need no action now; `tidemark verify` names them.\n");
+                say!("{more} more objects need no action now; `tidemark verify` names them.\n");
             }
             if !self.accept_loss && findings.iter().any(Finding::is_repairable) {
-                println!("Nothing was changed. To carry out the plan, add --accept-loss.");
+                say!("Nothing was changed. To carry out the plan, add --accept-loss.");
                 return Ok(());
             }
             ensure!(!findings.iter().any(Finding::is_open), "the database is still damaged");
             if findings.iter().any(|finding| finding.applied) {
-                println!("The database is repaired.");
+                say!("The database is repaired.");
             } else {
-                println!("There is nothing to repair.");
+                say!("There is nothing to repair.");
             }
             Ok(())
         })

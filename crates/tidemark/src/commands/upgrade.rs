@@ -6,6 +6,7 @@ use tidemark_bucket::Env;
 use tidemark_bucket::format::Features;
 
 use crate::flags::BucketFlag;
+use crate::output::say;
 use crate::process;
 
 #[derive(Debug, clap::Args)]
@@ -23,9 +24,9 @@ impl Args {
         process::run(1, async {
             let bucket = self.bucket.connect_for_command(Env::system(1))?;
             let done = upgrade(&bucket, Features::known(), !self.dry_run).await?;
-            println!("The database has these format features: {}.", done.before);
-            println!("This program understands these: {}.", done.known);
-            done.outdated.iter().for_each(|process| println!("  {process}"));
+            say!("The database has these format features: {}.", done.before);
+            say!("This program understands these: {}.", done.known);
+            done.outdated.iter().for_each(|process| say!("  {process}"));
             ensure!(
                 done.outdated.is_empty(),
                 "nothing was switched on; restart the processes above with this version first. A \
@@ -33,10 +34,10 @@ impl Args {
                  another takes over"
             );
             match done.new_features() {
-                Features::NONE => println!("There is nothing to switch on."),
-                new if done.applied => println!("Switched on permanently: {new}."),
+                Features::NONE => say!("There is nothing to switch on."),
+                new if done.applied => say!("Switched on permanently: {new}."),
                 new => {
-                    println!("Without --dry-run, these would be switched on permanently: {new}.")
+                    say!("Without --dry-run, these would be switched on permanently: {new}.")
                 }
             }
             Ok(())

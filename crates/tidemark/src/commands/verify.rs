@@ -6,6 +6,7 @@ use tidemark_admin::verify::verify;
 use tidemark_bucket::Env;
 
 use crate::flags::BucketFlag;
+use crate::output::say;
 use crate::{bar, process};
 
 #[derive(Debug, clap::Args)]
@@ -19,7 +20,7 @@ impl Args {
         process::run(4, async {
             let bucket = self.bucket.connect_for_command(Env::system(process::cores()))?;
             let report = bar::with_progress(async |bar| verify(&bucket, bar).await).await?;
-            println!(
+            say!(
                 "Checked {} files ({} rows, {} receipts, {}), {} tides and {} segments, up to \
                  tide {}.",
                 report.files,
@@ -31,7 +32,7 @@ impl Args {
                 report.tide,
             );
             for other in &report.other_databases {
-                println!(
+                say!(
                     "An earlier database, {}, has left {} objects ({}) here. This one does not use \
                      them. Unless you want their data, delete these folders: {}",
                     other.id,
@@ -42,10 +43,10 @@ impl Args {
             }
             let mut problems = report.problems;
             problems.sort_by_key(|problem| !problem.needed);
-            problems.iter().for_each(|problem| println!("{problem}"));
+            problems.iter().for_each(|problem| say!("{problem}"));
             let damaged = match &problems[..] {
                 [] => {
-                    println!("The database is intact.");
+                    say!("The database is intact.");
                     return Ok(());
                 }
                 [only] => format!("{} is", only.name()),

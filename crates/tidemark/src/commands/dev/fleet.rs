@@ -16,6 +16,7 @@ use tokio::time::Instant;
 
 use super::Args;
 use super::child::Child;
+use crate::output::note;
 
 /// The database, as its processes know it.
 pub const BUCKET: &str = "s3://tidemark/dev";
@@ -93,7 +94,7 @@ impl Fleet {
 
     /// Starts everything, and returns once every replica takes writes.
     pub async fn start(&mut self) -> Result<()> {
-        eprintln!("Starting a cluster in {}…", self.data.display());
+        note!("Starting a cluster in {}…", self.data.display());
         let logs = self.data.join("logs");
 
         let mut store = self.server("store", &self.store)?;
@@ -131,7 +132,7 @@ impl Fleet {
             let waits = self.children.iter_mut().map(|child| Box::pin(child.wait()));
             let (exit_status, index, _) = select_all(waits).await;
             let Child { name, log, .. } = self.children.remove(index);
-            eprintln!("{name} has ended ({}); its log is {}", exit_status?, log.display());
+            note!("{name} has ended ({}); its log is {}", exit_status?, log.display());
         }
         bail!("every process of the cluster has ended")
     }

@@ -5,9 +5,10 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use tidemark_client::{Error, Json, Op, RowId, WriteError, WriteOptions};
 
+use super::RowArgs;
 use super::target::{Target, UNREACHABLE_ADVICE};
-use super::{RowArgs, print};
 use crate::flags;
+use crate::output::say;
 
 #[derive(Debug, clap::Args)]
 pub struct Set {
@@ -159,7 +160,9 @@ impl WriteFlags {
         if saved.replayed {
             answer["replayed"] = true.into();
         }
-        print(&answer)
+        // The write is saved, so nothing may fail the command now: a script would repeat it.
+        say!("{answer}");
+        Ok(())
     }
 }
 
