@@ -24,13 +24,15 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::join_all;
 use object_store::memory::InMemory;
 use tidemark_bucket::format::{Features, TideHeader};
 use tidemark_bucket::sst::{Source, Sst};
 use tidemark_bucket::{Backoff, Bucket, ObjectKey, Task};
 use tidemark_crdt::TideNo;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::shared::Shared;
 use crate::{Config, Hold, Replica, SHUTDOWN_TIMEOUT};
@@ -41,6 +43,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const RESTART: Backoff = Backoff::from_millis(2000);
 /// A file that still has due rows after a visit waits this long for the next.
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+/// The most earlier reapers that may still be closing. The oldest is then dropped, and leaves its
+/// seal behind as after a crash.
+const MAX_CLOSING: usize = 4;
 const OVERDUE_METRIC: &str = "tidemark_expiry_overdue_seconds";
 
 /// Deletes due rows while its compactor is the active one. Dropping a reaper stops it as a crash
@@ -89,6 +94,7 @@ async fn supervise(
             sleep(POLL_INTERVAL).await;
         }
     };
+    let mut closing = Vec::new();
     while !*stopping.borrow() {
         let start = async {
             until_active_is(true).await;
@@ -97,7 +103,7 @@ async fn supervise(
         };
         let replica = tokio::select! {
             biased;
-            _ = stopping.changed() => return,
+            _ = stopping.changed() => break,
             replica = start => replica,
         };
         let Ok(replica) = replica.inspect_err(|error| tracing::warn!(%error, "no reaper yet"))
@@ -114,22 +120,15 @@ async fn supervise(
             () = run_overdue_metric(&replica, &earliest_ms) => {}
         }
         metrics::gauge!(OVERDUE_METRIC).set(0);
-        // Only this replica can delete its log's seal, so it stays until the process ends or needs
-        // a new reaper. If DELETE still fails then, the seal is left behind, as after a crash.
-        let must_end = async {
-            tokio::select! {
-                biased;
-                _ = stopping.wait_for(|&is_stopping| is_stopping) => {}
-                () = until_active_is(true) => {}
-            }
-            sleep(SHUTDOWN_TIMEOUT).await;
-        };
-        tokio::select! {
-            biased;
-            () = replica.close() => {}
-            () = must_end => {}
+        // Only this replica can delete its log's seal, and that takes as long as DELETE fails. So
+        // the next reaper does not wait for it.
+        closing.retain_mut(|task: &mut Task<()>| task.now_or_never().is_none());
+        if closing.len() == MAX_CLOSING {
+            drop(closing.remove(0));
         }
+        closing.push(bucket.env().spawn(async move { replica.close().await }));
     }
+    timeout(SHUTDOWN_TIMEOUT, join_all(closing)).await.ok();
 }
 
 /// Reports how long ago `earliest_ms` was. This runs concurrently with the reaper, so the metric
