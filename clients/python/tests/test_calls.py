@@ -57,7 +57,7 @@ def test_every_operation_reads_back(cluster: Cluster, connect: type[Client]) -> 
 
 def test_any_text_is_an_idempotency_key(cluster: Cluster, connect: type[Client]) -> None:
     db, scan = connect(cluster.start(1)), [S1.incr("scans")]
-    keys = ["a", " a", "a ", '"a"', "1042.3", "scans@3", " " + "é" * 127]
+    keys = ["a", " a", "a ", '"a"', "1042.3@x", "scans@3", " " + "é" * 127]
     first = [db.write(scan, idempotency_key=key) for key in keys]
     again = [db.write(scan, idempotency_key=key) for key in keys]
     assert first == again

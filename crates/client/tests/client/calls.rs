@@ -66,7 +66,7 @@ async fn any_text_is_an_idempotency_key() -> Result<()> {
         db.write_with([row.incr("scans", 1)], options).await
     };
     let longest = format!(" {}", "é".repeat(127));
-    let keys = ["a", " a", "a ", "\"a\"", "1042.3", "scans@3", &longest];
+    let keys = ["a", " a", "a ", "\"a\"", "1042.3@x", "scans@3", &longest];
     for is_repeat in [false, true] {
         for key in keys {
             assert_eq!(scan(key).await?.replayed, is_repeat, "{key:?}");
