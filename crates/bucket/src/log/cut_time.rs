@@ -1,13 +1,15 @@
 //! A lower bound on when a tide was cut, by the reader's clock. No I/O.
 //!
-//! A reader that is in step with the tides rarely finds a free slot. So it estimates its age from
-//! the send time in each tide and the usual [delay](super::delay). If the delay was learned from
-//! tides that were stored seconds late, that estimate makes old tides look new. The bound here
-//! rests on no estimate, and so shows when the estimate is wrong:
+//! A reader that is in step with the tides rarely finds a free slot, and its estimate of the usual
+//! [delay](super::delay) may have been learned from tides that were stored seconds late. So the
+//! reader's age comes from this bound, which rests on no estimate:
 //!
 //! - If a slot was free at some time, a tide whose header acknowledges that slot was cut later.
 //! - The send times of a term's tides say how much later each was cut than the one before.
+//!   They come from another machine's timer, so only nine tenths of that is counted, and nothing
+//!   that would move the bound into the future.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidemark_crdt::TideNo;
@@ -18,8 +20,9 @@ use crate::format::TideHeader;
 
 #[derive(Default)]
 pub(super) struct CutTimeBound {
-    /// The latest slot that was verified to be free, and when it was free.
-    free_slot: Option<(TideNo, Instant)>,
+    /// The slots that were verified to be free and that no tide has acknowledged, each with the
+    /// last time at which it was free.
+    free_slots: BTreeMap<TideNo, Instant>,
     /// The term and the send time of the last tide.
     last_tide: Option<(Nonce, u64)>,
     /// The last tide was cut after this time.
@@ -29,24 +32,29 @@ pub(super) struct CutTimeBound {
 impl CutTimeBound {
     /// Notes that `slot` had never been filled at the time `free_at`.
     pub fn on_free_slot(&mut self, slot: TideNo, free_at: Instant) {
-        if self.free_slot.is_none_or(|(_, known)| known < free_at) {
-            self.free_slot = Some((slot, free_at));
-        }
+        let known = self.free_slots.entry(slot).or_insert(free_at);
+        *known = free_at.max(*known);
     }
 
-    /// Notes the next tide, which was sent at `sent_ms` by its gatherer's clock. Returns the latest
-    /// time at which the log is certain not to have had any later tide.
-    pub fn on_tide(&mut self, header: &TideHeader, sent_ms: u64) -> Option<Instant> {
+    /// A time after which the last tide was cut.
+    pub fn cut_after(&self) -> Option<Instant> {
+        self.cut_after
+    }
+
+    /// Notes the next tide, which was sent at `sent_ms` by its gatherer's clock and has come
+    /// `now`. Returns the latest time at which the log is certain not to have had any later tide.
+    pub fn on_tide(&mut self, header: &TideHeader, sent_ms: u64, now: Instant) -> Option<Instant> {
         let in_same_term = self.last_tide.filter(|&(term, _)| term == header.term);
         let before_ms = in_same_term.map_or(sent_ms, |(_, ms)| ms);
         // A tide that `repair` has rebuilt may have a send time of zero.
         self.last_tide = Some((header.term, sent_ms.max(before_ms)));
-        let elapsed_ms = sent_ms.saturating_sub(before_ms);
-        let by_send_time =
-            self.cut_after.and_then(|at| at.checked_add(Duration::from_millis(elapsed_ms)));
-        let free_at = |last: TideNo| Some(self.free_slot.filter(|&(slot, _)| slot <= last)?.1);
-        let certain = by_send_time.max(free_at(header.tide + 1));
+        let elapsed = Duration::from_millis(sent_ms.saturating_sub(before_ms)) / 10 * 9;
+        let carried = |at: Instant| at.checked_add(elapsed).filter(|&it| it <= now).unwrap_or(at);
+        let by_send_time = self.cut_after.map(carried);
+        let free_at = |last: TideNo| self.free_slots.range(..=last).map(|(_, &at)| at).max();
         self.cut_after = by_send_time.max(free_at(header.acknowledged));
+        let certain = self.cut_after.max(free_at(header.tide + 1));
+        self.free_slots.retain(|&slot, _| slot > header.acknowledged);
         certain
     }
 }
@@ -55,6 +63,8 @@ impl CutTimeBound {
 mod tests {
     use super::*;
 
+    const MINUTE: Duration = Duration::from_secs(60);
+
     fn header(term: u64, tide: TideNo, acknowledged: TideNo) -> TideHeader {
         TideHeader { tide, acknowledged, ..TideHeader::first(Nonce(term)) }
     }
@@ -62,25 +72,33 @@ mod tests {
     #[test]
     fn send_times_count_only_from_a_tide_that_acknowledges_the_free_slot() {
         let (mut bound, start) = (CutTimeBound::default(), Instant::now());
-        assert_eq!(bound.on_tide(&header(1, 2, 1), 0), None);
+        assert_eq!(bound.on_tide(&header(1, 2, 1), 0, start + MINUTE), None);
         bound.on_free_slot(3, start);
         // These were in flight together, and may all have been cut long before they were stored.
-        assert_eq!(bound.on_tide(&header(1, 3, 2), 1000), Some(start));
-        assert_eq!(bound.on_tide(&header(1, 4, 2), 5000), Some(start));
-        assert_eq!(bound.on_tide(&header(1, 5, 3), 6000), Some(start));
-        let later = start + Duration::from_secs(2);
-        assert_eq!(bound.on_tide(&header(1, 6, 5), 8000), Some(later));
+        assert_eq!(bound.on_tide(&header(1, 3, 2), 1000, start + MINUTE), Some(start));
+        assert_eq!(bound.on_tide(&header(1, 4, 2), 5000, start + MINUTE), Some(start));
+        assert_eq!(bound.on_tide(&header(1, 5, 3), 6000, start + MINUTE), Some(start));
+        let later = start + Duration::from_millis(1800);
+        assert_eq!(bound.on_tide(&header(1, 6, 5), 8000, start + MINUTE), Some(later));
         // Another gatherer has another clock.
-        assert_eq!(bound.on_tide(&header(2, 7, 6), 90_000), Some(later));
+        assert_eq!(bound.on_tide(&header(2, 7, 6), 90_000, start + MINUTE), Some(later));
     }
 
     #[test]
     fn a_rebuilt_tide_without_a_send_time_does_not_move_the_bound_into_the_future() {
         let (mut bound, start) = (CutTimeBound::default(), Instant::now());
         bound.on_free_slot(3, start);
-        bound.on_tide(&header(1, 4, 3), 3_600_000);
-        bound.on_tide(&header(1, 5, 4), 0);
-        let later = start + Duration::from_millis(100);
-        assert_eq!(bound.on_tide(&header(1, 6, 5), 3_600_100), Some(later));
+        bound.on_tide(&header(1, 4, 3), 3_600_000, start + MINUTE);
+        bound.on_tide(&header(1, 5, 4), 0, start + MINUTE);
+        let later = start + Duration::from_millis(90);
+        assert_eq!(bound.on_tide(&header(1, 6, 5), 3_600_100, start + MINUTE), Some(later));
+    }
+
+    #[test]
+    fn a_jump_of_the_gatherers_timer_does_not_move_the_bound() {
+        let (mut bound, start) = (CutTimeBound::default(), Instant::now());
+        bound.on_free_slot(3, start);
+        bound.on_tide(&header(1, 4, 3), 0, start);
+        assert_eq!(bound.on_tide(&header(1, 5, 4), 86_400_000, start + MINUTE), Some(start));
     }
 }

@@ -48,6 +48,8 @@ pub(super) enum Probe {
     Fetch(u64),
     /// A HEAD of this slot, whose only purpose is to improve the estimate of the delay.
     Calibrate(u64),
+    /// A HEAD of this slot that should miss, and so show how new the entries before it are.
+    Ahead(u64),
 }
 
 /// The probes of one slot. All times are those at which probes were sent.
@@ -81,6 +83,8 @@ pub(super) struct Schedule {
     /// estimate may be based on entries that were read or stored late, so every slot gets a lag
     /// check.
     has_calibration_miss: bool,
+    /// How many of [`Probe::Ahead`] in a row have hit.
+    hits_ahead: u64,
     slots: BTreeMap<u64, SlotProbes>,
     /// How many slots, from `head` on, may be probed.
     window: u64,
@@ -111,6 +115,7 @@ impl Schedule {
             delay: DelayEstimator::default(),
             calibration_hits: 0,
             has_calibration_miss: false,
+            hits_ahead: 0,
             slots: BTreeMap::new(),
             window: 1,
             max_window,
@@ -159,6 +164,17 @@ impl Schedule {
     /// Requests extra probes, so that `end_seen_at` reaches `now` as soon as possible.
     pub fn find_end(&mut self, now: Ms) {
         self.end_wanted_at = now;
+    }
+
+    /// A HEAD of the first slot that should be free `now`. Each such probe that has hit since the
+    /// last miss adds one slot, because the reader is further behind than it estimates.
+    pub fn probe_ahead(&mut self, now: Ms) -> Option<Probe> {
+        let expected = self.expected_send(self.head)? + self.delay.fetch_delay()?;
+        let overdue = ((now + 2.0 * self.jitter() - expected) / self.gap()).ceil() as u64;
+        let ahead = overdue.saturating_add(self.hits_ahead);
+        let slot = (ahead < self.max_window).then(|| self.head + ahead)?;
+        self.slots.entry(slot).or_default();
+        Some(Probe::Ahead(slot))
     }
 
     /// Calls `send` for each probe that is due, and returns when the next one will be.
@@ -318,7 +334,10 @@ impl Schedule {
     /// Records the answer to `probe`, which was sent at `sent`. For a hit, the caller should move
     /// `sent` later by any time that the request may have spent waiting for a connection.
     pub fn on_answer(&mut self, probe: Probe, sent: Ms, is_present: bool) {
-        let (Probe::Fetch(slot) | Probe::Calibrate(slot)) = probe;
+        let (Probe::Fetch(slot) | Probe::Calibrate(slot) | Probe::Ahead(slot)) = probe;
+        if probe == Probe::Ahead(slot) {
+            self.hits_ahead = if is_present { self.hits_ahead + 1 } else { 0 };
+        }
         if probe == Probe::Calibrate(slot) {
             self.calibration_hits = if is_present { self.calibration_hits + 1 } else { 0 };
             self.has_calibration_miss |= !is_present;

@@ -55,7 +55,7 @@ pub enum Found<T> {
 
 enum Answer<T> {
     Fetched { slot: u64, result: Result<Option<Slot<T>>> },
-    Calibrated { slot: u64, result: Result<Option<u64>> },
+    Checked { probe: Probe, result: Result<Option<u64>> },
 }
 
 /// Reads a log's slots in order.
@@ -123,6 +123,15 @@ impl<T: Entry> Tail<T> {
         let now = self.now();
         self.schedule.find_end(now);
         self.instant(now).unwrap_or(self.origin)
+    }
+
+    /// Sends one HEAD for the first slot that should still be free. If it is, a [`Found::Nothing`]
+    /// follows the entries before it. Unlike [`Self::find_end`], this fetches no entry twice.
+    pub(super) fn probe_ahead(&mut self) {
+        let now = self.now();
+        if let Some(probe) = self.schedule.probe_ahead(now) {
+            self.requests.push(request(&self.bucket, self.log, &self.permits, probe, now));
+        }
     }
 
     /// Probes no more often than every `interval` while the log is quiet.
@@ -204,20 +213,7 @@ impl<T: Entry> Tail<T> {
         self.schedule.min_interval = self.quiet_interval.max(floor).as_secs_f64() * 1000.0;
         let sent = self.now();
         let wake = self.schedule.poll(sent, |probe| {
-            let (bucket, log, permits) = (self.bucket.clone(), self.log, self.permits.clone());
-            let request = async move {
-                let _permit = OptionFuture::from(permits.map(Semaphore::acquire_owned)).await;
-                let answer = match probe {
-                    Probe::Fetch(slot) => {
-                        Answer::Fetched { slot, result: read_slot(&bucket, log.slot(slot)).await }
-                    }
-                    Probe::Calibrate(slot) => {
-                        Answer::Calibrated { slot, result: bucket.head(log.slot(slot)).await }
-                    }
-                };
-                (sent, answer)
-            };
-            self.requests.push(request.boxed());
+            self.requests.push(request(&self.bucket, self.log, &self.permits, probe, sent));
         });
         let wait = wake.map_or(Ms::INFINITY, |wake| wake - sent).clamp(0.001, 1000.0);
         Instant::now() + Duration::from_secs_f64(wait / 1000.0)
@@ -227,10 +223,10 @@ impl<T: Entry> Tail<T> {
     /// damaged.
     fn on_answer(&mut self, sent: Ms, answer: Answer<T>) -> Option<ObjectKey> {
         match answer {
-            Answer::Calibrated { slot, result: Ok(size) } => {
-                self.record_presence(Probe::Calibrate(slot), sent, size.is_some());
+            Answer::Checked { probe, result: Ok(size) } => {
+                self.record_presence(probe, sent, size.is_some());
             }
-            Answer::Calibrated { .. } => {}
+            Answer::Checked { .. } => {}
             Answer::Fetched { slot, .. } if slot < self.head() => {}
             Answer::Fetched { slot, result: Ok(held) } => {
                 self.record_presence(Probe::Fetch(slot), sent, held.is_some());
@@ -276,6 +272,30 @@ impl<T: Entry> Tail<T> {
     fn instant(&self, at: Ms) -> Option<Instant> {
         Duration::try_from_secs_f64(at / 1000.0).ok().map(|since| self.origin + since)
     }
+}
+
+/// The request for `probe`, which is sent at `sent`.
+fn request<T: Entry>(
+    bucket: &Bucket,
+    log: Log,
+    permits: &Option<Arc<Semaphore>>,
+    probe: Probe,
+    sent: Ms,
+) -> BoxFuture<'static, (Ms, Answer<T>)> {
+    let (bucket, permits) = (bucket.clone(), permits.clone());
+    let request = async move {
+        let _permit = OptionFuture::from(permits.map(Semaphore::acquire_owned)).await;
+        let answer = match probe {
+            Probe::Fetch(slot) => {
+                Answer::Fetched { slot, result: read_slot(&bucket, log.slot(slot)).await }
+            }
+            Probe::Calibrate(slot) | Probe::Ahead(slot) => {
+                Answer::Checked { probe, result: bucket.head(log.slot(slot)).await }
+            }
+        };
+        (sent, answer)
+    };
+    request.boxed()
 }
 
 /// Reads and decodes the slot `key`. Bytes that fail their checksum are fetched once more.

@@ -5,6 +5,9 @@
 //! for the next slot, but a 404 may also mean "already swept". So a 404 is *verified* by a manifest
 //! that is read after it and does not cover the slot (rule R2 in `docs/protocol.md`).
 //!
+//! Tides that come after a 404 carry the freshness forward by their send times
+//! (see `cut_time`). It never rests on the estimate that times the probes.
+//!
 //! Not every 404 needs that. Once the reader has verified one, each tide that arrives on time shows
 //! that it is still at the end of the log. It checks again when no tide has come for
 //! [`VERIFY_404_AFTER`]. Checks run beside the reading, one at a time, and end in a
@@ -25,7 +28,7 @@ use super::holes::{check_same_chain, examine_damaged_slot};
 use super::seal::{check_not_fenced, check_seal_unchanged};
 use super::{Found, FreeSlot, Log, Tail, examine_free_slot, read_slot};
 use crate::format::{Manifest, Seal, SendTiming, Tide, TideHeader, TideId, invariants};
-use crate::timing::{MAX_PROBE_INTERVAL, TRUST_404_FOR, VERIFY_404_AFTER};
+use crate::timing::{MAX_FRESH_AGE, MAX_PROBE_INTERVAL, TRUST_404_FOR, VERIFY_404_AFTER};
 use crate::{Bucket, Error, Nonce, ObjectKey, Result, RunningClock, Task};
 
 /// The range of the limit on the tides that are fetched at once. Each needs a connection of its
@@ -41,6 +44,10 @@ const REPLAY_WINDOW_BYTES: u64 = 512 << 10;
 const MANIFEST_CHECK_INTERVAL: Duration = Duration::from_secs(6);
 /// A check does not start sooner than this after the start of the previous one.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// The reader looks for a free slot when its age would come this close to stale.
+const FRESHNESS_MARGIN: Duration = Duration::from_millis(150);
+/// It does that at most this often.
+const MIN_PROBE_AHEAD_INTERVAL: Duration = Duration::from_millis(290);
 /// While no tide comes, the search for a lost seal starts again this often.
 const FENCE_CHECK_INTERVAL: Duration = Duration::from_secs(4);
 
@@ -65,7 +72,7 @@ pub struct Progress {
     pub term: Nonce,
     /// The send timing of the last tide. It is not steady once that tide's term is sealed.
     pub send_timing: SendTiming,
-    /// The latest time at which the last tide is believed to have been the newest.
+    /// The latest time at which the last tide is known to have been the newest.
     pub current_at: Option<Instant>,
     /// The send times of the first and the latest in an unbroken series of probes that found the
     /// next slot free. A standby's failure detector measures this.
@@ -127,6 +134,8 @@ pub struct TideReader {
     /// The check that is running.
     check: Option<BoxFuture<'static, ManifestCheck>>,
     next_check: Instant,
+    /// When the reader may next look for a free slot, if it is [keeping fresh](Self::keeping_fresh).
+    next_probe_ahead: Option<Instant>,
     /// The latest search for a seal that this reader's tides have passed, and when the search
     /// began.
     fence_check: Option<(Instant, Task<()>)>,
@@ -164,9 +173,15 @@ impl TideReader {
             lost: None,
             check: None,
             next_check: Instant::now(),
+            next_probe_ahead: None,
             fence_check: None,
             catch_up,
         }
+    }
+
+    /// Sends extra probes where they are needed to keep the age within [`MAX_FRESH_AGE`].
+    pub fn keeping_fresh(self) -> Self {
+        Self { next_probe_ahead: Some(Instant::now()), ..self }
     }
 
     fn tail(bucket: &Bucket, term: Nonce, head: TideNo) -> Tail<Tide> {
@@ -224,16 +239,21 @@ impl TideReader {
             Found::Entry(tide, newest_until) => {
                 self.check_history(&tide.header)?;
                 self.check_invariants(&tide.header)?;
-                self.check_estimate(&tide, newest_until);
+                let sent_ms = tide.announcements.send_timing.at_ms;
+                let certain = self.cut_time.on_tide(&tide.header, sent_ms, Instant::now());
+                self.check_estimate(newest_until, certain);
+                self.keep_fresh(tide.announcements.send_timing);
                 if let Some(slot) = self.slot_to_probe_ahead(&tide, newest_until) {
                     self.start_check(probe_ahead(self.bucket.clone(), tide.header.term, slot));
                 }
                 // The tail infers `newest_until` from 404s, which may also mean "already swept".
                 // Trust it only once a manifest has ruled that out.
                 let newest_until = newest_until.filter(|_| self.verified_at.is_some());
-                let newest_until = newest_until.max(self.take_reached_free_slot(&tide.header));
+                let reached = self.take_reached_free_slot(&tide.header);
+                let newest_until = newest_until.max(reached);
                 self.verified_at = self.verified_at.max(newest_until);
-                self.move_to(tide.header.clone(), tide.announcements.send_timing, newest_until);
+                let current_at = certain.max(reached);
+                self.move_to(tide.header.clone(), tide.announcements.send_timing, current_at);
                 self.tail.set_max_window(self.max_window(&tide));
                 if newest_until.is_some_and(|until| until.elapsed() > self.catch_up.max_replay) {
                     let min_useful_tide = tide.header.tide + self.catch_up.min_skipped_tides;
@@ -286,13 +306,29 @@ impl TideReader {
         }
     }
 
-    /// Checks the tail's estimate that `tide` was the newest until `newest_until`. If that is far
-    /// later than what is certain, no estimate is used until a free slot has been verified again.
-    fn check_estimate(&mut self, tide: &Tide, newest_until: Option<Instant>) {
-        let certain = self.cut_time.on_tide(&tide.header, tide.announcements.send_timing.at_ms);
+    /// Checks the tail's estimate that a tide was the newest until `newest_until`. If that is far
+    /// later than what is `certain`, no estimate is used until a free slot has been verified again.
+    fn check_estimate(&mut self, newest_until: Option<Instant>, certain: Option<Instant>) {
         let unproven = newest_until.zip(certain).map(|(until, certain)| until - certain);
         if unproven > Some(TRUST_404_FOR) {
             self.verified_at = None;
+        }
+    }
+
+    /// Looks for a free slot, unless the reader stays fresh without one until the tide after the one
+    /// that has just come with `send_timing`.
+    fn keep_fresh(&mut self, send_timing: SendTiming) {
+        let (now, gap) = (Instant::now(), Duration::from_millis(send_timing.gap_ms.into()));
+        let oldest = |at: Instant| now - at + gap + FRESHNESS_MARGIN;
+        let stays_fresh = self.cut_time.cut_after().is_some_and(|at| oldest(at) <= MAX_FRESH_AGE);
+        // If the log skips ticks, the usual probes find a free slot between its tides.
+        let since_ms = send_timing.at_ms.saturating_sub(self.progress.borrow().send_timing.at_ms);
+        let is_quiet = !send_timing.steady && since_ms >= 2 * u64::from(send_timing.gap_ms);
+        let may_probe =
+            self.verified_at.is_some() && self.next_probe_ahead.is_some_and(|at| at <= now);
+        if may_probe && !stays_fresh && !is_quiet {
+            self.next_probe_ahead = Some(now + MIN_PROBE_AHEAD_INTERVAL);
+            self.tail.probe_ahead();
         }
     }
 

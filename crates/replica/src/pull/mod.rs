@@ -38,6 +38,7 @@ pub(crate) fn tide_reader(shared: &Shared) -> TideReader {
         }
     };
     TideReader::catching_up(shared.bucket.clone(), shared.lock().header().clone(), catch_up)
+        .keeping_fresh()
 }
 
 pub(crate) async fn run_pull(shared: Arc<Shared>, mut tide_reader: TideReader) {

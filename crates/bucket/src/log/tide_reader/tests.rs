@@ -1,6 +1,6 @@
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, sleep_until, timeout};
 
 use super::*;
 use crate::Env;
@@ -79,5 +79,53 @@ async fn tides_that_were_stored_late_do_not_make_a_reader_believe_that_it_is_cur
             // The reader is slow, as it would be on a store that throttles.
             sleep(Duration::from_secs(1)).await;
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_knows_its_age_after_tides_were_slow_to_store_for_a_while() {
+    let (store, env) = (InMemory::new(), Env::system(1));
+    let near = Bucket::new(Arc::new(store.clone()), env.clone());
+    crate::init(&near, Settings::default()).await.unwrap();
+    let first = near.manifest().await.unwrap().value.header.clone();
+    let wait_get_per_call = Duration::from_millis(80);
+    let far =
+        ThrottledStore::new(store, ThrottleConfig { wait_get_per_call, ..Default::default() });
+    let mut reader =
+        TideReader::new(Bucket::new(Arc::new(far), env.clone()), first.clone()).keeping_fresh();
+
+    // Storing a tide takes longer and longer, stays at 1.9 s, and is then suddenly quick again.
+    let (start, cut_ms) = (Instant::now(), |tide: TideNo| tide * u64::from(GAP_MS));
+    let stored_at = |tide| {
+        let delay_ms = (cut_ms(tide) % 22_000).saturating_sub(4000) / 2;
+        let delay_ms = if delay_ms < 7000 { delay_ms.min(1900) } else { 0 };
+        start + Duration::from_millis(cut_ms(tide) + delay_ms)
+    };
+    let (last, mut readable_at) = (1000, vec![start; 2]);
+    let store_at_its_time = |tide| {
+        let acknowledged = readable_at
+            .partition_point(|&at| at <= start + Duration::from_millis(cut_ms(tide)))
+            as u64
+            - 1;
+        readable_at.push(stored_at(tide).max(readable_at[tide as usize - 1]));
+        let header = TideHeader { tide, acknowledged, ..TideHeader::clone(&first) };
+        let timing =
+            SendTiming { at_ms: cut_ms(tide), gap_ms: GAP_MS, steady: true, ..Default::default() };
+        let (near, at) = (near.clone(), stored_at(tide));
+        env.spawn(async move {
+            sleep_until(at).await;
+            near.put(header.id().key(), Tide::encode(&header, timing, [].into_iter())).await.ok();
+        })
+    };
+    let _storing: Vec<_> = (2..=last).map(store_at_its_time).collect();
+
+    let progress = reader.progress();
+    while progress.borrow().header.tide < last - 1 {
+        reader.next().await;
+        let Progress { header, current_at: Some(current_at), .. } = &*progress.borrow() else {
+            continue;
+        };
+        let error = *current_at - readable_at[header.tide as usize + 1];
+        assert!(error.is_zero(), "tide {} was not the newest, by {error:?}", header.tide);
     }
 }
