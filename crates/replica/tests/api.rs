@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use tidemark_api::{JsonOp, parse_batch};
 use tidemark_bucket::format::{Features, Manifest, Segment, Settings};
 use tidemark_bucket::{Bucket, Env, ObjectKey, Prefix};
-use tidemark_crdt::{Batch, Position, RowKey, WriteKey, limits};
+use tidemark_crdt::{Batch, Change, Json, Op, Position, RowKey, WriteKey, limits};
 use tidemark_replica::{
     Config, Error, Event, Hold, Outcome, Pull, Replica, RequestOptions, Scan, Session,
 };
@@ -276,5 +276,33 @@ async fn no_other_write_is_told_saved_under_a_used_key() {
         assert_eq!(pay(other).await.unwrap_err().error, Error::KeyReused);
         pay(first).await.unwrap();
         tokio::time::sleep(Duration::from_secs(10)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_versions_do_not_make_a_small_batch_too_large() {
+    // Each version of a row is stored whole, and then in parts.
+    for (rows, fields) in [(60, 1), (20, 3)] {
+        let (_, [near, _far]) = two_replicas().await;
+        let keys =
+            Vec::from_iter((0..rows).map(|row| RowKey::new("t", &format!("k{row}")).unwrap()));
+        let mut session = RequestOptions::default();
+        for version in 0..200 {
+            let value = Json::of(&format!("{version}{}", "x".repeat(60_000))).unwrap();
+            let set = |n: usize| Op {
+                row: keys[n / fields].clone(),
+                change: Change::Set {
+                    field: format!("f{}", n % fields).into(),
+                    value: value.clone(),
+                },
+            };
+            let batch = Batch::new((0..rows * fields).map(set).collect()).unwrap();
+            session = after(near.write(batch, false, &session).await.unwrap().session);
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+        session.timeout = Duration::from_secs(600);
+        for row in near.read(&keys, &session).await.unwrap().value {
+            assert!(row.unwrap().registers["f0"].as_str().starts_with("\"199x"));
+        }
     }
 }

@@ -22,7 +22,7 @@ use tokio::sync::OnceCell;
 use super::KeySummary;
 use super::blocks::Caches;
 use crate::admission::context::ReadContext;
-use crate::admission::memory::charge_or_stop;
+use crate::admission::memory::{Held, hold_or_stop};
 
 /// A read of more blocks than this is a scan. Its blocks are not cached, so that they do not evict
 /// the hot ones.
@@ -235,21 +235,29 @@ impl CachedSst {
         Ok(block)
     }
 
-    /// The SST's deltas for the `wanted` keys, each with the number that its key came with.
-    /// `sources` are this SST and those that follow it in its layer.
+    /// The SST's deltas for the `wanted` keys, each with the number that its key came with and
+    /// its memory. `sources` are this SST and those that follow it in its layer. `resident` is an
+    /// earlier [`Self::resident`], which is used even if the object has been evicted since.
     pub async fn deltas<'a>(
         &self,
         wanted: Vec<(usize, &'a RowKey)>,
         sources: &[Arc<dyn Source>],
-    ) -> Result<Vec<(usize, Delta)>> {
-        let index = &self.index().await?;
+        resident: Option<&InMemorySst>,
+    ) -> Result<Vec<(usize, Delta, Held)>> {
+        let index = &match resident {
+            Some(rows) => rows.index_in_memory().clone(),
+            None => self.index().await?,
+        };
         let mut by_block: BTreeMap<usize, Vec<_>> = BTreeMap::new();
         for (at, key) in wanted {
             by_block.entry(index.find(key.as_bytes())).or_default().push((at, key));
         }
         // Each block is dropped as soon as its rows are decoded.
         let fetch = |(block, wanted): (usize, Vec<(usize, &'a RowKey)>)| async move {
-            let block = self.shared_block(index, block).await?;
+            let block = match resident {
+                Some(rows) => self.resident_block(rows, block)?,
+                None => self.shared_block(index, block).await?,
+            };
             let mut rows = Vec::new();
             for (at, key) in wanted {
                 if let Some(value) = block.get(key.as_bytes()) {
@@ -257,8 +265,12 @@ impl CachedSst {
                 }
             }
             drop(block);
-            charge_or_stop(rows.iter().map(|(_, delta)| delta.memory()).sum()).await;
-            Ok::<_, Error>(rows)
+            let mut held_rows = Vec::with_capacity(rows.len());
+            for (at, delta) in rows {
+                let held = hold_or_stop(delta.memory()).await;
+                held_rows.push((at, delta, held));
+            }
+            Ok::<_, Error>(held_rows)
         };
         let fetches: Vec<_> = by_block.into_iter().map(fetch).collect();
         Ok(try_join_all(fetches).await?.into_iter().flatten().collect())
@@ -267,7 +279,7 @@ impl CachedSst {
     /// Reads one block, and coalesces concurrent fetches of it. If the fetch fails or is cancelled,
     /// the next waiting reader fetches.
     async fn shared_block(&self, index: &Index, number: usize) -> Result<Arc<Block>> {
-        let fetch = || async { Ok(self.blocks(index, number..number + 1).await?.remove(0)) };
+        let fetch = || async { Ok(self.held_blocks(index, number..number + 1).await?.0.remove(0)) };
         if self.on_disk || self.resident_size() > 0 {
             return fetch().await;
         }
@@ -285,6 +297,23 @@ impl CachedSst {
         let block = cell.get_or_try_init(fetch).await.cloned();
         self.loaded.lock().fetching.remove(&number);
         block
+    }
+
+    /// Large blocks are held by their stored size before they are fetched, and for the rest once
+    /// they are decompressed.
+    async fn held_blocks(
+        &self,
+        index: &Index,
+        blocks: Range<usize>,
+    ) -> Result<(Vec<Arc<Block>>, [Held; 2])> {
+        let (usual, range) =
+            (blocks.len() * USUAL_BLOCK_MEMORY, self.sst.blocks_range(index, blocks.clone()));
+        let stored = (range.end - range.start) as usize;
+        let for_stored = hold_or_stop(stored.saturating_sub(usual)).await;
+        let blocks = self.load_blocks(index, blocks).await?;
+        let decompressed: usize = blocks.iter().map(|block| block.memory()).sum();
+        let for_rest = hold_or_stop(decompressed.saturating_sub(stored.max(usual))).await;
+        Ok((blocks, [for_stored, for_rest]))
     }
 
     async fn load_blocks(&self, index: &Index, blocks: Range<usize>) -> Result<Vec<Arc<Block>>> {
@@ -348,16 +377,9 @@ impl Source for CachedSst {
         }
     }
 
-    /// Large blocks are charged by their stored size before they are fetched, and for the rest
-    /// once they are decompressed.
     async fn blocks(&self, index: &Index, blocks: Range<usize>) -> Result<Vec<Arc<Block>>> {
-        let (usual, range) =
-            (blocks.len() * USUAL_BLOCK_MEMORY, self.sst.blocks_range(index, blocks.clone()));
-        let stored = (range.end - range.start) as usize;
-        charge_or_stop(stored.saturating_sub(usual)).await;
-        let blocks = self.load_blocks(index, blocks).await?;
-        let decompressed: usize = blocks.iter().map(|block| block.memory()).sum();
-        charge_or_stop(decompressed.saturating_sub(stored.max(usual))).await;
+        let (blocks, held) = self.held_blocks(index, blocks).await?;
+        held.into_iter().for_each(Held::until_read_ends);
         Ok(blocks)
     }
 

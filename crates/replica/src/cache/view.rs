@@ -5,22 +5,29 @@
 //! While they are in memory, a lookup that passes the run's filter goes to them instead.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::{Arc, OnceLock, Weak};
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
 use tidemark_bucket::Result;
 use tidemark_bucket::format::{Manifest, Run};
 use tidemark_bucket::sst::{Joined, KeyHash, KeyRange, Layer, Source};
 use tidemark_crdt::{Row, RowKey, Span, TideNo};
 
 use super::{CachedSst, Caches, SharedFilter};
-use crate::admission::memory::cooperate;
+use crate::admission::memory::{charge_or_stop, cooperate, refund};
 
 /// A row is read from a run's tides if at most this many may have it. Each costs the decompression
 /// of a block, so for a row that changes in nearly every tide one GET is cheaper.
 const MAX_TIDES_PER_LOOKUP: usize = 12;
+/// One read fetches from tides that are not in memory until it expects this much memory of them.
+const MAX_FETCHED_AHEAD: usize = 64 << 20;
+/// About the most memory that a row's delta takes unless it is split.
+const MAX_DELTA_MEMORY: usize = 128 << 10;
+/// About how much larger rows are in memory than in an SST.
+const EXPANSION: usize = 4;
 
 /// The runs of a snapshot, either in the bucket or on this replica's disk.
 pub(crate) struct Snapshot {
@@ -188,8 +195,9 @@ pub(crate) struct View {
 }
 
 impl View {
-    /// The layers of each of `keys`, joined. All SSTs that may have one of the keys are read
-    /// concurrently.
+    /// The layers of each of `keys`, joined. The SSTs that may have one of the keys are fetched
+    /// concurrently. A row may have a version in each of thousands of tides, so each is joined as
+    /// soon as those beneath it are, and a tide in memory is decoded only then.
     ///
     /// If an SST fails, the rows that did not need it are still returned, beside its error.
     pub async fn joined(&self, keys: &[&RowKey]) -> (Vec<Option<Joined>>, Result<()>) {
@@ -197,6 +205,7 @@ impl View {
         let numbered = || keys.iter().copied().enumerate();
         let mut lookups = Vec::new();
         self.snapshot.runs.iter().for_each(|run| run.plan(keys, &hashes, &mut lookups));
+        let in_snapshot = lookups.len();
         for tide in &self.tides {
             let wanted: Vec<_> =
                 numbered().filter(|&(at, key)| tide.may_contain(key, hashes[at])).collect();
@@ -205,11 +214,37 @@ impl View {
             }
         }
 
-        let fetches: Vec<_> =
-            lookups.iter().map(|(sst, rest, wanted)| sst.deltas(wanted.clone(), rest)).collect();
+        let resident: Vec<_> = lookups.iter().map(|(sst, ..)| sst.resident()).collect();
+        let read = |number: usize| {
+            let (sst, rest, wanted) = &lookups[number];
+            sst.deltas(wanted.clone(), rest, resident[number].as_deref())
+        };
+        // The lookups that need a request, each with the memory that it is expected to take. A
+        // snapshot has few runs, so they are all fetched at once.
+        let mut remote: VecDeque<_> = (lookups.iter().enumerate())
+            .filter(|&(number, _)| resident[number].is_none())
+            .map(|(number, (sst, _, wanted))| {
+                let whole_sst = EXPANSION * sst.sst().meta.blocks_size as usize;
+                let memory = whole_sst.min(wanted.len() * MAX_DELTA_MEMORY);
+                (number, if number < in_snapshot { 0 } else { memory })
+            })
+            .collect();
+        let (mut fetches, mut ahead) = (FuturesOrdered::new(), 0);
         let (mut rows, mut outcome) =
             (vec![Some(Joined::new(Row::default(), 0)); keys.len()], Ok(()));
-        for (fetched, (.., wanted)) in join_all(fetches).await.into_iter().zip(&lookups) {
+        let mut charged = vec![0; keys.len()];
+        for (number, (.., wanted)) in lookups.iter().enumerate() {
+            while ahead < MAX_FETCHED_AHEAD
+                && let Some(&(next, memory)) = remote.get(fetches.len())
+            {
+                fetches.push_back(read(next));
+                ahead += memory;
+            }
+            match remote.pop_front_if(|(next, _)| *next == number) {
+                Some((_, memory)) => ahead -= memory,
+                None => fetches.push_front(read(number)),
+            }
+            let fetched = fetches.next().await.expect("this lookup has begun");
             if fetched.is_err() {
                 wanted.iter().for_each(|&(at, _)| rows[at] = None);
             }
@@ -217,11 +252,19 @@ impl View {
                 outcome = Err(error);
                 Vec::new()
             });
-            for (at, delta) in deltas {
-                if let Some(row) = &mut rows[at] {
-                    cooperate(delta.memory()).await;
-                    row.push(delta);
-                }
+            for (at, delta, held) in deltas {
+                let Some(row) = &mut rows[at] else { continue };
+                cooperate(delta.memory()).await;
+                row.push(delta);
+                // The deltas above a split one are joined only when its parts are read.
+                let Some(memory) = row.whole().map(Row::memory) else {
+                    held.until_read_ends();
+                    continue;
+                };
+                drop(held);
+                let before = std::mem::replace(&mut charged[at], memory);
+                refund(before.saturating_sub(memory));
+                charge_or_stop(memory.saturating_sub(before)).await;
             }
         }
         (rows, outcome)

@@ -12,7 +12,7 @@ use tidemark_crdt::{ElementKey, Row, RowKey, RowValue, TideNo, limits};
 use tokio::time::Instant;
 
 use super::{answer, read_when_fresh, row_memory};
-use crate::admission::memory::{MemoryEstimate, Priority, charge_or_stop};
+use crate::admission::memory::{MemoryEstimate, Priority, charge_or_stop, hold_or_stop};
 use crate::cache::View;
 use crate::rows::read_view;
 use crate::shared::Shared;
@@ -55,8 +55,9 @@ impl Found {
             return Ok(Self::TooLarge);
         }
         // Beyond this, the row is probably too large, and most of its parts will not be needed.
+        let _parts;
         if joined.parts_size() <= 2 * max_size as u64 {
-            charge_or_stop(joined.parts_size() as usize).await;
+            _parts = hold_or_stop(joined.parts_size() as usize).await;
             joined.prefetch().await?;
         }
         let (mut row, mut size) = (None, 0);
@@ -147,6 +148,8 @@ impl<'a> LargeRows<'a> {
         // Each row takes several round trips, so the smaller the rows, the more are read at once.
         let largest = rows.iter().map(|(_, row)| row.parts_size() as usize).max().unwrap_or(0);
         let concurrency = BATCH_READER_MEMORY / largest.clamp(1, READER_MEMORY);
+        // The parts are those of all versions of a row, and can be far larger than the answer.
+        let concurrency = concurrency.min(limits::ANSWER / largest.clamp(1, limits::ANSWER));
         let read = |(key, row)| async move { (key, Found::read(key, row, max_size).await) };
         let reads: Vec<_> = rows.into_iter().map(read).collect();
         let mut reads = stream::iter(reads).buffer_unordered(concurrency);

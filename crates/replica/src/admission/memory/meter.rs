@@ -4,6 +4,9 @@
 //! large blocks. If the reservation cannot grow, the read does not wait while it holds memory,
 //! because that could deadlock. The read is cancelled, and starts again once it has a reservation
 //! twice as large.
+//!
+//! Memory that is needed only on the way to the answer, such as a row's old versions, is [`Held`]
+//! instead. It needs room too, but says nothing about whether the answer is too large.
 
 use std::future::pending;
 use std::pin::pin;
@@ -26,7 +29,8 @@ pub(crate) struct MemoryEstimate {
     pub buffers: usize,
     /// An estimate of the sum of the read's calls to [`charge`].
     pub expected: usize,
-    /// The read fails as too large once its charges exceed this.
+    /// The read fails as too large once its charges exceed this. A background read can be split,
+    /// so what it holds counts too.
     pub max: usize,
     pub priority: Priority,
 }
@@ -38,6 +42,8 @@ pub(crate) struct Meter {
     /// The bytes that `reservation` covers.
     reserved: usize,
     charged: usize,
+    /// The bytes of every [`Held`].
+    held: usize,
     stopped: bool,
 }
 
@@ -66,6 +72,43 @@ pub(crate) async fn charge_or_stop(bytes: usize) {
     cooperate(bytes).await;
 }
 
+/// Takes back `bytes` of earlier charges, whose memory is free again.
+pub(crate) fn refund(bytes: usize) {
+    with_meter(|meter| meter.charged = meter.charged.saturating_sub(bytes));
+}
+
+/// Memory that a read uses until this is dropped, and that is no part of its answer.
+#[must_use]
+pub(crate) struct Held(usize);
+
+impl Held {
+    /// Counts the memory until the read ends.
+    pub fn until_read_ends(self) {
+        std::mem::forget(self);
+    }
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        with_meter(|meter| meter.held = meter.held.saturating_sub(self.0));
+    }
+}
+
+/// As [`charge_or_stop`], for memory that is no part of the answer.
+pub(crate) async fn hold_or_stop(bytes: usize) -> Held {
+    with_meter(|meter| meter.held += bytes);
+    let held = Held(bytes);
+    charge_or_stop(0).await;
+    cooperate(bytes).await;
+    held
+}
+
+/// Changes the meter of the read that this task is running. A stopped meter keeps its figures,
+/// since they decide what happens next.
+fn with_meter(change: impl FnOnce(&mut Meter)) {
+    ReadContext::with(|context| context.meter.as_mut().filter(|it| !it.stopped).map(change));
+}
+
 /// Counts the work on `bytes` of rows against this task's cooperative budget, and yields once the
 /// budget is used up. The task's other futures then stop too, at their next request.
 pub(crate) async fn cooperate(bytes: usize) {
@@ -84,11 +127,16 @@ impl Meter {
         self.stopped
     }
 
+    fn is_too_large(&self) -> bool {
+        let held = if self.priority() == Priority::Background { self.held } else { 0 };
+        self.charged + held > self.estimate.max
+    }
+
     fn charge(&mut self, bytes: usize) -> bool {
         self.charged += bytes;
-        let needed = self.estimate.buffers + self.charged;
+        let needed = self.estimate.buffers + self.charged + self.held;
         self.stopped = self.stopped
-            || self.charged > self.estimate.max
+            || self.is_too_large()
             || (needed > self.reserved && !self.reservation.resize(needed));
         self.reserved = self.reserved.max(needed);
         !self.stopped
@@ -109,16 +157,23 @@ impl AnswerBudget {
             let mut meter = None;
             if let Some(estimate) = estimate {
                 let reservation = self.reserve(reserved, estimate.priority, deadline).await?;
-                meter = Some(Meter { estimate, reservation, reserved, charged: 0, stopped: false });
+                meter = Some(Meter {
+                    estimate,
+                    reservation,
+                    reserved,
+                    charged: 0,
+                    held: 0,
+                    stopped: false,
+                });
             }
             let (result, context) = ReadContext::new(meter).run(pin!(read())).await;
             has_fetched |= context.has_fetched;
             let mut memory = self.empty(Priority::Request);
-            if let Some(Meter { estimate, reservation, charged, .. }) = context.meter {
-                if charged > estimate.max {
-                    return Err(Error::TooLarge);
-                }
-                (memory, reserved) = (reservation, estimate.buffers + 2 * charged);
+            if context.meter.as_ref().is_some_and(Meter::is_too_large) {
+                return Err(Error::TooLarge);
+            }
+            if let Some(Meter { estimate, reservation, charged, held, .. }) = context.meter {
+                (memory, reserved) = (reservation, estimate.buffers + 2 * (charged + held));
                 let _shrinks_unless_stopped = result.is_some() && memory.resize(charged);
             }
             if let Some(result) = result {

@@ -23,7 +23,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
-pub(crate) use self::meter::{MemoryEstimate, Meter, charge, charge_or_stop, cooperate};
+pub(crate) use self::meter::{
+    Held, MemoryEstimate, Meter, charge, charge_or_stop, cooperate, hold_or_stop, refund,
+};
 use self::pool::{Pool, Share};
 use crate::Error;
 
