@@ -91,6 +91,9 @@ pub(crate) struct Budget {
     pub rows: usize,
     /// Own writes that no tide covers yet. Beyond this size, writes are rejected.
     pub own_writes: usize,
+    /// The record of which rows those writes changed, from when a tide covers them until no delete
+    /// can overrule them.
+    pub covered_writes: usize,
 }
 
 impl Budget {
@@ -103,6 +106,7 @@ impl Budget {
             key_lists: percent(5),
             rows: percent(10),
             own_writes: percent(10).max(8 * tidemark_crdt::limits::WRITE),
+            covered_writes: percent(10).max(32 << 20),
         }
     }
 }

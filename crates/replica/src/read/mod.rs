@@ -191,8 +191,7 @@ async fn read_when_fresh<T, F: Future<Output = Result<Option<ReadResult<T>>, Err
 
 /// Adds the version and the session of `state` to `value`.
 ///
-/// Returns `None` if the replica no longer has all that the session token names. That happens when
-/// the own log is sealed during the read: its saved segments are then hidden until a tide has them.
+/// Returns `None` unless `state` has all that the session token names.
 fn answer<T>(
     shared: &Shared,
     state: &State,

@@ -56,7 +56,7 @@ pub(super) async fn walk<T: Visitor>(
     let attempt = || async {
         let (mut view, mut walk, answer) = {
             let mut state = shared.lock();
-            let own = state.own_log().map_or(Vec::new(), |own| own.shown_rows(keys, 0));
+            let own = state.shown_rows(keys);
             // An own write needs its row's tombstone, so the walk must not skip that row.
             let mut empty_ranges = state.empty_ranges().clone();
             own.iter().for_each(|(key, _)| empty_ranges.exclude(key.as_bytes()));

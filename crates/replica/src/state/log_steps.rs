@@ -10,9 +10,12 @@ use super::{ClockReadings, OwnLog, Stamped, State};
 
 impl State {
     /// Starts the own log, if a tide has admitted the join request with `nonce`.
+    ///
+    /// It first waits for the tides to include what the previous log showed. A write has seen only
+    /// the tides and its own log, and must have seen all that its replica has shown.
     pub fn open_log(&mut self, nonce: Nonce) -> Option<LogId> {
         assert!(self.own.is_none() && self.retired.is_none(), "the previous log is still open");
-        let log = self.header.log_of(nonce)?;
+        let log = self.header.log_of(nonce).filter(|_| self.ended.is_none())?;
         self.own = Some(OwnLog::new(log));
         self.log_ends.insert(log, None);
         self.admitted_in.get_or_insert(self.header.owners[&log].floor);
@@ -77,9 +80,12 @@ impl State {
         self.wake.waiters = true;
     }
 
-    /// Takes the own log out of the state, so that it takes no more writes and reads no longer
-    /// show its segments. The caller completes the writes that are still waiting.
+    /// Takes the own log out of the state, so that it takes no more writes. Reads go on showing its
+    /// saved segments. The caller completes the writes that are still waiting.
     pub fn close_log(&mut self) -> Option<OwnLog> {
+        if let Some(own) = &mut self.own {
+            self.ended = own.take_shown();
+        }
         self.own.take().or(self.retired.take())
     }
 

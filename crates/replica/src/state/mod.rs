@@ -45,6 +45,7 @@ use self::health::Health;
 use self::layers::Layers;
 pub(crate) use self::layers::RangeView;
 pub(crate) use self::overlay::OwnOp;
+use self::own_log::EndedSegments;
 pub(crate) use self::own_log::{OwnLog, SavedSegment, Stamped, WriteOutcome};
 use self::recent_keys::RecentKeys;
 pub(crate) use self::row_cache::CachedRow;
@@ -73,6 +74,8 @@ pub(crate) struct State {
     own: Option<OwnLog>,
     /// The own log, from when a tide retires it until the pusher closes it.
     retired: Option<OwnLog>,
+    /// What reads still show of the previous log. The next is not opened while there is any.
+    ended: Option<EndedSegments>,
     /// The logs of this process that are not cleaned up yet, each with its last segment according
     /// to the tides. That is unknown until the log is retired, and if a resync skipped that tide.
     log_ends: BTreeMap<LogId, Option<Seq>>,
@@ -83,6 +86,8 @@ pub(crate) struct State {
     manifest: Arc<Manifest>,
     manifest_read_at: Instant,
     overruled_writes: u64,
+    /// See [`Budget::covered_writes`].
+    covered_writes_budget: usize,
     closing: bool,
     wake: WakeUps,
 }
@@ -117,6 +122,7 @@ impl State {
             admitted_in: None,
             own: None,
             retired: None,
+            ended: None,
             log_ends: BTreeMap::new(),
             clock: StampClock::new(&manifest.header, now),
             keys: RecentKeys::default(),
@@ -124,6 +130,7 @@ impl State {
             manifest,
             manifest_read_at: now,
             overruled_writes: 0,
+            covered_writes_budget: budget.covered_writes,
             closing: false,
             wake: WakeUps::default(),
         }
@@ -218,15 +225,27 @@ impl State {
 
     /// What a read would reflect now.
     pub fn version(&self) -> Version {
-        Version {
-            header: self.header.clone(),
-            own_segment: self.own.as_ref().and_then(OwnLog::shown),
-        }
+        let own_segment = match &self.ended {
+            Some(ended) => Some(ended.shown()),
+            None => self.own.as_ref().and_then(OwnLog::shown),
+        };
+        Version { header: self.header.clone(), own_segment }
     }
 
     /// The own writes to the row `key` that reads show on top of the tides, if there are any.
     pub fn shown_layer(&self, key: &RowKey) -> Option<Row> {
-        self.own.as_ref()?.shown_layer(key, self.header.tide)
+        match &self.ended {
+            Some(ended) => ended.shown_layer(key, self.header.tide),
+            None => self.own.as_ref()?.shown_layer(key, self.header.tide),
+        }
+    }
+
+    /// The own operations within `keys` that reads show on top of the tides.
+    pub fn shown_rows(&self, keys: &KeyRange) -> Vec<(RowKey, Vec<OwnOp>)> {
+        match &self.ended {
+            Some(ended) => ended.shown_rows(keys),
+            None => self.own.as_ref().map_or(Vec::new(), |own| own.shown_rows(keys, 0)),
+        }
     }
 
     /// As [`Self::shown_layer`], with the writes that are not saved yet.
@@ -248,5 +267,6 @@ impl State {
     pub fn has_saved(&self, position: Position) -> bool {
         self.header.vector.includes(position)
             || self.own.as_ref().is_some_and(|own| own.has_saved(position))
+            || self.ended.as_ref().is_some_and(|ended| ended.has_saved(position))
     }
 }

@@ -7,7 +7,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use tidemark_bucket::sst::KeyRange;
-use tidemark_crdt::{Change, Dot, Position, Row, RowKey, Seq, TideNo, Write};
+use tidemark_crdt::{Change, Position, Row, RowKey, Seq, TideNo, Write};
 
 /// A row's layer is cached until the next tide if it joins more operations than this.
 const MAX_UNCACHED_OPS: usize = 16;
@@ -16,8 +16,6 @@ const MAX_UNCACHED_OPS: usize = 16;
 #[derive(Clone)]
 pub(crate) struct OwnOp {
     pub position: Position,
-    /// The write's place in its segment.
-    pub write_index: usize,
     pub write: Arc<Write>,
     index: usize,
 }
@@ -25,10 +23,6 @@ pub(crate) struct OwnOp {
 impl OwnOp {
     pub fn change(&self) -> &Change {
         &self.write.ops[self.index].change
-    }
-
-    pub fn dot(&self) -> Dot {
-        Dot { position: self.position, index: self.write_index }
     }
 
     /// False for a proposal, which only a tide may show (rule K3 in `docs/protocol.md`).
@@ -67,9 +61,9 @@ struct CachedLayer {
 }
 
 impl Overlay {
-    pub fn add(&mut self, position: Position, write_index: usize, write: &Arc<Write>) {
+    pub fn add(&mut self, position: Position, write: &Arc<Write>) {
         for (index, op) in write.ops.iter().enumerate() {
-            let own = OwnOp { position, write_index, write: write.clone(), index };
+            let own = OwnOp { position, write: write.clone(), index };
             self.rows.entry(op.row.clone()).or_default().push_back(own);
         }
     }
@@ -85,17 +79,9 @@ impl Overlay {
         }
     }
 
-    /// The rows that have any operations.
-    pub fn keys(&self) -> impl Iterator<Item = &RowKey> {
-        self.rows.keys()
-    }
-
-    /// The operations on `key` in the segments after `after`, up to and including `upto`.
-    pub fn ops(&self, key: &[u8], after: Seq, upto: Seq) -> impl Iterator<Item = &OwnOp> + use<'_> {
-        self.rows.get(key).into_iter().flat_map(move |ops| between(ops, after, upto))
-    }
-
-    /// The operations of [`Self::ops`] as a layer that goes on top of `tide`, if there are any.
+    /// The operations on `key` in the segments after `after`, up to and including `upto`, as a
+    /// layer that goes on top of `tide`, if there are any.
+    ///
     /// Between two calls of [`Self::forget_layers`], `tide` and `after` must not change, and `upto`
     /// must be either `Seq::MAX` or no less than before.
     pub fn layer(&self, key: &RowKey, tide: TideNo, after: Seq, upto: Seq) -> Option<Row> {
@@ -114,7 +100,7 @@ impl Overlay {
         self.layers.get_mut().clear();
     }
 
-    /// The operations of [`Self::ops`] for each row within `keys` that has any, without the
+    /// The operations in those segments for each row within `keys` that has any, without the
     /// proposals.
     pub fn rows(&self, keys: &KeyRange, after: Seq, upto: Seq) -> Vec<(RowKey, Vec<OwnOp>)> {
         (self.rows.range::<[u8], _>((Bound::Included(&keys.from[..]), Bound::Unbounded)))

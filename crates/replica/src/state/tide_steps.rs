@@ -84,14 +84,8 @@ impl State {
         // A range that a scan has added during the staging is dropped, and found again later.
         self.empty_ranges = empty_ranges;
         let Some(own) = &mut self.own else { return };
-        let delete_of = |key: &[u8]| {
-            let at = deletes.binary_search_by(|(other, _)| other[..].cmp(key)).ok()?;
-            Some(&deletes[at])
-        };
-        let deletes: Vec<_> =
-            own.written_rows().filter_map(|key| delete_of(key.as_bytes())).collect();
         for (key, tombstone) in deletes {
-            self.overruled_writes += own.report_overruled(key, *tombstone);
+            self.overruled_writes += own.report_overruled(&key, tombstone);
         }
     }
 
@@ -129,7 +123,9 @@ impl State {
         }
         if let Some(own) = &mut self.own {
             own.on_tide_applied(&header);
+            own.limit_remembered(self.covered_writes_budget);
         }
+        self.ended = self.ended.take().and_then(|ended| ended.after(&header));
         self.clock.observe(&header, now);
         self.keys.advance_to(&header, now);
         self.header = header;

@@ -158,6 +158,8 @@ pub(crate) struct Oracle {
     pub clocks: Clocks,
     /// The writes that a loss or a rollback has taken away. No session has to see them any more.
     forfeited: WriteSet,
+    /// The writes that each process has shown, by its number. It must go on showing them.
+    pub shown_by: BTreeMap<u64, WriteSet>,
     /// Whether the simulator has damaged any bytes, so that `corrupt` is a valid answer.
     pub damage_done: bool,
     pub tally: Tally,

@@ -49,7 +49,7 @@ impl WriteSet {
         self
     }
 
-    fn union(self, other: &Self) -> Self {
+    pub fn union(self, other: &Self) -> Self {
         other.ids().fold(self, Self::with)
     }
 

@@ -169,13 +169,18 @@ impl Client {
         T: PartialEq + Debug + Send + 'static,
         F: Future<Output = Result<ReadResult<T>, Error>> + Send,
     {
-        let (asked, oracle) = (self.ask(pull), self.oracle.clone());
+        let (mut asked, oracle) = (self.ask(pull), self.oracle.clone());
         let serving = node.serve(|replica, process| async move {
+            if let Some(shown) = oracle.lock().shown_by.get(&process.number) {
+                asked.known = asked.known.union(shown);
+            }
             let answer = read(replica, asked.call.clone()).await.inspect_err(|error| {
                 oracle.check_process(&process, |oracle| oracle.check_error(&asked, error));
             })?;
             let shown = oracle.check_process(&process, |oracle| {
                 let shown = oracle.check_read(&asked, &answer, expect)?;
+                let so_far = oracle.shown_by.entry(process.number).or_default();
+                *so_far = shown.clone().union(so_far);
                 oracle.check_caught_up(&process, &shown).map(|()| shown)
             });
             let token = Token::new(answer.session, &process);

@@ -1,11 +1,14 @@
 //! What one client sees of its own writes.
 
-use tidemark_replica::{Error, Pull};
-use tidemark_sim::{Cut, Node, World};
+use tidemark_bucket::ObjectKey;
+use tidemark_crdt::RowKey;
+use tidemark_replica::{Error, Pull, Scan};
+use tidemark_sim::{Cut, Level, Node, Plan, Request, World, simulate};
 use tokio::time::sleep;
 
 use crate::{
-    all_ready, delete, key, millis, regions, run_scenario, secs, set, short_timers, shows,
+    all_ready, check_each, delete, key, millis, regions, run_scenario, secs, set, short_timers,
+    shows,
 };
 
 #[test]
@@ -91,5 +94,81 @@ fn a_write_that_a_concurrent_delete_overrules_is_counted_and_one_knowingly_delet
         }
         assert_eq!([us_east, london, sydney].map(overruled), [0, 1, 1]);
         world.quiesce().await
+    });
+}
+
+#[test]
+fn an_overruled_write_is_counted_although_its_replica_has_been_busy_since() {
+    check_each(0..1, |seed| {
+        simulate(seed, Plan::default(), Level::INFO, async |world| {
+            let [us_east, london, _] = regions(world);
+            all_ready(world).await?;
+            // London stamps the delete, and is paused before it can send it.
+            let is_push = |it: &Request| matches!(it, Request::Put { key: ObjectKey::Segment(_), bytes, .. } if bytes.windows(6).any(|it| it == b"parcel"));
+            let (mut deleter, mut writer) = (world.client(), world.client());
+            deleter.timeout = secs(60);
+            let busy = async {
+                london.pause_at(false, is_push).await;
+                writer.write(us_east, set("parcel", "scanned")).await.unwrap();
+                for batch in 0..4 {
+                    let ops =
+                        (0..50).flat_map(|n| set(&format!("{batch}-{n}"), &"x".repeat(60_000)));
+                    writer.write(us_east, ops.collect()).await.unwrap();
+                }
+                sleep(secs(2)).await;
+                london.resume();
+            };
+            futures::join!(busy, deleter.write(london, delete("parcel"))).1.unwrap();
+            sleep(secs(3)).await;
+            assert!(!shows(world, us_east, "parcel").await);
+            assert_eq!(us_east.replica_status().unwrap().overruled_writes, 1);
+            Ok(())
+        })
+    });
+}
+
+#[test]
+fn a_replica_whose_log_is_sealed_goes_on_showing_its_saved_writes() {
+    run_scenario(Plan::default(), async |world| {
+        let [us_east, ..] = regions(world);
+        all_ready(world).await?;
+        world.client().write(us_east, set("gone", "booked")).await.unwrap();
+        sleep(secs(1)).await;
+        us_east.lose_requests(|it| matches!(it, Request::Get { key: ObjectKey::Tide(..), .. }));
+        let ops = [delete("gone"), set("new", "booked")].concat();
+        let log = world.client().write(us_east, ops).await.unwrap().position.log;
+        world.seal(log);
+        world.client().write(us_east, set("other", "booked")).await.unwrap_err();
+        assert_eq!(us_east.home(), None);
+
+        let keys = vec![key("gone"), key("new")];
+        let rows = world.client().read(us_east, keys, Pull::None).await.unwrap().value;
+        assert!(matches!(rows[..], [None, Some(_)]), "{rows:?}");
+        let scan = Scan { prefix: RowKey::prefix("shipments", "").unwrap(), after: None, limit: 9 };
+        let page = world.client().scan(us_east, scan, Pull::None).await.unwrap().value;
+        assert_eq!(Vec::from_iter(page.rows.iter().map(|row| row.key.as_str())), ["new"]);
+        world.quiesce().await
+    });
+}
+
+#[test]
+fn a_write_in_a_new_log_has_seen_the_delete_that_the_sealed_log_showed() {
+    run_scenario(Plan::default(), async |world| {
+        let [us_east, ..] = regions(world);
+        all_ready(world).await?;
+        // The gatherer admits the next log before it has read the last segment of this one.
+        let log = us_east.home().unwrap();
+        let is_of_log = move |it: &Request| matches!(it, Request::Get { key: ObjectKey::Segment(at), .. } if at.log == log);
+        world.compactors.iter().for_each(|it| it.delay_answers(secs(3), is_of_log));
+        sleep(secs(1)).await;
+        world.client().write(us_east, delete("S1")).await.unwrap();
+        world.seal(log);
+        while world.client().write(us_east, set("S1", "booked again")).await.is_err() {
+            sleep(millis(50)).await;
+        }
+        world.compactors.iter().for_each(Node::reconnect);
+        world.converge().await?;
+        assert!(shows(world, us_east, "S1").await);
+        Ok(())
     });
 }

@@ -6,6 +6,7 @@
 //!               `covered`                                `saved`
 //! ```
 
+mod ended;
 mod overruled;
 #[cfg(test)]
 mod tests;
@@ -24,6 +25,8 @@ use tidemark_crdt::{
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+pub(crate) use self::ended::EndedSegments;
+use self::overruled::{RowHash, WrittenRows};
 use super::overlay::{Overlay, OwnOp};
 
 /// The memory that an operation takes here, besides its text.
@@ -33,8 +36,6 @@ const OP_OVERHEAD: usize = 300;
 const MAX_SEGMENT_SIZE: usize = 1 << 20;
 /// The bytes that an operation takes in a segment, besides its text.
 const STORED_OP_OVERHEAD: usize = 16;
-/// Covered writes are kept only to report those that are overruled, and only up to this memory.
-const MAX_COVERED_MEMORY: usize = 8 << 20;
 
 /// What became of a stamped write. If the sender is dropped instead, the outcome is unknown.
 pub(crate) enum WriteOutcome {
@@ -80,13 +81,16 @@ struct Sent {
 
 #[derive(Default)]
 struct OwnSegment {
+    /// Kept until a tide covers the segment.
     writes: Vec<Arc<Write>>,
+    /// The row of each operation. These outlast `writes`, to report the writes that are overruled.
+    rows: Vec<RowHash>,
     waiters: Vec<oneshot::Sender<WriteOutcome>>,
     memory: usize,
     /// The segment's approximate size in the bucket, before compression.
     size: usize,
     /// The indexes of the writes that were reported as overruled.
-    overruled: BTreeSet<usize>,
+    overruled: BTreeSet<u32>,
     /// Present from the cut until a tide covers the segment.
     sent: Option<Sent>,
     /// The tide that covered the segment.
@@ -123,8 +127,10 @@ pub(crate) struct OwnLog {
     /// The last saved segment that had any writes.
     last_with_writes: Seq,
     overlay: Overlay,
+    written: WrittenRows,
     uncovered_memory: usize,
-    covered_memory: usize,
+    /// How many operations the covered segments in `segments` had.
+    covered_ops: usize,
     /// The tide gap while the gatherer has stretched it, and otherwise zero.
     min_push_gap: Duration,
 }
@@ -144,8 +150,9 @@ impl OwnLog {
             saved: 0,
             last_with_writes: 0,
             overlay: Overlay::default(),
+            written: WrittenRows::default(),
             uncovered_memory: 0,
-            covered_memory: 0,
+            covered_ops: 0,
             min_push_gap: Duration::ZERO,
         }
     }
@@ -191,7 +198,8 @@ impl OwnLog {
         let write = Arc::new(Write { commit_mode, ..Write::new(applied.tide, timestamp, ops) });
         let (waiter, outcome) = oneshot::channel();
         let memory = memory_of(&write.ops);
-        self.overlay.add(position, dot.index, &write);
+        self.overlay.add(position, &write);
+        self.written.add(dot, &write, &mut self.open.rows);
         self.uncovered_memory += memory;
         self.open.memory += memory;
         self.open.size += size;
@@ -328,9 +336,10 @@ impl OwnLog {
             let segment = self.segment_mut(seq);
             segment.included_in = Some(header.tide);
             segment.sent = None;
-            let memory = segment.memory;
+            let (memory, ops) = (segment.memory, segment.rows.len());
+            std::mem::take(&mut segment.writes).iter().for_each(|it| self.overlay.forget(it));
             self.uncovered_memory -= memory;
-            self.covered_memory += memory;
+            self.covered_ops += ops;
         }
         // Nothing has checked that the header of a resync follows the last one, so its vector could
         // be behind.
@@ -344,16 +353,23 @@ impl OwnLog {
         self.overlay.forget_layers();
         // After a resync, `on_tide_received` has not been called.
         self.record_included(header);
-        while let Some(segment) = self.segments.pop_front_if(|segment| {
-            segment
-                .included_in
-                .is_some_and(|at| at <= header.tidemark || self.covered_memory > MAX_COVERED_MEMORY)
-        }) {
-            segment.writes.iter().for_each(|write| self.overlay.forget(write));
-            self.covered_memory -= segment.memory;
-            self.oldest += 1;
+        while self
+            .segments
+            .front()
+            .and_then(|it| it.included_in)
+            .is_some_and(|at| at <= header.tidemark)
+        {
+            self.forget_oldest();
         }
         assert!(self.oldest <= self.covered + 1, "a segment that no tide covers was forgotten");
+    }
+
+    /// Forgets the oldest segment, which a tide must have covered.
+    fn forget_oldest(&mut self) {
+        let segment = self.segments.pop_front().expect("a covered segment is remembered");
+        self.written.forget(&segment.rows, self.oldest);
+        self.covered_ops -= segment.rows.len();
+        self.oldest += 1;
     }
 
     /// The last segment that reads show on top of the tides, if any.

@@ -203,7 +203,6 @@ impl KeyedAttempt<'_> {
                 return Ok(KeyedAnswer { result, replayed });
             }
         };
-        // The own log may just have ended. What it showed then comes back with a tide.
         let session = |state: &mut State| {
             let is_shown = state.has_reached(request.options) && state.has_saved(position);
             is_shown.then(|| self.shared.session_at(&state.version()))
