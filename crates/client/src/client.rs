@@ -9,7 +9,8 @@ use reqwest::{Method, RequestBuilder};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::fleet::{Attempt, ExpectedLatency, Fleet, check_token};
+use crate::fleet::{Attempt, ExpectedLatency, Failure, Fleet, check_token};
+use crate::session::Session;
 use crate::watch::Content;
 use crate::{Answer, Digest, Error, Fields, Options, Page, Pull, Row, RowId, Version, Watch};
 
@@ -19,10 +20,17 @@ const DIGEST: &str = "/v1/digest";
 ///
 /// Cloning is cheap. The clone has seen all that this session has, and is an independent session
 /// from then on.
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub struct Client {
     pub(crate) fleet: Arc<Fleet>,
-    pub(crate) session: Option<String>,
+    /// Shared with this client's watches.
+    pub(crate) session: Arc<Session>,
+}
+
+impl Clone for Client {
+    fn clone(&self) -> Self {
+        Self { fleet: self.fleet.clone(), session: Arc::new(Session::new(self.session_token())) }
+    }
 }
 
 /// Which rows of a table to list.
@@ -51,18 +59,18 @@ impl Client {
         options: Options,
     ) -> Result<Self, Error> {
         let fleet = Fleet::new(replicas.into_iter().map(Into::into).collect(), options)?;
-        Ok(Self { fleet: Arc::new(fleet), session: None })
+        Ok(Self { fleet: Arc::new(fleet), session: Arc::new(Session::new(None)) })
     }
 
     /// A token for all that this session has seen. Put it in a cookie or a message, and
     /// [`Self::resume`] it in another process or region.
-    pub fn session_token(&self) -> Option<&str> {
-        self.session.as_deref()
+    pub fn session_token(&self) -> Option<String> {
+        self.session.token()
     }
 
     /// The session that `token` came from, on this client's replicas and connections.
     pub fn resume(&self, token: impl Into<String>) -> Self {
-        Self { fleet: self.fleet.clone(), session: Some(token.into()) }
+        Self { fleet: self.fleet.clone(), session: Arc::new(Session::new(Some(token.into()))) }
     }
 
     /// One row, or `None` if it does not exist.
@@ -149,6 +157,8 @@ impl Client {
     }
 
     /// Changes to the rows whose keys start with `prefix`, from the moment this returns.
+    ///
+    /// The watch is part of this session: later calls see all that its events have shown.
     pub async fn watch(&self, table: &str, prefix: &str) -> Result<Watch, Error> {
         Watch::open(self, table, prefix, Content::Rows, None).await
     }
@@ -193,9 +203,11 @@ impl Client {
         let decode = |bytes: &[u8]| -> serde_json::Result<(T, Common)> {
             Ok((serde_json::from_slice(bytes)?, serde_json::from_slice(bytes)?))
         };
-        check_token(self.session_token())?;
+        let sent = self.session_token();
+        let sent = sent.as_deref();
+        check_token(sent)?;
         let attempt = |attempt| {
-            let request = Attempt::request(attempt, method.clone(), path, self.session_token());
+            let request = Attempt::request(attempt, method.clone(), path, sent);
             let request = build(request).query(&[("pull", pull)]);
             async move {
                 let body = attempt.send(request).await?.bytes().await;
@@ -208,7 +220,9 @@ impl Client {
         } else {
             ExpectedLatency::Quick
         };
-        let (mut answer, mut replica) = self.fleet.retry(expected, attempt).await?;
+        let on_failure = |_, failure: &mut Failure| self.note_failure(sent, failure);
+        let (mut answer, mut replica) =
+            self.fleet.retry_with(None, expected, attempt, on_failure).await?;
         while self.fleet.record_freshness(replica, answer.1.stale) && pull == Pull::Recent {
             match self.fleet.retry(expected, attempt).await {
                 Ok((other, from)) if from != replica => (answer, replica) = (other, from),
@@ -217,8 +231,15 @@ impl Client {
             }
         }
         let (value, Common { version, stale, age_ms, session }) = answer;
-        self.session = Some(session);
+        self.session.advance(sent, &session);
         Ok(Answer { value, version, stale, age_ms })
+    }
+
+    /// Moves the session, if the failure of a request with the token `sent` has shown it any data.
+    pub(crate) fn note_failure(&self, sent: Option<&str>, failure: &Failure) {
+        if let Some(received) = &failure.session {
+            self.session.advance(sent, received);
+        }
     }
 }
 

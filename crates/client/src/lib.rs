@@ -16,9 +16,9 @@
 //! The client does three things for its caller:
 //!
 //! - **The session.** A [`Client`] sends the token of its last answer with its next request, so it
-//!   reads its own writes and never goes back in time. A session is a sequence, which is why calls
-//!   take `&mut self`. A clone is a session of its own, on the same connections. These are the
-//!   session guarantees (rule R4 in `docs/protocol.md`).
+//!   reads its own writes and never goes back in time. Its watches move that token too. A session
+//!   is a sequence, which is why calls take `&mut self`. A clone is a session of its own, on the
+//!   same connections. These are the session guarantees (rule R4 in `docs/protocol.md`).
 //! - **Failover.** It uses the nearest replica that works. It leaves one that is unresponsive or
 //!   stale after a second or two, and returns when that is ready again.
 //! - **Exactly once.** Every write has an idempotency key, and is sent again until it has an
@@ -36,6 +36,7 @@ mod health;
 mod keys;
 mod op;
 mod options;
+mod session;
 mod watch;
 mod write;
 

@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use crate::client::table_path;
 use crate::events::{Decoder, Message};
 use crate::fleet::{Attempt, ExpectedLatency, Fleet, check_token};
+use crate::session::Session;
 use crate::{Client, Error, Row, Version};
 
 /// A replica sends a heartbeat every five seconds. A replica that has missed two is paused or dead.
@@ -30,8 +31,8 @@ pub enum Event {
     TooLarge(TooLarge),
     /// A row was written to. [`Client::watch_keys`] returns this in place of the two above.
     Key(KeyChange),
-    /// Changes were missed. Read the rows again with [`Pull::Strong`](crate::Pull::Strong); the
-    /// watch goes on from here.
+    /// Changes were missed. Read the rows again, in the watch's session or with
+    /// [`Pull::Strong`](crate::Pull::Strong); the watch goes on from here.
     Reset,
 }
 
@@ -95,7 +96,7 @@ pub(crate) enum Content {
 #[derive(Debug)]
 struct Subscription {
     fleet: Arc<Fleet>,
-    session: Option<String>,
+    session: Arc<Session>,
     path: String,
     prefix: String,
     content: Content,
@@ -120,7 +121,7 @@ impl Watch {
     ) -> Result<Self, Error> {
         let (fleet, session) = (client.fleet.clone(), client.session.clone());
         let path = table_path(table, "watch")?;
-        check_token(session.as_deref()).and(check_token(bookmark))?;
+        check_token(session.token().as_deref()).and(check_token(bookmark))?;
         let mut watch = Self {
             next_replica: fleet.current(),
             subscription: Arc::new(Subscription {
@@ -168,7 +169,7 @@ impl Watch {
     }
 
     fn decode_event(&mut self, message: Message) -> Option<Event> {
-        self.bookmark = message.id.or(self.bookmark.take());
+        self.move_to(message.id);
         match message.event.as_str() {
             // A change that cannot be read is a change missed.
             "change" if self.subscription.content == Content::Keys => {
@@ -200,8 +201,16 @@ impl Watch {
         let stopped = |why| Error::Usage(format!("the search for a replica was stopped: {why}"));
         let (connection, start) = ended.map_err(stopped)??;
         self.connection = Some(connection);
-        self.bookmark = self.bookmark.take().or(start);
+        self.move_to(start);
         Ok(())
+    }
+
+    /// Moves the bookmark, and with it the session, if a message had an `id`.
+    fn move_to(&mut self, id: Option<String>) {
+        if let Some(id) = id {
+            self.subscription.session.advance_to_bookmark(&id);
+            self.bookmark = Some(id);
+        }
     }
 }
 
@@ -214,7 +223,7 @@ impl Subscription {
         bookmark: Option<&str>,
     ) -> Result<(Connection, Option<String>), Error> {
         let attempt = |attempt| {
-            let request = Attempt::stream(attempt, &self.path, self.session.as_deref());
+            let request = Attempt::stream(attempt, &self.path, self.session.token().as_deref());
             let mut request = request.query(&[("prefix", &self.prefix)]);
             if self.content == Content::Keys {
                 request = request.query(&[("rows", "false")]);

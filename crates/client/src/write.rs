@@ -107,8 +107,9 @@ impl Client {
         let ops: Vec<_> = ops.into_iter().collect();
         ops.iter().try_for_each(Op::check).map_err(WriteError::Refused)?;
         let attempts = Attempts { may_be_stored: key.is_some(), key, ..Attempts::default() };
-        let session = self.session_token();
-        if let Err(error) = check_token(session) {
+        let sent = self.session_token();
+        let sent = sent.as_deref();
+        if let Err(error) = check_token(sent) {
             return Err(attempts.into_error(error));
         }
         let body = json_body(&Write { ops, if_exists });
@@ -124,7 +125,7 @@ impl Client {
             let mut attempts = lock();
             let key = attempts.key.take().filter(|_| attempts.may_be_stored);
             let key = attempts.key.insert(key.unwrap_or_else(|| keys.make(replica)));
-            let request = attempt.request(Method::POST, "/v1/write", session);
+            let request = attempt.request(Method::POST, "/v1/write", sent);
             let request = body(request).query(&[("pull", pull)]);
             let request = request.header("Idempotency-Key", key_header(key));
             async move {
@@ -136,6 +137,7 @@ impl Client {
         };
         let on_failure = |replica, failure: &mut Failure| {
             keys.record_hints(replica, failure.hints);
+            self.note_failure(sent, failure);
             lock().on_failure(failure);
         };
         let expected =
@@ -143,7 +145,7 @@ impl Client {
         match self.fleet.retry_with(None, expected, attempt, on_failure).await {
             Ok((Written { saved, session, replayed, .. }, replica)) => {
                 self.fleet.record_freshness(replica, false);
-                self.session = Some(session);
+                self.session.advance(sent, &session);
                 Ok(Saved { replayed, ..saved })
             }
             Err(error) => Err(std::mem::take(&mut *lock()).into_error(error)),

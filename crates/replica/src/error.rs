@@ -53,6 +53,21 @@ pub enum Error {
     Timeout,
 }
 
+impl Error {
+    /// Whether this error tells the caller something about the data, as an answer does. The session
+    /// then goes on from [`Replica::session_after`](crate::Replica::session_after).
+    pub fn shows_data(&self) -> bool {
+        matches!(
+            self,
+            Self::NoSuchRow(_)
+                | Self::KeyReused
+                | Self::KeyExpired
+                | Self::TooLarge
+                | Self::RowTooLarge(_)
+        )
+    }
+}
+
 impl From<Invalid> for Error {
     fn from(invalid: Invalid) -> Self {
         Self::Invalid(invalid.to_string())

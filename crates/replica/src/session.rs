@@ -11,7 +11,7 @@ use tidemark_bucket::Nonce;
 use tidemark_bucket::format::TideId;
 use tidemark_crdt::Position;
 
-use crate::Error;
+use crate::{Error, Replica, RequestOptions};
 
 /// Room for the longest token, before and after Base64.
 const MAX_BYTES: usize = 48;
@@ -22,7 +22,7 @@ const MAX_TEXT: usize = MAX_BYTES / 3 * 4;
 /// One position is enough. A replica answers only once it has all that the old token names, and a
 /// segment of another replica's log reaches it only in a tide, which the new token covers.
 ///
-/// The Python client decodes these fields, to drop a token that another token covers.
+/// The clients decode these fields, to drop a token that another token covers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Session {
     pub(crate) database: Nonce,
@@ -31,6 +31,18 @@ pub struct Session {
     /// The last segment shown that the tide does not cover. It is in the own log of the replica
     /// that gave out the token, which need not be the replica that receives it.
     pub(crate) own_segment: Option<Position>,
+}
+
+impl Replica {
+    /// The token for the client's next call, after a call with `options` has failed with `error`.
+    /// There is one if the error [shows data](Error::shows_data).
+    ///
+    /// What a replica shows never goes back, so its present version covers what the call saw.
+    pub fn session_after(&self, error: &Error, options: &RequestOptions) -> Option<Session> {
+        let state = self.shared.lock();
+        (error.shows_data() && state.has_reached(options))
+            .then(|| self.shared.session_at(&state.version()))
+    }
 }
 
 impl fmt::Display for Session {

@@ -14,12 +14,20 @@ export class Problem extends Error {
   }
 }
 
+/** The session tokens of the last page and of the last watch. Requests may reach any replica. */
+let seen = {};
+
 async function request(path, query, signal) {
   const headers = hasToken() ? { Authorization: `Bearer ${sessionStorage.getItem(TOKEN)}` } : {};
+  headers["Tidemark-Session"] = Object.values(seen).join(".");
   const url = `v1/${path}?${new URLSearchParams({ ...query, vector: "short" })}`;
   const answer = await fetch(url, { headers, signal });
-  if (!answer.ok) throw new Problem(await answer.json());
-  return answer;
+  if (answer.ok) return answer;
+  const problem = new Problem(await answer.json());
+  if (problem.code !== "invalid" || !headers["Tidemark-Session"]) throw problem;
+  // The tokens may be from before a restore.
+  seen = {};
+  return request(path, query, signal);
 }
 
 /** Keeps the digits of numbers that JavaScript would round, such as a large counter's. */
@@ -36,7 +44,9 @@ export async function status() {
 
 export async function scan(table, query, signal) {
   const answer = await request(`tables/${encodeURIComponent(table)}/rows`, query, signal);
-  return parseExactly(await answer.text());
+  const page = parseExactly(await answer.text());
+  seen.page = page.session;
+  return page;
 }
 
 /**
@@ -46,17 +56,23 @@ export async function scan(table, query, signal) {
  */
 export async function watch(table, prefix, signal) {
   const answer = await request(`tables/${encodeURIComponent(table)}/watch`, { prefix }, signal);
-  return events(answer.body.pipeThrough(new TextDecoderStream()).getReader());
+  const stream = events(answer.body.pipeThrough(new TextDecoderStream()).getReader());
+  await stream.next();
+  return stream;
 }
 
+/** Yields once with no event, when the first `id` has said where the stream begins. */
 async function* events(reader) {
-  let unfinished = "";
+  let [unfinished, hasBegun] = ["", false];
   for (let read = await reader.read(); !read.done; read = await reader.read()) {
     const blocks = (unfinished + read.value).split("\n\n");
     unfinished = blocks.pop();
     for (const block of blocks) {
       const lines = block.split("\n");
       const field = (name) => lines.find((line) => line.startsWith(name))?.slice(name.length);
+      seen.watch = field("id: ").split(".")[1];
+      if (!hasBegun) yield;
+      hasBegun = true;
       const event = field("event: ");
       if (event) yield { event, data: parseExactly(field("data: ")) };
     }

@@ -113,11 +113,12 @@ class Fleet:
         """
         limit = self.retry_for - min(TIMER_SLACK, self.retry_for / 10)
         deadline, sent = time.monotonic() + (limit or math.inf), session.token
-        result, received, index = yield from self._retry(call, sent, first, deadline)
+        result, received, index = yield from self._retry(call, session, sent, first, deadline)
         while self._note_freshness(index, result) and call.params["pull"] == "recent":
             stale_index = index
             try:
-                result, received, index = yield from self._retry(call, sent, None, deadline)
+                retry = self._retry(call, session, sent, None, deadline)
+                result, received, index = yield from retry
             except ReadFailed:
                 break
             # No other replica answers, and a stale answer is better than none.
@@ -128,9 +129,9 @@ class Fleet:
         return result
 
     def _retry(
-        self, call: Call[T], session: str | None, first: int | None, deadline: float
+        self, call: Call[T], session: Session, token: str | None, first: int | None, deadline: float
     ) -> Plan[tuple[T, str | None, int]]:
-        """Gives the result, its session token, and the replica that answered."""
+        """Sends `call` with `token`. Gives the result, its token, and the replica that answered."""
         count = len(self.origins)
         attempts = Attempts(self._keys, call.key) if call.is_write else None
         lane = Lane.READS if call.is_quick and not call.is_write else Lane.SLOW
@@ -151,22 +152,25 @@ class Fleet:
             if call.is_quick and count > 1 and self.retry_for:
                 timeout = min(timeout, self._health.short_timeout(index) * 2 ** min(rounds, 8))
             key = attempts.key_for(index) if attempts else None
-            reply = yield self._request(self.origins[index], call, session, key, timeout, deadline)
+            reply = yield self._request(self.origins[index], call, token, key, timeout, deadline)
             assert reply is not None
             try:
                 if isinstance(reply, Response) and reply.is_success:
-                    result, token = call.decode(reply)
+                    result, received = call.decode(reply)
                     if attempts:
                         self._keys.learn(index, reply.json)
                     if call.is_quick:
                         self._health.note_latency(index, time.monotonic() - sent)
-                    return result, token, index
+                    return result, received, index
                 failure = _failure(reply)
                 self._keys.learn(index, failure.problem)
             except MALFORMED:
                 # Only a replica's answer makes a write refused. A proxy's 502 proves nothing.
                 failure = Failure("unanswered", f"something else answered: {reply!r}")
 
+            # An error such as `no_such_row` shows data, as an answer does.
+            if isinstance(shown := failure.problem.get("session"), str):
+                session.advance(token, shown)
             has_clock = "clock" in failure.problem
             is_misdated = attempts and attempts.failed(failure.code, failure.refused, has_clock)
             error = failure.as_error(attempts, self.origins[index].url)

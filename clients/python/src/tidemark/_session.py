@@ -1,4 +1,4 @@
-"""A session's token, kept up to date by calls that may run at the same time. No I/O.
+"""A session's token, kept up to date by calls and watches that may run at the same time. No I/O.
 
 An answer's token covers the token that its request was sent with, but not those of the answers that
 came meanwhile. So the session keeps all that no other covers, joined with dots, and a replica

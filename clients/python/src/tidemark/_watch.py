@@ -22,7 +22,7 @@ KEY_DECODERS: dict[bytes, Callable[[bytes], Event]] = {b"change": _calls.key_cha
 
 
 class WatchCursor:
-    """Turns bytes into events, and knows where to resume."""
+    """Turns bytes into events, knows where to resume, and moves its client's session."""
 
     def __init__(
         self,
@@ -37,7 +37,7 @@ class WatchCursor:
             check_token("bookmark", bookmark)
         self._fleet = fleet
         self.bookmark = bookmark
-        self._session = Session(session.token)
+        self._session = session
         self._table = table
         self._prefix = prefix
         self._rows = rows
@@ -108,4 +108,7 @@ class WatchCursor:
             event = Reset()
         if b"id" in fields:
             self.bookmark = fields[b"id"].decode()
+            # It ends with a token for all that the watch has shown.
+            if token := self.bookmark.partition(".")[2]:
+                self._session.advance(None, token)
         return event

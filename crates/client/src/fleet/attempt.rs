@@ -37,6 +37,8 @@ pub(crate) struct Failure {
     /// Whether every other attempt would fail in the same way.
     pub is_final: bool,
     pub hints: Hints,
+    /// The session's next token, if the failure says something about the data.
+    pub session: Option<Box<str>>,
     pub(super) retry_after: Duration,
 }
 
@@ -148,17 +150,18 @@ impl Attempt<'_> {
             code: Code,
             detail: String,
             outcome: Option<Outcome>,
+            session: Option<Box<str>>,
             #[serde(flatten)]
             hints: Hints,
         }
         let (status, retry_after) = (response.status(), retry_after(&response));
         // Only a replica's own answer makes a write refused. A proxy's 502 proves nothing.
-        let Ok(Problem { code, detail, outcome, hints }) = response.json().await else {
+        let Ok(Problem { code, detail, outcome, session, hints }) = response.json().await else {
             return self.bare_status(status);
         };
         let error = Error::Answered { replica: self.url(), code, detail };
         let refused = outcome == Some(Outcome::Refused);
-        Failure { refused, hints, retry_after, ..Failure::unsent(error) }
+        Failure { refused, hints, session, retry_after, ..Failure::unsent(error) }
     }
 
     /// The failure for an error that a proxy or the HTTP/2 layer has answered with.
@@ -184,7 +187,7 @@ impl Attempt<'_> {
 impl Failure {
     pub fn unsent(error: Error) -> Self {
         let (is_final, hints) = (!error.is_transient(), Hints::default());
-        Self { error, refused: true, is_final, hints, retry_after: Duration::ZERO }
+        Self { error, refused: true, is_final, hints, session: None, retry_after: Duration::ZERO }
     }
 }
 

@@ -110,7 +110,7 @@ async fn a_token_that_a_ready_replica_never_reaches_moves_no_other_session() -> 
     let token = {
         let mut writer = client(&cluster)?;
         writer.write([row.incr("scans", 1)]).await?;
-        writer.session_token().unwrap().to_owned()
+        writer.session_token().unwrap()
     };
     db.resume(token).get(&row, Pull::None).await?;
     assert_eq!(db.status().await?["name"], "behind");

@@ -13,7 +13,7 @@ async fn a_large_row_is_named_by_scans_and_watches_and_read_in_pages() -> Result
     let cluster = start(1).await?;
     let minute = Duration::from_secs(60);
     let options = Options { timeout: minute, retry_for: 2 * minute, ..Options::default() };
-    let mut db = Client::with_options([cluster.url(FIRST)], options)?;
+    let mut db = Client::with_options([cluster.url(FIRST)], options.clone())?;
     let ([first, large, last], value) = (["!", "..", "z"].map(shipment), "v".repeat(65_000));
     for write in 0..18 {
         db.write((0..60).map(|n| large.set(&format!("f{write}-{n}"), &*value))).await?;
@@ -23,6 +23,9 @@ async fn a_large_row_is_named_by_scans_and_watches_and_read_in_pages() -> Result
     assert!(matches!(watch.next().await?, Event::TooLarge(row) if row.key == ".."));
 
     assert_eq!(db.get(&large, Pull::None).await.unwrap_err().code(), Some(Code::TooLarge));
+    let mut new_session = Client::with_options([cluster.url(FIRST)], options)?;
+    assert!(new_session.get(&large, Pull::None).await.is_err());
+    assert!(new_session.session_token().is_some(), "the error shows that the row exists");
     let rows: Vec<_> = db.scan("shipments", Scan::default()).collect().await;
     assert!(matches!(&rows[..], [Ok(_), Err(Error::RowTooLarge { key }), Ok(_)] if key == ".."));
 

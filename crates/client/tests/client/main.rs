@@ -9,6 +9,7 @@ mod failover;
 mod large_rows;
 mod lost_answers;
 mod security;
+mod sessions;
 mod watch;
 
 use std::time::Duration;

@@ -21,6 +21,12 @@ impl Bookmark {
     pub fn tide(&self) -> TideNo {
         self.tide
     }
+
+    /// A token for all that the watch has shown. The client's later calls must carry it, beside
+    /// their own: see [`RequestOptions::other_sessions`](crate::RequestOptions::other_sessions).
+    pub fn session(&self) -> Session {
+        self.session
+    }
 }
 
 impl fmt::Display for Bookmark {

@@ -35,7 +35,7 @@ use parking_lot::Mutex;
 use tidemark_api::{Code, Outcome};
 use tidemark_compactor::Compactor;
 use tidemark_origin::OriginPolicy;
-use tidemark_replica::{Error, Reaper, Replica};
+use tidemark_replica::{Error, Reaper, Replica, RequestOptions};
 use tokio::time::Instant;
 use tracing::Instrument;
 
@@ -252,6 +252,15 @@ fn failure(endpoint: Endpoint, mut problem: Problem) -> Response {
         response.headers_mut().insert(ALLOW, HeaderValue::from_static(endpoint.methods()));
     }
     response
+}
+
+/// The problem for `error`, which a call with `options` has met. If it says something about the
+/// data, it moves the client's session as an answer does.
+fn problem_in_session(replica: &Replica, error: Error, options: &RequestOptions) -> Problem {
+    let session = replica.session_after(&error, options);
+    let mut problem = Problem::from(error);
+    problem.session = session.map(|session| session.to_string());
+    problem
 }
 
 impl From<Error> for Problem {

@@ -11,7 +11,7 @@ use utoipa::ToSchema;
 use super::input::{Input, Object};
 use super::params::Vector;
 use super::route::Route;
-use super::schema;
+use super::{problem_in_session, schema};
 use crate::http::{Problem, Response, json};
 
 const CACHE: HeaderName = HeaderName::from_static("tidemark-cache");
@@ -108,7 +108,8 @@ pub async fn get(
     let params = input.params()?;
     let keys = [route.row()?];
     let options = input.admit(replica, replica.read_kind(&keys), &params).await?;
-    let answer = replica.read(&keys, &options).await?;
+    let answer = replica.read(&keys, &options).await;
+    let answer = answer.map_err(|error| problem_in_session(replica, error, &options))?;
     reply(replica, answer, params.vector, |rows, metadata| {
         json(&RowAnswer { row: &rows[0], metadata })
     })
@@ -214,7 +215,8 @@ pub async fn read(replica: &Replica, input: &mut Input<'_>) -> Result<Response, 
     let (request, _permit) = input.json::<ReadRequest>(MAX_READ_REQUEST_SIZE, &params).await?;
     let keys = keys(request)?;
     let options = input.admit(replica, replica.read_kind(&keys), &params).await?;
-    let answer = replica.read(&keys, &options).await?;
+    let answer = replica.read(&keys, &options).await;
+    let answer = answer.map_err(|error| problem_in_session(replica, error, &options))?;
     reply(replica, answer, params.vector, |rows, metadata| json(&RowsAnswer { rows, metadata }))
         .await
 }

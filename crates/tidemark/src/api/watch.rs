@@ -36,6 +36,8 @@ pub struct Change<'a> {
     row: Option<&'a Option<RowValue>>,
     #[schema(value_type = schema::Version)]
     version: &'a RawValue,
+    #[schema(value_type = schema::Session)]
+    session: &'a str,
 }
 
 /// The `data` of a `too_large` event: the row has changed, and must be read in pages.
@@ -46,6 +48,8 @@ pub struct TooLarge<'a> {
     key: &'a str,
     #[schema(value_type = schema::Version)]
     version: &'a RawValue,
+    #[schema(value_type = schema::Session)]
+    session: &'a str,
 }
 
 /// Follow the changes to a table
@@ -56,6 +60,9 @@ pub struct TooLarge<'a> {
 /// were missed: read the rows again. A stream that cannot stay current ends: resume it on another
 /// replica. For a row of more than 64 MiB, a `too_large` event with a `TooLarge` as its data comes
 /// in place of `change`.
+///
+/// Each event's data has a `session`, which is also what follows the dot in an `id`. Join the latest
+/// to the client's own token with a dot, so that later calls see all that the watch has shown.
 #[utoipa::path(
     get,
     path = "/v1/tables/{table}/watch",
@@ -128,21 +135,17 @@ impl Encoder {
     fn encode(&mut self, event: &Event) -> io::Result<()> {
         match event {
             Event::Change { key, row, version, bookmark } => {
-                self.begin("change", bookmark)?;
-                self.data(key, Some(row), version)?;
+                self.change("change", bookmark, key, Some(row), version)?;
             }
             Event::Key { key, version, bookmark } => {
-                self.begin("change", bookmark)?;
-                self.data(key, None, version)?;
+                self.change("change", bookmark, key, None, version)?;
             }
             Event::TooLarge { key, version, bookmark } => {
-                self.begin("too_large", bookmark)?;
-                self.data(key, None, version)?;
+                self.change("too_large", bookmark, key, None, version)?;
             }
             Event::Reset { bookmark } => {
                 self.begin("reset", bookmark)?;
-                // Browsers drop an event that has no data.
-                self.text.write_all(b"{}")?;
+                write!(self.text, r#"{{"session":"{}"}}"#, bookmark.session())?;
             }
             Event::Progress { bookmark } => write!(self.text, "id: {bookmark}")?,
         }
@@ -155,17 +158,21 @@ impl Encoder {
         write!(self.text, "event: {name}\nid: {id}\ndata: ")
     }
 
-    fn data(
+    fn change(
         &mut self,
+        name: &str,
+        bookmark: &Bookmark,
         key: &RowKey,
         row: Option<&Option<RowValue>>,
         version: &Version,
     ) -> io::Result<()> {
+        self.begin(name, bookmark)?;
+        let session = &bookmark.session().to_string();
         let version = match &self.version {
             Some(encoded) => encoded,
             None => self.version.insert(to_raw_value(&VersionJson(version, self.vector))?),
         };
-        let change = Change { table: key.table(), key: key.key(), row, version };
+        let change = Change { table: key.table(), key: key.key(), row, version, session };
         Ok(serde_json::to_writer(&mut self.text, &change)?)
     }
 }

@@ -7,7 +7,7 @@ use tidemark_replica::{Error, KeyedAnswer, Replica, RequestKind, Session, WriteE
 use utoipa::ToSchema;
 
 use super::input::{Input, Object};
-use super::schema;
+use super::{problem_in_session, schema};
 use crate::http::{KeyedFields, Problem, Response, json};
 
 /// Operations that apply in order and become visible together.
@@ -85,7 +85,9 @@ pub async fn write(replica: &Replica, input: &mut Input<'_>) -> Result<Response,
             let detail = "the client closed the connection; keep it open until the answer comes";
             Problem::new(Code::Timeout, detail)
         }
-        Err(failure) => failure.into(),
+        Err(WriteError { outcome, error }) => {
+            problem_in_session(replica, error, &options).with_outcome(outcome)
+        }
     };
     problem.keyed = keyed.map(Box::new);
     Err(problem)
@@ -93,10 +95,4 @@ pub async fn write(replica: &Replica, input: &mut Input<'_>) -> Result<Response,
 
 pub(super) fn keyed_fields(replica: &Replica, replayed: bool) -> KeyedFields {
     KeyedFields { replayed, clock: replica.clock_ms() as f64 / 1000.0, home: replica.home() }
-}
-
-impl From<WriteError> for Problem {
-    fn from(failure: WriteError) -> Self {
-        Self::from(failure.error).with_outcome(failure.outcome)
-    }
 }

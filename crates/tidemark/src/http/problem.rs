@@ -21,6 +21,10 @@ pub struct Problem {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub outcome: Option<Outcome>,
+    /// The token for the client's next call, if the problem says something about the data.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub session: Option<String>,
     #[serde(flatten)]
     #[schema(inline, value_type = KeyedFields)]
     pub keyed: Option<Box<KeyedFields>>,
@@ -55,7 +59,15 @@ impl Problem {
         }
         let status = code.status();
         let title = status.canonical_reason().unwrap_or_default();
-        Self { title, status: status.as_u16(), code, detail, outcome: None, keyed: None }
+        Self {
+            title,
+            status: status.as_u16(),
+            code,
+            detail,
+            outcome: None,
+            session: None,
+            keyed: None,
+        }
     }
 
     /// The input breaks a rule.

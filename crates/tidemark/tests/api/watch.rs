@@ -36,7 +36,9 @@ impl Listener {
             let field = |name: &str| block.lines().find_map(|line| line.strip_prefix(name));
             self.last_id = field("id: ").expect("every block has an id").to_owned();
             if let Some(event) = field("event: ") {
-                return Some((event.to_owned(), serde_json::from_str(field("data: ")?).unwrap()));
+                let data: Value = serde_json::from_str(field("data: ")?).unwrap();
+                assert_eq!(data["session"], self.last_id.split_once('.').unwrap().1);
+                return Some((event.to_owned(), data));
             }
         }
     }
@@ -141,7 +143,8 @@ async fn without_rows_a_change_has_only_its_key_and_version() {
     let mut listener = Listener::start(&writer, "rows=false").await;
     writer.write(&[set("S1", 1)]).await.ok();
     let change = listener.change(|_| true).await;
-    assert_eq!(change, json!({"table": "t", "key": "S1", "version": change["version"]}));
+    let (version, session) = (&change["version"], &change["session"]);
+    assert_eq!(change, json!({"table": "t", "key": "S1", "version": version, "session": session}));
 
     writer.write(&[json!({"op": "delete", "table": "t", "key": "S2"})]).await.ok();
     let resuming = Client::of(&cluster, SECOND).with("Last-Event-ID", &listener.last_id);

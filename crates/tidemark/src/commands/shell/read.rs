@@ -145,8 +145,8 @@ impl Watch {
         tracing::info!(table, prefix, "watching");
         loop {
             match watch.next().await {
-                Ok(Event::Change(change)) => print(&change)?,
-                Ok(Event::Key(change)) => print(&change)?,
+                Ok(Event::Change(change)) => print_change(change, &client)?,
+                Ok(Event::Key(change)) => print_change(change, &client)?,
                 Ok(Event::TooLarge(row)) => print_too_large(&row.table, &row.key)?,
                 Ok(Event::Reset) => print(&serde_json::json!({"reset": true}))?,
                 Err(error) if error.is_transient() => tracing::warn!(%error, "still trying"),
@@ -165,6 +165,16 @@ struct Rows {
     prefix: Option<String>,
 }
 
+fn print_change(change: impl Serialize, client: &Client) -> Result<()> {
+    #[derive(Serialize)]
+    struct Printed<C> {
+        #[serde(flatten)]
+        change: C,
+        session: Option<String>,
+    }
+    print(&Printed { change, session: client.session_token() })
+}
+
 fn print_answer<T>(found: impl Serialize, answer: &Answer<T>, client: &Client) -> Result<()> {
     #[derive(Serialize)]
     struct Printed<'a, F> {
@@ -173,7 +183,7 @@ fn print_answer<T>(found: impl Serialize, answer: &Answer<T>, client: &Client) -
         version: &'a Version,
         stale: bool,
         age_ms: u64,
-        session: Option<&'a str>,
+        session: Option<String>,
     }
     let &Answer { ref version, stale, age_ms, .. } = answer;
     print(&Printed { found, version, stale, age_ms, session: client.session_token() })

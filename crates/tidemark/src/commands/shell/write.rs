@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use tidemark_client::{Error, Json, Op, RowId, WriteError, WriteOptions};
+use tidemark_client::{Code, Error, Json, Op, RowId, WriteError, WriteOptions};
 
 use super::RowArgs;
 use super::target::{Target, UNREACHABLE_ADVICE};
@@ -146,6 +146,12 @@ impl WriteFlags {
         let saved = client.write_with([op], options).await.map_err(|error| match &error {
             WriteError::Refused(Error::Unreachable { .. }) => {
                 anyhow!("{error}. {UNREACHABLE_ADVICE}")
+            }
+            WriteError::Refused(cause)
+                if matches!(cause.code(), Some(Code::NoSuchRow | Code::KeyReused)) =>
+            {
+                let token = client.session_token().unwrap_or_default();
+                anyhow!("{error}. To go on from what this has shown, add --session {token}")
             }
             WriteError::Unknown { key, .. } if is_key_new => {
                 let advice = format!("to try again safely, add --idempotency-key {key}");
