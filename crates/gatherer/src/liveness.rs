@@ -115,17 +115,17 @@ impl<'a> Detector<'a> {
         self.doublings
     }
 
-    /// Reads the signals until a request from shortly before `limit` has been answered. That takes
+    /// Reads the signals until a request from `slack` before `limit` has been answered. That takes
     /// longer if this process's own link is busy. Returns `None` as soon as the signals move the
     /// deadline beyond `limit`.
-    pub async fn watch_until(&mut self, limit: Instant) -> Option<()> {
+    pub async fn watch_until(&mut self, limit: Instant, slack: Duration) -> Option<()> {
         loop {
             let (sent, min_rtt) = (Instant::now(), self.bucket.min_rtt());
             self.poll().await;
             if self.deadline() > limit {
                 return None;
             }
-            if sent + self.poll_interval + min_rtt >= limit {
+            if sent + slack + min_rtt >= limit {
                 return Some(());
             }
             sleep_until((Instant::now() + self.poll_interval).min(limit - min_rtt)).await;

@@ -177,10 +177,12 @@ impl Standby {
         };
         let mut detector = Detector::new(&self.bucket, &silent, since, &timeout, poll_interval);
         let usual_deadline = detector.deadline();
+        // A compactor's timeout is so short that the first heartbeat may come at its very end.
+        let slack = if self.is_compactor() { Duration::ZERO } else { poll_interval };
         // Usually the gatherer has left no signal, so the standby prepares while it looks for one.
         let prepared = futures::try_join!(
             async { self.prepare(silent.clone(), usual_deadline, read_logs).await.ok_or(()) },
-            async { detector.watch_until(usual_deadline).await.ok_or(()) },
+            async { detector.watch_until(usual_deadline, slack).await.ok_or(()) },
         );
         let (after, readers) = match prepared {
             Ok((prepared, ())) => prepared,

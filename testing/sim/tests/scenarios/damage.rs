@@ -22,6 +22,8 @@ fn a_damaged_segment_stops_only_its_own_log_until_its_owner_repairs_it() {
             let [us_east, london, sydney] = regions(world);
             all_ready(world).await?;
             world.compactors.iter().for_each(Node::pause);
+            // A GET that is already on its way could read the segment before it is damaged.
+            sleep(millis(200)).await;
             let saved = world.client().write(us_east, set("damaged", "booked")).await.unwrap();
             world.damage(ObjectKey::Segment(saved.position), damage);
             us_east.pause();

@@ -1,0 +1,15 @@
+# A standby replaced a live gatherer that was sending heartbeats
+
+**How it showed.** One seed of the scenario `gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any` failed. A standby sealed the
+term of a gatherer that had been sending heartbeats for 300 ms. That false takeover doubled the timeouts, so the next real one was late.
+
+**Cause.** The standby's last read of the heartbeat could be 100 ms before its deadline. The first heartbeat came in between.
+
+**Fix.** A compactor's last read is timed to reach the store at the deadline, and it waits for the answer (`watch_until` in `gatherer/src/liveness.rs`).
+
+**Test.** That scenario.
+
+**Cost.** Two more small GETs, and a takeover is later by as much as their round trip exceeds the shortest. Not measured.
+
+**Changed tests.** `a_damaged_segment_stops_only_its_own_log_until_its_owner_repairs_it` now waits 200 ms after it has paused the
+compactors. A GET that was already on its way could read the segment before the test damaged it, and then no alarm was due. Its checks are unchanged.
