@@ -39,6 +39,8 @@ pub enum Code {
     NotReady,
     /// The replica has not yet seen all that the session has.
     BehindSession,
+    /// A row was deleted while the write waited. Sent again, the write would start a new row.
+    RowDeleted,
     /// The replica neither holds the row nor can fetch it.
     Unavailable,
     /// An object that the answer depends on is damaged.
@@ -68,6 +70,7 @@ impl Code {
             Self::BucketUnreachable
             | Self::NotReady
             | Self::BehindSession
+            | Self::RowDeleted
             | Self::Unavailable
             | Self::Corrupt
             | Self::Other => StatusCode::SERVICE_UNAVAILABLE,

@@ -79,7 +79,8 @@ impl Error {
     /// Whether a retry could succeed, later or at another replica.
     pub fn is_transient(&self) -> bool {
         use Code::{
-            Forbidden, Invalid, KeyExpired, KeyReused, NoSuchRow, TooLarge, Unauthenticated,
+            Forbidden, Invalid, KeyExpired, KeyReused, NoSuchRow, RowDeleted, TooLarge,
+            Unauthenticated,
         };
         match self {
             Self::Answered { code, .. } => !matches!(
@@ -89,6 +90,7 @@ impl Error {
                     | Unauthenticated
                     | Forbidden
                     | NoSuchRow
+                    | RowDeleted
                     | KeyExpired
                     | KeyReused
             ),

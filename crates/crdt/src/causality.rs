@@ -8,7 +8,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LogId, TideNo};
+use crate::{LogId, TideNo, Timestamp};
 
 /// The tides that a layer covers: those after `after`, up to and including `upto`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,6 +103,9 @@ pub struct Tombstone {
     /// The lowest `seen` among the deletes. The join ignores it. A replica uses it to distinguish a
     /// write that a concurrent delete overruled from one that a later delete had seen.
     pub min_seen: TideNo,
+    /// The highest timestamp among the deletes. The join ignores it. A replica uses it to tell
+    /// whether a delete came while a write was waiting (rule W8 in `docs/protocol.md`).
+    pub timestamp: Timestamp,
 }
 
 impl Tombstone {
@@ -112,6 +115,7 @@ impl Tombstone {
         Self {
             other_tide: self.other_tide.max(other_tide),
             min_seen: self.min_seen.min(older.min_seen),
+            timestamp: self.timestamp.max(older.timestamp),
             ..self
         }
     }

@@ -57,6 +57,7 @@ impl<V: FnMut(Range<usize>, &[(Range<usize>, Number)])> Parser<'_, V> {
             self.number(Number::Log)?;
             self.integer()?;
             self.number(Number::Seen)?;
+            self.number(Number::Timestamp)?;
             self.end_cell();
         }
         self.fields(|parser| parser.list(Self::candidate))?;

@@ -78,6 +78,7 @@ pub use key::{RowKey, Text, check_name};
 pub use key_window::KeyWindow;
 pub use op::{Batch, Change, CheckedOp, Op, Write};
 pub use receipt::{CommitMode, Decision, Dot, Receipt};
+pub use register::RegisterWrite;
 pub use row::{Row, Undecodable, gather, gather_receipts, gather_rows};
 pub use value::RowValue;
 pub use version::{Position, VersionVector};

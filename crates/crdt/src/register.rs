@@ -25,6 +25,19 @@ struct Candidate {
     value: Option<Json>,
 }
 
+/// Where a write to a register came from.
+#[derive(Clone, Copy, Debug)]
+pub struct RegisterWrite {
+    /// The write's timestamp.
+    pub timestamp: Timestamp,
+    /// The write's log.
+    pub log: LogId,
+    /// The tide that has the write.
+    pub tide: TideNo,
+    /// The last tide that the write had seen.
+    pub seen: TideNo,
+}
+
 impl Candidate {
     fn context(&self) -> Option<CausalContext> {
         self.stamp.and_then(|(origin, _)| origin.context())
@@ -57,6 +70,13 @@ impl Register {
             InlineList::One(winner) => winner.value.as_ref(),
             candidates => candidates.iter().max_by_key(|each| each.rank())?.value.as_ref(),
         }
+    }
+
+    /// The highest-ranking write. The layer must be one tide.
+    pub fn newest_write(&self) -> Option<RegisterWrite> {
+        let (Origin { log, seen, tide }, timestamp) =
+            self.0.iter().max_by_key(|each| each.rank())?.stamp?;
+        Some(RegisterWrite { timestamp, log, tide, seen: seen.unwrap_or(tide.saturating_sub(1)) })
     }
 
     /// Every value that could turn out to be the winner.

@@ -7,9 +7,9 @@ use crate::causality::{LowerLayer, Origin};
 use crate::counter::Counter;
 use crate::fields::{Field, Fields};
 use crate::key_order::sorted_by_key;
-use crate::register::Register;
+use crate::register::{Register, RegisterWrite};
 use crate::set::Set;
-use crate::{Change, GATHERER_LOG, LogId, RowKey, RowValue, TideNo, Tombstone, Write};
+use crate::{Change, GATHERER_LOG, LogId, RowKey, RowValue, Text, TideNo, Tombstone, Write};
 
 /// The error for stored bytes that are not a valid encoding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -78,7 +78,8 @@ impl Row {
             }
             Change::Delete => {
                 let log = if write.is_proposal() { GATHERER_LOG } else { log };
-                let tombstone = Tombstone { tide, log, other_tide: 0, min_seen: write.seen };
+                let (min_seen, timestamp) = (write.seen, write.timestamp);
+                let tombstone = Tombstone { tide, log, other_tide: 0, min_seen, timestamp };
                 self.join(Self { tombstone: Some(tombstone), ..Self::default() }, after);
             }
         }
@@ -131,6 +132,11 @@ impl Row {
     /// The deletes in this layer.
     pub fn tombstone(&self) -> Option<Tombstone> {
         self.tombstone
+    }
+
+    /// The highest-ranking write to the register `field`, in the delta of one tide.
+    pub fn newest_write(&self, field: &Text) -> Option<RegisterWrite> {
+        self.registers.get(field)?.newest_write()
     }
 
     /// The delta's approximate memory, in bytes.

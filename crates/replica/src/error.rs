@@ -18,6 +18,12 @@ pub enum Error {
     /// `if_exists` named a row that is not there.
     #[error("the row {0:?} does not exist; leave out `if_exists` to create it")]
     NoSuchRow(RowKey),
+    /// The row was deleted while the write waited, and only the clocks say which came first.
+    #[error(
+        "the row {0:?} was deleted while this write waited; send the write again only if it \
+         should start a new row"
+    )]
+    RowDeleted(RowKey),
     /// The database no longer knows whether a write with this idempotency key took effect.
     #[error(
         "this idempotency key is older than the database remembers, so the write may or may not \

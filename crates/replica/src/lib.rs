@@ -64,6 +64,7 @@ pub use self::read::{Digest, Page, RowPage, Scan};
 pub use self::request::{Pull, ReadResult, RequestOptions, Version};
 pub use self::session::Session;
 use self::shared::Shared;
+pub use self::state::Arrival;
 pub use self::status::{LogStatus, SnapshotStatus, Status};
 pub use self::watch::{Bookmark, Event, Watch};
 pub use self::write::{KeyedAnswer, Saved};
@@ -164,6 +165,12 @@ impl Replica {
     /// Whether the replica is caught up and taking writes.
     pub fn is_ready(&self) -> bool {
         self.shared.may_write(&mut self.shared.lock(), tokio::time::Instant::now()).is_ok()
+    }
+
+    /// When the process last resumed after a pause of seconds. A server must refuse the writes that
+    /// may have waited in its sockets during that pause.
+    pub fn resumed_at(&self) -> Option<tokio::time::Instant> {
+        self.shared.lock().resumed_at()
     }
 
     /// The id of the replica's log, unless it is waiting to be admitted. A key with this home takes

@@ -82,7 +82,10 @@ impl Shared {
 
     /// Locks the state. The lock must not be held across an `await`.
     pub fn lock(&self) -> LockedState<'_> {
-        LockedState { shared: self, state: Some(self.state.lock()) }
+        let mut state = self.state.lock();
+        // After a pause any task may be the first to run, and each must know of the pause.
+        state.record_running(Instant::now(), self.bucket.env().wall_clock_ms());
+        LockedState { shared: self, state: Some(state) }
     }
 
     /// Sends every notification that the replica's tasks wait for.
@@ -147,7 +150,7 @@ impl Shared {
     /// `docs/protocol.md`).
     pub fn may_write(&self, state: &mut State, arrived: Instant) -> Result<(), Error> {
         let (now, is_halted) = (Instant::now(), self.bucket.check_not_halted().is_err());
-        if is_halted || state.is_closing() || state.may_predate_pause(arrived, now) {
+        if is_halted || state.is_closing() || state.may_predate_pause(arrived) {
             return Err(Error::NotReady);
         }
         // A replica that can push but not pull cannot raise its floor, and so stops the tidemark.

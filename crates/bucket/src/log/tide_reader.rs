@@ -126,6 +126,8 @@ pub struct TideReader {
     /// The latest time at which the reader is known to have been at the end of the log. It is
     /// `None` until a 404 has been verified.
     verified_at: Option<Instant>,
+    /// When the machine was last suspended. A 404 from before then proves nothing.
+    suspended_at: Option<Instant>,
     cut_time: CutTimeBound,
     /// A free slot that the reader has not reached yet.
     free_ahead: Option<VerifiedFreeSlot>,
@@ -168,6 +170,7 @@ impl TideReader {
                 sealed_term: None,
             }),
             verified_at: None,
+            suspended_at: None,
             cut_time: CutTimeBound::default(),
             free_ahead: None,
             lost: None,
@@ -191,6 +194,16 @@ impl TideReader {
     /// Subscribes to the reader's progress.
     pub fn progress(&self) -> watch::Receiver<Progress> {
         self.progress.subscribe()
+    }
+
+    /// Tells the reader when the machine was last suspended. Its timer stood still then, so the
+    /// next tides may have been swept however recently a 404 seems to have been verified.
+    pub fn note_suspend(&mut self, at: Option<Instant>) {
+        if at > self.suspended_at {
+            (self.suspended_at, self.cut_time) = (at, CutTimeBound::default());
+            (self.verified_at, self.free_ahead, self.check) = (None, None, None);
+            self.progress.send_modify(|progress| progress.current_at = progress.current_at.min(at));
+        }
     }
 
     /// Waits for the next step. Safe to cancel.
@@ -274,6 +287,7 @@ impl TideReader {
                 });
                 None
             }
+            Found::Nothing(sent_at) if Some(sent_at) <= self.suspended_at => None,
             Found::Nothing(sent_at) => {
                 let unverified_for = self.verified_at.map_or(Duration::MAX, |at| sent_at - at);
                 if unverified_for > VERIFY_404_AFTER {

@@ -61,8 +61,11 @@ pub(crate) async fn run_pull(shared: Arc<Shared>, mut tide_reader: TideReader) {
                 .limiter
                 .share_among(startup.sharing_replicas(&header.vector, *send_timing));
         }
-        let current_at = progress.borrow().current_at;
-        shared.lock().record_pull(current_at);
+        {
+            let mut state = shared.lock();
+            tide_reader.note_suspend(state.suspended_at());
+            state.record_pull(progress.borrow().current_at);
+        }
         tokio::task::consume_budget().await;
     }
 }

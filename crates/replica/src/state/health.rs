@@ -10,7 +10,11 @@ use tokio::time::Instant;
 
 /// More than this between two ticks means that the process was paused.
 const PAUSE_THRESHOLD: Duration = Duration::from_secs(2);
-/// Requests that waited in the sockets during a pause are all read within this long of its end.
+/// If the wall clock gains more than this on the timer between two ticks, the machine was suspended.
+/// A wall clock that is set forward looks the same, and costs no more than a pause.
+const SUSPEND_THRESHOLD: Duration = Duration::from_millis(250);
+/// For this long after a pause, requests may still come that were sent during it. A server must
+/// also refuse those that it reads later, from sockets that it has not emptied yet.
 const SOCKET_BACKLOG_TIME: Duration = Duration::from_millis(750);
 
 pub(super) struct Health {
@@ -18,29 +22,45 @@ pub(super) struct Health {
     current_at: Option<Instant>,
     started: Instant,
     last_tick: Instant,
+    /// The wall clock at the last tick.
+    last_wall_ms: Option<u64>,
+    /// When the machine was last suspended, by the timer, which stood still meanwhile.
+    suspended_at: Option<Instant>,
+    /// The time since `current_at` that the timer has missed.
+    missed: Duration,
     /// When the last pause ended.
     resumed_at: Option<Instant>,
 }
 
 impl Health {
     pub fn new(now: Instant) -> Self {
-        Self { current_at: None, started: now, last_tick: now, resumed_at: None }
+        Self {
+            current_at: None,
+            started: now,
+            last_tick: now,
+            last_wall_ms: None,
+            suspended_at: None,
+            missed: Duration::ZERO,
+            resumed_at: None,
+        }
     }
 
     /// Records that the tides applied were all that existed at `current_at`.
     pub fn record_pull(&mut self, current_at: Option<Instant>) {
         self.current_at = current_at;
+        if current_at > self.suspended_at {
+            self.missed = Duration::ZERO;
+        }
     }
 
     /// The time since the last pull, or `None` before the replica has first had the newest tide.
     pub fn age(&self, now: Instant) -> Option<Duration> {
-        self.current_at.map(|at| now - at)
+        self.current_at.map(|at| now - at + self.missed)
     }
 
     /// Whether the bucket has stopped answering, given when it last answered a read. The time in
     /// which the process was paused does not count.
-    pub fn is_cut_off(&mut self, last_read: Option<Instant>, now: Instant) -> bool {
-        self.tick(now);
+    pub fn is_cut_off(&self, last_read: Option<Instant>, now: Instant) -> bool {
         now - last_read.max(self.resumed_at).unwrap_or(self.started) > CUT_OFF_TIMEOUT
     }
 
@@ -48,15 +68,29 @@ impl Health {
     ///
     /// Its client gave up long ago, and may have deleted the row since. Stamped now, the write
     /// would have "seen" that delete, and would bring the row back.
-    pub fn may_predate_pause(&mut self, arrived: Instant, now: Instant) -> bool {
-        self.tick(now);
+    pub fn may_predate_pause(&self, arrived: Instant) -> bool {
         self.resumed_at.is_some_and(|resumed_at| arrived < resumed_at + SOCKET_BACKLOG_TIME)
     }
 
-    /// Records that the process is running. After a pause a request may run before the periodic
-    /// tick, so the checks above tick too.
-    pub fn tick(&mut self, now: Instant) {
-        let since_last = now - std::mem::replace(&mut self.last_tick, now);
+    /// When the last pause ended.
+    pub fn resumed_at(&self) -> Option<Instant> {
+        self.resumed_at
+    }
+
+    /// When the machine was last suspended. Earlier instants are older than they seem.
+    pub fn suspended_at(&self) -> Option<Instant> {
+        self.suspended_at
+    }
+
+    /// Records that the process is running. This must come before every check above.
+    pub fn tick(&mut self, now: Instant, wall_ms: u64) {
+        let mut since_last = now - std::mem::replace(&mut self.last_tick, now);
+        let last_wall_ms = self.last_wall_ms.replace(wall_ms).unwrap_or(wall_ms);
+        let by_wall = Duration::from_millis(wall_ms.saturating_sub(last_wall_ms));
+        if by_wall > since_last + SUSPEND_THRESHOLD {
+            self.missed = self.missed.saturating_add(by_wall - since_last);
+            (self.suspended_at, since_last) = (Some(now), by_wall);
+        }
         if since_last > PAUSE_THRESHOLD {
             tracing::warn!(paused_for = ?since_last, "this process was paused");
             self.resumed_at = Some(now);

@@ -6,7 +6,7 @@ use tidemark_crdt::{CommitMode, Dot, LogId, Op, Position, Receipt, Seq, WriteKey
 use tokio::time::Instant;
 
 use super::own_log::CutSegment;
-use super::{ClockReadings, OwnLog, Stamped, State};
+use super::{OwnLog, Past, Stamped, State};
 
 impl State {
     /// Starts the own log, if a tide has admitted the join request with `nonce`.
@@ -24,19 +24,21 @@ impl State {
     }
 
     /// Adds a write to the own log, if there is one, as having seen the last tide applied.
-    /// `commit_mode` is given the write's place in the log.
+    /// `commit_mode` is given the write's place in the log. `past` is the state when the write
+    /// arrived.
     pub fn stamp_write(
         &mut self,
         ops: Vec<Op>,
         commit_mode: impl FnOnce(Dot) -> CommitMode,
-        clocks: ClockReadings,
+        past: &Past,
     ) -> Option<Stamped> {
         assert!(!self.closing, "a write was stamped during shutdown");
         let own = self.own.as_mut()?;
         // If something is unsent already, the pusher is waiting for the end of the push gap.
         self.wake.pusher |= !own.has_unsent();
-        let timestamp = self.clock.stamp(own.id(), clocks, &self.header);
-        Some(own.append(ops, commit_mode, &self.header, timestamp))
+        let timestamp = self.clock.stamp_after_wait(own.id(), past.timestamp, &self.header);
+        self.last_stamped_arrival = self.last_stamped_arrival.max(past.number);
+        Some(own.append(ops, commit_mode, &self.header, timestamp, past.number))
     }
 
     /// Records that the write with `key` was just stamped by the fast path.

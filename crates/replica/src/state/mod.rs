@@ -18,6 +18,7 @@
 //! The other steps only keep records or fill caches. A step notes whom to wake in [`WakeUps`], and
 //! [`Shared`](crate::shared::Shared) wakes them when the lock is released.
 
+mod arrival;
 mod cache_steps;
 mod empty_ranges;
 mod health;
@@ -40,6 +41,8 @@ use tidemark_bucket::sst::KeyRange;
 use tidemark_crdt::{LogId, Position, Row, RowKey, Seq, TideNo};
 use tokio::time::Instant;
 
+pub use self::arrival::Arrival;
+pub(crate) use self::arrival::{Awaited, Overtaken, Past};
 pub(crate) use self::empty_ranges::EmptyRanges;
 use self::health::Health;
 use self::layers::Layers;
@@ -80,6 +83,9 @@ pub(crate) struct State {
     /// to the tides. That is unknown until the log is retired, and if a resync skipped that tide.
     log_ends: BTreeMap<LogId, Option<Seq>>,
     clock: StampClock,
+    /// How many writes have arrived, and the highest of their numbers that has been stamped.
+    arrivals: u64,
+    last_stamped_arrival: u64,
     keys: RecentKeys,
     health: Health,
     /// The newest manifest seen. It may be ahead of `header`, or behind `layers`.
@@ -125,6 +131,8 @@ impl State {
             ended: None,
             log_ends: BTreeMap::new(),
             clock: StampClock::new(&manifest.header, now),
+            arrivals: 0,
+            last_stamped_arrival: 0,
             keys: RecentKeys::default(),
             health: Health::new(now),
             manifest,
@@ -187,6 +195,11 @@ impl State {
         self.overruled_writes
     }
 
+    /// Counts a write that a delete overruled while it waited.
+    pub fn count_overruled_write(&mut self) {
+        self.overruled_writes += 1;
+    }
+
     /// Whether a clean shutdown has begun.
     pub fn is_closing(&self) -> bool {
         self.closing
@@ -214,13 +227,23 @@ impl State {
     }
 
     /// See [`Health::is_cut_off`].
-    pub fn is_cut_off(&mut self, last_read: Option<Instant>, now: Instant) -> bool {
+    pub fn is_cut_off(&self, last_read: Option<Instant>, now: Instant) -> bool {
         self.health.is_cut_off(last_read, now)
     }
 
     /// See [`Health::may_predate_pause`].
-    pub fn may_predate_pause(&mut self, arrived: Instant, now: Instant) -> bool {
-        self.health.may_predate_pause(arrived, now)
+    pub fn may_predate_pause(&self, arrived: Instant) -> bool {
+        self.health.may_predate_pause(arrived)
+    }
+
+    /// See [`Health::resumed_at`].
+    pub fn resumed_at(&self) -> Option<Instant> {
+        self.health.resumed_at()
+    }
+
+    /// See [`Health::suspended_at`].
+    pub fn suspended_at(&self) -> Option<Instant> {
+        self.health.suspended_at()
     }
 
     /// What a read would reflect now.

@@ -7,7 +7,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use tidemark_bucket::sst::KeyRange;
-use tidemark_crdt::{Change, Position, Row, RowKey, Seq, TideNo, Write};
+use tidemark_crdt::{Change, Op, Position, Row, RowKey, Seq, TideNo, Write};
 
 /// A row's layer is cached until the next tide if it joins more operations than this.
 const MAX_UNCACHED_OPS: usize = 16;
@@ -17,12 +17,18 @@ const MAX_UNCACHED_OPS: usize = 16;
 pub(crate) struct OwnOp {
     pub position: Position,
     pub write: Arc<Write>,
+    /// The write's number in the order of arrival, which may differ from the order of the log.
+    pub arrival: u64,
     index: usize,
 }
 
 impl OwnOp {
+    pub fn op(&self) -> &Op {
+        &self.write.ops[self.index]
+    }
+
     pub fn change(&self) -> &Change {
-        &self.write.ops[self.index].change
+        &self.op().change
     }
 
     /// False for a proposal, which only a tide may show (rule K3 in `docs/protocol.md`).
@@ -61,9 +67,9 @@ struct CachedLayer {
 }
 
 impl Overlay {
-    pub fn add(&mut self, position: Position, write: &Arc<Write>) {
+    pub fn add(&mut self, position: Position, write: &Arc<Write>, arrival: u64) {
         for (index, op) in write.ops.iter().enumerate() {
-            let own = OwnOp { position, write: write.clone(), index };
+            let own = OwnOp { position, write: write.clone(), arrival, index };
             self.rows.entry(op.row.clone()).or_default().push_back(own);
         }
     }
@@ -94,6 +100,11 @@ impl Overlay {
         let joined = std::mem::replace(&mut layer.ops, ops.len());
         ops.skip(joined).for_each(|op| op.add_to(&mut layer.row, tide));
         Some(layer.row.clone())
+    }
+
+    /// The operations on `key` in the segments after `after`.
+    pub fn ops_after(&self, key: &RowKey, after: Seq) -> impl Iterator<Item = &OwnOp> + use<'_> {
+        self.rows.get(key).into_iter().flat_map(move |ops| between(ops, after, Seq::MAX))
     }
 
     pub fn forget_layers(&mut self) {

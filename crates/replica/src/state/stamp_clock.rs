@@ -23,6 +23,7 @@ pub(crate) struct ClockReadings {
     pub now: Instant,
 }
 
+#[derive(Clone)]
 pub(super) struct StampClock {
     /// The log that `hybrid` has stamped for. A write has seen only tides and its own log, so a new
     /// log starts a new clock. That forgets the timestamps of writes that were refused.
@@ -53,6 +54,20 @@ impl StampClock {
     pub fn database_ms(&self, now: Instant) -> u64 {
         self.tide_clock_ms
             .saturating_add(RunningClock::run_for(now - self.tide_applied_at).as_millis() as u64)
+    }
+
+    /// The timestamp of a write that would have had `on_arrival`, had it not waited. The result is
+    /// later than that only as far as it must be to exceed all that the write has seen.
+    pub fn stamp_after_wait(
+        &mut self,
+        log: LogId,
+        on_arrival: Timestamp,
+        header: &TideHeader,
+    ) -> Timestamp {
+        if self.log.replace(log) != Some(log) {
+            self.hybrid = HybridClock::default();
+        }
+        self.hybrid.stamp(on_arrival, header.tide, header.max_timestamp)
     }
 
     /// The timestamp of a write to `log` that has seen `header`.

@@ -169,9 +169,13 @@ impl State {
         }
     }
 
-    /// Records that the process is running. Waiters are woken, since some wait for time to pass.
-    pub fn tick(&mut self, now: Instant) {
-        self.health.tick(now);
+    /// Records that the process is running, so that pauses are noticed.
+    pub fn record_running(&mut self, now: Instant, wall_ms: u64) {
+        self.health.tick(now, wall_ms);
+    }
+
+    /// Wakes the waiters, since some wait for time to pass.
+    pub fn tick(&mut self) {
         self.wake.waiters = true;
     }
 }

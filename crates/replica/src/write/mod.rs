@@ -5,6 +5,9 @@
 //! [`OwnLog`](crate::state::OwnLog) for the next segment, which `push` stores, and is answered when
 //! that segment and all before it are in the bucket.
 //!
+//! Some writes must first wait: for admission, a session, a drain or a key. Those leave out the
+//! operations that later writes have overruled meanwhile (rule W8 in `docs/protocol.md`).
+//!
 //! A write is stamped once or never. One that cannot be stamped now is refused rather than queued,
 //! and one whose log ends is failed rather than moved to the next log: with a fresh stamp it would
 //! have "seen" deletes made since its client sent it, and would bring their rows back (rule W6 in
@@ -29,11 +32,11 @@ use tokio::time::{Instant, timeout_at};
 
 pub use self::keyed::KeyedAnswer;
 pub(crate) use self::log_lifecycle::run_logs;
-use self::stamp::drain_before_write;
+use self::stamp::{OvertakenCheck, arrive, drain_before_write};
 pub(crate) use self::stamp::{WriteRequest, stamp, when_writable};
 use crate::shared::Shared;
 use crate::state::{Stamped, State, WriteOutcome};
-use crate::{Error, Pull, Replica, RequestOptions, Session, WriteError};
+use crate::{Arrival, Error, Pull, Replica, RequestOptions, Session, WriteError};
 
 /// A write that is durably in the bucket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,7 +56,13 @@ impl Replica {
         if_exists: bool,
         options: &RequestOptions,
     ) -> Result<Saved, WriteError> {
-        self.write_unless(batch, if_exists, options, || false).await
+        self.write_unless(batch, if_exists, options, self.arrival(), || false).await
+    }
+
+    /// Marks the moment at which a write arrives, for a server that cannot pass it on at once.
+    /// However long the write then waits, it does not undo what is written from now on.
+    pub fn arrival(&self) -> Arrival {
+        arrive(&self.shared)
     }
 
     /// As [`Self::write`], for a server whose client may disconnect while the write waits.
@@ -66,12 +75,15 @@ impl Replica {
         batch: Batch,
         if_exists: bool,
         options: &RequestOptions,
+        arrival: Arrival,
         abandoned: impl Fn() -> bool,
     ) -> Result<Saved, WriteError> {
         let shared = &*self.shared;
-        let request = WriteRequest::new(&batch, if_exists, options, abandoned);
+        let request = WriteRequest::new(&batch, if_exists, options, arrival, abandoned);
         let stamped =
             stamp_when_writable(shared, batch, &request).await.map_err(WriteError::refused)?;
+        // The write no longer needs the tides since its arrival.
+        drop(request.arrival);
         stamped.saved(shared, request.deadline).await
     }
 }
@@ -104,12 +116,54 @@ async fn stamp_when_writable(
     request: &WriteRequest<'_, impl Fn() -> bool>,
 ) -> Result<Stamped, Error> {
     shared.check_session(request.options)?;
-    if request.options.pull == Pull::Strong {
-        drain_before_write(shared, request).await?;
+    let is_strong = request.options.pull == Pull::Strong;
+    let drained_by =
+        if is_strong { Some(drain_before_write(shared, request).await?) } else { None };
+    let (mut ops, mut check) = (batch.into_ops(), OvertakenCheck::default());
+    loop {
+        let finish = |state: &mut State, missing: Option<&RowKey>| {
+            if let Some(key) = missing {
+                let error = Error::NoSuchRow(key.clone());
+                return match state.own_log().and_then(|own| own.last_unsaved_change(key)) {
+                    Some(position) => Ok(Step::FailOnceSaved(position, error)),
+                    None => Err(error),
+                };
+            }
+            let Some(overtaken) = check.run(state, request, drained_by, &ops)? else {
+                return Ok(Step::FetchSegments);
+            };
+            overtaken.remove_from(&mut ops);
+            let ops = std::mem::take(&mut ops);
+            stamp(shared, state, request, ops, |_| CommitMode::default()).map(Step::Stamped)
+        };
+        match when_writable(shared, request, finish).await? {
+            Step::Stamped(stamped) => return Ok(stamped),
+            Step::FetchSegments => check.fetch_segments(shared, request.deadline).await,
+            Step::FailOnceSaved(position, error) => {
+                wait_until_saved(shared, position, request.deadline).await?;
+                return Err(error);
+            }
+        }
     }
-    let finish = |state: &mut State, missing: Option<&RowKey>| match missing {
-        Some(key) => Err(Error::NoSuchRow(key.clone())),
-        None => stamp(shared, state, request, batch.into_ops(), |_| CommitMode::default()),
+}
+
+/// How far one hold of the lock has brought a write that has no idempotency key.
+enum Step {
+    Stamped(Stamped),
+    FetchSegments,
+    /// The error rests on the writes in this segment of the own log, which may yet be refused.
+    FailOnceSaved(Position, Error),
+}
+
+/// Waits until the own log is saved up to `position`. Fails if that log ends first.
+async fn wait_until_saved(
+    shared: &Shared,
+    position: Position,
+    deadline: Instant,
+) -> Result<(), Error> {
+    let outcome = |state: &mut State| match state.own_log().filter(|own| own.id() == position.log) {
+        Some(own) => own.has_saved(position).then_some(Ok(())),
+        None => Some(Err(Error::NotReady)),
     };
-    when_writable(shared, request, finish).await
+    shared.wait_until(deadline, outcome).await.unwrap_or_else(|| Err(shared.timeout_error()))
 }

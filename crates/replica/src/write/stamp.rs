@@ -3,19 +3,23 @@
 //! Every condition of a write is checked under the same hold of the lock as its stamp (rules W2
 //! and W3 in `docs/protocol.md`).
 
-use tidemark_crdt::{Batch, CommitMode, Dot, Op, RowKey};
-use tokio::time::Instant;
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidemark_bucket::ObjectKey;
+use tidemark_bucket::format::{Entry, Segment};
+use tidemark_crdt::{Batch, CommitMode, Dot, Op, Position, RowKey, TideNo, Timestamp};
+use tokio::time::{Instant, timeout_at};
 
 use crate::drain::drain;
 use crate::rows::check_existence;
 use crate::shared::Shared;
-use crate::state::{ClockReadings, Stamped, State};
+use crate::state::{Arrival, Awaited, ClockReadings, Overtaken, Stamped, State};
 use crate::{Error, RequestOptions};
 
 /// A write that is not stamped yet, without its operations.
 pub(crate) struct WriteRequest<'a, F> {
     pub(super) options: &'a RequestOptions,
-    pub(super) arrived: Instant,
+    pub(super) arrival: Arrival,
     pub(crate) deadline: Instant,
     /// The rows that must exist.
     required: Vec<RowKey>,
@@ -28,6 +32,7 @@ impl<'a, F> WriteRequest<'a, F> {
         batch: &Batch,
         if_exists: bool,
         options: &'a RequestOptions,
+        arrival: Arrival,
         abandoned: F,
     ) -> Self {
         let mut required: Vec<RowKey> = Vec::new();
@@ -36,26 +41,90 @@ impl<'a, F> WriteRequest<'a, F> {
             required.sort_unstable();
             required.dedup();
         }
-        Self { options, arrived: Instant::now(), deadline: options.deadline(), required, abandoned }
+        Self { options, arrival, deadline: options.deadline(), required, abandoned }
     }
 }
 
 impl<'a> WriteRequest<'a, fn() -> bool> {
-    /// For writes that have no client, such as the reaper's deletes.
+    /// For deletes that have no client, which are the reaper's.
     pub(crate) fn unconditional(options: &'a RequestOptions) -> Self {
-        let (arrived, deadline) = (Instant::now(), options.deadline());
-        Self { options, arrived, deadline, required: Vec::new(), abandoned: || false }
+        let (arrival, deadline) = (Arrival { at: Instant::now(), past: None }, options.deadline());
+        Self { options, arrival, deadline, required: Vec::new(), abandoned: || false }
+    }
+}
+
+/// Notes the state for a write that arrives now.
+pub(super) fn arrive(shared: &Shared) -> Arrival {
+    let state = &mut *shared.lock();
+    let clocks = read_clocks(shared);
+    let past = shared.may_write(state, clocks.now).ok().and_then(|()| state.note_arrival(clocks));
+    Arrival { at: clocks.now, past }
+}
+
+/// Checks a write against what has come since it arrived (rule W8).
+#[derive(Default)]
+pub(super) struct OvertakenCheck {
+    /// The highest timestamp in each segment that has been fetched.
+    segment_ends: BTreeMap<Position, Timestamp>,
+    /// The segments that were asked for, whether or not they came.
+    asked: BTreeSet<Position>,
+    wanted: Vec<Position>,
+}
+
+impl OvertakenCheck {
+    /// Returns the operations to leave out, or `None` if [`Self::fetch_segments`] must come first.
+    /// Call this under the same hold of the lock as the stamp.
+    pub fn run<F>(
+        &mut self,
+        state: &mut State,
+        request: &WriteRequest<'_, F>,
+        drained_by: Option<TideNo>,
+        ops: &[Op],
+    ) -> Result<Option<Overtaken>, Error> {
+        let past = request.arrival.past.as_ref().ok_or(Error::NotReady)?;
+        let (options, segment_ends) = (request.options, &self.segment_ends);
+        let overtaken =
+            state.overtaken(past, Awaited { options, drained_by, segment_ends }, ops)?;
+        self.wanted = overtaken.wanted_segments.difference(&self.asked).copied().collect();
+        if !self.wanted.is_empty() {
+            return Ok(None);
+        }
+        if let Some(row) = overtaken.doubtful {
+            return Err(Error::RowDeleted(row));
+        }
+        if let Some(row) = overtaken.deleted.first() {
+            tracing::info!(?row, "a concurrent delete overruled a write that was waiting");
+            state.count_overruled_write();
+        }
+        Ok(Some(overtaken))
+    }
+
+    /// Reads where the writes that the session's tokens cover end. If a segment cannot be read, as
+    /// when it has been swept, the doubt remains.
+    pub async fn fetch_segments(&mut self, shared: &Shared, deadline: Instant) {
+        for position in std::mem::take(&mut self.wanted) {
+            self.asked.insert(position);
+            let key = ObjectKey::Segment(position);
+            let end = async {
+                let segment = Segment::decode(key, shared.bucket.get(key).await.ok()??).ok()?;
+                segment.writes.iter().map(|write| write.timestamp).max()
+            };
+            if let Ok(Some(end)) = timeout_at(deadline, Box::pin(end)).await {
+                self.segment_ends.insert(position, end);
+            }
+        }
     }
 }
 
 /// Waits until the tides applied hold every write that was saved before now. Unlike a strong
-/// read, a write does not wait for a replica that is not ready.
+/// read, a write does not wait for a replica that is not ready. Returns the last of those tides.
 pub(super) async fn drain_before_write(
     shared: &Shared,
     request: &WriteRequest<'_, impl Fn() -> bool>,
-) -> Result<(), Error> {
-    shared.may_write(&mut shared.lock(), request.arrived)?;
-    Box::pin(drain(shared, request.deadline)).await
+) -> Result<TideNo, Error> {
+    shared.may_write(&mut shared.lock(), request.arrival.at)?;
+    Box::pin(drain(shared, request.deadline)).await?;
+    Ok(shared.lock().header().tide)
 }
 
 /// Waits until the replica has all that the session token names. Then calls `finish` under the
@@ -66,7 +135,7 @@ pub(crate) async fn when_writable<T>(
     request: &WriteRequest<'_, impl Fn() -> bool>,
     finish: impl FnOnce(&mut State, Option<&RowKey>) -> Result<T, Error>,
 ) -> Result<T, Error> {
-    let WriteRequest { options, arrived, deadline, .. } = *request;
+    let (options, arrived, deadline) = (request.options, request.arrival.at, request.deadline);
     let can_stamp = |state: &mut State| match shared.may_write(state, arrived) {
         Ok(()) if !state.has_reached(options) => Err(Error::BehindSession),
         Ok(()) if Instant::now() >= deadline => Err(Error::Timeout),
@@ -102,10 +171,19 @@ pub(crate) fn stamp(
         metrics::counter!("tidemark_abandoned_writes_total").increment(1);
         return Err(Error::Timeout);
     }
-    let clocks = ClockReadings {
+    let stamped = match &request.arrival.past {
+        Some(past) => state.stamp_write(ops, commit_mode, past),
+        // The reaper's delete arrives only now.
+        None => (state.note_arrival(read_clocks(shared)))
+            .and_then(|past| state.stamp_write(ops, commit_mode, &past)),
+    };
+    stamped.ok_or(Error::NotReady)
+}
+
+fn read_clocks(shared: &Shared) -> ClockReadings {
+    ClockReadings {
         store_ms: *shared.bucket.store_time_ms().end(),
         wall_ms: shared.bucket.env().wall_clock_ms(),
         now: Instant::now(),
-    };
-    state.stamp_write(ops, commit_mode, clocks).ok_or(Error::NotReady)
+    }
 }

@@ -223,7 +223,13 @@ impl Handler for Api {
         self.http_metrics.record(route.endpoint, answer.as_ref().err(), arrived.elapsed());
         let mut response = answer.unwrap_or_else(|problem| failure(route.endpoint, problem));
         let is_mid_body = !body_read && head.version != Version::HTTP_2;
-        if is_mid_body || peer.is_over_limit() || self.closing.load(Ordering::Relaxed) {
+        // The client's next connection has no backlog, so its writes are taken again.
+        let has_backlog = peer.may_predate(self.resumed_at());
+        if is_mid_body
+            || has_backlog
+            || peer.is_over_limit()
+            || self.closing.load(Ordering::Relaxed)
+        {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         response
@@ -237,6 +243,11 @@ impl Handler for Api {
 
     fn is_short_of_memory(&self) -> bool {
         matches!(self.node.get(), Some(Node::Replica(replica)) if replica.answer_budget().is_exhausted())
+    }
+
+    fn resumed_at(&self) -> Option<Instant> {
+        let Node::Replica(replica) = self.node.get()? else { return None };
+        replica.resumed_at()
     }
 }
 
@@ -270,6 +281,7 @@ impl From<Error> for Problem {
             Error::Invalid(_) => Code::Invalid,
             Error::TooLarge => Code::TooLarge,
             Error::NoSuchRow(_) => Code::NoSuchRow,
+            Error::RowDeleted(_) => Code::RowDeleted,
             Error::KeyExpired => Code::KeyExpired,
             Error::KeyReused => Code::KeyReused,
             Error::Overloaded => Code::Overloaded,

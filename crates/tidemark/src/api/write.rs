@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_api::{Code, JsonOp, Outcome, parse_batch};
 use tidemark_crdt::{Position, limits};
 use tidemark_replica::{Error, KeyedAnswer, Replica, RequestKind, Session, WriteError};
+use tokio::time::timeout_at;
 use utoipa::ToSchema;
 
 use super::input::{Input, Object};
@@ -59,20 +60,35 @@ struct WriteAnswer {
     ),
 )]
 pub async fn write(replica: &Replica, input: &mut Input<'_>) -> Result<Response, Problem> {
-    let params = input.params()?;
+    let (arrival, params) = (replica.arrival(), input.params()?);
+    let may_predate_pause = input.peer.may_predate(replica.resumed_at());
     let (request, _permit) = input.json::<WriteRequest>(limits::WRITE, &params).await?;
+    timeout_at(input.arrived + params.timeout, input.peer.flush_cancellations()).await.ok();
     let options = input.admit(replica, RequestKind::Write, &params).await?;
     let batch = parse_batch(request.ops.into_iter().map(|Object(op)| op))?;
     let key = input.write_key()?;
 
     let (if_exists, disconnected) = (request.if_exists, || input.peer.has_disconnected());
     let (result, keyed) = match &key {
-        None => (replica.write_unless(batch, if_exists, &options, disconnected).await, None),
+        // Its client may have given up long ago, and deleted the row since.
+        _ if may_predate_pause => {
+            let failure = WriteError { outcome: Outcome::Refused, error: Error::NotReady };
+            (Err(failure), key.as_ref().map(|_| keyed_fields(replica, false)))
+        }
+        None => {
+            (replica.write_unless(batch, if_exists, &options, arrival, disconnected).await, None)
+        }
         Some(key) => {
             // Boxed, so that a write without a key does not carry this state around.
-            let KeyedAnswer { result, replayed } =
-                Box::pin(replica.write_keyed_unless(key, batch, if_exists, &options, disconnected))
-                    .await;
+            let KeyedAnswer { result, replayed } = Box::pin(replica.write_keyed_unless(
+                key,
+                batch,
+                if_exists,
+                &options,
+                arrival,
+                disconnected,
+            ))
+            .await;
             (result, Some(keyed_fields(replica, replayed)))
         }
     };

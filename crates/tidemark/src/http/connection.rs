@@ -12,9 +12,11 @@ use tidemark_api::{Code, Outcome};
 use tidemark_bucket::while_clock_is_valid;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsAcceptor;
 
+use super::pauses::Backlog;
+use super::pings::Pings;
 use super::slots::Slot;
 use super::socket::Socket;
 use super::timeout_stream::{ConnectionPhase, HEADER_TIMEOUT, TimeoutStream};
@@ -29,6 +31,7 @@ pub(super) const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) struct Connection {
     pub socket: Socket,
     slot: Slot,
+    backlog: Backlog,
     over_limit: AtomicBool,
     /// The whole server's budget of HTTP/2 streams.
     streams: Budget,
@@ -38,6 +41,21 @@ impl Connection {
     /// Whether a request on this connection has passed the check of its token.
     pub fn is_confirmed(&self) -> bool {
         self.slot.is_confirmed()
+    }
+
+    /// Runs `serving`, and meanwhile clears the backlog of each pause. `is_idle` says that no
+    /// request can be waiting behind another.
+    async fn clearing_backlog<T>(
+        &self,
+        is_idle: impl Fn() -> bool,
+        serving: impl Future<Output = T>,
+    ) -> T {
+        let activity = || self.socket.reads().filter(|_| is_idle());
+        tokio::select! {
+            biased;
+            result = serving => result,
+            never = self.backlog.clear_when_quiet(activity) => match never {},
+        }
     }
 
     /// Room for one more stream. A client without a valid token gets none.
@@ -51,9 +69,24 @@ pub struct Peer<'a> {
     pub(super) connection: &'a Connection,
     /// Whether the client has cancelled this request alone, which only HTTP/2 can.
     pub(super) is_cancelled: &'a (dyn Fn() -> bool + Sync),
+    /// Present with HTTP/2.
+    pub(super) pings: Option<&'a Pings>,
 }
 
 impl Peer<'_> {
+    /// Whether the request may have waited in a socket during the pause that ended at `resumed_at`.
+    pub fn may_predate(&self, resumed_at: Option<Instant>) -> bool {
+        self.connection.backlog.predates(resumed_at)
+    }
+
+    /// Waits for a cancellation that a full socket may have held back, so that
+    /// [`Self::has_disconnected`] can see it.
+    pub async fn flush_cancellations(&self) {
+        if let Some(pings) = self.pings {
+            pings.flush(&self.connection.socket).await;
+        }
+    }
+
     /// Whether the server has too many connections, and keeps this one only to answer 429.
     pub fn is_over_limit(&self) -> bool {
         self.connection.over_limit.load(Ordering::Relaxed)
@@ -77,13 +110,19 @@ impl Peer<'_> {
 pub async fn serve(
     stream: TcpStream,
     slot: Slot,
+    backlog: Backlog,
     streams: Budget,
     tls: Option<TlsAcceptor>,
     handler: &impl Handler,
 ) {
     let socket = Socket::new(stream);
-    let connection =
-        Connection { socket: socket.clone(), slot, over_limit: AtomicBool::new(false), streams };
+    let connection = Connection {
+        socket: socket.clone(),
+        slot,
+        backlog,
+        over_limit: AtomicBool::new(false),
+        streams,
+    };
     let Some(tls) = tls else { return serve_http(socket, &connection, handler).await };
     // Boxed, so that plain connections do not carry room for the state of TLS.
     let encrypted = Box::pin(async {
@@ -103,7 +142,7 @@ async fn serve_http<S: AsyncRead + AsyncWrite + Unpin + Send>(
     connection: &Connection,
     handler: &impl Handler,
 ) {
-    let peer = &Peer { connection, is_cancelled: &|| false };
+    let peer = &Peer { connection, is_cancelled: &|| false, pings: None };
     let phase = ConnectionPhase::new();
     let service = service_fn(|request: http::Request<_>| {
         let request = request.map(RequestBody::Http1);
@@ -121,7 +160,8 @@ async fn serve_http<S: AsyncRead + AsyncWrite + Unpin + Send>(
     let mut serving =
         http1::Builder::new().max_buf_size(BUFFER_SIZE).serve_connection(timeout_stream, service);
 
-    let result = while_clock_is_valid(&mut serving).await;
+    let is_idle = || phase.is_idle();
+    let result = connection.clearing_backlog(is_idle, while_clock_is_valid(&mut serving)).await;
     let http1::Parts { io: timeout_stream, read_buf: unread, .. } = serving.into_parts();
     let problem = match result {
         Ok(Err(error)) if error.is_parse_version_h2() => {
@@ -129,7 +169,8 @@ async fn serve_http<S: AsyncRead + AsyncWrite + Unpin + Send>(
             let _request_guard = phase.begin_request();
             let serving =
                 Box::pin(http2::serve(timeout_stream.into_inner(), unread, connection, handler));
-            if let Ok(Err(error)) = while_clock_is_valid(serving).await {
+            let serving = connection.clearing_backlog(|| true, while_clock_is_valid(serving));
+            if let Ok(Err(error)) = serving.await {
                 tracing::debug!(%error, "an HTTP/2 connection failed");
             }
             None

@@ -24,6 +24,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::connection::{BUFFER_SIZE, Connection, LINGER_TIMEOUT, Peer};
 use super::gated_reader::{GatedReader, ReadGate};
+use super::pings::Pings;
 use super::timeout_stream::{BLOCKED_CHECK_INTERVAL, IDLE_TIMEOUT, is_too_slow};
 use super::{Body, Budget, Handler, Permit, Request, RequestBody, with_guard};
 
@@ -45,6 +46,7 @@ const CONNECTION_WINDOW: u32 = 4 << 20;
 /// What the requests of one connection share. The lock is never contended.
 struct Http2Connection<'a, S, T> {
     protocol: Mutex<h2::server::Connection<S, Bytes>>,
+    pings: Pings,
     gate: &'a Mutex<ReadGate>,
     connection: &'a Connection,
     handler: &'a T,
@@ -68,7 +70,8 @@ pub async fn serve<S: AsyncRead + AsyncWrite + Unpin + Send>(
         .initial_connection_window_size(CONNECTION_WINDOW)
         .handshake(tokio::io::join(GatedReader::new(incoming, unread, gate), outgoing));
     let protocol = Mutex::new(handshake.await?);
-    Http2Connection { protocol, gate, connection, handler }.run().await
+    let pings = Pings::new(protocol.lock().ping_pong().expect("nothing else has taken it"));
+    Http2Connection { protocol, pings, gate, connection, handler }.run().await
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S, T> {
@@ -125,7 +128,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
     ) -> Option<()> {
         let (reply, wants_body) = (Mutex::new(reply), request.method() != Method::HEAD);
         let is_cancelled = || self.is_cancelled(&reply);
-        let peer = Peer { connection: self.connection, is_cancelled: &is_cancelled };
+        let peer = Peer {
+            connection: self.connection,
+            is_cancelled: &is_cancelled,
+            pings: Some(&self.pings),
+        };
         let response = tokio::select! {
             biased;
             response = self.handler.answer(with_host_header(request), &peer) => response,

@@ -8,6 +8,8 @@ use std::time::Duration;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio_rustls::TlsAcceptor;
 
+use super::pauses::Backlog;
+use super::socket::is_readable;
 use super::{Budget, Handler, Slots, connection};
 
 /// When a replica fails, all of its clients come to the next one at once.
@@ -38,6 +40,21 @@ impl Listener {
     /// Serves `handler` to as many clients as `connections` allows. Dropping the future closes the
     /// port, and lets the open connections finish. HTTP/2 connections share `streams`.
     pub async fn serve(self, handler: Arc<impl Handler>, connections: Slots, streams: Budget) {
+        let (backlog, report_pauses) = Backlog::of_listener(handler.clone());
+        tokio::select! {
+            () = report_pauses => {}
+            () = backlog.clear_when_empty(|| !is_readable(&self.socket)) => {}
+            () = self.accept(handler, connections, streams, &backlog) => {}
+        }
+    }
+
+    async fn accept(
+        &self,
+        handler: Arc<impl Handler>,
+        connections: Slots,
+        streams: Budget,
+        backlog: &Backlog,
+    ) {
         loop {
             let stream = match self.socket.accept().await {
                 Ok((stream, _)) => stream,
@@ -50,11 +67,12 @@ impl Listener {
             };
             let (slot, evicted) = connections.take();
             let (handler, tls, streams) = (handler.clone(), self.tls.clone(), streams.clone());
+            let backlog = backlog.of_connection();
             tokio::spawn(async move {
                 tokio::select! {
                     biased;
                     _ = evicted => {}
-                    () = connection::serve(stream, slot, streams, tls, &*handler) => {}
+                    () = connection::serve(stream, slot, backlog, streams, tls, &*handler) => {}
                 }
             });
         }

@@ -6,7 +6,8 @@
 //! - `connection` serves one. Under it, `timeout_stream` gives every wait on the client a deadline,
 //!   and `socket` can tell at any moment whether the client is still there.
 //! - `http2` takes over a connection that starts with its preface, and reads through
-//!   `gated_reader`.
+//!   `gated_reader`. With `pings` it waits for cancellations that are still on their way.
+//! - `pauses` tells which connections may still hold requests from a pause of the process.
 //! - `tokens` knows who may do what, and `budget` bounds the requests and bytes in flight.
 //! - `body` reads requests and carries answers, and `problem` is the one form of every error.
 //!
@@ -20,6 +21,8 @@ mod connection;
 mod gated_reader;
 mod http2;
 mod listener;
+mod pauses;
+mod pings;
 mod problem;
 mod slots;
 mod socket;
@@ -54,4 +57,7 @@ pub trait Handler: Send + Sync + 'static {
     /// Whether requests are failing for lack of memory. Clients that are slow to read their answers
     /// are then disconnected sooner.
     fn is_short_of_memory(&self) -> bool;
+
+    /// When the process last resumed after a pause.
+    fn resumed_at(&self) -> Option<tokio::time::Instant>;
 }

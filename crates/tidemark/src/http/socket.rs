@@ -1,14 +1,25 @@
 //! A TCP connection that can be asked whether its client has disconnected.
 
 use std::io::{self, IoSlice};
+use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{RecvFlags, recv};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+
+/// If this many bytes were waiting in a socket, it may have been full, with more behind them.
+const NEARLY_FULL: u64 = 32 << 10;
+
+/// Asks the kernel whether anything is waiting in `socket`.
+pub fn is_readable(socket: &impl AsFd) -> bool {
+    let mut watched = [PollFd::new(socket, PollFlags::IN)];
+    poll(&mut watched, Some(&Timespec::default())) != Ok(0)
+}
 
 /// A shared handle to a connection. All clones live in one task, so the lock is never contended.
 #[derive(Clone)]
@@ -18,13 +29,27 @@ struct State {
     stream: TcpStream,
     /// During [`Socket::with_arrived_bytes`], how many of the arrived bytes have not been read.
     arrived: Option<usize>,
+    reads: u64,
+    /// How often the socket was found nearly full.
+    times_full: u64,
 }
 
 impl Socket {
     pub fn new(stream: TcpStream) -> Self {
         // This fails only on a connection that is dead already, as the first read will find.
         let _ = stream.set_nodelay(true);
-        Self(Arc::new(Mutex::new(State { stream, arrived: None })))
+        Self(Arc::new(Mutex::new(State { stream, arrived: None, reads: 0, times_full: 0 })))
+    }
+
+    /// How often the socket has been read, or `None` while bytes are waiting in it.
+    pub fn reads(&self) -> Option<u64> {
+        let state = self.0.lock();
+        (!is_readable(&state.stream)).then_some(state.reads)
+    }
+
+    /// How often the socket was found so full that the client may have had to wait.
+    pub fn times_full(&self) -> u64 {
+        self.0.lock().times_full
     }
 
     /// Runs `read`, whose reads return what the kernel holds at this instant and are then pending,
@@ -33,6 +58,7 @@ impl Socket {
     pub fn with_arrived_bytes(&self, read: impl FnOnce() -> bool) -> bool {
         let Ok(arrived) = rustix::io::ioctl_fionread(&self.0.lock().stream) else { return false };
         self.0.lock().arrived = Some(arrived as usize);
+        self.0.lock().times_full += u64::from(arrived >= NEARLY_FULL);
         let result = read();
         self.0.lock().arrived = None;
         result
@@ -44,7 +70,6 @@ impl Socket {
     /// the FIN. `RDHUP` also sees past unread bytes, such as a TLS client's `close_notify`.
     #[cfg(target_os = "linux")]
     pub fn has_disconnected(&self) -> bool {
-        use rustix::event::{PollFd, PollFlags, Timespec, poll};
         let state = self.0.lock();
         let mut watched = [PollFd::new(&state.stream, PollFlags::RDHUP)];
         let no_wait = Timespec::default();
@@ -67,18 +92,27 @@ impl AsyncRead for Socket {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let State { stream, arrived } = &mut *self.0.lock();
+        let State { stream, arrived, reads, times_full } = &mut *self.0.lock();
         match arrived {
-            None => Pin::new(stream).poll_read(context, buffer),
-            Some(0) => Poll::Pending,
+            None => {
+                let room = buffer.remaining();
+                ready!(Pin::new(&mut *stream).poll_read(context, buffer))?;
+                let mut waiting = (room - buffer.remaining()) as u64;
+                if buffer.remaining() == 0 {
+                    waiting += rustix::io::ioctl_fionread(&*stream).unwrap_or(0);
+                }
+                *times_full += u64::from(waiting >= NEARLY_FULL);
+            }
+            Some(0) => return Poll::Pending,
             Some(arrived) => {
                 let room = buffer.initialize_unfilled_to(buffer.remaining().min(*arrived));
                 let (length, _) = recv(&*stream, room, RecvFlags::empty())?;
                 buffer.advance(length);
                 *arrived -= length;
-                Poll::Ready(Ok(()))
             }
         }
+        *reads += 1;
+        Poll::Ready(Ok(()))
     }
 }
 

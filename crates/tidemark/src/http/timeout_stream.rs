@@ -74,6 +74,11 @@ impl ConnectionPhase {
         matches!(*self.0.lock(), Phase::Head { .. })
     }
 
+    /// Whether every request so far has been answered in full, and no other has begun.
+    pub fn is_idle(&self) -> bool {
+        matches!(*self.0.lock(), Phase::Idle { .. })
+    }
+
     /// Whether every request so far has been answered in full.
     pub fn is_waiting_for_client(&self) -> bool {
         self.deadline().is_some()

@@ -10,6 +10,7 @@ use http::Request;
 use http::request::Builder as Head;
 use serde_json::json;
 use tidemark_lab::cluster::{Cluster, Node};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
@@ -125,6 +126,49 @@ async fn writes_cancelled_during_a_pause_are_never_stamped_and_the_connection_st
     assert_eq!(client.keys().await, ["waited"]);
     // Otherwise the writes never got as far as the check, and this has tested nothing.
     assert!(client.metric("tidemark_abandoned_writes_total").await > Some(0.0));
+}
+
+/// A frame of HTTP/2.
+fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+    let length = (payload.len() as u32).to_be_bytes();
+    [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
+}
+
+/// A cancellation that a full socket holds back comes before the answer to a PING.
+#[tokio::test]
+async fn after_its_socket_was_full_a_connection_is_pinged_before_a_write_is_stamped() {
+    const DATA: u8 = 0;
+    const HEADERS: u8 = 1;
+    const SETTINGS: u8 = 4;
+    const PING: u8 = 6;
+    const END_STREAM: u8 = 1;
+    const END_HEADERS: u8 = 4;
+    let (cluster, _) = start(1, &[]).await;
+    let mut socket = TcpStream::connect(cluster.address(FIRST)).await.unwrap();
+    // POST, http, the path and the authority.
+    let head = b"\x83\x86\x04\x09/v1/write\x01\x04test";
+    let body = format!("{:12000}", write_body("S1").unwrap());
+    let mut bytes =
+        [&b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..], &frame(SETTINGS, 0, 0, &[])].concat();
+    for stream in [1, 3, 5, 7, 9] {
+        bytes.extend(frame(HEADERS, END_HEADERS, stream, head));
+        bytes.extend(frame(DATA, END_STREAM, stream, body.as_bytes()));
+    }
+    cluster.pause(FIRST).unwrap();
+    sleep(FLUSH).await;
+    socket.write_all(&bytes).await.unwrap();
+    cluster.resume(FIRST).unwrap();
+
+    loop {
+        let mut head = [0; 9];
+        timeout(TEST_TIMEOUT, socket.read_exact(&mut head)).await.unwrap().unwrap();
+        assert_ne!(head[3], HEADERS, "a write was answered before any PING");
+        if head[3] == PING {
+            break;
+        }
+        let length = u32::from_be_bytes([0, head[0], head[1], head[2]]);
+        socket.read_exact(&mut vec![0; length as usize]).await.unwrap();
+    }
 }
 
 #[tokio::test]

@@ -14,6 +14,7 @@ mod large_rows;
 mod lifecycle;
 mod load;
 mod memory;
+mod pauses;
 mod rows;
 mod security;
 mod watch;

@@ -64,6 +64,10 @@ impl Clocks {
         self.store_errors.push((skew_ms, None));
     }
 
+    pub(super) fn were_always_right(&self) -> bool {
+        self.corrected.is_empty() && self.store_errors.is_empty()
+    }
+
     /// The most that the store has been ahead in the last `period`.
     fn store_lead_ms(&self, period: Duration) -> u64 {
         let is_recent = |ended: Option<Instant>| ended.is_none_or(|at| at.elapsed() <= period);

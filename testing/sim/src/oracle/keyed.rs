@@ -16,6 +16,7 @@ use tidemark_crdt::{Dot, LogId, Op, Position, RowKey, Write, WriteKey};
 use tidemark_replica::{Error, KeyedAnswer, Outcome, WriteError};
 use tokio::time::Instant;
 
+use super::waiting::left_out;
 use super::writes::{Counted, Sent, UNNOTICED_PAUSE};
 use super::{Arrival, Asked, Oracle, Violation, WriteId, WriteSet, bail, ensure};
 
@@ -23,7 +24,7 @@ use super::{Arrival, Asked, Oracle, Violation, WriteId, WriteSet, bail, ensure};
 #[derive(Clone)]
 pub(super) struct Attempts {
     pub key: WriteKey,
-    arrivals: Vec<Arrival>,
+    pub arrivals: Vec<Arrival>,
     /// How many attempts were told that they would never appear.
     refused: usize,
     /// Whether any attempt was given a final answer.
@@ -60,7 +61,7 @@ impl Oracle {
 
     /// Records that an attempt of the write whose first id is `id` has reached a replica.
     pub fn attempt_arrived(&mut self, id: WriteId, asked: &Asked, arrival: Arrival) {
-        self.arrived(id);
+        self.arrived(id, arrival);
         let attempts = self.attempts(id);
         attempts.arrivals.push(arrival);
         // A keyed write may wait for its home until it times out.
@@ -96,7 +97,10 @@ impl Oracle {
         let ids = self.ids_of(row);
         let Some(&first) = ids.first() else { bail!(Saved, "nobody sent {write:?}") };
         let Sent { ops, if_exists, .. } = &self.sent[first];
-        let was_sent = write.ops == *ops || write.ops.is_empty() && *if_exists;
+        let was_sent = match write.ops.last() {
+            Some(last) => ops.last() == Some(last) && left_out(ops, &write.ops).is_some(),
+            None => *if_exists,
+        };
         ensure!(was_sent, Saved, "nobody sent {write:?}");
 
         let is_lost = self.logs.get(&at.log).is_some_and(|log| at.seq >= log.end());

@@ -23,6 +23,7 @@ mod promise;
 mod reads;
 mod receipts;
 mod rows;
+mod waiting;
 mod writes;
 
 use std::collections::{BTreeMap, BTreeSet};

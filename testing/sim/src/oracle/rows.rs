@@ -19,8 +19,12 @@ pub(super) struct Event {
 }
 
 impl Event {
-    fn change(&self) -> &Change {
+    pub fn change(&self) -> &Change {
         &self.write.ops[self.index].change
+    }
+
+    pub fn is_delete(&self) -> bool {
+        *self.change() == Change::Delete
     }
 
     fn saw(&self, other: &Self) -> bool {
@@ -31,16 +35,34 @@ impl Event {
 impl Oracle {
     /// The row `key`, in a database of exactly `writes`.
     pub fn row(&self, key: &RowKey, writes: &WriteSet) -> Option<RowValue> {
-        // Newest first, which only makes the searches below end sooner.
-        let all = self.events.get(key)?.iter().rev().filter(|event| writes.contains(event.id));
-        let deletes: Vec<_> = all.clone().filter(|it| *it.change() == Change::Delete).collect();
-        let counting: Vec<_> = all.filter(|it| deletes.iter().all(|each| it.saw(each))).collect();
-
+        let counting = self.counting_events(key, writes);
         let (registers, counters, sets) =
             (registers(&counting), counters(&counting), sets(&counting));
         let exists = !(registers.is_empty() && counters.is_empty() && sets.is_empty());
         let (table, key) = (key.table().into(), key.key().into());
         exists.then_some(RowValue { table, key, registers, counters, sets })
+    }
+
+    /// The operations of `writes` on the row `key`. The newest come first, which only makes
+    /// searches end sooner.
+    pub(super) fn events_of<'a>(
+        &'a self,
+        key: &RowKey,
+        writes: &'a WriteSet,
+    ) -> impl Iterator<Item = &'a Event> + Clone + use<'a> {
+        let all = self.events.get(key).map_or(&[][..], Vec::as_slice);
+        all.iter().rev().filter(|event| writes.contains(event.id))
+    }
+
+    /// Those of [`Self::events_of`] that have seen every delete among them.
+    pub(super) fn counting_events<'a>(
+        &'a self,
+        key: &RowKey,
+        writes: &'a WriteSet,
+    ) -> Vec<&'a Event> {
+        let all = self.events_of(key, writes);
+        let deletes: Vec<_> = all.clone().filter(|it| it.is_delete()).collect();
+        all.filter(|it| deletes.iter().all(|each| it.saw(each))).collect()
     }
 
     /// The names of all rows that were ever written, in order.

@@ -13,7 +13,8 @@ use tokio::time::Instant;
 use super::expiry::purged_row;
 use super::keyed::Attempts;
 use super::rows::Event;
-use super::{Asked, Oracle, Violation, bail, ensure};
+use super::waiting::left_out;
+use super::{Arrival, Asked, Oracle, Violation, bail, ensure};
 use crate::machine::Process;
 
 /// A replica cannot tell a shorter pause from being busy, so a write may wait this long unnoticed.
@@ -66,8 +67,8 @@ pub(super) struct Sent {
     /// Present if the write has a key.
     pub attempts: Option<Attempts>,
     /// When the replica first looked at the write.
-    arrived: Option<Instant>,
-    told: Option<Told>,
+    pub arrived: Option<Arrival>,
+    pub told: Option<Told>,
     pub counted: Option<Counted>,
 }
 
@@ -79,7 +80,7 @@ impl Sent {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Told {
+pub(super) enum Told {
     /// When the client was first told that the write is saved.
     Saved(Instant),
     Refused,
@@ -118,8 +119,8 @@ impl Oracle {
         (id, ops)
     }
 
-    pub fn arrived(&mut self, id: WriteId) {
-        self.sent[id].arrived = Some(Instant::now());
+    pub fn arrived(&mut self, id: WriteId, arrival: Arrival) {
+        self.sent[id].arrived = Some(arrival);
     }
 
     pub(super) fn writes_where(&self, is_in: impl Fn(&Counted) -> bool) -> WriteSet {
@@ -201,6 +202,8 @@ impl Oracle {
             );
         }
 
+        self.check_waiting(id, dot, &write, &past)?;
+
         for (index, op) in write.ops.iter().enumerate() {
             let event = Event { id, index, dot, write: write.clone(), past: past.clone() };
             self.events.entry(op.row.clone()).or_default().push(event);
@@ -239,7 +242,7 @@ impl Oracle {
         let asked = Asked { at, call: Default::default(), known, saved, has_lost_token: false };
         let (id, _) = self.send(Vec::new(), false, asked);
         self.sent[id].ops.clone_from(&write.ops);
-        self.arrived(id);
+        self.arrived(id, Arrival { at, process: u64::MAX, tide: write.seen });
         id
     }
 
@@ -248,7 +251,9 @@ impl Oracle {
             Some(Op { change: Change::Incr { by, .. }, .. }) => usize::try_from(by - 1).ok(),
             _ => None,
         };
-        let was_sent = |&id: &WriteId| self.sent.get(id).is_some_and(|sent| sent.ops == write.ops);
+        let was_sent = |&id: &WriteId| {
+            self.sent.get(id).is_some_and(|sent| left_out(&sent.ops, &write.ops).is_some())
+        };
         let Some(id) = id.filter(was_sent) else { bail!(Saved, "nobody sent {write:?}") };
         Ok(id)
     }
@@ -260,7 +265,7 @@ impl Oracle {
         let may_wait =
             *if_exists || asked.call.session.is_some() || asked.call.pull == Pull::Strong;
         let wait = if may_wait { asked.call.timeout } else { Duration::ZERO };
-        let latest = arrived.map(|arrived| arrived.min(asked.at + UNNOTICED_PAUSE) + wait);
+        let latest = arrived.map(|arrived| arrived.at.min(asked.at + UNNOTICED_PAUSE) + wait);
         // Any attempt of a keyed write may be the one that counts.
         let latest =
             self.sent[id].attempts.as_ref().map_or(latest, |attempts| attempts.stamp_deadline);

@@ -18,7 +18,7 @@ use tidemark_replica::{
 use tokio::time::{Instant, timeout};
 
 use super::{Node, World};
-use crate::oracle::{Asked, Oracle, SharedOracle, Token, WriteSet, expect_digest};
+use crate::oracle::{Arrival, Asked, Oracle, SharedOracle, Token, WriteSet, expect_digest};
 
 /// A client waits this much longer than the time that it allows the replica.
 const GRACE: Duration = Duration::from_millis(200);
@@ -145,7 +145,8 @@ impl Client {
         let batch = Batch::new(ops).expect("scenarios send only good writes");
         let serving = node.serve(|replica, process| async move {
             tracing::debug!(if_exists, "write {id} arrives: {:?}", batch.ops());
-            oracle.lock().arrived(id);
+            let (at, tide) = (Instant::now(), replica.status().tide);
+            oracle.lock().arrived(id, Arrival { at, process: process.number, tide });
             let answer = replica.write(batch, if_exists, &call).await;
             tracing::debug!("write {id} is answered: {:?}", answer.as_ref().map(|it| it.position));
             let known = oracle.check_process(&process, |oracle| oracle.answered(id, &answer));

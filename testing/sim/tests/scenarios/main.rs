@@ -30,6 +30,7 @@ mod sessions;
 mod slowness;
 mod takeovers;
 mod throttling;
+mod waiting_writes;
 
 use std::num::NonZero;
 use std::ops::{ControlFlow, Range};

@@ -31,6 +31,9 @@ const HISTORY_TTL: Duration = Duration::from_secs(300);
 /// History may use this fraction of the memory for tides. It may use all of that memory while it
 /// makes up whole runs, since it then saves GETs.
 const HISTORY_DIVISOR: usize = 2;
+/// Writes that are waiting keep tides in memory up to this much beyond the budget. A client chooses
+/// how long its write may wait, so there must be a limit.
+const MAX_PINNED_FOR_WRITES: usize = 16 << 20;
 
 struct HeldTide {
     number: TideNo,
@@ -65,29 +68,55 @@ pub(crate) struct Layers {
     released: usize,
     memory: usize,
     bytes_received: u64,
-    /// Each [`TidePin`] with the last tide before it, oldest first.
-    pins: VecDeque<(TideNo, Weak<TidePin>)>,
+    /// The pins of rows that are being fetched.
+    pins: Pins,
+    /// The pins of writes that are waiting.
+    arrivals: Pins,
     key_lists: KeyLists,
 }
 
-/// While a pin exists, the tides that arrive stay in memory, whatever the budget.
+/// While a pin exists, the tides that arrive stay in memory, beyond the budget.
 pub(crate) struct TidePin;
+
+/// Each [`TidePin`] with the last tide before it, oldest first.
+#[derive(Default)]
+struct Pins(VecDeque<(TideNo, Weak<TidePin>)>);
+
+impl Pins {
+    /// Pins the tides after `last`.
+    fn add(&mut self, last: TideNo) -> Arc<TidePin> {
+        self.oldest();
+        let newest = self.0.back().filter(|(tide, _)| *tide == last);
+        newest.and_then(|(_, pin)| pin.upgrade()).unwrap_or_else(|| {
+            self.0.pop_back_if(|(_, pin)| pin.strong_count() == 0);
+            let pin = Arc::new(TidePin);
+            self.0.push_back((last, Arc::downgrade(&pin)));
+            pin
+        })
+    }
+
+    /// The last tide that no pin holds. Removes the older pins, which have been dropped.
+    fn oldest(&mut self) -> TideNo {
+        while self.0.pop_front_if(|(_, pin)| pin.strong_count() == 0).is_some() {}
+        self.0.front().map_or(TideNo::MAX, |&(tide, _)| tide)
+    }
+}
 
 impl Layers {
     /// `key_list_budget` is the memory for the lists of keys that scans use.
     pub fn new(snapshot: Snapshot, env: Env, key_list_budget: usize) -> Self {
         let (known_after, snapshot) = (snapshot.tide, Arc::new(snapshot));
         let empty = Span { after: known_after, upto: known_after };
-        let (tides, pins) = (VecDeque::new(), VecDeque::new());
         Self {
             snapshot,
-            tides,
+            tides: VecDeque::new(),
             known_after,
             empty,
             released: 0,
             memory: 0,
             bytes_received: 0,
-            pins,
+            pins: Pins::default(),
+            arrivals: Pins::default(),
             key_lists: KeyLists::new(env, key_list_budget),
         }
     }
@@ -169,25 +198,21 @@ impl Layers {
     /// Lets rows that are fetched from now on [catch up](Self::catch_up) when they come. Without
     /// the tides in between they would be fetched again, and perhaps be too old again.
     pub fn pin_new_tides(&mut self) -> Arc<TidePin> {
-        self.pinned_after();
-        let newest = self.pins.back().filter(|(tide, _)| *tide == self.empty.upto);
-        newest.and_then(|(_, pin)| pin.upgrade()).unwrap_or_else(|| {
-            let pin = Arc::new(TidePin);
-            self.pins.push_back((self.empty.upto, Arc::downgrade(&pin)));
-            pin
-        })
+        self.pins.add(self.empty.upto)
     }
 
-    /// The last tide that no pin holds. Removes the older pins, which have been dropped.
-    fn pinned_after(&mut self) -> TideNo {
-        while self.pins.pop_front_if(|(_, pin)| pin.strong_count() == 0).is_some() {}
-        self.pins.front().map_or(TideNo::MAX, |&(tide, _)| tide)
+    /// Keeps the tides that arrive while a write waits, so that it can be checked against them.
+    pub fn pin_for_arrival(&mut self) -> Arc<TidePin> {
+        self.arrivals.add(self.empty.upto)
     }
 
     /// Brings the tides' memory within `budget`: first by forgetting history, then by leaving the
     /// oldest tides that are still needed to be read from the bucket. Pinned tides stay.
     pub fn evict(&mut self, budget: usize, now: Instant) {
-        let pinned_after = self.pinned_after();
+        let mut pinned_after = self.pins.oldest();
+        if self.memory.saturating_sub(budget) <= MAX_PINNED_FOR_WRITES {
+            pinned_after = pinned_after.min(self.arrivals.oldest());
+        }
         while let Some(oldest) = self.tides.pop_front_if(|oldest| {
             let starts_run = self.snapshot.has_run_starting_in(self.known_after..oldest.number);
             let allowed = if starts_run { budget } else { budget / HISTORY_DIVISOR };
@@ -267,6 +292,20 @@ impl Layers {
     /// Whether a tide after `from` that is in memory has the row `key` in parts.
     pub fn has_split_delta(&self, key: &RowKey, from: TideNo) -> bool {
         self.tides_after(from).into_iter().flatten().any(|(_, tide)| tide.has_resident_split(key))
+    }
+
+    /// The deltas of the row `key` within `range` in the tides after `from`, if those are in memory.
+    pub fn deltas_after(
+        &self,
+        key: &RowKey,
+        range: &ElementRange,
+        from: TideNo,
+    ) -> Option<Vec<Row>> {
+        let (hash, mut deltas) = (KeyHash::of(key.as_bytes()), Vec::new());
+        for (_, tide) in self.tides_after(from)?.filter(|(_, tide)| tide.may_contain(key, hash)) {
+            deltas.extend(tide.resident_row(key, range)?.ok()?);
+        }
+        Some(deltas)
     }
 
     /// Brings `row`, which has the elements within `range`, from the end of tide `from` to the

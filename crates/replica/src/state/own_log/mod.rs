@@ -186,6 +186,7 @@ impl OwnLog {
         commit_mode: impl FnOnce(Dot) -> CommitMode,
         applied: &Arc<TideHeader>,
         timestamp: Timestamp,
+        arrival: u64,
     ) -> Stamped {
         let size = ops.iter().map(Op::size).sum::<usize>() + STORED_OP_OVERHEAD * ops.len().max(1);
         if self.open.size > 0 && self.open.size + size > MAX_SEGMENT_SIZE {
@@ -198,7 +199,7 @@ impl OwnLog {
         let write = Arc::new(Write { commit_mode, ..Write::new(applied.tide, timestamp, ops) });
         let (waiter, outcome) = oneshot::channel();
         let memory = memory_of(&write.ops);
-        self.overlay.add(position, &write);
+        self.overlay.add(position, &write, arrival);
         self.written.add(dot, &write, &mut self.open.rows);
         self.uncovered_memory += memory;
         self.open.memory += memory;
@@ -391,6 +392,17 @@ impl OwnLog {
     /// What the next write has seen of the row `key` on top of `tide`, saved or not.
     pub fn stamped_layer(&self, key: &RowKey, tide: TideNo) -> Option<Row> {
         self.overlay.layer(key, tide, self.covered, Seq::MAX)
+    }
+
+    /// The operations on the row `key` in the segments after `after` that no tide covers.
+    pub fn ops(&self, key: &RowKey, after: Seq) -> impl Iterator<Item = &OwnOp> + use<'_> {
+        self.overlay.ops_after(key, after)
+    }
+
+    /// The last segment that changes the row `key`, if that is not saved yet.
+    pub fn last_unsaved_change(&self, key: &RowKey) -> Option<Position> {
+        let certain = self.ops(key, self.saved).filter(|op| !op.write.is_proposal());
+        certain.last().map(|op| op.position)
     }
 
     /// Tells the writers of segment `first` and all after it that their writes will never appear.

@@ -16,8 +16,8 @@
 //!    gatherer accepts at most one. Nothing shows a proposal, or answers it, before a tide has.
 //!    The receipt names the accepted proposal, which tells an attempt whether it was the first.
 //! 6. If the proposal was dropped and there is still no receipt, the attempt starts again. A new
-//!    gatherer drops every proposal from before its term. The new stamp is the one that a resent
-//!    request would get, and it too is made only while the client is still waiting.
+//!    gatherer drops every proposal from before its term. The new stamp too is made only while the
+//!    client is still waiting, and leaves out what was overruled since the attempt arrived.
 //!
 //! A failed `if_exists` is recorded like a write, and every later attempt gets that answer. So
 //! before an attempt records such a failure, it waits for a drain, and starts again.
@@ -37,10 +37,10 @@ use tidemark_crdt::{Batch, Decision, GATHERER_LOG, Op, Position, Receipt, Row, T
 use self::receipt::ReceiptLookup;
 use self::request_hash::request_hash;
 use self::step::Step;
-use super::{Saved, WriteRequest, drain_before_write, when_writable};
+use super::{OvertakenCheck, Saved, WriteRequest, drain_before_write, when_writable};
 use crate::shared::Shared;
 use crate::state::State;
-use crate::{Error, Outcome, Replica, RequestOptions, WriteError};
+use crate::{Arrival, Error, Outcome, Replica, RequestOptions, WriteError};
 
 /// The answer to one attempt of a keyed write.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -61,7 +61,7 @@ impl Replica {
         if_exists: bool,
         options: &RequestOptions,
     ) -> KeyedAnswer {
-        self.write_keyed_unless(key, batch, if_exists, options, || false).await
+        self.write_keyed_unless(key, batch, if_exists, options, self.arrival(), || false).await
     }
 
     /// As [`Self::write_keyed`], for a server: see [`Self::write_unless`].
@@ -71,10 +71,11 @@ impl Replica {
         batch: Batch,
         if_exists: bool,
         options: &RequestOptions,
+        arrival: Arrival,
         abandoned: impl Fn() -> bool,
     ) -> KeyedAnswer {
         let checksum = request_hash(&batch, if_exists);
-        let request = WriteRequest::new(&batch, if_exists, options, abandoned);
+        let request = WriteRequest::new(&batch, if_exists, options, arrival, abandoned);
         let (shared, ops) = (&*self.shared, batch.into_ops());
         let mut attempt = KeyedAttempt {
             shared,
@@ -85,7 +86,8 @@ impl Replica {
             needs_receipt: key.home().is_none(),
             looked_up: None,
             cutoff_tide: None,
-            has_drained: false,
+            drained_by: None,
+            overtaken: OvertakenCheck::default(),
         };
         let answer = attempt.serve(&request).await;
         answer.unwrap_or_else(|failure| KeyedAnswer { result: Err(failure), replayed: false })
@@ -106,8 +108,9 @@ struct KeyedAttempt<'a> {
     looked_up: Option<(Arc<Row>, TideNo)>,
     /// A tide whose clock has ended the key's fast path.
     cutoff_tide: Option<TideNo>,
-    /// Whether the tides applied hold every write that was saved before this attempt arrived.
-    has_drained: bool,
+    /// A tide by which every write that was saved before this attempt arrived had come.
+    drained_by: Option<TideNo>,
+    overtaken: OvertakenCheck,
 }
 
 impl KeyedAttempt<'_> {
@@ -146,9 +149,10 @@ impl KeyedAttempt<'_> {
                 }
                 Step::Found(receipt) => break (receipt, true),
                 Step::LookUp => self.needs_receipt = true,
+                Step::FetchSegments => self.overtaken.fetch_segments(shared, deadline).await,
                 Step::Drain => {
-                    drain_before_write(shared, request).await.map_err(WriteError::refused)?;
-                    self.has_drained = true;
+                    let drained = drain_before_write(shared, request).await;
+                    self.drained_by = Some(drained.map_err(WriteError::refused)?);
                 }
                 Step::Wait(tide) => {
                     shared.next_tide(tide, deadline).await.ok_or_else(|| self.timed_out())?;
@@ -171,7 +175,7 @@ impl KeyedAttempt<'_> {
         if self.needs_receipt {
             let lookup = {
                 let state = &mut *shared.lock();
-                shared.may_write(state, request.arrived)?;
+                shared.may_write(state, request.arrival.at)?;
                 _pin = state.pin_new_tides();
                 self.current_receipt(state)
             };

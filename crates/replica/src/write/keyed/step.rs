@@ -25,6 +25,8 @@ pub(super) enum Step {
     Found(Receipt),
     /// The receipt's row must be fetched first.
     LookUp,
+    /// The segments that the session names must be fetched first.
+    FetchSegments,
     /// The attempt must first see every write that is saved.
     Drain,
     /// Nothing can be done until a tide after this one.
@@ -49,7 +51,7 @@ impl KeyedAttempt<'_> {
             Pull::Recent => missing.is_some(),
             Pull::None => false,
         };
-        let drain = (wants_drain && !self.has_drained).then_some(Step::Drain);
+        let drain = (wants_drain && self.drained_by.is_none()).then_some(Step::Drain);
         if is_fast {
             if let Some((position, receipt)) = state.recent_keys().in_own_log(key) {
                 return Ok(Step::InOwnLog(position, receipt));
@@ -79,12 +81,14 @@ impl KeyedAttempt<'_> {
         // after this refusal.
         let index_of = |row: &RowKey| self.ops.iter().position(|op| op.row == *row);
         let refusal = missing.and_then(index_of).map(|index| Decision::NoSuchRow(index as u64));
-        let ops = match refusal {
-            Some(_) => Vec::new(),
-            None if is_fast => std::mem::take(&mut self.ops),
-            // The answer may yet be another attempt's, which names one of these rows.
-            None => self.ops.clone(),
-        };
+        let mut ops = Vec::new();
+        if refusal.is_none() {
+            let overtaken = self.overtaken.run(state, request, self.drained_by, &self.ops)?;
+            let Some(overtaken) = overtaken else { return Ok(Step::FetchSegments) };
+            // A proposal's answer may yet be another attempt's, which names one of these rows.
+            ops = if is_fast { std::mem::take(&mut self.ops) } else { self.ops.clone() };
+            overtaken.remove_from(&mut ops);
+        }
         let receipt_at = |dot: Dot| {
             let (saved, proposal) = match is_fast {
                 true => (Decision::SavedAtHome(dot.position.seq), None),

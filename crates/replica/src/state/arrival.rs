@@ -1,0 +1,245 @@
+//! What a write may see: the state at its arrival, and what it asked to wait for (rule W8 in
+//! `docs/protocol.md`).
+//!
+//! A write that waits is stamped with a newer tide than the one at its arrival, and after newer
+//! writes of the own log. Stamped as it is, it would have "seen" a delete or a register's value
+//! that came while it waited, and would undo them. An older `seen` is no way out, since the log's
+//! floor must keep rising. So the operations that those later writes overrule are left out, as in
+//! the Thomas write rule. The result is the same as if the write had been concurrent with them.
+//!
+//! An operation is left out only if the write certainly did not have to see the other. That never
+//! depends on comparing the clocks of two machines.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tidemark_bucket::format::TideHeader;
+use tidemark_crdt::{
+    Change, ElementRange, LogId, Op, Position, RegisterWrite, Row, RowKey, Text, TideNo, Timestamp,
+};
+use tokio::time::Instant;
+
+use super::layers::TidePin;
+use super::{ClockReadings, OwnOp, State};
+use crate::{Error, RequestOptions};
+
+/// The moment at which a write reached the replica. See [`Replica::arrival`](crate::Replica::arrival).
+pub struct Arrival {
+    pub(crate) at: Instant,
+    /// `None` if the replica was not taking writes.
+    pub(crate) past: Option<Past>,
+}
+
+/// The state at a write's arrival.
+pub(crate) struct Past {
+    /// Writes are numbered in the order of their arrival.
+    pub number: u64,
+    header: Arc<TideHeader>,
+    log: LogId,
+    /// The timestamp that the write would have had without waiting.
+    pub timestamp: Timestamp,
+    _pin: Arc<TidePin>,
+}
+
+/// What a write has to see besides the state at its arrival.
+#[derive(Clone, Copy)]
+pub(crate) struct Awaited<'a> {
+    /// All that these session tokens cover.
+    pub options: &'a RequestOptions,
+    /// For a strong write, a tide by which every write that was saved before it began had come.
+    pub drained_by: Option<TideNo>,
+    /// The highest timestamp in some of the segments that the tokens name.
+    pub segment_ends: &'a BTreeMap<Position, Timestamp>,
+}
+
+/// The effect on a write of what came while it waited.
+#[derive(Default)]
+pub(crate) struct Overtaken {
+    /// The rows that were deleted.
+    pub deleted: BTreeSet<RowKey>,
+    /// The registers that have a newer value.
+    overwritten: BTreeSet<(RowKey, Text)>,
+    /// A row whose delete seems to have come later, but which the write may have to see.
+    pub doubtful: Option<RowKey>,
+    /// The segments whose highest timestamps would settle a doubt.
+    pub wanted_segments: BTreeSet<Position>,
+}
+
+impl Overtaken {
+    /// Leaves out the operations that are overruled. A delete wins over everything.
+    pub fn remove_from(&self, ops: &mut Vec<Op>) {
+        ops.retain(|op| {
+            let is_overwritten = |field: &Text| {
+                !self.overwritten.is_empty()
+                    && self.overwritten.contains(&(op.row.clone(), field.clone()))
+            };
+            !self.deleted.contains(&op.row) && !register_of(op).is_some_and(is_overwritten)
+        });
+    }
+}
+
+fn register_of(op: &Op) -> Option<&Text> {
+    match &op.change {
+        Change::Set { field, .. } | Change::Unset { field } => Some(field),
+        _ => None,
+    }
+}
+
+/// How another write stands to the one that waited.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Order {
+    Seen,
+    /// Later by its timestamp, which is no proof.
+    Doubtful,
+    Unseen,
+}
+
+impl State {
+    /// Notes the state for a write that arrives now, if there is an own log.
+    pub fn note_arrival(&mut self, clocks: ClockReadings) -> Option<Past> {
+        let (log, header) = (self.own.as_ref()?.id(), self.header.clone());
+        self.arrivals += 1;
+        Some(Past {
+            number: self.arrivals,
+            log,
+            timestamp: self.clock.clone().stamp(log, clocks, &header),
+            header,
+            _pin: self.layers.pin_for_arrival(),
+        })
+    }
+
+    /// Finds the operations among `ops` that are overruled by what has come since `past`. Fails if
+    /// the replica no longer holds the tides that would tell.
+    pub fn overtaken(&self, past: &Past, awaited: Awaited, ops: &[Op]) -> Result<Overtaken, Error> {
+        let mut check = Check { state: self, past, awaited, found: Overtaken::default() };
+        if self.header.tide == past.header.tide && self.last_stamped_arrival <= past.number {
+            return Ok(check.found);
+        }
+        let mut rows = BTreeMap::<&RowKey, BTreeSet<&Text>>::new();
+        for op in ops.iter().filter(|op| op.change != Change::Delete) {
+            rows.entry(&op.row).or_default().extend(register_of(op));
+        }
+        rows.into_iter().try_for_each(|(key, registers)| check.row(key, registers))?;
+        Ok(check.found)
+    }
+}
+
+/// One call of [`State::overtaken`].
+struct Check<'a> {
+    state: &'a State,
+    past: &'a Past,
+    awaited: Awaited<'a>,
+    found: Overtaken,
+}
+
+impl Check<'_> {
+    fn row(&mut self, key: &RowKey, registers: BTreeSet<&Text>) -> Result<(), Error> {
+        let (layers, from) = (self.state.layers(), self.past.header.tide);
+        // Decoding a large change would hold the lock for too long.
+        let is_whole = !registers.is_empty() && !layers.has_split_delta(key, from);
+        let range = if is_whole { ElementRange::ALL } else { ElementRange::EMPTY };
+        let deltas = layers.deltas_after(key, &range, from).ok_or(Error::NotReady)?;
+        let own = self.state.own_log().ok_or(Error::NotReady)?;
+        let own = Vec::from_iter(own.ops(key, 0));
+
+        match self.order_of_deletes(&deltas, &own) {
+            Order::Unseen => drop(self.found.deleted.insert(key.clone())),
+            Order::Doubtful => self.found.doubtful = Some(key.clone()),
+            Order::Seen if is_whole => {
+                for field in registers {
+                    if self.is_overwritten(key, field, &deltas, &own) {
+                        self.found.overwritten.insert((key.clone(), field.clone()));
+                    }
+                }
+            }
+            Order::Seen => {}
+        }
+        Ok(())
+    }
+
+    /// The order of the delete that the write has least reason to see.
+    fn order_of_deletes(&mut self, deltas: &[Row], own: &[&OwnOp]) -> Order {
+        let is_later_delete = |op: &&OwnOp| {
+            *op.change() == Change::Delete
+                && op.arrival > self.past.number
+                && !op.write.is_proposal()
+        };
+        if own.iter().any(is_later_delete) {
+            return Order::Unseen;
+        }
+        let orders = deltas.iter().filter_map(Row::tombstone).map(|it| {
+            // If several logs deleted the row in this tide, the timestamp may be another log's.
+            let is_by_timestamp = it.log == self.past.log || self.segment_in(it.log).is_some();
+            match self.order(it.tide, it.log, it.timestamp) {
+                Order::Unseen if is_by_timestamp && it.other_tide > 0 => Order::Doubtful,
+                order => order,
+            }
+        });
+        orders.max().unwrap_or(Order::Seen)
+    }
+
+    /// Whether the value that wins in the register `field` is newer than the write, and unseen.
+    ///
+    /// In doubt the write goes on. Refusing it would starve strong writes to a busy register.
+    fn is_overwritten(
+        &mut self,
+        key: &RowKey,
+        field: &Text,
+        deltas: &[Row],
+        own: &[&OwnOp],
+    ) -> bool {
+        let rank = |it: &RegisterWrite| (it.timestamp, it.log);
+        let gathered = deltas.iter().filter_map(|delta| delta.newest_write(field)).max_by_key(rank);
+        let newest_own = own.iter().rfind(|op| {
+            !op.write.is_proposal()
+                && register_of(op.op()) == Some(field)
+                && gathered.is_none_or(|it| rank(&it) <= (op.write.timestamp, op.position.log))
+        });
+        let seen = match (newest_own, gathered) {
+            (Some(op), _) if op.arrival > self.past.number => op.write.seen,
+            (None, Some(it))
+                if it.timestamp > self.past.timestamp
+                    && self.order(it.tide, it.log, it.timestamp) == Order::Unseen =>
+            {
+                it.seen
+            }
+            _ => return false,
+        };
+        // The newer value must not itself be overruled, by a delete that the write has seen.
+        let later = self.state.layers().deltas_after(key, &ElementRange::EMPTY, seen);
+        later.is_some_and(|deltas| deltas.iter().all(|delta| delta.tombstone().is_none()))
+            && own.iter().all(|op| *op.change() != Change::Delete)
+    }
+
+    /// The order of a write of `log` with `timestamp`, which is in `tide`.
+    fn order(&mut self, tide: TideNo, log: LogId, timestamp: Timestamp) -> Order {
+        let is_later = timestamp > self.past.timestamp;
+        let unseen_if = |is_unseen| if is_unseen { Order::Unseen } else { Order::Seen };
+        if self.awaited.options.sessions().any(|session| session.tide.tide >= tide) {
+            return Order::Seen;
+        }
+        // The timestamps within one log never fall.
+        if log == self.past.log {
+            return unseen_if(is_later);
+        }
+        // Nothing records when a write was saved, so only the clocks say which came first.
+        if self.awaited.drained_by >= Some(tide) {
+            return if is_later { Order::Doubtful } else { Order::Seen };
+        }
+        let Some(segment) = self.segment_in(log) else { return Order::Unseen };
+        match self.awaited.segment_ends.get(&segment) {
+            _ if !is_later => Order::Seen,
+            Some(&end) => unseen_if(timestamp > end),
+            None => {
+                self.found.wanted_segments.insert(segment);
+                Order::Doubtful
+            }
+        }
+    }
+
+    /// The last segment of `log` that a token names, unless the replica had it at the arrival.
+    fn segment_in(&self, log: LogId) -> Option<Position> {
+        let named = self.awaited.options.sessions().filter_map(|session| session.own_segment);
+        named.filter(|&at| at.log == log && !self.past.header.vector.includes(at)).max()
+    }
+}

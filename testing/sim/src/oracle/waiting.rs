@@ -1,0 +1,93 @@
+//! Checks of a write that has waited between its arrival and its stamp (rule W8).
+//!
+//! It must not undo a write that was sent after it had arrived. It may leave out an operation only
+//! in favour of a write that it did not have to see.
+
+use std::time::Duration;
+
+use tidemark_crdt::{Change, Dot, Op, Text, Write};
+use tidemark_replica::Pull;
+
+use super::expiry::purged_row;
+use super::rows::Event;
+use super::writes::Told;
+use super::{Oracle, Violation, WriteId, WriteSet, ensure};
+
+/// Right clocks tell two writes apart if they are this far apart.
+const CLOCK_RESOLUTION: Duration = Duration::from_millis(20);
+
+/// The operations of `sent` that `stored` lacks, unless it has one that was not sent.
+pub(super) fn left_out<'a>(sent: &'a [Op], stored: &[Op]) -> Option<Vec<&'a Op>> {
+    let mut stored = stored.iter().peekable();
+    let missing = sent.iter().filter(|op| stored.next_if_eq(op).is_none()).collect();
+    stored.peek().is_none().then_some(missing)
+}
+
+fn register_of(change: &Change) -> Option<&Text> {
+    match change {
+        Change::Set { field, .. } | Change::Unset { field } => Some(field),
+        _ => None,
+    }
+}
+
+impl Oracle {
+    /// Checks the operations of write `id`, which is stored as `write` at `at`, and has seen `past`.
+    pub(super) fn check_waiting(
+        &self,
+        id: WriteId,
+        at: Dot,
+        write: &Write,
+        past: &WriteSet,
+    ) -> Result<(), Violation> {
+        let (sent, log) = (&self.sent[id], at.position.log);
+        let owner = self.logs[&log].owner.as_ref().expect("it stored the write").number;
+        // Any attempt of a keyed write at this replica may be the one that counts.
+        let attempts = sent.attempts.iter().flat_map(|it| &it.arrivals);
+        let mut arrivals = attempts.chain(&sent.arrived).filter(|it| it.process == owner);
+        let Some(first) = arrivals.next().filter(|_| !write.ops.is_empty()) else { return Ok(()) };
+        let last = arrivals.map(|it| it.at).fold(first.at, Ord::max);
+
+        let call = &sent.asked.call;
+        let mut must_see = self.writes_up_to(first.tide).unwrap_or_default();
+        must_see = must_see.union(&sent.asked.known.without(&self.forfeited));
+        if call.pull == Pull::Strong {
+            must_see = must_see.union(&self.saved_before(&sent.asked));
+        }
+        let may_overrule = |other: &Event| {
+            let was_shown = other.dot.position.log == log
+                && matches!(self.sent[other.id].told, Some(Told::Saved(at)) if at < first.at);
+            !was_shown && !must_see.contains(other.id)
+        };
+        for op in left_out(&sent.ops, &write.ops).expect("the write was identified") {
+            let mut deletes = self.events_of(&op.row, past).filter(|it| it.is_delete());
+            let is_register = |it: &&Event| register_of(it.change()) == register_of(&op.change);
+            let rivals = self.counting_events(&op.row, past).into_iter().filter(is_register);
+            let winner = rivals.max_by_key(|it| (it.write.timestamp, it.dot.position.log, it.dot));
+            let is_overruled = op.change != Change::Delete && deletes.any(may_overrule)
+                || register_of(&op.change).and(winner).is_some_and(may_overrule);
+            // A write that the bucket has lost may have overruled it.
+            ensure!(is_overruled || self.damage_done, Saved, "write {id} has lost {op:?}");
+        }
+
+        // Only the clocks tell a strong write what was saved before it began. And a write with a
+        // token takes an earlier timestamp in the token's log as covered.
+        let needs_clocks = call.session.is_some()
+            || call.pull == Pull::Strong
+            || sent.attempts.is_some() && sent.if_exists;
+        for op in write.ops.iter().filter(|op| op.change != Change::Delete) {
+            for delete in self.events_of(&op.row, past).filter(|it| it.is_delete()) {
+                let is_later = self.sent[delete.id].asked.at > last + CLOCK_RESOLUTION;
+                // The reaper's deletes have no client, so nobody knows when they were sent.
+                let is_noticed = purged_row(&delete.write).is_none()
+                    && (!needs_clocks || self.clocks.were_always_right());
+                let other = delete.id;
+                ensure!(
+                    !(is_later && is_noticed),
+                    Stamp,
+                    "write {id} undoes the later delete {other}"
+                );
+            }
+        }
+        Ok(())
+    }
+}

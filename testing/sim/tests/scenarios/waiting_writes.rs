@@ -1,0 +1,198 @@
+//! Writes that wait at a replica, while other clients delete or overwrite their rows.
+
+use tidemark_bucket::ObjectKey;
+use tidemark_crdt::Op;
+use tidemark_replica::{Error, Outcome, Pull};
+use tidemark_sim::{Cut, Node, Plan, Request, World};
+use tokio::time::sleep;
+
+use crate::{
+    all_ready, delete, key, millis, regions, run_scenario, secs, set, short_timers, shows,
+};
+
+/// Books the row `name`, and waits until every replica has it.
+async fn book(world: &World, name: &str) {
+    world.client().write(&world.replicas[0], set(name, "booked")).await.unwrap();
+    sleep(secs(2)).await;
+}
+
+/// The status of the row `name`, once every write so far has spread.
+async fn status(world: &World, name: &str) -> Option<String> {
+    let mut answer =
+        world.client().read(&world.replicas[0], vec![key(name)], Pull::Strong).await.unwrap();
+    Some(answer.value.remove(0)?.registers["status"].as_str().trim_matches('"').into())
+}
+
+/// Writes `ops` at `node` in a new session, after `delay_ms`.
+async fn write_after(world: &World, delay_ms: u64, node: &Node, ops: Vec<Op>) {
+    sleep(millis(delay_ms)).await;
+    world.client().write(node, ops).await.unwrap();
+}
+
+/// Deletes the row `deleted`, and gives the row `changed` a newer value.
+fn newer() -> Vec<Op> {
+    [delete("deleted"), set("changed", "newer")].concat()
+}
+
+/// Changes both rows of [`newer`], and one more.
+fn older() -> Vec<Op> {
+    ["deleted", "changed", "other"].map(|name| set(name, "older")).concat()
+}
+
+async fn assert_newer_has_won(world: &World) {
+    assert_eq!(status(world, "deleted").await, None);
+    assert_eq!(status(world, "changed").await.as_deref(), Some("newer"));
+    assert_eq!(status(world, "other").await.as_deref(), Some("older"));
+}
+
+#[test]
+fn a_write_that_waits_for_its_key_does_not_undo_later_writes() {
+    for at in [0, 2] {
+        run_scenario(Plan::default(), async |world| {
+            all_ready(world).await?;
+            let [_, home, sydney] = regions(world);
+            book(world, "deleted").await;
+            let (mut client, key) = (world.client(), world.new_key(0, home.home()));
+            client.timeout = secs(10);
+            let write = world.keyed_write(&client, key, older(), false);
+            home.pause();
+            let later = write_after(world, 1000, &world.replicas[at], newer());
+            futures::join!(client.send(sydney, &write), later).0.result.unwrap();
+            home.resume();
+
+            assert_newer_has_won(world).await;
+            assert_eq!(sydney.replica_status().unwrap().overruled_writes, 1);
+            Ok(())
+        });
+    }
+}
+
+/// At US-East, the later writes are in the log that the token names, and in the same tide.
+#[test]
+fn a_write_that_waits_for_its_session_sees_all_that_its_token_covers_and_no_later_write() {
+    for at in 0..3 {
+        run_scenario(Plan::default(), async |world| {
+            all_ready(world).await?;
+            let [us_east, _, sydney] = regions(world);
+            book(world, "deleted").await;
+            world.compactors.iter().for_each(Node::pause);
+            let mut client = world.client();
+            client.write(us_east, delete("other")).await.unwrap();
+            let later = async {
+                write_after(world, 300, &world.replicas[at], newer()).await;
+                world.compactors.iter().for_each(Node::resume);
+            };
+            futures::join!(client.write(sydney, older()), later).0.unwrap();
+
+            assert_newer_has_won(world).await;
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_session_undoes_its_own_writes_even_if_their_clock_was_ahead() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [us_east, _, sydney] = regions(world);
+        us_east.skew_clock(800);
+        sleep(secs(2)).await;
+        let mut client = world.client();
+        client.write(us_east, newer()).await.unwrap();
+        client.write(sydney, older()).await.unwrap();
+        for name in ["deleted", "changed"] {
+            assert_eq!(status(world, name).await.as_deref(), Some("older"));
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_strong_write_is_refused_if_its_row_is_deleted_elsewhere_while_it_waits() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [us_east, _, sydney] = regions(world);
+        book(world, "S1").await;
+        let mut client = world.client();
+        client.write_pull = Pull::Strong;
+        let later = write_after(world, 50, us_east, delete("S1"));
+        let failure = futures::join!(client.write(sydney, set("S1", "late")), later).0.unwrap_err();
+        assert_eq!(
+            (failure.outcome, failure.error),
+            (Outcome::Refused, Error::RowDeleted(key("S1")))
+        );
+        assert_eq!(status(world, "S1").await, None);
+
+        let later = write_after(world, 50, sydney, newer());
+        futures::join!(client.write(sydney, older()), later).0.unwrap();
+        assert_newer_has_won(world).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn writes_that_wait_together_keep_their_order() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [.., sydney] = regions(world);
+        let strong = async |delay_ms, ops| {
+            sleep(millis(delay_ms)).await;
+            let mut client = world.client();
+            client.write_pull = Pull::Strong;
+            client.write(sydney, ops).await.unwrap();
+        };
+        futures::join!(strong(0, set("S1", "first")), strong(30, set("S1", "second")));
+        assert_eq!(status(world, "S1").await.as_deref(), Some("second"));
+        Ok(())
+    });
+}
+
+#[test]
+fn if_exists_does_not_fail_because_of_a_delete_that_is_then_refused() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [us_east, ..] = regions(world);
+        book(world, "S1").await;
+        let (log, mut deleter) = (us_east.home().unwrap(), world.client());
+        us_east.lose_requests(|it| matches!(it, Request::Put { key: ObjectKey::Segment(_), .. }));
+        let update = async {
+            sleep(millis(100)).await;
+            world.client().update(us_east, set("S1", "delivered")).await
+        };
+        let seal = async {
+            sleep(secs(1)).await;
+            world.seal(log);
+            us_east.reconnect();
+        };
+        let (deleted, updated, ()) =
+            futures::join!(deleter.write(us_east, delete("S1")), update, seal);
+        assert!(deleted.is_err());
+        assert_eq!(updated.unwrap_err().error, Error::NotReady);
+        assert!(shows(world, us_east, "S1").await);
+        Ok(())
+    });
+}
+
+/// A machine that is suspended for a minute sees only its wall clock jump.
+#[test]
+fn a_replica_whose_machine_was_suspended_is_stale_and_refuses_writes() {
+    run_scenario(short_timers(), async |world| {
+        all_ready(world).await?;
+        let [us_east, _, sydney] = regions(world);
+        sydney.skew_clock(-60_000);
+        book(world, "S1").await;
+        sydney.cut_off(Cut::BLACK_HOLE);
+        sydney.pause();
+        world.client().write(us_east, delete("S1")).await.unwrap();
+        sydney.skew_clock(0);
+        sydney.resume();
+
+        let answer = world.client().read(sydney, vec![key("S1")], Pull::None).await;
+        assert!(answer.is_err() || answer.is_ok_and(|it| it.stale && it.age >= secs(60)));
+        let failure = world.client().write(sydney, set("S1", "late")).await.unwrap_err();
+        assert_eq!(failure.outcome, Outcome::Refused);
+        sydney.reconnect();
+        assert!(!shows(world, sydney, "S1").await);
+        world.quiesce().await
+    });
+}
