@@ -7,7 +7,7 @@ term of a gatherer that had been sending heartbeats for 300 ms. That false takeo
 
 **Fix.** A compactor's last read is timed to reach the store at the deadline, and it waits for the answer (`watch_until` in `gatherer/src/liveness.rs`).
 
-**Test.** That scenario.
+**Test.** That scenario. It has since failed with another seed, so this is not its only cause.
 
 **Cost.** Two more small GETs, and a takeover is later by as much as their round trip exceeds the shortest. Not measured.
 
