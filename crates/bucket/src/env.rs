@@ -11,11 +11,17 @@ use futures::FutureExt;
 use futures::future::{AbortHandle, BoxFuture, Fuse};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 /// What a process needs from its machine.
 pub trait Host: Send + Sync + 'static {
     /// The wall clock, in milliseconds since 1970. The clock may be wrong, and may jump.
     fn wall_clock_ms(&self) -> u64;
+    /// The monotonic timer, for code that computes a time of day from it. It may jump forward, or
+    /// run at a wrong rate. A real machine has only the timer of `tokio::time`.
+    fn timer(&self) -> Instant {
+        Instant::now()
+    }
     /// 64 random bits.
     fn random(&self) -> u64;
     /// Runs `task` on the threads that the caller is on.
@@ -53,6 +59,11 @@ impl Env {
     /// See [`Host::wall_clock_ms`].
     pub fn wall_clock_ms(&self) -> u64 {
         self.0.wall_clock_ms()
+    }
+
+    /// See [`Host::timer`].
+    pub fn timer(&self) -> Instant {
+        self.0.timer()
     }
 
     /// See [`Host::random`].

@@ -23,7 +23,6 @@
 mod alarm;
 mod backoff;
 mod client;
-mod clock;
 mod env;
 mod error;
 pub mod format;
@@ -39,7 +38,6 @@ pub use alarm::Alarm;
 pub use backoff::Backoff;
 pub use client::{Bucket, Listed, Listing, Revision, Versioned};
 pub use client::{InvalidClock, StoreClock, check_clock, while_clock_is_valid};
-pub use clock::RunningClock;
 pub use env::{Env, Host, Task};
 pub use error::{Error, Result};
 pub use init::{InitError, init, init_with_gateways};

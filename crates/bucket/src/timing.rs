@@ -62,6 +62,12 @@ pub const MIN_REPLICA_SILENCE: Duration = Duration::from_millis(1400);
 /// The most random delay that a replica adds, so that a large fleet does not take over all at once.
 pub const MAX_TAKEOVER_STAGGER: Duration = Duration::from_millis(1500);
 
+// Clocks.
+
+/// The share by which a sound timer may run fast or slow. A time that must not be too late runs
+/// this much slower than the timer.
+pub const MAX_TIMER_DRIFT: f64 = 0.01;
+
 // Join requests.
 
 /// The gatherer looks for join requests this often.

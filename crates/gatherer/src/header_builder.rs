@@ -7,12 +7,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use tidemark_bucket::Nonce;
 use tidemark_bucket::format::{JoinRequest, Owner, Segment, TideHeader};
-use tidemark_bucket::timing::MIN_TIDE_GAP;
-use tidemark_bucket::{Nonce, RunningClock};
+use tidemark_bucket::timing::{HEARTBEAT_TIDE_INTERVAL, MIN_TIDE_GAP};
 use tidemark_crdt::{LogId, Position, TideNo};
 
 use crate::Config;
+use crate::clock::{DatabaseClock, Readings, Stopwatch};
 use crate::homes::AwaitedHomes;
 
 /// A listing of join requests can be older than a retirement, so a retired nonce is not admitted
@@ -23,6 +24,11 @@ const RETIRED_NONCE_TTL: Duration = Duration::from_secs(2);
 /// For this long, a new gatherer does not seal a log because its floor is old. The segments that it
 /// has not read yet may raise that floor.
 const TAKEOVER_GRACE_PERIOD: Duration = Duration::from_secs(5);
+
+/// Any more time between two stored tides is an outage. No replica can then raise its floor, and no
+/// client can send a write again, so that time must not count against them (rule G3).
+const MAX_COUNTED_GAP: Duration =
+    HEARTBEAT_TIDE_INTERVAL.saturating_add(Duration::from_millis(100));
 
 pub(crate) struct HeaderBuilder {
     /// The header of the tide that is being built.
@@ -35,9 +41,8 @@ pub(crate) struct HeaderBuilder {
     /// The nonces of recently retired logs, each with the time since its retirement.
     retired: BTreeMap<Nonce, Duration>,
     drain: Option<Drain>,
-    clock: RunningClock,
-    /// The highest wall clock that was reported since the last tide.
-    reported_ms: u64,
+    clock: DatabaseClock,
+    uptime: Stopwatch,
     pub homes: AwaitedHomes,
 }
 
@@ -53,7 +58,7 @@ impl HeaderBuilder {
     ///
     /// The number of tides from a floor to `last` gives a lower bound on the floor's age. Without
     /// that, no log would be retired while gatherers change more often than `retire_after`.
-    pub fn new(last: &TideHeader, clock: RunningClock, term: Nonce, config: &Config) -> Self {
+    pub fn new(last: &TideHeader, now: Readings, term: Nonce, config: &Config) -> Self {
         let (gatherer, retire_after) = (config.gatherer.clone(), config.settings.retire_after);
         let min_gap = config.tide_gap.map_or(MIN_TIDE_GAP, |gap| gap.min(MIN_TIDE_GAP));
         let floor_age = |owner: &Owner| {
@@ -72,8 +77,8 @@ impl HeaderBuilder {
             retired: BTreeMap::new(),
             drain: None,
             homes: AwaitedHomes::default(),
-            clock,
-            reported_ms: 0,
+            clock: DatabaseClock::new(last.clock_ms, now),
+            uptime: Stopwatch::start(now),
         }
     }
 
@@ -91,7 +96,7 @@ impl HeaderBuilder {
         self.floor_age.insert(log, None);
         // A replica that has just started answers nothing until this drain is over.
         self.next.drain_asked = self.next.tide;
-        self.reported_ms = self.reported_ms.max(wall_clock_ms);
+        self.clock.report(wall_clock_ms, self.next.tide);
         Some(log)
     }
 
@@ -105,7 +110,7 @@ impl HeaderBuilder {
             self.homes.forget(log);
             self.floor_age.insert(log, None);
         }
-        self.reported_ms = self.reported_ms.max(segment.wall_clock_ms);
+        self.clock.report(segment.wall_clock_ms, segment.floor);
         let timestamps = segment.writes.iter().map(|write| write.timestamp);
         self.next.max_timestamp = timestamps.fold(self.next.max_timestamp, u64::max);
         if segment.wants_drain {
@@ -134,10 +139,12 @@ impl HeaderBuilder {
         self.read_to_end(log, TideNo::MAX);
     }
 
-    /// Records that the oldest tide in flight was stored. `elapsed` is added to every age.
-    pub fn tide_stored(&mut self, elapsed: Duration) {
+    /// Records that the oldest tide in flight was stored. `elapsed` is added to every age, and as
+    /// much of it as the store confirms to the uptime.
+    pub fn tide_stored(&mut self, elapsed: Duration, now: Readings) {
+        let elapsed = elapsed.min(MAX_COUNTED_GAP);
         self.next.acknowledged += 1;
-        self.next.keys.uptime += RunningClock::run_for(elapsed);
+        self.next.keys.uptime += self.uptime.lap(now, MAX_COUNTED_GAP);
         self.homes.tide_stored(elapsed);
         for age in self.floor_age.values_mut() {
             *age = Some(age.map_or(Duration::ZERO, |age| age + elapsed));
@@ -195,20 +202,7 @@ impl HeaderBuilder {
     }
 
     /// Cuts a tide: returns the header that covers all recorded changes, and starts the next one.
-    ///
-    /// `wall_clock_ms` is this machine's, and the store's clock has reached `store_ms`.
-    pub fn cut(
-        &mut self,
-        wall_clock_ms: u64,
-        store_ms: u64,
-        next_may_be_large: bool,
-    ) -> TideHeader {
-        // The clock cannot be set back, so it advances only to a time that both the store and some
-        // machine have reached (rule T1).
-        let machine_ms = wall_clock_ms.max(std::mem::take(&mut self.reported_ms));
-        self.clock.advance_to(machine_ms.min(store_ms));
-        self.next.clock_ms = self.clock.now_ms();
-        self.next.keys.advance_horizon(self.next.clock_ms);
+    pub fn cut(&mut self, now: Readings, next_may_be_large: bool) -> TideHeader {
         self.next.next_may_be_large = next_may_be_large;
         self.next.caught_up = self.caught_up();
         if let Some(drain) = self.drain.take_if(|drain| drain.unread.is_empty()) {
@@ -216,6 +210,8 @@ impl HeaderBuilder {
         }
         let floors = self.next.owners.values().map(|owner| owner.floor);
         self.next.tidemark = floors.min().unwrap_or(self.next.tide);
+        self.next.clock_ms = self.clock.advance(now, &self.next);
+        self.next.keys.advance_horizon(self.next.clock_ms);
         let header = self.next.clone();
         self.next.tide += 1;
         header
@@ -237,18 +233,18 @@ mod tests {
                 settings: Settings { retire_after, ..Settings::default() },
                 tide_gap,
             };
-            let take_over = |last: &TideHeader| {
-                HeaderBuilder::new(last, RunningClock::new(0), Nonce(last.tide), &config)
-            };
+            let now = Readings { timer: tokio::time::Instant::now(), wall_ms: 0, store_ms: 0 };
+            let take_over =
+                |last: &TideHeader| HeaderBuilder::new(last, now, Nonce(last.tide), &config);
             let mut header_builder = take_over(&TideHeader::first(Nonce(0)));
             let log = header_builder.admit(Nonce(7), JoinRequest::default(), 0).unwrap();
             let tides_in = |seconds| Duration::from_secs(seconds).div_duration_f64(gap) as u32;
             let overdue_at = (1..tides_in(100)).find(|tide| {
-                let header = header_builder.cut(0, 0, false);
+                let header = header_builder.cut(now, false);
                 if tide % tides_in(10) == 0 {
                     header_builder = take_over(&header);
                 }
-                header_builder.tide_stored(gap);
+                header_builder.tide_stored(gap, now);
                 header_builder.is_overdue(log, retire_after)
             });
             let in_time = tides_in(60)..tides_in(70);

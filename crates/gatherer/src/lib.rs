@@ -26,6 +26,7 @@
 //! - `schedule` decides when tides are cut, and `backpressure` when the fleet must slow down.
 
 mod backpressure;
+mod clock;
 mod header_builder;
 mod homes;
 mod joins;

@@ -31,14 +31,13 @@ use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use tidemark_bucket::format::{Announcements, Role, TideEncoder, TideHeader, TideId, invariants};
 use tidemark_bucket::log::{PutOutcome, put_slot};
-use tidemark_bucket::timing::{
-    HEARTBEAT_TIDE_INTERVAL, MAX_STRETCHED_GAP, MAX_TIDES_IN_FLIGHT, MIN_TIDE_GAP,
-};
+use tidemark_bucket::timing::{MAX_STRETCHED_GAP, MAX_TIDES_IN_FLIGHT, MIN_TIDE_GAP};
 use tidemark_bucket::{Bucket, Env, Nonce, ObjectKey, Task};
 use tidemark_crdt::{Dot, LogId, TideNo, Write};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 
+use crate::clock::Readings;
 use crate::header_builder::HeaderBuilder;
 use crate::joins::JoinWatcher;
 use crate::liveness::{HEARTBEAT_INTERVAL, send_heartbeats, upload_timeout};
@@ -160,7 +159,7 @@ impl<'a> Term<'a> {
             first_tide: after.header.tide + 1,
             began: Instant::now(),
             running_since: Instant::now(),
-            header_builder: HeaderBuilder::new(&after.header, after.clock, term, config),
+            header_builder: HeaderBuilder::new(&after.header, Readings::now(bucket), term, config),
             proposals: Proposals::new(after.header.tide),
             schedule: TideSchedule::new(config.tide_gap, after.send_timing),
             readers: readers.unwrap_or_else(|| Readers::start(bucket, &after.header)),
@@ -241,10 +240,8 @@ impl<'a> Term<'a> {
         let expected = TideId { term: self.term, tide: self.acknowledged.tide + 1 };
         assert_eq!(header.id(), expected, "tides must be acknowledged in order");
         self.schedule.stored(tick, stored_at);
-        // In an outage no replica can raise its floor, and no client can send a write again, so
-        // that time must not count against them (rule G3).
-        self.header_builder
-            .tide_stored(self.last_stored.elapsed().min(HEARTBEAT_TIDE_INTERVAL.mul_f64(1.1)));
+        let now = Readings::now(&self.standby.bucket);
+        self.header_builder.tide_stored(self.last_stored.elapsed(), now);
         self.last_stored = Instant::now();
         self.sizes_in_flight.pop_front();
         (self.acknowledged, self.heartbeats) = (header, None);
@@ -374,12 +371,11 @@ impl<'a> Term<'a> {
     /// Completes the next tide, and starts to store it.
     fn cut(&mut self, tick: Instant, TideInput { mut writes, size, .. }: TideInput) {
         let (bucket, env) = (&self.standby.bucket, self.standby.bucket.env());
-        let (wall_clock_ms, store_ms) = (env.wall_clock_ms(), *bucket.store_time_ms().start());
         let warns = self.last_large.is_some_and(|at| at.elapsed() < LARGE_TIDE_WARNING_TIMEOUT);
         if let Some((manifest, _)) = bucket.known_manifest() {
             self.header_builder.set_remember(manifest.settings.remember);
         }
-        let header = Arc::new(self.header_builder.cut(wall_clock_ms, store_ms, warns));
+        let header = Arc::new(self.header_builder.cut(Readings::now(bucket), warns));
         let before = self.readers.last_cut.send_replace(header.clone());
         invariants::check_succession(&before, &header).expect("a new tide must be valid");
         let send_timing = self.schedule.send_timing(tick, !writes.is_empty());

@@ -174,7 +174,8 @@ impl Replica {
 
     /// The database's clock in milliseconds since 1970, as far as this replica can tell.
     pub fn clock_ms(&self) -> u64 {
-        self.shared.lock().database_ms(tokio::time::Instant::now())
+        let clocks = state::ClockReadings::now(&self.shared.bucket);
+        self.shared.lock().database_ms(clocks)
     }
 
     /// The memory that answers in progress share.

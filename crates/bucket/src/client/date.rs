@@ -3,6 +3,10 @@
 //! This is Cristian's algorithm. The store read its clock between a request and the answer, so a
 //! late answer gives wider bounds, and never wrong ones. `Date` has whole seconds, but the
 //! intersection of many answers' bounds is about as narrow as a round trip.
+//!
+//! A bound that is too late can do lasting harm, so neither this machine's timer nor one answer is
+//! trusted to raise it by much. The lower bound never passes the second of the newest date, and a
+//! jump forward counts only once every answer has shown it for a few seconds.
 
 use std::fmt;
 use std::ops::RangeInclusive;
@@ -12,13 +16,18 @@ use metrics::Gauge;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::clock::RATE;
-use crate::{Env, RunningClock};
+use crate::Env;
+use crate::timing::MAX_TIMER_DRIFT;
+
+/// An answer that is further ahead of the bounds shows a jump, or has a wrong date.
+const MAX_CORRECTION_MS: u64 = 1000;
+/// A jump forward is believed once the dates that agree with it span this much.
+const JUMP_CONFIRMATION_MS: u64 = 3000;
 
 /// What the store's answers have shown of its clock. Clones share their state.
 #[derive(Clone)]
 pub struct StoreClock {
-    bounds: Arc<Mutex<Option<Bounds>>>,
+    state: Arc<Mutex<Option<State>>>,
     env: Env,
     skew: Gauge,
 }
@@ -27,27 +36,28 @@ impl StoreClock {
     /// A clock for a store that has not answered yet. A metric reports the skew of the wall clock
     /// of `env` against it.
     pub fn new(env: Env) -> Self {
-        Self { bounds: Arc::default(), env, skew: metrics::gauge!("tidemark_clock_skew_seconds") }
+        Self { state: Arc::default(), env, skew: metrics::gauge!("tidemark_clock_skew_seconds") }
     }
 
-    /// Records the answer to a request that was sent at `sent`. Its `Date` is `seconds` since 1970.
+    /// Records the answer to a request that was sent at `sent`, by [`Env::timer`]. Its `Date` is
+    /// `seconds` since 1970.
     pub fn observe(&self, sent: Instant, seconds: u64) {
-        let new = Bounds::of_answer(sent, seconds);
-        let mut bounds = self.bounds.lock();
-        // Bounds that contradict the old ones replace them: the store's clock has jumped.
-        let new = bounds.and_then(|old| old.intersection(new)).unwrap_or(new);
-        *bounds = Some(new);
-        drop(bounds);
+        let mut state = self.state.lock();
+        let now = self.env.timer();
+        let answer = Bounds::of_answer(sent, now, seconds);
+        let new = state.map_or(State::believing(answer), |old| old.after(answer, now));
+        *state = Some(new);
+        drop(state);
 
-        let wall_clock_ms = self.env.wall_clock_ms();
-        let nearest_ms = wall_clock_ms.max(new.earliest_ms()).min(new.latest_ms());
+        let (wall_clock_ms, bounds) = (self.env.wall_clock_ms(), new.range_ms(now));
+        let nearest_ms = wall_clock_ms.max(*bounds.start()).min(*bounds.end());
         self.skew.set((wall_clock_ms as f64 - nearest_ms as f64) / 1000.0);
     }
 
     /// The lower and upper bounds on the store's clock now, or `None` until an answer has had a
     /// date.
     pub(super) fn now_ms(&self) -> Option<RangeInclusive<u64>> {
-        self.bounds.lock().map(|bounds| bounds.earliest_ms()..=bounds.latest_ms())
+        self.state.lock().map(|state| state.range_ms(self.env.timer()))
     }
 }
 
@@ -57,32 +67,78 @@ impl fmt::Debug for StoreClock {
     }
 }
 
+#[derive(Clone, Copy)]
+struct State {
+    believed: Bounds,
+    /// The first date and the bounds of the last answers, if they are all far ahead of `believed`.
+    jump: Option<(u64, Bounds)>,
+}
+
+impl State {
+    fn believing(believed: Bounds) -> Self {
+        Self { believed, jump: None }
+    }
+
+    fn after(self, answer: Bounds, now: Instant) -> Self {
+        if let Some(believed) = self.believed.followed_by(answer, now) {
+            return Self::believing(believed);
+        }
+        let continued =
+            self.jump.and_then(|(first_ms, it)| Some((first_ms, it.followed_by(answer, now)?)));
+        let (first_ms, bounds) = continued.unwrap_or((answer.date_ms, answer));
+        if bounds.date_ms >= first_ms + JUMP_CONFIRMATION_MS {
+            return Self::believing(bounds);
+        }
+        // An earlier date than the first starts the wait again.
+        Self { jump: Some((first_ms.min(bounds.date_ms), bounds)), ..self }
+    }
+
+    fn range_ms(&self, now: Instant) -> RangeInclusive<u64> {
+        let newest = self.jump.map_or(self.believed, |(_, bounds)| bounds);
+        let earliest_ms = self.believed.earliest_ms(now).min(newest.date_ms + 1000);
+        earliest_ms..=self.believed.latest_ms(now)
+    }
+}
+
 /// The lower bound runs slow and the upper bound fast, to allow for this machine's timer.
 #[derive(Clone, Copy)]
 struct Bounds {
-    earliest: RunningClock,
+    /// A time in milliseconds, and an instant at which the store's clock had reached that time.
+    earliest: (u64, Instant),
     /// A time in milliseconds, and an instant at which the store's clock had not passed that time.
     latest: (u64, Instant),
+    /// The highest date of the answers.
+    date_ms: u64,
 }
 
 impl Bounds {
-    fn of_answer(sent: Instant, seconds: u64) -> Self {
-        Self { earliest: RunningClock::new(seconds * 1000), latest: (seconds * 1000 + 1000, sent) }
+    fn of_answer(sent: Instant, answered: Instant, seconds: u64) -> Self {
+        let date_ms = seconds * 1000;
+        Self { earliest: (date_ms, answered), latest: (date_ms + 1000, sent), date_ms }
     }
 
-    fn earliest_ms(&self) -> u64 {
-        self.earliest.now_ms()
+    fn earliest_ms(&self, now: Instant) -> u64 {
+        let (ms, at) = self.earliest;
+        ms + (now - at).mul_f64(1.0 - MAX_TIMER_DRIFT).as_millis() as u64
     }
 
-    fn latest_ms(&self) -> u64 {
+    fn latest_ms(&self, now: Instant) -> u64 {
         let (ms, at) = self.latest;
-        ms + (at.elapsed().as_secs_f64() * 1000.0 / RATE) as u64
+        ms + (now - at).div_f64(1.0 - MAX_TIMER_DRIFT).as_millis() as u64
     }
 
-    fn intersection(self, other: Self) -> Option<Self> {
-        let earliest = std::cmp::max_by_key(self, other, Self::earliest_ms).earliest;
-        let latest = std::cmp::min_by_key(self, other, Self::latest_ms).latest;
-        Some(Self { earliest, latest }).filter(|both| both.earliest_ms() <= both.latest_ms())
+    /// The bounds after `answer`, or `None` if it is far ahead of them. Any other answer that
+    /// contradicts them replaces them.
+    fn followed_by(self, answer: Self, now: Instant) -> Option<Self> {
+        if answer.earliest_ms(now) > self.latest_ms(now) + MAX_CORRECTION_MS {
+            return None;
+        }
+        let both = Self {
+            earliest: std::cmp::max_by_key(self, answer, |it| it.earliest_ms(now)).earliest,
+            latest: std::cmp::min_by_key(self, answer, |it| it.latest_ms(now)).latest,
+            date_ms: self.date_ms.max(answer.date_ms),
+        };
+        Some(if both.earliest_ms(now) <= both.latest_ms(now) { both } else { answer })
     }
 }
 
@@ -142,10 +198,34 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn the_bounds_follow_a_clock_that_jumps() {
+    async fn the_bounds_follow_a_jump_forward_after_some_seconds_and_one_back_at_once() {
         let clock = StoreClock::new(Env::system(0));
-        for start_ms in [1_000_000, 9_000_000, 1_000_000] {
-            assert!(Store::new(start_ms).answer(&clock, 20, 20).await < 1_100);
+        assert!(Store::new(1_000_000).answer(&clock, 20, 20).await < 1_100);
+        let ahead = Store::new(9_000_000);
+        for _ in 0..30 {
+            clock.observe(Instant::now(), ahead.now_ms() / 1000);
+            assert!(*clock.now_ms().unwrap().end() < 2_000_000);
+            sleep(Duration::from_millis(100)).await;
         }
+        assert!(ahead.answer(&clock, 20, 20).await < 1_100);
+        assert!(Store::new(1_000_000).answer(&clock, 20, 20).await < 1_100);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn wrong_dates_between_correct_ones_move_neither_bound() {
+        let (store, clock) = (Store::new(1_000_500), StoreClock::new(Env::system(0)));
+        for _ in 0..100 {
+            store.answer(&clock, 50, 50).await;
+            clock.observe(Instant::now(), store.now_ms() / 1000 + 86_400);
+            assert!(clock.now_ms().unwrap().contains(&store.now_ms()));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_timer_alone_does_not_carry_the_lower_bound_past_the_second_of_the_last_date() {
+        let clock = StoreClock::new(Env::system(0));
+        clock.observe(Instant::now(), 1_000);
+        sleep(Duration::from_secs(86_400)).await;
+        assert_eq!(*clock.now_ms().unwrap().start(), 1_001_000);
     }
 }

@@ -29,7 +29,7 @@ use super::seal::{check_not_fenced, check_seal_unchanged};
 use super::{Found, FreeSlot, Log, Tail, examine_free_slot, read_slot};
 use crate::format::{Manifest, Seal, SendTiming, Tide, TideHeader, TideId, invariants};
 use crate::timing::{MAX_FRESH_AGE, MAX_PROBE_INTERVAL, TRUST_404_FOR, VERIFY_404_AFTER};
-use crate::{Bucket, Error, Nonce, ObjectKey, Result, RunningClock, Task};
+use crate::{Bucket, Error, Nonce, ObjectKey, Result, Task};
 
 /// The range of the limit on the tides that are fetched at once. Each needs a connection of its
 /// own.
@@ -79,8 +79,6 @@ pub struct Progress {
     pub silence: Option<(Instant, Instant)>,
     /// The term whose seal led to `term`, until `term` has a tide.
     pub sealed_term: Option<Nonce>,
-    /// The database's clock, which keeps running between the tides that report it.
-    pub clock: RunningClock,
 }
 
 /// When a [`TideReader`] that is behind should resync although its next tides are still there.
@@ -159,7 +157,6 @@ impl TideReader {
             tail: Self::tail(&bucket, term, header.tide + 1),
             bucket,
             progress: watch::Sender::new(Progress {
-                clock: RunningClock::new(header.clock_ms),
                 header,
                 term,
                 send_timing: SendTiming::default(),
@@ -461,10 +458,8 @@ impl TideReader {
         self.bucket.set_fleet_throttled(send_timing.pressure & SendTiming::THROTTLED != 0);
         self.progress.send_modify(|progress| {
             let (term, current_at) = (header.term, progress.current_at.max(current_at));
-            let (silence, sealed_term, mut clock) = (None, None, progress.clock);
-            clock.advance_to(header.clock_ms);
-            *progress =
-                Progress { header, term, send_timing, current_at, silence, sealed_term, clock };
+            let (silence, sealed_term) = (None, None);
+            *progress = Progress { header, term, send_timing, current_at, silence, sealed_term };
         });
     }
 }

@@ -114,7 +114,7 @@ impl State {
     ) -> Self {
         Self {
             header: manifest.header.clone(),
-            layers: Layers::new(snapshot, env, budget.key_lists),
+            layers: Layers::new(snapshot, env.clone(), budget.key_lists),
             tide_budget: budget.tides,
             rows: RowCache::new(budget.rows),
             empty_ranges: EmptyRanges::default(),
@@ -124,7 +124,7 @@ impl State {
             retired: None,
             ended: None,
             log_ends: BTreeMap::new(),
-            clock: StampClock::new(&manifest.header, now),
+            clock: StampClock::new(&manifest.header, env),
             keys: RecentKeys::default(),
             health: Health::new(now),
             manifest,
@@ -193,8 +193,8 @@ impl State {
     }
 
     /// The database's clock, estimated from the last tide.
-    pub fn database_ms(&self, now: Instant) -> u64 {
-        self.clock.database_ms(now)
+    pub fn database_ms(&self, clocks: ClockReadings) -> u64 {
+        self.clock.database_ms(clocks)
     }
 
     /// The time since the replica last had the newest tide, or `None` if it never has.

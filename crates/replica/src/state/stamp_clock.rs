@@ -1,29 +1,44 @@
 //! The hybrid logical clock that stamps this replica's writes, with a check on the wall clock.
 //!
-//! Every later write is stamped above all that it has seen. So one timestamp that is years ahead
-//! would order all concurrent register writes by chance for years. A wall clock is therefore used
-//! only if the store's clock does not prove it ahead, and the database's does not prove it behind.
-//! Otherwise the database's clock is used.
+//! Every later write is stamped above all that it has seen. So while one timestamp is ahead, all
+//! concurrent register writes are ordered by chance. A wall clock is therefore used only as far as
+//! the store's clock does not prove it ahead, and the database's does not prove it behind.
 
-use tidemark_bucket::RunningClock;
+use std::time::Duration;
+
 use tidemark_bucket::format::TideHeader;
+use tidemark_bucket::timing::{HEARTBEAT_TIDE_INTERVAL, MAX_TIMER_DRIFT};
+use tidemark_bucket::{Bucket, Env};
 use tidemark_crdt::{HybridClock, LogId, Timestamp};
 use tokio::time::Instant;
 
-/// How far a wall clock may be ahead of the store's.
+/// A wall clock that is further ahead of the store's is not used at all.
 const MAX_SKEW_MS: u64 = 1000;
+/// The most that the upper bound on the store's clock counts above the lower. A replica that takes
+/// writes has had a recent answer, so wider bounds mean that its timer has jumped.
+const MAX_STORE_UNCERTAINTY_MS: u64 = 5000;
 
 /// The clocks at the moment of a stamp.
 #[derive(Clone, Copy)]
 pub(crate) struct ClockReadings {
     /// This machine's wall clock.
-    pub wall_ms: u64,
-    /// An upper bound on the store's clock.
-    pub store_ms: u64,
-    pub now: Instant,
+    wall_ms: u64,
+    /// The bounds on the store's clock.
+    store_earliest_ms: u64,
+    store_latest_ms: u64,
+}
+
+impl ClockReadings {
+    pub fn now(bucket: &Bucket) -> Self {
+        let wall_ms = bucket.env().wall_clock_ms();
+        let (store_earliest_ms, latest_ms) = bucket.store_time_ms().into_inner();
+        let store_latest_ms = latest_ms.min(store_earliest_ms + MAX_STORE_UNCERTAINTY_MS);
+        Self { wall_ms, store_earliest_ms, store_latest_ms }
+    }
 }
 
 pub(super) struct StampClock {
+    env: Env,
     /// The log that `hybrid` has stamped for. A write has seen only tides and its own log, so a new
     /// log starts a new clock. That forgets the timestamps of writes that were refused.
     log: Option<LogId>,
@@ -34,35 +49,40 @@ pub(super) struct StampClock {
 }
 
 impl StampClock {
-    pub fn new(header: &TideHeader, now: Instant) -> Self {
+    pub fn new(header: &TideHeader, env: Env) -> Self {
         Self {
             log: None,
             hybrid: HybridClock::default(),
             tide_clock_ms: header.clock_ms,
-            tide_applied_at: now,
+            tide_applied_at: env.timer(),
+            env,
         }
     }
 
     /// Records the clock of a tide. The estimate may fall, so that replicas which saw different
     /// tides before agree from now on.
-    pub fn observe(&mut self, header: &TideHeader, now: Instant) {
-        (self.tide_clock_ms, self.tide_applied_at) = (header.clock_ms, now);
+    pub fn observe(&mut self, header: &TideHeader) {
+        (self.tide_clock_ms, self.tide_applied_at) = (header.clock_ms, self.env.timer());
     }
 
-    /// The database's clock: the last tide's, plus the time since that tide was applied.
-    pub fn database_ms(&self, now: Instant) -> u64 {
-        self.tide_clock_ms
-            .saturating_add(RunningClock::run_for(now - self.tide_applied_at).as_millis() as u64)
+    /// The database's clock: the last tide's, plus the time since that tide was applied. Beyond the
+    /// usual time between two tides, the store must confirm what the timer says.
+    pub fn database_ms(&self, clocks: ClockReadings) -> u64 {
+        let by_timer = (self.env.timer() - self.tide_applied_at).mul_f64(1.0 - MAX_TIMER_DRIFT);
+        let by_store = clocks.store_earliest_ms.saturating_sub(self.tide_clock_ms);
+        let elapsed = by_timer.min(Duration::from_millis(by_store).max(HEARTBEAT_TIDE_INTERVAL));
+        self.tide_clock_ms.saturating_add(elapsed.as_millis() as u64)
     }
 
     /// The timestamp of a write to `log` that has seen `header`.
     pub fn stamp(&mut self, log: LogId, clocks: ClockReadings, header: &TideHeader) -> Timestamp {
-        let ClockReadings { wall_ms, store_ms, now } = clocks;
+        let ClockReadings { wall_ms, store_latest_ms, .. } = clocks;
         if self.log.replace(log) != Some(log) {
             self.hybrid = HybridClock::default();
         }
-        let is_ahead = wall_ms.saturating_sub(store_ms) > MAX_SKEW_MS;
-        let trusted_ms = if is_ahead { 0 } else { wall_ms };
-        self.hybrid.stamp(trusted_ms.max(self.database_ms(now)), header.tide, header.max_timestamp)
+        let is_far_ahead = wall_ms.saturating_sub(store_latest_ms) > MAX_SKEW_MS;
+        let trusted_ms = if is_far_ahead { 0 } else { wall_ms.min(store_latest_ms) };
+        let now_ms = trusted_ms.max(self.database_ms(clocks));
+        self.hybrid.stamp(now_ms, header.tide, header.max_timestamp)
     }
 }

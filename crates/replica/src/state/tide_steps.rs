@@ -126,7 +126,7 @@ impl State {
             own.limit_remembered(self.covered_writes_budget);
         }
         self.ended = self.ended.take().and_then(|ended| ended.after(&header));
-        self.clock.observe(&header, now);
+        self.clock.observe(&header);
         self.keys.advance_to(&header, now);
         self.header = header;
     }

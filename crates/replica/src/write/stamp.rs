@@ -102,10 +102,6 @@ pub(crate) fn stamp(
         metrics::counter!("tidemark_abandoned_writes_total").increment(1);
         return Err(Error::Timeout);
     }
-    let clocks = ClockReadings {
-        store_ms: *shared.bucket.store_time_ms().end(),
-        wall_ms: shared.bucket.env().wall_clock_ms(),
-        now: Instant::now(),
-    };
+    let clocks = ClockReadings::now(&shared.bucket);
     state.stamp_write(ops, commit_mode, clocks).ok_or(Error::NotReady)
 }

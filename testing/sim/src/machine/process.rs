@@ -4,6 +4,7 @@ use std::future::poll_fn;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, Weak};
 use std::task::{Poll, Waker, ready};
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -18,15 +19,38 @@ use crate::SimRng;
 /// What a correct clock shows when a simulation begins.
 const BEGINNING_MS: i64 = 1_800_000_000_000;
 
-/// A machine's wall clock, which may be skewed.
+/// A machine's wall clock, which may be skewed, and its timer, which may jump or run fast.
+///
+/// Only the code that reads [`Host::timer`] sees the timer's faults. Timeouts keep the true time.
 pub(crate) struct WallClock {
     began: Instant,
     skew_ms: AtomicI64,
+    timer: Mutex<Timer>,
+}
+
+/// A timer that showed `showed` at the true instant `at`.
+struct Timer {
+    at: Instant,
+    showed: Instant,
+    rate: f64,
 }
 
 impl WallClock {
     pub fn new() -> Arc<Self> {
-        Arc::new(Self { began: Instant::now(), skew_ms: AtomicI64::new(0) })
+        let began = Instant::now();
+        let timer = Mutex::new(Timer { at: began, showed: began, rate: 1.0 });
+        Arc::new(Self { began, skew_ms: AtomicI64::new(0), timer })
+    }
+
+    pub fn timer(&self) -> Instant {
+        let timer = self.timer.lock();
+        timer.showed + timer.at.elapsed().mul_f64(timer.rate)
+    }
+
+    /// Moves the timer forward by `jump`, and lets it run at `rate` from now on.
+    pub fn disturb_timer(&self, jump: Duration, rate: f64) {
+        let showed = self.timer() + jump;
+        *self.timer.lock() = Timer { at: Instant::now(), showed, rate };
     }
 
     pub fn now_ms(&self) -> u64 {
@@ -168,6 +192,10 @@ impl Process {
 impl Host for Process {
     fn wall_clock_ms(&self) -> u64 {
         self.clock.now_ms()
+    }
+
+    fn timer(&self) -> Instant {
+        self.clock.timer()
     }
 
     fn random(&self) -> u64 {

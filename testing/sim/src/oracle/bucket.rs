@@ -220,7 +220,7 @@ impl Oracle {
         ensure!(keys.uptime >= before.uptime, Tides, "tide {tide} sets the uptime back");
         ensure!(keys.horizon >= before.horizon, Tides, "tide {tide} sets the horizon back");
         self.tally.remember_changes += u64::from(keys.remember != before.remember);
-        self.clocks.check_tide(&header)?;
+        self.clocks.check_tide(&self.tides[0].header, &last, &header)?;
         let marks = last.tidemark..=tide;
         ensure!(
             marks.contains(&header.tidemark),

@@ -2,9 +2,12 @@
 //!
 //! | Checked | Rule |
 //! |---|---|
-//! | A tide's clock | It is ahead by no more than both the store and some machine have been. |
+//! | A tide's clock | It is ahead by no more than both the store and some machine have been. A gatherer with a correct wall clock makes no large wrong step. |
+//! | A tide's uptime | It grows no faster than the true time. |
 //! | A reaper's delete | The same, and only while the store is ahead. |
 //! | A timestamp | It is ahead by little more than that. From a correct clock it is not behind, unless the store has been. |
+//!
+//! A single wrong `Date` excuses no lead, and a wrong timer very little.
 //!
 //! The last rule is what makes the later of two register writes win, also in the middle of a random
 //! run.
@@ -28,9 +31,16 @@ const MAX_TICKS_MS: u64 = 10;
 /// A reaper may be paused between reading the store's clock and storing a delete, for at most a
 /// whole random run.
 const MAX_REAPER_DELAY: Duration = Duration::from_secs(30);
+/// A wrong timer may carry a clock to the end of the second of the store's last date.
+const MAX_TIMER_LEAD_MS: u64 = 1000;
+/// The lead that the store and one machine can give the clock, against a correct machine.
+const MAX_SMALL_STEP_MS: u64 = 12_000;
 
 #[derive(Clone)]
 pub(crate) struct Clocks {
+    began: Instant,
+    has_timer_been_wrong: bool,
+    has_date_been_early: bool,
     correct: Arc<WallClock>,
     /// The most that any machine has been ahead.
     machine_lead_ms: u64,
@@ -43,7 +53,15 @@ pub(crate) struct Clocks {
 impl Default for Clocks {
     fn default() -> Self {
         let (corrected, store_errors) = Default::default();
-        Self { correct: WallClock::new(), machine_lead_ms: 0, corrected, store_errors }
+        Self {
+            began: Instant::now(),
+            has_timer_been_wrong: false,
+            has_date_been_early: false,
+            correct: WallClock::new(),
+            machine_lead_ms: 0,
+            corrected,
+            store_errors,
+        }
     }
 }
 
@@ -64,6 +82,18 @@ impl Clocks {
         self.store_errors.push((skew_ms, None));
     }
 
+    pub fn timer_disturbed(&mut self) {
+        self.has_timer_been_wrong = true;
+    }
+
+    pub fn date_spoiled(&mut self, error_ms: i64) {
+        self.has_date_been_early |= error_ms < 0;
+    }
+
+    fn timer_lead_ms(&self) -> u64 {
+        if self.has_timer_been_wrong { MAX_TIMER_LEAD_MS } else { 0 }
+    }
+
     /// The most that the store has been ahead in the last `period`.
     fn store_lead_ms(&self, period: Duration) -> u64 {
         let is_recent = |ended: Option<Instant>| ended.is_none_or(|at| at.elapsed() <= period);
@@ -73,7 +103,7 @@ impl Clocks {
 
     /// The true time, plus the lesser of the machines' lead and `store_lead_ms`.
     fn latest_ms(&self, store_lead_ms: u64) -> u64 {
-        self.true_ms() + self.machine_lead_ms.min(store_lead_ms)
+        self.true_ms() + self.machine_lead_ms.min(store_lead_ms) + self.timer_lead_ms()
     }
 
     /// The latest deadline for which a reaper may store a delete now.
@@ -81,13 +111,35 @@ impl Clocks {
         self.latest_ms(self.store_lead_ms(MAX_REAPER_DELAY))
     }
 
-    pub(super) fn check_tide(&self, header: &TideHeader) -> Result<(), Violation> {
+    /// Checks the tide with `header`, which follows `last`. `first` is the database's first tide.
+    pub(super) fn check_tide(
+        &self,
+        first: &TideHeader,
+        last: &TideHeader,
+        header: &TideHeader,
+    ) -> Result<(), Violation> {
         let latest_ms = self.latest_ms(self.store_lead_ms(Duration::MAX));
         let (tide, lead_ms) = (header.tide, header.clock_ms.saturating_sub(self.true_ms()));
         ensure!(
             header.clock_ms <= latest_ms,
             Tides,
             "the clock of tide {tide} is {lead_ms} ms ahead"
+        );
+
+        let is_wrong = self.corrected.contains_key(header.gatherer.name.as_str());
+        let step_ms = header.clock_ms - last.clock_ms;
+        ensure!(
+            is_wrong || step_ms.min(lead_ms) <= MAX_SMALL_STEP_MS,
+            Tides,
+            "tide {tide} steps {lead_ms} ms ahead, although its gatherer's clock is correct"
+        );
+
+        let uptime = header.keys.uptime - first.keys.uptime;
+        let lead_ms = uptime.saturating_sub(self.began.elapsed()).as_millis() as u64;
+        ensure!(
+            lead_ms <= self.timer_lead_ms(),
+            Tides,
+            "the uptime of tide {tide} is {lead_ms} ms ahead"
         );
         Ok(())
     }
@@ -110,7 +162,8 @@ impl Clocks {
 
         let is_correct =
             self.corrected.get(machine).is_none_or(|at| at.is_some_and(|at| at < sent));
-        let was_store_behind = self.store_errors.iter().any(|&(skew_ms, _)| skew_ms < 0);
+        let was_store_behind =
+            self.has_date_been_early || self.store_errors.iter().any(|&(skew_ms, _)| skew_ms < 0);
         let sent_ms = self.true_ms() - sent.elapsed().as_millis() as u64;
         let lag_ms = sent_ms.saturating_sub(timestamp);
         ensure!(

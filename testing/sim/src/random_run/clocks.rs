@@ -1,5 +1,6 @@
 //! Random runs in which clocks are wrong, by seconds or by years: those of any number of machines,
-//! or the store's, or both. The oracle checks tides, timestamps and expiry against the true time.
+//! or the store's, or both. Timers also jump or run fast, and single answers have a wrong date.
+//! The oracle checks tides, timestamps and expiry against the true time.
 //!
 //! In the liveness phase the store and one replica are right, and the others stay as they were.
 //! Register writes must then resolve in the order of real time, at every replica.
@@ -50,8 +51,11 @@ pub(super) async fn scenario(world: &World) -> Result<(), Violation> {
     }
     let wrong = rng.pick(&[Wrong::Machines, Wrong::Machines, Wrong::Store, Wrong::Both]);
     let jumps = world.spawn(skew_clocks(world.clone(), wrong));
+    // The store's clock is all that checks a timer or a date, so they fail while it is right.
+    let glitches = (wrong == Wrong::Machines && rng.chance(0.5))
+        .then(|| world.spawn(disturb_timers_and_dates(world.clone())));
     sleep(rng.millis(6_000..=24_000)).await;
-    drop((faults, jumps));
+    drop((faults, jumps, glitches));
 
     world.skew_store_clock(0);
     rng.pick(&world.replicas).skew_clock(0);
@@ -99,6 +103,22 @@ async fn skew_clocks(world: World, wrong: Wrong) {
             world.skew_store_clock(any_error());
         }
         sleep(rng.millis(100..=max_fault_gap_ms)).await;
+    }
+}
+
+/// Makes timers jump or run fast, and spoils single dates, until it is dropped.
+async fn disturb_timers_and_dates(world: World) {
+    let rng = world.rng();
+    loop {
+        for node in world.nodes().filter(|_| rng.chance(0.4)) {
+            let error_ms = rng.pick(&ERRORS_MS[..4]);
+            match rng.below(3) {
+                0 => node.disturb_timer(Duration::from_millis(error_ms as u64), 1.0),
+                1 => node.disturb_timer(Duration::ZERO, rng.pick(&[1.083, 1.083, 2.0])),
+                _ => node.spoil_next_date(error_ms * rng.pick(&[1, 1, 1, -1])),
+            }
+        }
+        sleep(rng.millis(500..=5_000)).await;
     }
 }
 

@@ -9,7 +9,7 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tidemark_bucket::{Host, Nonce, StoreClock};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::adapter::Backend;
 use super::bandwidth::{Bandwidth, CHUNK};
@@ -47,6 +47,8 @@ pub(crate) struct NodeLink {
     pub loses: Mutex<Option<RequestFilter>>,
     /// The share of requests that get a 503, whatever the store's state.
     pub unavailable: Mutex<Option<f64>>,
+    /// The error of the next answer's date.
+    pub wrong_date_ms: Mutex<i64>,
     pause_trigger: Mutex<Option<PauseTrigger>>,
 }
 
@@ -60,6 +62,7 @@ impl NodeLink {
             lag: Mutex::default(),
             loses: Mutex::default(),
             unavailable: Mutex::default(),
+            wrong_date_ms: Mutex::default(),
             pause_trigger: Mutex::default(),
         }
     }
@@ -101,7 +104,7 @@ impl Backend for Connection {
 
     async fn send(&self, database: Option<Nonce>, request: Request) -> Response {
         let Self { network, link, process, clock } = self;
-        let (sent, sent_ms) = (Instant::now(), network.clock.now_ms());
+        let (sent, sent_ms) = (process.timer(), network.clock.now_ms());
         process.compute(request.body_size()).await;
         link.upload.transfer(request.body_size()).await;
         process.checkpoint().await;
@@ -136,7 +139,8 @@ impl Backend for Connection {
             Ok(response) => {
                 // The store may read its clock at any time in between. The two ends are the worst.
                 let ms = if sent_ms.is_multiple_of(2) { sent_ms } else { network.clock.now_ms() };
-                clock.observe(sent, ms / 1000);
+                let error_ms = std::mem::take(&mut *link.wrong_date_ms.lock());
+                clock.observe(sent, ms.saturating_add_signed(error_ms) / 1000);
                 response
             }
             Err(_) => std::future::pending().await,

@@ -56,7 +56,9 @@ struct SimContext {
 impl SimContext {
     fn create_database(&self) {
         let (database, term) = (Nonce(self.rng.bits()), Nonce(self.rng.bits()));
-        self.network.create_database(&Manifest::new(database, term, self.plan.settings));
+        let manifest = Manifest::new(database, term, self.plan.settings);
+        let now_ms = self.simulator.env().wall_clock_ms();
+        self.network.create_database(&manifest.with_clock(now_ms));
     }
 
     /// A new client of the bucket, for `process`.

@@ -201,6 +201,20 @@ impl Node {
         self.0.clock.set_skew(skew_ms);
     }
 
+    /// Moves the node's timer forward by `jump`, and lets it run at `rate` from now on.
+    pub fn disturb_timer(&self, jump: Duration, rate: f64) {
+        tracing::info!("FAULT: the timer of {} jumps {jump:?}, and runs at {rate}", self.name());
+        self.0.context.oracle.lock().clocks.timer_disturbed();
+        self.0.clock.disturb_timer(jump, rate);
+    }
+
+    /// Gives the next answer that the node gets a `Date` that is off by `error_ms`.
+    pub fn spoil_next_date(&self, error_ms: i64) {
+        tracing::info!("FAULT: the next date for {} is off by {error_ms} ms", self.name());
+        self.0.context.oracle.lock().clocks.date_spoiled(error_ms);
+        *self.0.link.wrong_date_ms.lock() = error_ms;
+    }
+
     /// Makes every write to the node's disk fail, or work again.
     pub fn set_disk_full(&self, full: bool) {
         tracing::info!("the disk of {} is {}", self.name(), if full { "FULL" } else { "not full" });

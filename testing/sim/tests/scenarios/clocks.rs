@@ -1,8 +1,10 @@
 //! Wall clocks are wrong: one, most, all, or the store's.
 
+use std::time::Duration;
+
 use tidemark_bucket::ObjectKey;
 use tidemark_replica::Pull;
-use tidemark_sim::{Node, Plan, Request, Violation, World};
+use tidemark_sim::{Cut, Node, Plan, Request, Violation, World};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -224,4 +226,106 @@ fn the_timestamp_of_a_write_that_was_never_stored_is_forgotten_with_its_log() {
         assert!(world.newest_tide().max_timestamp < world.true_time_ms() + 1_000);
         later_write_wins(world).await
     });
+}
+
+const DAY: Duration = Duration::from_secs(86_400);
+
+/// Waits for the next tide, and checks that its clock is within 1.5 s of the true time.
+async fn assert_clock_is_right(world: &World) {
+    time_lost(world, async {}).await;
+    let error_ms = world.newest_tide().clock_ms as i64 - world.true_time_ms() as i64;
+    assert!(error_ms.abs() < 1_500, "the clock is off by {error_ms} ms");
+}
+
+#[test]
+fn a_timer_that_jumps_moves_neither_the_clock_nor_a_timestamp() {
+    for index in 0..5 {
+        run_scenario(Plan::default(), async |world| {
+            all_ready(world).await?;
+            let node = world.nodes().nth(index).unwrap();
+            node.disturb_timer(DAY, 1.0);
+            node.skew_clock(DAY.as_millis() as i64);
+            later_write_wins(world).await?;
+            gatherer(world).kill();
+            sleep(secs(5)).await;
+            assert_clock_is_right(world).await;
+            later_write_wins(world).await
+        });
+    }
+}
+
+#[test]
+fn a_fast_timer_does_not_carry_the_clock_ahead_whatever_the_store_shows() {
+    for store_ms in [0, TEN_YEARS_MS, -TEN_YEARS_MS] {
+        run_scenario(Plan::default(), async |world| {
+            world.skew_store_clock(store_ms);
+            all_ready(world).await?;
+            world.compactors.iter().for_each(|node| node.disturb_timer(Duration::ZERO, 1.083));
+            sleep(secs(65)).await;
+            gatherer(world).kill();
+            sleep(secs(65)).await;
+            if store_ms >= 0 {
+                assert_clock_is_right(world).await;
+                later_write_wins(world).await?;
+            }
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn single_wrong_dates_do_not_confirm_machines_that_are_ahead() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        world.nodes().for_each(|node| node.skew_clock(TEN_YEARS_MS));
+        for _ in 0..60 {
+            world.nodes().for_each(|node| node.spoil_next_date(TEN_YEARS_MS));
+            world.client().write(&world.replicas[0], set("other", "booked")).await.unwrap();
+            sleep(millis(700)).await;
+        }
+        assert_clock_is_right(world).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_machine_that_is_less_than_a_second_ahead_does_not_spoil_the_order_at_others() {
+    run_scenario(Plan::default(), async |world| {
+        let [us_east, london, sydney] = regions(world);
+        us_east.skew_clock(900);
+        all_ready(world).await?;
+        sleep(secs(5)).await;
+        for number in 0..10 {
+            let (earlier, later) =
+                if number % 2 == 0 { (london, sydney) } else { (sydney, london) };
+            let name = format!("S{number}");
+            let write_after = async |delay, node, value| {
+                sleep(millis(delay)).await;
+                world.client().write(node, set(&name, value)).await.unwrap();
+            };
+            write_after(0, us_east, "first").await;
+            tokio::join!(write_after(500, earlier, "earlier"), write_after(650, later, "later"));
+            let answer = world.client().read(us_east, vec![key(&name)], Pull::Strong).await;
+            let row = answer.unwrap().value.remove(0).unwrap();
+            assert_eq!(row.registers["status"].as_str(), r#""later""#);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn the_clock_makes_up_a_long_outage_although_a_machine_is_far_behind() {
+    let outages: [fn(&Node); 3] = [Node::kill, Node::pause, |node| node.cut_off(Cut::BLACK_HOLE)];
+    for outage in outages {
+        run_scenario(Plan::default(), async |world| {
+            world.replicas[2].skew_clock(-TEN_YEARS_MS);
+            all_ready(world).await?;
+            world.nodes().for_each(outage);
+            sleep(secs(600)).await;
+            world.heal();
+            sleep(secs(30)).await;
+            assert_clock_is_right(world).await;
+            Ok(())
+        });
+    }
 }

@@ -165,12 +165,47 @@ fn no_row_expires_early_although_every_machine_is_years_ahead_and_then_the_store
 }
 
 #[test]
+fn one_correct_machine_keeps_the_store_and_all_other_machines_from_deleting_rows() {
+    // The correct machine is an idle replica, and then each compactor while it gathers.
+    for (only_gatherer_is_correct, lead_ms) in
+        [(false, TEN_YEARS_MS), (true, TEN_YEARS_MS), (false, 200_000), (true, 200_000)]
+    {
+        run_scenario(expiring(), async |world| {
+            all_ready(world).await?;
+            let [us_east, _, sydney] = regions(world);
+            world.client().write(us_east, expires_in(world, "S1", 190)).await.unwrap();
+            sleep(secs(20)).await;
+            let wrong = match only_gatherer_is_correct {
+                true => world.replicas.iter().collect(),
+                false => world.nodes().filter(|it| it.name() != sydney.name()).collect::<Vec<_>>(),
+            };
+            wrong.iter().for_each(|node| node.skew_clock(lead_ms));
+            world.skew_store_clock(lead_ms);
+            sleep(secs(60)).await;
+            crate::gatherer(world).restart();
+            sleep(secs(90)).await;
+            assert!(shows(world, sydney, "S1").await);
+            assert!(world.newest_tide().clock_ms <= world.true_time_ms());
+
+            sleep(secs(90)).await;
+            assert!(!shows(world, sydney, "S1").await);
+            Ok(())
+        });
+    }
+}
+
+/// Sets the store and all machines ten years ahead. Nothing can notice that.
+fn set_every_clock_ahead(world: &World) {
+    world.nodes().for_each(|node| node.skew_clock(TEN_YEARS_MS));
+    world.skew_store_clock(TEN_YEARS_MS);
+}
+
+#[test]
 fn rows_expire_on_time_again_once_the_store_that_carried_the_clock_ahead_is_corrected() {
     run_scenario(expiring(), async |world| {
         all_ready(world).await?;
         let ([us_east, london, _], mut client) = (regions(world), world.client());
-        london.skew_clock(TEN_YEARS_MS);
-        world.skew_store_clock(TEN_YEARS_MS);
+        set_every_clock_ahead(world);
         sleep(secs(40)).await;
         world.skew_store_clock(0);
         assert!(world.newest_tide().clock_ms > world.true_time_ms() + 1_000_000);
@@ -191,13 +226,13 @@ fn rows_expire_on_time_again_once_the_store_that_carried_the_clock_ahead_is_corr
 fn a_file_that_could_not_be_read_while_the_clock_was_ahead_is_visited_again() {
     run_scenario(expiring(), async |world| {
         all_ready(world).await?;
-        let [us_east, london, _] = regions(world);
+        let [us_east, ..] = regions(world);
         world.client().write(us_east, expires_in(world, "S1", 150)).await.unwrap();
         sleep(secs(60)).await;
         world.manifest().files().for_each(|file| world.damage(file.key(), Damage::ZeroedBlock));
-        london.skew_clock(TEN_YEARS_MS);
-        world.skew_store_clock(TEN_YEARS_MS);
+        set_every_clock_ahead(world);
         sleep(secs(60)).await;
+        assert!(world.newest_tide().clock_ms > world.true_time_ms() + 1_000_000);
         world.skew_store_clock(0);
         sleep(secs(5)).await;
         world.restore_damaged_objects();
@@ -212,10 +247,10 @@ fn a_file_that_could_not_be_read_while_the_clock_was_ahead_is_visited_again() {
 fn an_extension_that_is_made_in_time_holds_although_the_clock_was_once_carried_ahead() {
     run_scenario(expiring(), async |world| {
         all_ready(world).await?;
-        let ([us_east, london, sydney], mut client) = (regions(world), world.client());
-        london.skew_clock(TEN_YEARS_MS);
-        world.skew_store_clock(TEN_YEARS_MS);
-        sleep(secs(15)).await;
+        let ([us_east, _, sydney], mut client) = (regions(world), world.client());
+        set_every_clock_ahead(world);
+        sleep(secs(30)).await;
+        assert!(world.newest_tide().clock_ms > world.true_time_ms() + 1_000_000);
         world.skew_store_clock(0);
         sleep(secs(30)).await;
 

@@ -52,6 +52,25 @@ fn a_key_counts_again_after_its_receipt_has_expired_and_then_has_a_new_one() {
 }
 
 #[test]
+fn a_timer_that_runs_fast_or_jumps_does_not_use_up_a_key() {
+    for (jump, rate) in [(Duration::ZERO, 20.0), (secs(60), 1.0)] {
+        run_scenario(plan(), async |world| {
+            all_ready(world).await?;
+            let write = saved_write(world).await;
+            // Writes keep the tides frequent.
+            for _ in 0..150 {
+                world.compactors.iter().for_each(|node| node.disturb_timer(jump, rate));
+                let (mut client, other) = (world.client(), crate::set("other", "booked"));
+                let _ = tokio::join!(client.write(&world.replicas[0], other), sleep(millis(100)));
+            }
+            let answer = world.client().send(&world.replicas[1], &write).await;
+            assert!(answer.result.is_ok() && answer.replayed, "{answer:?}");
+            Ok(())
+        });
+    }
+}
+
+#[test]
 fn an_outage_of_the_whole_database_does_not_use_up_a_key() {
     let outages: [fn(&Node); 3] = [Node::kill, Node::pause, |node| node.cut_off(Cut::BLACK_HOLE)];
     for outage in outages {

@@ -1,0 +1,190 @@
+//! The database's clock and its uptime (rule T1 in `docs/protocol.md`). No I/O.
+//!
+//! Neither can be set back, and one that is ahead loses data. So no single source moves them:
+//!
+//! - They *run* only for time that both this machine's timer and the store's clock have counted.
+//! - The clock *steps* only to a time that both the store and some machine have reached.
+//! - Before a large step, the gatherer hears from every replica. One machine whose wall clock still
+//!   agrees with the database's is enough to prevent the step.
+//!
+//! A machine that is far behind the database's clock is known to be wrong, and prevents nothing.
+
+use std::time::Duration;
+
+use tidemark_bucket::Bucket;
+use tidemark_bucket::format::TideHeader;
+use tidemark_bucket::timing::MAX_TIMER_DRIFT;
+use tidemark_crdt::TideNo;
+use tokio::time::Instant;
+
+/// A step up to this size needs only the store and one machine. It covers the time that a takeover
+/// loses, so a takeover waits for no report.
+const MAX_SMALL_STEP_MS: u64 = 12_000;
+/// A wall clock is ignored if it is further behind the database's clock. This is more than a small
+/// step, so that a wrong small step does not disqualify the correct machines.
+const MAX_CREDIBLE_LAG_MS: u64 = 2 * MAX_SMALL_STEP_MS;
+/// A large step waits this long for the logs that have not reported. An idle replica reports twice
+/// in that time.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(20);
+/// The most time that a [`Stopwatch`] keeps from one source until the other confirms it. It covers
+/// the whole seconds of the store's dates.
+const MAX_UNCONFIRMED: Duration = Duration::from_secs(2);
+
+/// What the gatherer's sources of time show at one moment.
+#[derive(Clone, Copy)]
+pub(crate) struct Readings {
+    /// This machine's monotonic timer.
+    pub timer: Instant,
+    /// This machine's wall clock.
+    pub wall_ms: u64,
+    /// A time that the store's clock has reached.
+    pub store_ms: u64,
+}
+
+impl Readings {
+    pub fn now(bucket: &Bucket) -> Self {
+        let (env, store_ms) = (bucket.env(), *bucket.store_time_ms().start());
+        Self { timer: env.timer(), wall_ms: env.wall_clock_ms(), store_ms }
+    }
+}
+
+/// Measures elapsed time as the lesser of what the timer and the store's clock count.
+pub(crate) struct Stopwatch {
+    timer: Instant,
+    store_ms: u64,
+    /// The time that only the timer has counted so far.
+    by_timer: Duration,
+    /// The time that only the store has counted so far.
+    by_store: Duration,
+}
+
+impl Stopwatch {
+    pub fn start(Readings { timer, store_ms, .. }: Readings) -> Self {
+        Self { timer, store_ms, by_timer: Duration::ZERO, by_store: Duration::ZERO }
+    }
+
+    /// The time since the last lap, up to `limit`, and slightly too low.
+    pub fn lap(&mut self, now: Readings, limit: Duration) -> Duration {
+        self.by_timer += (now.timer - self.timer).min(limit);
+        self.by_store += Duration::from_millis(now.store_ms.saturating_sub(self.store_ms));
+        self.timer = now.timer;
+        // After a small fall, the same time must not be counted again. A large one is a new start.
+        let fall = Duration::from_millis(self.store_ms.saturating_sub(now.store_ms));
+        if fall.is_zero() || fall > MAX_UNCONFIRMED {
+            self.store_ms = now.store_ms;
+        }
+        let elapsed = self.by_timer.min(self.by_store);
+        self.by_timer = (self.by_timer - elapsed).min(MAX_UNCONFIRMED);
+        self.by_store = (self.by_store - elapsed).min(MAX_UNCONFIRMED);
+        elapsed.mul_f64(1.0 - MAX_TIMER_DRIFT)
+    }
+}
+
+/// A replica's wall clock, from a segment or a join request.
+struct Report {
+    wall_ms: u64,
+    /// The report counts as made after this tide was cut.
+    after: TideNo,
+}
+
+/// A large step that waits for the replicas' reports.
+struct PendingStep {
+    /// Only the reports from after this tide count. An older one may have waited out an outage.
+    after: TideNo,
+    /// The size of the step, as far as the reports so far allow it.
+    size_ms: u64,
+    /// The uptime from which the logs that have not reported are taken to be dead.
+    deadline: Duration,
+}
+
+/// The database's clock, as the active gatherer keeps it.
+pub(crate) struct DatabaseClock {
+    /// The time since 1970.
+    time: Duration,
+    stopwatch: Stopwatch,
+    /// The reports since the last tide.
+    reports: Vec<Report>,
+    pending: Option<PendingStep>,
+}
+
+impl DatabaseClock {
+    /// Continues from a tide whose clock is `clock_ms`.
+    pub fn new(clock_ms: u64, now: Readings) -> Self {
+        Self {
+            time: Duration::from_millis(clock_ms),
+            stopwatch: Stopwatch::start(now),
+            reports: Vec::new(),
+            pending: None,
+        }
+    }
+
+    /// Notes a wall clock that a replica read after tide `after` was cut.
+    pub fn report(&mut self, wall_ms: u64, after: TideNo) {
+        self.reports.push(Report { wall_ms, after });
+    }
+
+    /// Advances the clock for the tide with `header`, whose tidemark is set, and returns it.
+    pub fn advance(&mut self, now: Readings, header: &TideHeader) -> u64 {
+        self.run(now);
+        let (clock_ms, reports) = (self.ms(), std::mem::take(&mut self.reports));
+        let machine_ms = reports.iter().map(|it| it.wall_ms).fold(now.wall_ms, u64::max);
+        let step_ms = machine_ms.min(now.store_ms).saturating_sub(clock_ms);
+        let step_ms = allowed_step_ms(step_ms, clock_ms, now.wall_ms);
+        if step_ms <= MAX_SMALL_STEP_MS {
+            self.step_to(clock_ms + step_ms);
+        } else if self.pending.is_none() {
+            let deadline = header.keys.uptime + REPORT_TIMEOUT;
+            self.pending = Some(PendingStep { after: header.tide, size_ms: step_ms, deadline });
+        }
+
+        let clock_ms = self.ms();
+        if let Some(pending) = &mut self.pending {
+            let fresh = reports.iter().filter(|it| it.after >= pending.after);
+            for wall_ms in fresh.map(|it| it.wall_ms).chain([now.wall_ms]) {
+                pending.size_ms = allowed_step_ms(pending.size_ms, clock_ms, wall_ms);
+            }
+        }
+        // The tidemark is the lowest floor, so it shows that every live log has reported.
+        let is_decided = |it: &mut PendingStep| {
+            header.tidemark >= it.after
+                || header.keys.uptime >= it.deadline
+                || it.size_ms <= MAX_SMALL_STEP_MS
+        };
+        if let Some(PendingStep { size_ms, .. }) = self.pending.take_if(is_decided) {
+            self.step_to(clock_ms.saturating_add(size_ms).min(now.store_ms));
+        }
+        self.ms()
+    }
+
+    /// Adds the time since the last tide. That keeps the clock going while it cannot step, because
+    /// the store or every machine is behind it.
+    fn run(&mut self, now: Readings) {
+        let time = self.time + self.stopwatch.lap(now, MAX_UNCONFIRMED);
+        let store = Duration::from_millis(now.store_ms);
+        let store_is_behind = self.time > store + MAX_UNCONFIRMED;
+        self.time = if store_is_behind { time } else { time.min(store).max(self.time) };
+    }
+
+    fn step_to(&mut self, ms: u64) {
+        let step = Duration::from_millis(ms).saturating_sub(self.time);
+        self.time += step;
+        // The time that the step has made up must not be added again.
+        self.stopwatch.by_timer = self.stopwatch.by_timer.saturating_sub(step);
+        if let Some(pending) = &mut self.pending {
+            pending.size_ms = pending.size_ms.saturating_sub(step.as_millis() as u64);
+        }
+    }
+
+    fn ms(&self) -> u64 {
+        self.time.as_millis() as u64
+    }
+}
+
+/// How much of a step from `clock_ms` is left once a machine has shown `wall_ms`. If the step would
+/// leave a credible wall clock far behind, it ends at that wall clock.
+fn allowed_step_ms(step_ms: u64, clock_ms: u64, wall_ms: u64) -> u64 {
+    let is_credible = clock_ms.saturating_sub(wall_ms) <= MAX_CREDIBLE_LAG_MS;
+    let lead_ms = wall_ms.saturating_sub(clock_ms);
+    let objects = is_credible && step_ms.saturating_sub(lead_ms) > MAX_SMALL_STEP_MS;
+    if objects { lead_ms } else { step_ms }
+}
