@@ -26,7 +26,7 @@ const MAX_CREDIBLE_LAG_MS: u64 = 2 * MAX_SMALL_STEP_MS;
 /// A large step waits this long for the logs that have not reported. An idle replica reports twice
 /// in that time.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(20);
-/// The most time that a [`Stopwatch`] keeps from one source until the other confirms it. It covers
+/// The most time that a [`Stopwatch`] keeps from the timer until the store confirms it. It covers
 /// the whole seconds of the store's dates.
 const MAX_UNCONFIRMED: Duration = Duration::from_secs(2);
 
@@ -53,29 +53,25 @@ pub(crate) struct Stopwatch {
     timer: Instant,
     store_ms: u64,
     /// The time that only the timer has counted so far.
-    by_timer: Duration,
-    /// The time that only the store has counted so far.
-    by_store: Duration,
+    unconfirmed: Duration,
 }
 
 impl Stopwatch {
     pub fn start(Readings { timer, store_ms, .. }: Readings) -> Self {
-        Self { timer, store_ms, by_timer: Duration::ZERO, by_store: Duration::ZERO }
+        Self { timer, store_ms, unconfirmed: Duration::ZERO }
     }
 
-    /// The time since the last lap, up to `limit`, and slightly too low.
+    /// The time since the last lap, slightly too low. The timer counts for at most `limit`.
     pub fn lap(&mut self, now: Readings, limit: Duration) -> Duration {
-        self.by_timer += (now.timer - self.timer).min(limit);
-        self.by_store += Duration::from_millis(now.store_ms.saturating_sub(self.store_ms));
-        self.timer = now.timer;
+        let by_timer = self.unconfirmed + (now.timer - self.timer).min(limit);
+        let by_store = Duration::from_millis(now.store_ms.saturating_sub(self.store_ms));
+        let elapsed = by_timer.min(by_store);
+        (self.timer, self.unconfirmed) = (now.timer, (by_timer - elapsed).min(MAX_UNCONFIRMED));
         // After a small fall, the same time must not be counted again. A large one is a new start.
         let fall = Duration::from_millis(self.store_ms.saturating_sub(now.store_ms));
         if fall.is_zero() || fall > MAX_UNCONFIRMED {
             self.store_ms = now.store_ms;
         }
-        let elapsed = self.by_timer.min(self.by_store);
-        self.by_timer = (self.by_timer - elapsed).min(MAX_UNCONFIRMED);
-        self.by_store = (self.by_store - elapsed).min(MAX_UNCONFIRMED);
         elapsed.mul_f64(1.0 - MAX_TIMER_DRIFT)
     }
 }
@@ -169,7 +165,7 @@ impl DatabaseClock {
         let step = Duration::from_millis(ms).saturating_sub(self.time);
         self.time += step;
         // The time that the step has made up must not be added again.
-        self.stopwatch.by_timer = self.stopwatch.by_timer.saturating_sub(step);
+        self.stopwatch.unconfirmed = self.stopwatch.unconfirmed.saturating_sub(step);
         if let Some(pending) = &mut self.pending {
             pending.size_ms = pending.size_ms.saturating_sub(step.as_millis() as u64);
         }

@@ -91,7 +91,9 @@ impl Clocks {
     }
 
     fn timer_lead_ms(&self) -> u64 {
-        if self.has_timer_been_wrong { MAX_TIMER_LEAD_MS } else { 0 }
+        // A wrong store shows only how much time has passed, with that error at either end.
+        let ends = 1 + u64::from(self.store_errors.iter().any(|&(skew_ms, _)| skew_ms != 0));
+        if self.has_timer_been_wrong { ends * MAX_TIMER_LEAD_MS } else { 0 }
     }
 
     /// The most that the store has been ahead in the last `period`.
