@@ -67,6 +67,9 @@ pub const MAX_TAKEOVER_STAGGER: Duration = Duration::from_millis(1500);
 /// The share by which a sound timer may run fast or slow. A time that must not be too late runs
 /// this much slower than the timer.
 pub const MAX_TIMER_DRIFT: f64 = 0.01;
+/// The database's clock makes a step up to this size on the word of the store and one machine. It
+/// covers the time that a takeover loses, so a takeover waits for no replica's report.
+pub const MAX_SMALL_CLOCK_STEP: Duration = Duration::from_secs(12);
 
 // Join requests.
 

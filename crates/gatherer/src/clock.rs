@@ -13,13 +13,11 @@ use std::time::Duration;
 
 use tidemark_bucket::Bucket;
 use tidemark_bucket::format::TideHeader;
-use tidemark_bucket::timing::MAX_TIMER_DRIFT;
+use tidemark_bucket::timing::{MAX_SMALL_CLOCK_STEP, MAX_TIMER_DRIFT};
 use tidemark_crdt::TideNo;
 use tokio::time::Instant;
 
-/// A step up to this size needs only the store and one machine. It covers the time that a takeover
-/// loses, so a takeover waits for no report.
-const MAX_SMALL_STEP_MS: u64 = 12_000;
+const MAX_SMALL_STEP_MS: u64 = MAX_SMALL_CLOCK_STEP.as_millis() as u64;
 /// A wall clock is ignored if it is further behind the database's clock. This is more than a small
 /// step, so that a wrong small step does not disqualify the correct machines.
 const MAX_CREDIBLE_LAG_MS: u64 = 2 * MAX_SMALL_STEP_MS;
@@ -39,12 +37,15 @@ pub(crate) struct Readings {
     pub wall_ms: u64,
     /// A time that the store's clock has reached.
     pub store_ms: u64,
+    /// A time that the store's clock has not passed.
+    pub store_latest_ms: u64,
 }
 
 impl Readings {
     pub fn now(bucket: &Bucket) -> Self {
-        let (env, store_ms) = (bucket.env(), *bucket.store_time_ms().start());
-        Self { timer: env.timer(), wall_ms: env.wall_clock_ms(), store_ms }
+        let (env, (store_ms, store_latest_ms)) =
+            (bucket.env(), bucket.store_time_ms().into_inner());
+        Self { timer: env.timer(), wall_ms: env.wall_clock_ms(), store_ms, store_latest_ms }
     }
 }
 
@@ -101,6 +102,8 @@ pub(crate) struct DatabaseClock {
     /// The reports since the last tide.
     reports: Vec<Report>,
     pending: Option<PendingStep>,
+    /// Whether the store or this machine has agreed with the clock since it last lost time.
+    is_current: bool,
 }
 
 impl DatabaseClock {
@@ -111,6 +114,7 @@ impl DatabaseClock {
             stopwatch: Stopwatch::start(now),
             reports: Vec::new(),
             pending: None,
+            is_current: false,
         }
     }
 
@@ -119,8 +123,8 @@ impl DatabaseClock {
         self.reports.push(Report { wall_ms, after });
     }
 
-    /// Advances the clock for the tide with `header`, whose tidemark is set, and returns it.
-    pub fn advance(&mut self, now: Readings, header: &TideHeader) -> u64 {
+    /// Advances the clock for the tide with `header`, whose tidemark is set, and writes it there.
+    pub fn advance(&mut self, now: Readings, header: &mut TideHeader) {
         self.run(now);
         let (clock_ms, reports) = (self.ms(), std::mem::take(&mut self.reports));
         let machine_ms = reports.iter().map(|it| it.wall_ms).fold(now.wall_ms, u64::max);
@@ -149,12 +153,17 @@ impl DatabaseClock {
         if let Some(PendingStep { size_ms, .. }) = self.pending.take_if(is_decided) {
             self.step_to(clock_ms.saturating_add(size_ms).min(now.store_ms));
         }
-        self.ms()
+
+        header.clock_ms = self.ms();
+        self.is_current |= now.store_latest_ms <= header.clock_ms + MAX_SMALL_STEP_MS
+            || now.wall_ms.abs_diff(header.clock_ms) <= MAX_SMALL_STEP_MS;
+        header.clock_is_current = self.is_current;
     }
 
     /// Adds the time since the last tide. That keeps the clock going while it cannot step, because
     /// the store or every machine is behind it.
     fn run(&mut self, now: Readings) {
+        self.is_current &= now.timer - self.stopwatch.timer <= MAX_UNCONFIRMED;
         let time = self.time + self.stopwatch.lap(now, MAX_UNCONFIRMED);
         let store = Duration::from_millis(now.store_ms);
         let store_is_behind = self.time > store + MAX_UNCONFIRMED;

@@ -210,7 +210,7 @@ impl HeaderBuilder {
         }
         let floors = self.next.owners.values().map(|owner| owner.floor);
         self.next.tidemark = floors.min().unwrap_or(self.next.tide);
-        self.next.clock_ms = self.clock.advance(now, &self.next);
+        self.clock.advance(now, &mut self.next);
         self.next.keys.advance_horizon(self.next.clock_ms);
         let header = self.next.clone();
         self.next.tide += 1;
@@ -233,7 +233,8 @@ mod tests {
                 settings: Settings { retire_after, ..Settings::default() },
                 tide_gap,
             };
-            let now = Readings { timer: tokio::time::Instant::now(), wall_ms: 0, store_ms: 0 };
+            let timer = tokio::time::Instant::now();
+            let now = Readings { timer, wall_ms: 0, store_ms: 0, store_latest_ms: 0 };
             let take_over =
                 |last: &TideHeader| HeaderBuilder::new(last, now, Nonce(last.tide), &config);
             let mut header_builder = take_over(&TideHeader::first(Nonce(0)));

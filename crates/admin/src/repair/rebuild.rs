@@ -179,6 +179,7 @@ fn from_neighbours(
         term => walk.head.succeeded_by(term, next.gatherer.clone()),
     };
     (header.tide, header.acknowledged) = (tide, tide - 1);
+    header.clock_is_current = false;
     header.max_timestamp =
         writes.iter().map(|(_, write)| write.timestamp).fold(header.max_timestamp, u64::max);
     for (&log, owner) in next.owners.range(header.vector.next_log..) {

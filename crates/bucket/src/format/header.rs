@@ -43,9 +43,11 @@ pub struct TideHeader {
     pub acknowledged: TideNo,
     /// Whether the next tide may be so large that no reader should download it twice.
     pub next_may_be_large: bool,
-    /// The database's clock, in milliseconds since 1970. It never goes back, and steps forward only
-    /// to a time that both the store's clock and some machine's clock have reached (rule T1).
+    /// The database's clock, in milliseconds since 1970. It never goes back (rule T1).
     pub clock_ms: u64,
+    /// Whether the clock is known to have made up the last outage. If so, a wall clock that is far
+    /// ahead of it is wrong.
+    pub clock_is_current: bool,
     /// Which idempotency keys the database knows about.
     pub keys: KeyWindow,
     /// The segments included in the tides so far.
@@ -121,6 +123,7 @@ impl TideHeader {
             acknowledged: 1,
             next_may_be_large: false,
             clock_ms: 0,
+            clock_is_current: false,
             keys: KeyWindow::new(KeyWindow::DEFAULT_REMEMBER),
             vector: VersionVector::default(),
             owners: Owners::default(),

@@ -69,7 +69,9 @@ impl State {
         wall_clock_ms: u64,
         now: Instant,
     ) -> Option<CutSegment> {
-        Some(self.own.as_mut()?.cut(&self.header, send_timing, wall_clock_ms, now))
+        let own = self.own.as_mut()?;
+        self.clock.note_segment(own.next_position());
+        Some(own.cut(&self.header, send_timing, wall_clock_ms, now))
     }
 
     /// Records that the own log is in the bucket up to `position`, and answers those writes.

@@ -2,14 +2,15 @@
 //!
 //! Every later write is stamped above all that it has seen. So while one timestamp is ahead, all
 //! concurrent register writes are ordered by chance. A wall clock is therefore used only as far as
-//! the store's clock does not prove it ahead, and the database's does not prove it behind.
+//! the store's clock does not prove it ahead, and the database's does not prove it behind or
+//! far ahead.
 
 use std::time::Duration;
 
 use tidemark_bucket::format::TideHeader;
-use tidemark_bucket::timing::{HEARTBEAT_TIDE_INTERVAL, MAX_TIMER_DRIFT};
+use tidemark_bucket::timing::{HEARTBEAT_TIDE_INTERVAL, MAX_SMALL_CLOCK_STEP, MAX_TIMER_DRIFT};
 use tidemark_bucket::{Bucket, Env};
-use tidemark_crdt::{HybridClock, LogId, Timestamp};
+use tidemark_crdt::{HybridClock, LogId, Position, Timestamp};
 use tokio::time::Instant;
 
 /// A wall clock that is further ahead of the store's is not used at all.
@@ -46,6 +47,10 @@ pub(super) struct StampClock {
     /// The clock in the header of the last tide applied.
     tide_clock_ms: u64,
     tide_applied_at: Instant,
+    /// The last tide applied was cut after this, if it has admitted a log of this replica.
+    tide_cut_after: Instant,
+    /// An own segment that no tide has included yet, and when it was made.
+    awaited_segment: Option<(Position, Instant)>,
 }
 
 impl StampClock {
@@ -55,6 +60,8 @@ impl StampClock {
             hybrid: HybridClock::default(),
             tide_clock_ms: header.clock_ms,
             tide_applied_at: env.timer(),
+            tide_cut_after: env.timer(),
+            awaited_segment: None,
             env,
         }
     }
@@ -63,6 +70,27 @@ impl StampClock {
     /// tides before agree from now on.
     pub fn observe(&mut self, header: &TideHeader) {
         (self.tide_clock_ms, self.tide_applied_at) = (header.clock_ms, self.env.timer());
+        if let Some((Position { log, seq }, made_at)) = self.awaited_segment {
+            match header.vector.logs.get(&log) {
+                Some(&included) if included < seq => return,
+                Some(_) => self.tide_cut_after = made_at,
+                None => {}
+            }
+            self.awaited_segment = None;
+        }
+    }
+
+    /// Records that the own segment at `position` is being made.
+    pub fn note_segment(&mut self, position: Position) {
+        self.awaited_segment.get_or_insert((position, self.env.timer()));
+    }
+
+    /// Whether `wall_ms` is far ahead of the database's clock, however old the tide with `header`
+    /// is. That shows a wrong wall clock even if the store's has the same error.
+    fn is_far_ahead_of_database(&self, wall_ms: u64, header: &TideHeader) -> bool {
+        let max_age = (self.env.timer() - self.tide_cut_after).div_f64(1.0 - MAX_TIMER_DRIFT);
+        let lead = Duration::from_millis(wall_ms.saturating_sub(header.clock_ms));
+        header.clock_is_current && lead > max_age + 2 * MAX_SMALL_CLOCK_STEP
     }
 
     /// The database's clock: the last tide's, plus the time since that tide was applied. Beyond the
@@ -80,7 +108,8 @@ impl StampClock {
         if self.log.replace(log) != Some(log) {
             self.hybrid = HybridClock::default();
         }
-        let is_far_ahead = wall_ms.saturating_sub(store_latest_ms) > MAX_SKEW_MS;
+        let is_far_ahead = wall_ms.saturating_sub(store_latest_ms) > MAX_SKEW_MS
+            || self.is_far_ahead_of_database(wall_ms, header);
         let trusted_ms = if is_far_ahead { 0 } else { wall_ms.min(store_latest_ms) };
         let now_ms = trusted_ms.max(self.database_ms(clocks));
         self.hybrid.stamp(now_ms, header.tide, header.max_timestamp)

@@ -209,9 +209,11 @@ fn the_timestamp_of_a_write_that_was_never_stored_is_forgotten_with_its_log() {
         let [_, london, _] = regions(world);
         all_ready(world).await?;
         let log = london.home().unwrap();
+        // A larger error would not get into a timestamp.
+        world.skew_store_clock(24_000);
+        sleep(secs(5)).await;
         london.lose_requests(|it| matches!(it, Request::Put { .. }));
-        london.skew_clock(TEN_YEARS_MS);
-        world.skew_store_clock(TEN_YEARS_MS);
+        london.skew_clock(24_000);
         sleep(millis(1_500)).await;
         world.client().write(london, set("refused", "booked")).await.unwrap_err();
         london.skew_clock(0);
@@ -252,7 +254,11 @@ fn a_timer_that_jumps_moves_neither_the_clock_nor_a_timestamp() {
             gatherer(world).kill();
             sleep(secs(5)).await;
             assert_clock_is_right(world).await;
-            later_write_wins(world).await
+            let [us_east, london, sydney] = regions(world);
+            for (earlier, later) in [(us_east, london), (london, sydney), (sydney, us_east)] {
+                assert_in_order(world, earlier, later).await;
+            }
+            Ok(())
         });
     }
 }
@@ -329,6 +335,29 @@ fn the_clock_makes_up_a_long_outage_although_a_machine_is_far_behind() {
             sleep(secs(30)).await;
             assert_clock_is_right(world).await;
             Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_replica_that_is_years_ahead_together_with_the_store_does_not_spoil_the_order_of_writes() {
+    for restarts in [false, true] {
+        run_scenario(Plan::default(), async |world| {
+            let [_, london, _] = regions(world);
+            all_ready(world).await?;
+            london.skew_clock(TEN_YEARS_MS);
+            world.skew_store_clock(TEN_YEARS_MS);
+            if restarts {
+                london.restart();
+                all_ready(world).await?;
+            }
+            for _ in 0..30 {
+                world.client().write(london, set("other", "booked")).await.unwrap();
+                sleep(secs(1)).await;
+            }
+            assert!(world.newest_tide().max_timestamp <= world.true_time_ms());
+            assert_clock_is_right(world).await;
+            later_write_wins(world).await
         });
     }
 }
