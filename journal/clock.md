@@ -2,7 +2,8 @@
 
 **Partly superseded.** The database's clock was first decided by a vote of the machines. It now needs
 [two witnesses](#two-witnesses-and-no-vote), the store and one machine. The sections before that one
-describe the vote, and why it failed.
+describe the vote, and why it failed. Later, [timers and single dates](bugs/one_timer_jump_turns_keys_away.md) lost their
+say, and [any correct machine](bugs/store_and_one_machine_delete_rows.md) got a veto. `testing/models/clock.py` has neither change.
 
 ## The problem
 
