@@ -9,6 +9,7 @@ were rejected from then on, even after a restore.
 **Fix** (rule T1, `gatherer/src/clock.rs`). A step of over 12 s waits for a new report from every live log, for at most 20 s.
 One machine that agrees with the present clock prevents it, also the gatherer's own. This is no vote: a machine that is
 over 24 s behind the database's clock is known to be wrong, and is ignored. For that to hold from the start, `init` sets the clock.
+A process that a tide has shown to be over 12 s behind remembers that through an outage, and reports no time until it agrees with the store.
 
 A wrong replica that *writes* also put its time into timestamps, which left concurrent register writes in no order for a year.
 Each header now says whether the clock has made up the last outage. If so, a replica does not use a wall clock that is over 24 s ahead
@@ -16,7 +17,7 @@ of it. The age of the tide is bounded by a round trip: it was cut after the own 
 
 **Tests.** The scenarios `one_correct_machine_keeps_the_store_and_all_other_machines_from_deleting_rows` and
 `a_replica_that_is_years_ahead_together_with_the_store_does_not_spoil_the_order_of_writes`. The scenario
-`the_clock_makes_up_a_long_outage_although_a_machine_is_far_behind` checks that the rule lets go. In every run, the oracle
+`the_clock_makes_up_a_long_outage_although_machines_are_far_behind` checks that the rule lets go. In every run, the oracle
 now fails a large wrong step by a gatherer whose own clock is right.
 
 **Cost.** None of it was measured on real processes.
@@ -24,7 +25,7 @@ now fails a large wrong step by a gatherer whose own clock is right.
 - The header has one more byte, `clock_is_current`. The fixtures of format 3 were written again.
 - After an outage of the whole database of over 12 s, the clock is behind for up to 20 s more. Rows expire that much later. If it
   is over 30 s behind, a key with a home and the true time gets `not_ready` from that home meanwhile.
-- After an outage, a machine that is behind by less than the outage and 24 s looks exactly like the one correct machine among wrong ones. If it
+- After an outage, a newly started machine that is behind by less than the outage and 24 s looks exactly like the one correct machine among wrong ones. If it
   is over 12 s behind, the clock keeps its time until it is corrected or stopped. We chose late expiry over lost rows.
 
 **What is left.** The store and one machine can still carry the clock up to 12 s ahead, or further by drifting together. They can

@@ -33,7 +33,7 @@ const MAX_UNCONFIRMED: Duration = Duration::from_secs(2);
 pub(crate) struct Readings {
     /// This machine's monotonic timer.
     pub timer: Instant,
-    /// This machine's wall clock.
+    /// This machine's wall clock, or 0 if that is known to be behind.
     pub wall_ms: u64,
     /// A time that the store's clock has reached.
     pub store_ms: u64,
@@ -43,9 +43,9 @@ pub(crate) struct Readings {
 
 impl Readings {
     pub fn now(bucket: &Bucket) -> Self {
-        let (env, (store_ms, store_latest_ms)) =
-            (bucket.env(), bucket.store_time_ms().into_inner());
-        Self { timer: env.timer(), wall_ms: env.wall_clock_ms(), store_ms, store_latest_ms }
+        let (store_ms, store_latest_ms) = bucket.store_time_ms().into_inner();
+        let wall_ms = bucket.credible_wall_clock_ms();
+        Self { timer: bucket.env().timer(), wall_ms, store_ms, store_latest_ms }
     }
 }
 
@@ -70,9 +70,10 @@ impl Stopwatch {
         (self.timer, self.unconfirmed) = (now.timer, (by_timer - elapsed).min(MAX_UNCONFIRMED));
         // After a small fall, the same time must not be counted again. A large one is a new start.
         let fall = Duration::from_millis(self.store_ms.saturating_sub(now.store_ms));
-        if fall.is_zero() || fall > MAX_UNCONFIRMED {
-            self.store_ms = now.store_ms;
+        if fall > MAX_UNCONFIRMED {
+            *self = Self::start(now);
         }
+        self.store_ms = self.store_ms.max(now.store_ms);
         elapsed.mul_f64(1.0 - MAX_TIMER_DRIFT)
     }
 }

@@ -11,13 +11,15 @@
 use std::fmt;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use metrics::Gauge;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::Env;
-use crate::timing::MAX_TIMER_DRIFT;
+use crate::timing::{MAX_SMALL_CLOCK_STEP, MAX_TIMER_DRIFT};
 
 /// An answer that is further ahead of the bounds shows a jump, or has a wrong date.
 const MAX_CORRECTION_MS: u64 = 1000;
@@ -28,6 +30,8 @@ const JUMP_CONFIRMATION_MS: u64 = 3000;
 #[derive(Clone)]
 pub struct StoreClock {
     state: Arc<Mutex<Option<State>>>,
+    /// Whether a tide has shown this machine's wall clock to be far behind.
+    wall_was_behind: Arc<AtomicBool>,
     env: Env,
     skew: Gauge,
 }
@@ -36,7 +40,8 @@ impl StoreClock {
     /// A clock for a store that has not answered yet. A metric reports the skew of the wall clock
     /// of `env` against it.
     pub fn new(env: Env) -> Self {
-        Self { state: Arc::default(), env, skew: metrics::gauge!("tidemark_clock_skew_seconds") }
+        let skew = metrics::gauge!("tidemark_clock_skew_seconds");
+        Self { state: Arc::default(), wall_was_behind: Arc::default(), env, skew }
     }
 
     /// Records the answer to a request that was sent at `sent`, by [`Env::timer`]. Its `Date` is
@@ -59,6 +64,24 @@ impl StoreClock {
     pub(super) fn now_ms(&self) -> Option<RangeInclusive<u64>> {
         self.state.lock().map(|state| state.range_ms(self.env.timer()))
     }
+
+    /// See [`crate::Bucket::credible_wall_clock_ms`].
+    pub(super) fn credible_wall_clock_ms(&self) -> u64 {
+        let wall_clock_ms = self.env.wall_clock_ms();
+        if self.now_ms().is_some_and(|store| !is_far_behind(wall_clock_ms, *store.end())) {
+            self.wall_was_behind.store(false, Relaxed);
+        }
+        if self.wall_was_behind.load(Relaxed) { 0 } else { wall_clock_ms }
+    }
+
+    /// Compares this machine's wall clock with the clock of a tide.
+    pub(super) fn observe_tide(&self, clock_ms: u64) {
+        self.wall_was_behind.fetch_or(is_far_behind(self.env.wall_clock_ms(), clock_ms), Relaxed);
+    }
+}
+
+fn is_far_behind(wall_clock_ms: u64, other_ms: u64) -> bool {
+    u128::from(other_ms.saturating_sub(wall_clock_ms)) > MAX_SMALL_CLOCK_STEP.as_millis()
 }
 
 impl fmt::Debug for StoreClock {
@@ -70,7 +93,8 @@ impl fmt::Debug for StoreClock {
 #[derive(Clone, Copy)]
 struct State {
     believed: Bounds,
-    /// The first date and the bounds of the last answers, if they are all far ahead of `believed`.
+    /// Bounds that are far ahead of `believed`, and the date from which they replace it. The first
+    /// answer that agrees with `believed` discards them.
     jump: Option<(u64, Bounds)>,
 }
 
@@ -81,16 +105,18 @@ impl State {
 
     fn after(self, answer: Bounds, now: Instant) -> Self {
         if let Some(believed) = self.believed.followed_by(answer, now) {
-            return Self::believing(believed);
+            // One date that is too early may be the wrong one, so the next answer can undo it.
+            let has_fallen = believed.date_ms + MAX_CORRECTION_MS < self.believed.date_ms;
+            let jump = has_fallen.then_some((self.believed.date_ms, self.believed));
+            return Self { believed, jump };
         }
         let continued =
-            self.jump.and_then(|(first_ms, it)| Some((first_ms, it.followed_by(answer, now)?)));
-        let (first_ms, bounds) = continued.unwrap_or((answer.date_ms, answer));
-        if bounds.date_ms >= first_ms + JUMP_CONFIRMATION_MS {
-            return Self::believing(bounds);
+            self.jump.and_then(|(from_ms, it)| Some((from_ms, it.followed_by(answer, now)?)));
+        let restarted = (answer.date_ms + JUMP_CONFIRMATION_MS, answer);
+        match continued.filter(|(from_ms, it)| it.date_ms + JUMP_CONFIRMATION_MS >= *from_ms) {
+            Some((from_ms, bounds)) if bounds.date_ms >= from_ms => Self::believing(bounds),
+            jump => Self { jump: jump.or(Some(restarted)), ..self },
         }
-        // An earlier date than the first starts the wait again.
-        Self { jump: Some((first_ms.min(bounds.date_ms), bounds)), ..self }
     }
 
     fn range_ms(&self, now: Instant) -> RangeInclusive<u64> {
@@ -219,6 +245,14 @@ mod tests {
             clock.observe(Instant::now(), store.now_ms() / 1000 + 86_400);
             assert!(clock.now_ms().unwrap().contains(&store.now_ms()));
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_next_answer_undoes_a_date_that_was_too_early() {
+        let (store, clock) = (Store::new(1_000_500), StoreClock::new(Env::system(0)));
+        store.answer(&clock, 50, 50).await;
+        clock.observe(Instant::now(), 5);
+        store.answer(&clock, 50, 50).await;
     }
 
     #[tokio::test(start_paused = true)]

@@ -150,6 +150,19 @@ impl Bucket {
         clock.now_ms().unwrap_or(0..=u64::MAX)
     }
 
+    /// This machine's wall clock, as a witness for the database's clock (rule T1). It is 0 from when
+    /// a tide shows it to be far behind until it agrees with the store. After an outage, the
+    /// gatherer could not tell such a clock from the only correct one.
+    pub fn credible_wall_clock_ms(&self) -> u64 {
+        let clock = self.shared.clock.as_ref();
+        clock.map_or_else(|| self.env().wall_clock_ms(), StoreClock::credible_wall_clock_ms)
+    }
+
+    /// Notes the database's clock in a tide that was just read.
+    pub(crate) fn observe_tide_clock(&self, clock_ms: u64) {
+        self.shared.clock.iter().for_each(|clock| clock.observe_tide(clock_ms));
+    }
+
     /// Fails if no answer so far has had a date. Every process begins with a GET, so it fails
     /// early.
     fn require_date(&self) -> Result<()> {

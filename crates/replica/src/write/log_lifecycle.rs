@@ -58,7 +58,7 @@ async fn request_log(shared: &Shared) -> Option<Nonce> {
     let join = JoinRequest::new(&config.name, &config.region);
     let send_requests = async {
         loop {
-            let request = join.encode(nonce, shared.bucket.env().wall_clock_ms());
+            let request = join.encode(nonce, shared.bucket.credible_wall_clock_ms());
             let is_stored = shared.bucket.put(ObjectKey::Join(nonce), request).await.is_ok();
             // The gatherer may be unable to list the join requests, so the nonce is also stored
             // under one of a few keys that the gatherer knows.

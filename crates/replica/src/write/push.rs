@@ -119,7 +119,7 @@ impl<'a> Pusher<'a> {
         } else {
             self.schedule.push(now, own.has_unsent(), conditions)
         };
-        let segment = state.cut_segment(send_timing, bucket.env().wall_clock_ms(), now)?;
+        let segment = state.cut_segment(send_timing, bucket.credible_wall_clock_ms(), now)?;
         // Encoding compresses up to a megabyte, which must not delay the replica's other threads.
         drop(state);
         Some(segment.encode())

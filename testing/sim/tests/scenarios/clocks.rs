@@ -323,11 +323,17 @@ fn a_machine_that_is_less_than_a_second_ahead_does_not_spoil_the_order_at_others
 }
 
 #[test]
-fn the_clock_makes_up_a_long_outage_although_a_machine_is_far_behind() {
-    let outages: [fn(&Node); 3] = [Node::kill, Node::pause, |node| node.cut_off(Cut::BLACK_HOLE)];
-    for outage in outages {
+fn the_clock_makes_up_a_long_outage_although_machines_are_far_behind() {
+    // A machine that is behind by less than the outage knows that only if it keeps running.
+    let outages: [(fn(&Node), i64); 3] = [
+        (Node::kill, -TEN_YEARS_MS),
+        (Node::pause, -60_000),
+        (|node| node.cut_off(Cut::BLACK_HOLE), -60_000),
+    ];
+    for (outage, skew_ms) in outages {
         run_scenario(Plan::default(), async |world| {
-            world.replicas[2].skew_clock(-TEN_YEARS_MS);
+            world.replicas[2].skew_clock(skew_ms);
+            world.compactors.iter().for_each(|node| node.skew_clock(skew_ms));
             all_ready(world).await?;
             world.nodes().for_each(outage);
             sleep(secs(600)).await;
