@@ -12,7 +12,7 @@ An earlier date still counts at once, because that is the safe side, but the nex
 the unit test `wrong_dates_between_correct_ones_move_neither_bound`. Random runs of the kind `clocks` now spoil single dates.
 
 **Cost.** After the store's clock is set forward and after a machine was suspended, that process's bounds are
-behind for about 3 s. A replica stamps by the database's clock meanwhile. Not measured.
+behind for about 3 s. A replica stamps by those bounds or the database's clock meanwhile. Not measured.
 
 ## Changed tests
 

@@ -23,5 +23,8 @@ again away from its live home waits. Not measured.
 
 ## Changed tests
 
+`many_answers_narrow_the_bounds_and_a_late_one_does_not_widen_them` relied on the timer alone for 4 s. Another answer now
+comes before the late one. Its limit is the same.
+
 Random runs of the kind `clocks` draw the new faults, so their seeds give other runs. Only in a run with a wrong timer does the oracle allow a
 lead of 1 s, or 2 s if the store was wrong too. Only after a date that was too early does it treat the store as having been behind.

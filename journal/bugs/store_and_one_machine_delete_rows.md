@@ -15,6 +15,9 @@ A wrong replica that *writes* also put its time into timestamps, which left conc
 Each header now says whether the clock has made up the last outage. If so, a replica does not use a wall clock that is over 24 s ahead
 of it. The age of the tide is bounded by a round trip: it was cut after the own segment that it includes was made.
 
+The first version waited 20 s after an outage too. The random runs `clocks` 2044 and 2604 then failed, because a replica with a wrong clock
+stamped by the lagging one. Hence the shorter wait, and a replica that is far ahead now stamps by the store's lower bound.
+
 **Tests.** The scenarios `one_correct_machine_keeps_the_store_and_all_other_machines_from_deleting_rows` and
 `a_replica_that_is_years_ahead_together_with_the_store_does_not_spoil_the_order_of_writes`. The scenario
 `the_clock_makes_up_a_long_outage_although_machines_are_far_behind` checks that the rule lets go. In every run, the oracle
@@ -23,7 +26,8 @@ now fails a large wrong step by a gatherer whose own clock is right.
 **Cost.** None of it was measured on real processes.
 
 - The header has one more byte, `clock_is_current`. The fixtures of format 3 were written again.
-- After an outage of the whole database of over 12 s, the clock is behind for up to 20 s more. Rows expire that much later. If it
+- After an outage of the whole database of over 12 s, the clock is behind for up to 5 s more. Idle replicas push every 1.5 s
+  meanwhile, so that the wait can be that short. Writes at a machine that is behind may then lose to earlier concurrent ones. If the clock
   is over 30 s behind, a key with a home and the true time gets `not_ready` from that home meanwhile.
 - After an outage, a newly started machine that is behind by less than the outage and 24 s looks exactly like the one correct machine among wrong ones. If it
   is over 12 s behind, the clock keeps its time until it is corrected or stopped. We chose late expiry over lost rows.

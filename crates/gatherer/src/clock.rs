@@ -24,6 +24,9 @@ const MAX_CREDIBLE_LAG_MS: u64 = 2 * MAX_SMALL_STEP_MS;
 /// A large step waits this long for the logs that have not reported. An idle replica reports twice
 /// in that time.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(20);
+/// The same for the first step after an outage. Replicas then report without delay, and those that
+/// are behind stamp too low until the step is made.
+const REPORT_TIMEOUT_AFTER_OUTAGE: Duration = Duration::from_secs(5);
 /// The most time that a [`Stopwatch`] keeps from the timer until the store confirms it. It covers
 /// the whole seconds of the store's dates.
 const MAX_UNCONFIRMED: Duration = Duration::from_secs(2);
@@ -105,6 +108,8 @@ pub(crate) struct DatabaseClock {
     pending: Option<PendingStep>,
     /// Whether the store or this machine has agreed with the clock since it last lost time.
     is_current: bool,
+    /// Whether a large step has been tried since then.
+    has_tried_step: bool,
 }
 
 impl DatabaseClock {
@@ -116,6 +121,7 @@ impl DatabaseClock {
             reports: Vec::new(),
             pending: None,
             is_current: false,
+            has_tried_step: false,
         }
     }
 
@@ -134,7 +140,11 @@ impl DatabaseClock {
         if step_ms <= MAX_SMALL_STEP_MS {
             self.step_to(clock_ms + step_ms);
         } else if self.pending.is_none() {
-            let deadline = header.keys.uptime + REPORT_TIMEOUT;
+            let is_after_outage = !self.is_current && !self.has_tried_step;
+            self.has_tried_step = true;
+            let timeout =
+                if is_after_outage { REPORT_TIMEOUT_AFTER_OUTAGE } else { REPORT_TIMEOUT };
+            let deadline = header.keys.uptime + timeout;
             self.pending = Some(PendingStep { after: header.tide, size_ms: step_ms, deadline });
         }
 
@@ -164,7 +174,11 @@ impl DatabaseClock {
     /// Adds the time since the last tide. That keeps the clock going while it cannot step, because
     /// the store or every machine is behind it.
     fn run(&mut self, now: Readings) {
-        self.is_current &= now.timer - self.stopwatch.timer <= MAX_UNCONFIRMED;
+        if now.timer - self.stopwatch.timer > MAX_UNCONFIRMED {
+            self.is_current = false;
+            // While a step is in dispute, a pause must not shorten the wait for the objection.
+            self.has_tried_step = self.pending.is_some();
+        }
         let time = self.time + self.stopwatch.lap(now, MAX_UNCONFIRMED);
         let store = Duration::from_millis(now.store_ms);
         let store_is_behind = self.time > store + MAX_UNCONFIRMED;

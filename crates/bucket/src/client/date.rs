@@ -172,6 +172,7 @@ impl Bounds {
 mod tests {
     use std::time::Duration;
 
+    use futures::FutureExt;
     use tokio::time::sleep;
 
     use super::*;
@@ -220,7 +221,9 @@ mod tests {
             store.answer(&clock, 20, 20).await;
         }
         assert!(store.answer(&clock, 20, 20).await < 150);
-        assert!(store.answer(&clock, 2_000, 2_000).await < 250);
+        // The lower bound needs a recent date, so another answer comes just before the late one.
+        let other = sleep(Duration::from_millis(3_950)).then(|()| store.answer(&clock, 20, 20));
+        assert!(tokio::join!(store.answer(&clock, 2_000, 2_000), other).0 < 250);
     }
 
     #[tokio::test(start_paused = true)]

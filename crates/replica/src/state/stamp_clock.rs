@@ -13,11 +13,14 @@ use tidemark_bucket::{Bucket, Env};
 use tidemark_crdt::{HybridClock, LogId, Position, Timestamp};
 use tokio::time::Instant;
 
-/// A wall clock that is further ahead of the store's is not used at all.
+/// A wall clock that is further ahead of the store's gives way to the lower bound on that.
 const MAX_SKEW_MS: u64 = 1000;
 /// The most that the upper bound on the store's clock counts above the lower. A replica that takes
 /// writes has had a recent answer, so wider bounds mean that its timer has jumped.
 const MAX_STORE_UNCERTAINTY_MS: u64 = 5000;
+
+/// How often an idle replica reports its wall clock while the database's may have to step.
+const REPORT_INTERVAL: Duration = Duration::from_millis(1500);
 
 /// The clocks at the moment of a stamp.
 #[derive(Clone, Copy)]
@@ -85,6 +88,13 @@ impl StampClock {
         self.awaited_segment.get_or_insert((position, self.env.timer()));
     }
 
+    /// Whether the gatherer may be waiting for this machine's wall clock, to make up an outage.
+    pub fn is_report_due(&self, header: &TideHeader) -> bool {
+        !header.clock_is_current
+            && self.awaited_segment.is_none()
+            && self.env.timer() - self.tide_cut_after >= REPORT_INTERVAL
+    }
+
     /// Whether `wall_ms` is far ahead of the database's clock, however old the tide with `header`
     /// is. That shows a wrong wall clock even if the store's has the same error.
     fn is_far_ahead_of_database(&self, wall_ms: u64, header: &TideHeader) -> bool {
@@ -104,13 +114,13 @@ impl StampClock {
 
     /// The timestamp of a write to `log` that has seen `header`.
     pub fn stamp(&mut self, log: LogId, clocks: ClockReadings, header: &TideHeader) -> Timestamp {
-        let ClockReadings { wall_ms, store_latest_ms, .. } = clocks;
+        let ClockReadings { wall_ms, store_earliest_ms, store_latest_ms } = clocks;
         if self.log.replace(log) != Some(log) {
             self.hybrid = HybridClock::default();
         }
-        let is_far_ahead = wall_ms.saturating_sub(store_latest_ms) > MAX_SKEW_MS
-            || self.is_far_ahead_of_database(wall_ms, header);
-        let trusted_ms = if is_far_ahead { 0 } else { wall_ms.min(store_latest_ms) };
+        let is_far_ahead = wall_ms.saturating_sub(store_latest_ms) > MAX_SKEW_MS;
+        let own_ms = if is_far_ahead { store_earliest_ms } else { wall_ms.min(store_latest_ms) };
+        let trusted_ms = if self.is_far_ahead_of_database(own_ms, header) { 0 } else { own_ms };
         let now_ms = trusted_ms.max(self.database_ms(clocks));
         self.hybrid.stamp(now_ms, header.tide, header.max_timestamp)
     }

@@ -121,12 +121,15 @@ impl State {
         if let Some(own) = self.own.take_if(|own| header.vector.is_retired(own.id())) {
             self.retired = Some(own);
         }
+        self.clock.observe(&header);
         if let Some(own) = &mut self.own {
             own.on_tide_applied(&header);
             own.limit_remembered(self.covered_writes_budget);
+            if self.clock.is_report_due(&header) {
+                own.request_push();
+            }
         }
         self.ended = self.ended.take().and_then(|ended| ended.after(&header));
-        self.clock.observe(&header);
         self.keys.advance_to(&header, now);
         self.header = header;
     }

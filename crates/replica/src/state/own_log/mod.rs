@@ -161,6 +161,11 @@ impl OwnLog {
         self.id
     }
 
+    /// Makes the next segment due, even if it is empty.
+    pub fn request_push(&mut self) {
+        self.is_awaited = true;
+    }
+
     /// Where the first unsent segment will go.
     pub fn next_position(&self) -> Position {
         Position { log: self.id, seq: self.oldest + self.segments.len() as Seq }
