@@ -118,7 +118,7 @@ pub(crate) struct OwnLog {
     wants_drain: bool,
     /// The homes for the next segment to name.
     awaited_homes: Vec<LogId>,
-    /// Whether a tide since the last segment has named this log as an awaited home.
+    /// Whether a tide since the last segment has asked this log for another.
     is_awaited: bool,
     /// The last segment that a tide includes. It is never above `saved`.
     covered: Seq,
