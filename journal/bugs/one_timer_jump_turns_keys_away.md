@@ -11,7 +11,8 @@ and a replica's estimate of the database's clock.
 - The clock and the uptime advance by the lesser of what the timer and the store have counted (`Stopwatch` in `gatherer/src/clock.rs`). Only
   differences of the store's time are used, so both keep running while the store is behind.
 - The lower bound on the store's clock never passes the second of the newest date.
-- A replica extends the last tide's clock by more than a second only as far as that bound.
+- A replica extends the last tide's clock only as far as that bound, or by up to 3 s that its wall clock has counted too. Without the
+  latter, a replica with a wrong clock stamped too low while its answers were late (random run `clocks` 3067).
 
 **Tests.** The scenarios `a_timer_that_jumps_moves_neither_the_clock_nor_a_timestamp` and
 `a_timer_that_runs_fast_or_jumps_does_not_use_up_a_key`, and a unit test in `date.rs`. Random runs of the kind `clocks` now make timers

@@ -8,7 +8,9 @@
 use std::time::Duration;
 
 use tidemark_bucket::format::TideHeader;
-use tidemark_bucket::timing::{HEARTBEAT_TIDE_INTERVAL, MAX_SMALL_CLOCK_STEP, MAX_TIMER_DRIFT};
+use tidemark_bucket::timing::{
+    HEARTBEAT_TIDE_INTERVAL, MAX_AGE_FOR_WRITES, MAX_SMALL_CLOCK_STEP, MAX_TIMER_DRIFT,
+};
 use tidemark_bucket::{Bucket, Env};
 use tidemark_crdt::{HybridClock, LogId, Position, Timestamp};
 use tokio::time::Instant;
@@ -50,6 +52,7 @@ pub(super) struct StampClock {
     /// The clock in the header of the last tide applied.
     tide_clock_ms: u64,
     tide_applied_at: Instant,
+    tide_applied_at_wall_ms: u64,
     /// The last tide applied was cut after this, if it has admitted a log of this replica.
     tide_cut_after: Instant,
     /// An own segment that no tide has included yet, and when it was made.
@@ -63,6 +66,7 @@ impl StampClock {
             hybrid: HybridClock::default(),
             tide_clock_ms: header.clock_ms,
             tide_applied_at: env.timer(),
+            tide_applied_at_wall_ms: env.wall_clock_ms(),
             tide_cut_after: env.timer(),
             awaited_segment: None,
             env,
@@ -73,6 +77,7 @@ impl StampClock {
     /// tides before agree from now on.
     pub fn observe(&mut self, header: &TideHeader) {
         (self.tide_clock_ms, self.tide_applied_at) = (header.clock_ms, self.env.timer());
+        self.tide_applied_at_wall_ms = self.env.wall_clock_ms();
         if let Some((Position { log, seq }, made_at)) = self.awaited_segment {
             match header.vector.logs.get(&log) {
                 Some(&included) if included < seq => return,
@@ -103,12 +108,17 @@ impl StampClock {
         header.clock_is_current && lead > max_age + 2 * MAX_SMALL_CLOCK_STEP
     }
 
-    /// The database's clock: the last tide's, plus the time since that tide was applied. Beyond the
-    /// usual time between two tides, the store must confirm what the timer says.
+    /// The database's clock: the last tide's, plus the time since that tide was applied. The timer
+    /// counts as far as the store confirms it. While answers are late, the wall clock may confirm a
+    /// few seconds: even a wrong one shows how much time has passed.
     pub fn database_ms(&self, clocks: ClockReadings) -> u64 {
+        let since = |now_ms: u64, then_ms| Duration::from_millis(now_ms.saturating_sub(then_ms));
         let by_timer = (self.env.timer() - self.tide_applied_at).mul_f64(1.0 - MAX_TIMER_DRIFT);
-        let by_store = clocks.store_earliest_ms.saturating_sub(self.tide_clock_ms);
-        let elapsed = by_timer.min(Duration::from_millis(by_store).max(HEARTBEAT_TIDE_INTERVAL));
+        let by_store = since(clocks.store_earliest_ms, self.tide_clock_ms);
+        let limit = since(clocks.store_latest_ms, self.tide_clock_ms)
+            .clamp(HEARTBEAT_TIDE_INTERVAL, MAX_AGE_FOR_WRITES);
+        let by_wall = since(clocks.wall_ms, self.tide_applied_at_wall_ms).min(limit);
+        let elapsed = by_timer.min(by_store.max(by_wall));
         self.tide_clock_ms.saturating_add(elapsed.as_millis() as u64)
     }
 

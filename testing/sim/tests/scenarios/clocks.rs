@@ -284,17 +284,19 @@ fn a_fast_timer_does_not_carry_the_clock_ahead_whatever_the_store_shows() {
 
 #[test]
 fn single_wrong_dates_do_not_confirm_machines_that_are_ahead() {
-    run_scenario(Plan::default(), async |world| {
-        all_ready(world).await?;
-        world.nodes().for_each(|node| node.skew_clock(TEN_YEARS_MS));
-        for _ in 0..60 {
-            world.nodes().for_each(|node| node.spoil_next_date(TEN_YEARS_MS));
-            world.client().write(&world.replicas[0], set("other", "booked")).await.unwrap();
-            sleep(millis(700)).await;
-        }
-        assert_clock_is_right(world).await;
-        Ok(())
-    });
+    for lead_ms in [8_000, TEN_YEARS_MS] {
+        run_scenario(Plan::default(), async |world| {
+            all_ready(world).await?;
+            world.nodes().for_each(|node| node.skew_clock(lead_ms));
+            for _ in 0..60 {
+                world.nodes().for_each(|node| node.spoil_next_date(lead_ms));
+                world.client().write(&world.replicas[0], set("other", "booked")).await.unwrap();
+                sleep(millis(700)).await;
+            }
+            assert_clock_is_right(world).await;
+            Ok(())
+        });
+    }
 }
 
 #[test]
