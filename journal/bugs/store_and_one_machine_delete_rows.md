@@ -34,6 +34,8 @@ now fails a large wrong step by a gatherer whose own clock is right.
 
 **What is left.** The store and one machine can still carry the clock up to 12 s ahead, or further by drifting together. They can
 put a lead of about 35 s into a timestamp, and any lead if a wrong machine begins to gather while the store is wrong.
+The random run `clocks` 3117 fails: after an outage of 30 s, a replica that is a year behind loses a write to an earlier one, 7 s into the term.
+Most likely the clock had not yet stepped, since the gatherer was behind too and first needed a report.
 
 ## Changed tests
 

@@ -115,7 +115,9 @@ impl StampClock {
         let since = |now_ms: u64, then_ms| Duration::from_millis(now_ms.saturating_sub(then_ms));
         let by_timer = (self.env.timer() - self.tide_applied_at).mul_f64(1.0 - MAX_TIMER_DRIFT);
         let by_store = since(clocks.store_earliest_ms, self.tide_clock_ms);
-        let limit = since(clocks.store_latest_ms, self.tide_clock_ms)
+        // A store that is behind the tide's clock sets no limit.
+        let limit = (clocks.store_latest_ms.checked_sub(self.tide_clock_ms))
+            .map_or(MAX_AGE_FOR_WRITES, Duration::from_millis)
             .clamp(HEARTBEAT_TIDE_INTERVAL, MAX_AGE_FOR_WRITES);
         let by_wall = since(clocks.wall_ms, self.tide_applied_at_wall_ms).min(limit);
         let elapsed = by_timer.min(by_store.max(by_wall));

@@ -327,8 +327,8 @@ fn a_machine_that_is_less_than_a_second_ahead_does_not_spoil_the_order_at_others
 #[test]
 fn the_clock_makes_up_a_long_outage_although_machines_are_far_behind() {
     // A machine that is behind by less than the outage knows that only if it keeps running.
-    let outages: [(fn(&Node), i64); 3] = [
-        (Node::kill, -TEN_YEARS_MS),
+    let outages = [
+        (Node::kill as fn(&Node), -TEN_YEARS_MS),
         (Node::pause, -60_000),
         (|node| node.cut_off(Cut::BLACK_HOLE), -60_000),
     ];
