@@ -119,7 +119,11 @@ impl StampClock {
         let limit = (clocks.store_latest_ms.checked_sub(self.tide_clock_ms))
             .map_or(MAX_AGE_FOR_WRITES, Duration::from_millis)
             .clamp(HEARTBEAT_TIDE_INTERVAL, MAX_AGE_FOR_WRITES);
-        let by_wall = since(clocks.wall_ms, self.tide_applied_at_wall_ms).min(limit);
+        let by_wall = match clocks.wall_ms {
+            // A wall clock that is set before 1970 stands at 0, and so contradicts nothing.
+            0 => limit,
+            wall_ms => since(wall_ms, self.tide_applied_at_wall_ms).min(limit),
+        };
         let elapsed = by_timer.min(by_store.max(by_wall));
         self.tide_clock_ms.saturating_add(elapsed.as_millis() as u64)
     }
