@@ -120,8 +120,8 @@ impl StampClock {
             .map_or(MAX_AGE_FOR_WRITES, Duration::from_millis)
             .clamp(HEARTBEAT_TIDE_INTERVAL, MAX_AGE_FOR_WRITES);
         let by_wall = match clocks.wall_ms {
-            // A wall clock that is set before 1970 stands at 0, and so contradicts nothing.
-            0 => limit,
+            // A wall clock before 1970 stands at 0. If the store is behind too, only the timer is left.
+            0 if clocks.store_latest_ms < self.tide_clock_ms => limit,
             wall_ms => since(wall_ms, self.tide_applied_at_wall_ms).min(limit),
         };
         let elapsed = by_timer.min(by_store.max(by_wall));
