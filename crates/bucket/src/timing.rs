@@ -62,6 +62,15 @@ pub const MIN_REPLICA_SILENCE: Duration = Duration::from_millis(1400);
 /// The most random delay that a replica adds, so that a large fleet does not take over all at once.
 pub const MAX_TAKEOVER_STAGGER: Duration = Duration::from_millis(1500);
 
+// Clocks.
+
+/// The share by which a sound timer may run fast or slow. A time that must not be too late runs
+/// this much slower than the timer.
+pub const MAX_TIMER_DRIFT: f64 = 0.01;
+/// The database's clock makes a step up to this size on the word of the store and one machine. It
+/// covers the time that a takeover loses, so a takeover waits for no replica's report.
+pub const MAX_SMALL_CLOCK_STEP: Duration = Duration::from_secs(12);
+
 // Join requests.
 
 /// The gatherer looks for join requests this often.

@@ -1,30 +1,51 @@
 //! The hybrid logical clock that stamps this replica's writes, with a check on the wall clock.
 //!
-//! Every later write is stamped above all that it has seen. So one timestamp that is years ahead
-//! would order all concurrent register writes by chance for years. A wall clock is therefore used
-//! only if the store's clock does not prove it ahead, and the database's does not prove it behind.
-//! Otherwise the database's clock is used.
+//! Every later write is stamped above all that it has seen. So while one timestamp is ahead, all
+//! concurrent register writes are ordered by chance. A wall clock is therefore used only as far as
+//! the store's clock does not prove it ahead, and the database's does not prove it behind or
+//! far ahead.
 
-use tidemark_bucket::RunningClock;
+use std::time::Duration;
+
 use tidemark_bucket::format::TideHeader;
-use tidemark_crdt::{HybridClock, LogId, Timestamp};
+use tidemark_bucket::timing::{
+    HEARTBEAT_TIDE_INTERVAL, MAX_AGE_FOR_WRITES, MAX_SMALL_CLOCK_STEP, MAX_TIMER_DRIFT,
+};
+use tidemark_bucket::{Bucket, Env};
+use tidemark_crdt::{HybridClock, LogId, Position, Timestamp};
 use tokio::time::Instant;
 
-/// How far a wall clock may be ahead of the store's.
+/// A wall clock that is further ahead of the store's gives way to the lower bound on that.
 const MAX_SKEW_MS: u64 = 1000;
+/// The most that the upper bound on the store's clock counts above the lower. A replica that takes
+/// writes has had a recent answer, so wider bounds mean that its timer has jumped.
+const MAX_STORE_UNCERTAINTY_MS: u64 = 5000;
+
+/// How often an idle replica reports its wall clock while the database's may have to step.
+const REPORT_INTERVAL: Duration = Duration::from_millis(1500);
 
 /// The clocks at the moment of a stamp.
 #[derive(Clone, Copy)]
 pub(crate) struct ClockReadings {
     /// This machine's wall clock.
-    pub wall_ms: u64,
-    /// An upper bound on the store's clock.
-    pub store_ms: u64,
-    pub now: Instant,
+    wall_ms: u64,
+    /// The bounds on the store's clock.
+    store_earliest_ms: u64,
+    store_latest_ms: u64,
+}
+
+impl ClockReadings {
+    pub fn now(bucket: &Bucket) -> Self {
+        let wall_ms = bucket.env().wall_clock_ms();
+        let (store_earliest_ms, latest_ms) = bucket.store_time_ms().into_inner();
+        let store_latest_ms = latest_ms.min(store_earliest_ms + MAX_STORE_UNCERTAINTY_MS);
+        Self { wall_ms, store_earliest_ms, store_latest_ms }
+    }
 }
 
 #[derive(Clone)]
 pub(super) struct StampClock {
+    env: Env,
     /// The log that `hybrid` has stamped for. A write has seen only tides and its own log, so a new
     /// log starts a new clock. That forgets the timestamps of writes that were refused.
     log: Option<LogId>,
@@ -32,28 +53,80 @@ pub(super) struct StampClock {
     /// The clock in the header of the last tide applied.
     tide_clock_ms: u64,
     tide_applied_at: Instant,
+    tide_applied_at_wall_ms: u64,
+    /// The last tide applied was cut after this, if it has admitted a log of this replica.
+    tide_cut_after: Instant,
+    /// An own segment that no tide has included yet, and when it was made.
+    awaited_segment: Option<(Position, Instant)>,
 }
 
 impl StampClock {
-    pub fn new(header: &TideHeader, now: Instant) -> Self {
+    pub fn new(header: &TideHeader, env: Env) -> Self {
         Self {
             log: None,
             hybrid: HybridClock::default(),
             tide_clock_ms: header.clock_ms,
-            tide_applied_at: now,
+            tide_applied_at: env.timer(),
+            tide_applied_at_wall_ms: env.wall_clock_ms(),
+            tide_cut_after: env.timer(),
+            awaited_segment: None,
+            env,
         }
     }
 
     /// Records the clock of a tide. The estimate may fall, so that replicas which saw different
     /// tides before agree from now on.
-    pub fn observe(&mut self, header: &TideHeader, now: Instant) {
-        (self.tide_clock_ms, self.tide_applied_at) = (header.clock_ms, now);
+    pub fn observe(&mut self, header: &TideHeader) {
+        (self.tide_clock_ms, self.tide_applied_at) = (header.clock_ms, self.env.timer());
+        self.tide_applied_at_wall_ms = self.env.wall_clock_ms();
+        if let Some((Position { log, seq }, made_at)) = self.awaited_segment {
+            match header.vector.logs.get(&log) {
+                Some(&included) if included < seq => return,
+                Some(_) => self.tide_cut_after = made_at,
+                None => {}
+            }
+            self.awaited_segment = None;
+        }
     }
 
-    /// The database's clock: the last tide's, plus the time since that tide was applied.
-    pub fn database_ms(&self, now: Instant) -> u64 {
-        self.tide_clock_ms
-            .saturating_add(RunningClock::run_for(now - self.tide_applied_at).as_millis() as u64)
+    /// Records that the own segment at `position` is being made.
+    pub fn note_segment(&mut self, position: Position) {
+        self.awaited_segment.get_or_insert((position, self.env.timer()));
+    }
+
+    /// Whether the gatherer may be waiting for this machine's wall clock, to make up an outage.
+    pub fn is_report_due(&self, header: &TideHeader) -> bool {
+        !header.clock_is_current
+            && self.awaited_segment.is_none()
+            && self.env.timer() - self.tide_cut_after >= REPORT_INTERVAL
+    }
+
+    /// Whether `wall_ms` is far ahead of the database's clock, however old the tide with `header`
+    /// is. That shows a wrong wall clock even if the store's has the same error.
+    fn is_far_ahead_of_database(&self, wall_ms: u64, header: &TideHeader) -> bool {
+        let max_age = (self.env.timer() - self.tide_cut_after).div_f64(1.0 - MAX_TIMER_DRIFT);
+        let lead = Duration::from_millis(wall_ms.saturating_sub(header.clock_ms));
+        header.clock_is_current && lead > max_age + 2 * MAX_SMALL_CLOCK_STEP
+    }
+
+    /// The database's clock: the last tide's, plus the time since that tide was applied. The timer
+    /// counts as far as the store confirms it. While answers are late, the wall clock may confirm a
+    /// few seconds: even a wrong one shows how much time has passed.
+    pub fn database_ms(&self, clocks: ClockReadings) -> u64 {
+        let since = |now_ms: u64, then_ms| Duration::from_millis(now_ms.saturating_sub(then_ms));
+        let by_timer = (self.env.timer() - self.tide_applied_at).mul_f64(1.0 - MAX_TIMER_DRIFT);
+        let by_store = since(clocks.store_earliest_ms, self.tide_clock_ms);
+        // A store that is behind the tide's clock sets no limit.
+        let limit = (clocks.store_latest_ms.checked_sub(self.tide_clock_ms))
+            .map_or(MAX_AGE_FOR_WRITES, Duration::from_millis)
+            .clamp(HEARTBEAT_TIDE_INTERVAL, MAX_AGE_FOR_WRITES);
+        let by_wall = match clocks.wall_ms {
+            // A wall clock before 1970 stands at 0. If the store is behind too, only the timer is left.
+            0 if clocks.store_latest_ms < self.tide_clock_ms => limit,
+            wall_ms => since(wall_ms, self.tide_applied_at_wall_ms).min(limit),
+        };
+        let elapsed = by_timer.min(by_store.max(by_wall));
+        self.tide_clock_ms.saturating_add(elapsed.as_millis() as u64)
     }
 
     /// The timestamp of a write that would have had `on_arrival`, had it not waited. The result is
@@ -72,12 +145,14 @@ impl StampClock {
 
     /// The timestamp of a write to `log` that has seen `header`.
     pub fn stamp(&mut self, log: LogId, clocks: ClockReadings, header: &TideHeader) -> Timestamp {
-        let ClockReadings { wall_ms, store_ms, now } = clocks;
+        let ClockReadings { wall_ms, store_earliest_ms, store_latest_ms } = clocks;
         if self.log.replace(log) != Some(log) {
             self.hybrid = HybridClock::default();
         }
-        let is_ahead = wall_ms.saturating_sub(store_ms) > MAX_SKEW_MS;
-        let trusted_ms = if is_ahead { 0 } else { wall_ms };
-        self.hybrid.stamp(trusted_ms.max(self.database_ms(now)), header.tide, header.max_timestamp)
+        let is_far_ahead = wall_ms.saturating_sub(store_latest_ms) > MAX_SKEW_MS;
+        let own_ms = if is_far_ahead { store_earliest_ms } else { wall_ms.min(store_latest_ms) };
+        let trusted_ms = if self.is_far_ahead_of_database(own_ms, header) { 0 } else { own_ms };
+        let now_ms = trusted_ms.max(self.database_ms(clocks));
+        self.hybrid.stamp(now_ms, header.tide, header.max_timestamp)
     }
 }

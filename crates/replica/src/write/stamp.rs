@@ -56,9 +56,9 @@ impl<'a> WriteRequest<'a, fn() -> bool> {
 /// Notes the state for a write that arrives now.
 pub(super) fn arrive(shared: &Shared) -> Arrival {
     let state = &mut *shared.lock();
-    let clocks = read_clocks(shared);
-    let past = shared.may_write(state, clocks.now).ok().and_then(|()| state.note_arrival(clocks));
-    Arrival { at: clocks.now, past }
+    let (at, clocks) = (Instant::now(), ClockReadings::now(&shared.bucket));
+    let past = shared.may_write(state, at).ok().and_then(|()| state.note_arrival(clocks));
+    Arrival { at, past }
 }
 
 /// Checks a write against what has come since it arrived (rule W8).
@@ -174,16 +174,8 @@ pub(crate) fn stamp(
     let stamped = match &request.arrival.past {
         Some(past) => state.stamp_write(ops, commit_mode, past),
         // The reaper's delete arrives only now.
-        None => (state.note_arrival(read_clocks(shared)))
+        None => (state.note_arrival(ClockReadings::now(&shared.bucket)))
             .and_then(|past| state.stamp_write(ops, commit_mode, &past)),
     };
     stamped.ok_or(Error::NotReady)
-}
-
-fn read_clocks(shared: &Shared) -> ClockReadings {
-    ClockReadings {
-        store_ms: *shared.bucket.store_time_ms().end(),
-        wall_ms: shared.bucket.env().wall_clock_ms(),
-        now: Instant::now(),
-    }
 }

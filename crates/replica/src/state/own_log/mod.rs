@@ -118,7 +118,7 @@ pub(crate) struct OwnLog {
     wants_drain: bool,
     /// The homes for the next segment to name.
     awaited_homes: Vec<LogId>,
-    /// Whether a tide since the last segment has named this log as an awaited home.
+    /// Whether a tide since the last segment has asked this log for another.
     is_awaited: bool,
     /// The last segment that a tide includes. It is never above `saved`.
     covered: Seq,
@@ -159,6 +159,11 @@ impl OwnLog {
 
     pub fn id(&self) -> LogId {
         self.id
+    }
+
+    /// Makes the next segment due, even if it is empty.
+    pub fn request_push(&mut self) {
+        self.is_awaited = true;
     }
 
     /// Where the first unsent segment will go.
