@@ -6,6 +6,10 @@ use tracing_subscriber::EnvFilter;
 
 use crate::output::note;
 
+/// These libraries log what a peer does wrong, each time, so anyone who can connect could fill the
+/// log. A filter that names one of them overrides this.
+const SILENT_TARGETS: &str = "h2=off,rustls=off";
+
 /// How much to log, and in what form.
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Logging", next_display_order = 900)]
@@ -33,7 +37,7 @@ impl LogFlags {
     /// Starts logging.
     pub fn install(&self) {
         let logger = tracing_subscriber::fmt()
-            .with_env_filter(EnvFilter::new(&self.log_level))
+            .with_env_filter(EnvFilter::new(format!("{SILENT_TARGETS},{}", self.log_level)))
             .with_writer(io::stderr)
             .log_internal_errors(false);
         match self.log_format {

@@ -10,7 +10,7 @@ use clap::builder::{BoolishValueParser, RangedU64ValueParser};
 use tidemark_origin::OriginPolicy;
 
 use crate::api::{Api, Limits, Node};
-use crate::http::{self, Budget, Listener, Slots, Tokens};
+use crate::http::{self, Budget, Listener, Slots, Tokens, Unsent};
 use crate::telemetry::Telemetry;
 use crate::{flags, process};
 
@@ -134,10 +134,12 @@ impl ServerFlags {
         if connections < self.max_connections {
             tracing::warn!(connections, "`ulimit -n` is too low for --max-connections");
         }
+        let max_bytes = usize::try_from(self.max_bytes).unwrap_or(usize::MAX);
         Limits {
             connections: Slots::new(connections),
             requests: Budget::new(self.max_requests),
-            bytes: Budget::new(usize::try_from(self.max_bytes).unwrap_or(usize::MAX)),
+            bytes: Budget::new(max_bytes),
+            unsent: Unsent::new(max_bytes),
         }
     }
 }

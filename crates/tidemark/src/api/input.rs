@@ -101,8 +101,7 @@ impl<'a> Input<'a> {
         params: &Params<'_>,
     ) -> Result<(T, Permit), Problem> {
         let deadline = self.arrived + params.timeout.min(BODY_TIMEOUT);
-        let mut permit = self.bytes.empty();
-        let bytes = read_body(self.body, limit, deadline, &mut permit).await?;
+        let (bytes, permit) = read_body(self.body, limit, deadline, self.bytes).await?;
         *self.body_read = true;
         match serde_json::from_slice(&bytes) {
             Ok(Object(value)) => Ok((value, permit)),

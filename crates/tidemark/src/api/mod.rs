@@ -30,20 +30,30 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use http::header::{ALLOW, CONNECTION};
+use http::request::Parts;
 use http::{HeaderMap, HeaderValue, Version};
 use parking_lot::Mutex;
 use tidemark_api::{Code, Outcome};
 use tidemark_compactor::Compactor;
 use tidemark_origin::OriginPolicy;
 use tidemark_replica::{Error, Reaper, Replica};
+use tokio::task::yield_now;
 use tokio::time::Instant;
 use tracing::Instrument;
 
 use self::http_metrics::HttpMetrics;
 use self::input::Input;
 use self::route::{Endpoint, Route};
-use crate::http::{Budget, Handler, Peer, Permit, Problem, Request, Response, Slots, Tokens};
+use crate::http::{
+    AnswerMemory, Budget, Handler, Peer, Permit, Problem, Request, Response, Role, Slots, Tokens,
+    Unsent,
+};
 use crate::telemetry::Telemetry;
+
+/// A head that takes no more memory than this is bounded by the number of requests alone.
+const SMALL_HEAD_SIZE: usize = 8 << 10;
+/// The memory that a header takes beyond its text.
+const HEADER_OVERHEAD: usize = 128;
 
 /// The process behind the API.
 pub enum Node {
@@ -69,8 +79,9 @@ impl Node {
 pub struct Limits {
     pub connections: Slots,
     pub requests: Budget,
-    /// Large bodies of requests. The replica has its own budget for answers.
+    /// Large heads and bodies of requests. The replica has its own budget for answers.
     pub bytes: Budget,
+    pub unsent: Unsent,
 }
 
 /// The API. It serves from the moment the port is open, which may be long before the bucket
@@ -134,26 +145,34 @@ impl Api {
     async fn handle(&self, route: Route<'_>, input: Input<'_>) -> Result<Response, Problem> {
         let access = self.check_access(route, &input.head.headers);
         if access.is_err() || route.role.is_none() {
-            self.admit_anonymous().await;
+            match input.peer.is_confirmed() {
+                true => self.admit_anonymous().await,
+                // The server shares out the steps of such a connection. This makes each short.
+                false => yield_now().await,
+            }
         }
-        access?;
+        let role = access?;
         route.check_method(&input.head.method)?;
         // A server that is overloaded must still be able to say that it is alive, and how busy.
-        let _permit = if route.role.is_some() { Some(self.admit(input.peer)?) } else { None };
-        self.dispatch(route, input).await
+        let _permits = route.role.map(|_| self.admit(route, role, &input)).transpose()?;
+        let peer = input.peer;
+        let response = self.dispatch(route, input).await?;
+        if route.endpoint == Endpoint::Write || !peer.is_confirmed() {
+            return Ok(response);
+        }
+        self.count_unsent(response, peer)
     }
 
-    fn check_access(&self, route: Route<'_>, headers: &HeaderMap) -> Result<(), Problem> {
+    /// Returns the role of the request's token, if it needs one.
+    fn check_access(&self, route: Route<'_>, headers: &HeaderMap) -> Result<Option<Role>, Problem> {
         // Other sites may link to the console and to the other pages, which change nothing.
         let allowed = match route.role {
             Some(_) => self.origins.check(headers),
             None => self.origins.check_host(headers),
         };
         allowed.map_err(|refusal| Problem::new(Code::Forbidden, refusal.to_string()))?;
-        self.tokens
-            .as_ref()
-            .zip(route.role)
-            .map_or(Ok(()), |(tokens, role)| tokens.check(headers, role))
+        let needed = self.tokens.as_ref().zip(route.role);
+        needed.map(|(tokens, role)| tokens.check(headers, role)).transpose()
     }
 
     async fn dispatch(&self, route: Route<'_>, mut input: Input<'_>) -> Result<Response, Problem> {
@@ -176,11 +195,45 @@ impl Api {
         }
     }
 
-    fn admit(&self, peer: &Peer) -> Result<Permit, Problem> {
-        if !peer.confirm(self.tokens.is_some()) {
+    fn admit(
+        &self,
+        route: Route<'_>,
+        role: Option<Role>,
+        input: &Input<'_>,
+    ) -> Result<[Option<Permit>; 2], Problem> {
+        if !input.peer.confirm(role) {
             return Err(Problem::too_many("connections are open"));
         }
-        self.limits.requests.take(1).ok_or_else(|| Problem::too_many("requests are in flight"))
+        let request = share_of(&self.limits.requests, route).take(1);
+        let request = request.ok_or_else(|| Problem::too_many("requests are in flight"))?;
+        let head = match memory_of(input.head).saturating_sub(SMALL_HEAD_SIZE) {
+            0 => None,
+            more => Some(
+                input.bytes.take(more).ok_or_else(|| Problem::too_many("bytes are in flight"))?,
+            ),
+        };
+        Ok([Some(request), head])
+    }
+
+    /// Counts an answer until its client has read it, or refuses it if too many others wait.
+    fn count_unsent(&self, mut response: Response, peer: &Peer) -> Result<Response, Problem> {
+        let size = response.body().whole_length();
+        if Unsent::counts(size) {
+            let permits = self.limits.unsent.add(peer.unsent(), size, self.answer_memory());
+            let refusal = || Problem::too_many("answers on this connection have not been read");
+            response.body_mut().hold(permits.ok_or_else(refusal)?);
+        }
+        Ok(response)
+    }
+
+    fn answer_memory(&self) -> AnswerMemory {
+        let Some(Node::Replica(replica)) = self.node.get() else { return AnswerMemory::default() };
+        let budget = replica.answer_budget();
+        AnswerMemory {
+            used: budget.used(),
+            is_exhausted: budget.is_exhausted(),
+            is_reserve_low: budget.is_reserve_low(),
+        }
     }
 
     fn node(&self) -> Result<&Node, Problem> {
@@ -208,7 +261,7 @@ impl Handler for Api {
             head: &head,
             body: &mut body,
             body_read: &mut body_read,
-            bytes: &self.limits.bytes,
+            bytes: &share_of(&self.limits.bytes, route),
             peer,
             arrived,
         };
@@ -230,14 +283,31 @@ impl Handler for Api {
     }
 
     async fn admit_anonymous(&self) {
-        if let Some(Node::Replica(replica)) = self.node.get() {
-            replica.admit_anonymous().await;
+        match self.node.get() {
+            Some(Node::Replica(replica)) => replica.admit_anonymous().await,
+            _ => yield_now().await,
         }
     }
 
-    fn is_short_of_memory(&self) -> bool {
-        matches!(self.node.get(), Some(Node::Replica(replica)) if replica.answer_budget().is_exhausted())
+    fn is_allowed_write(&self, request: &Request) -> bool {
+        let route = Route::of(request.uri().path());
+        route.endpoint == Endpoint::Write && self.check_access(route, request.headers()).is_ok()
     }
+
+    fn time_to_read(&self, size: Option<usize>) -> Option<Duration> {
+        self.limits.unsent.time_to_read(size, self.answer_memory())
+    }
+}
+
+/// The part of `budget` that a call may use.
+fn share_of(budget: &Budget, route: Route<'_>) -> Budget {
+    if route.endpoint == Endpoint::Write { budget.clone() } else { budget.for_reads() }
+}
+
+fn memory_of(head: &Parts) -> usize {
+    let headers = head.headers.iter().map(|(name, value)| name.as_str().len() + value.len());
+    let target = head.uri.path_and_query().map_or(0, |target| target.as_str().len());
+    target + headers.map(|text| text + HEADER_OVERHEAD).sum::<usize>()
 }
 
 fn failure(endpoint: Endpoint, mut problem: Problem) -> Response {

@@ -15,7 +15,7 @@ use tidemark_api::Code;
 use tokio::time::{Instant, timeout_at};
 
 use super::timeout_stream::RequestGuard;
-use super::{Permit, Problem, Response};
+use super::{Budget, Permit, Problem, Response};
 
 /// Request bodies this small are bounded by the number of requests alone, so that a few clients
 /// with large ones cannot block all other clients.
@@ -57,6 +57,11 @@ impl Body {
     /// The length of a body that is not a stream.
     pub fn whole_length(&self) -> usize {
         self.size_hint().lower() as usize
+    }
+
+    /// The same, or `None` for a stream.
+    pub(super) fn size(&self) -> Option<usize> {
+        self.size_hint().exact().map(|size| size as usize)
     }
 
     /// Keeps `guard` until the last byte of this body has left the process.
@@ -121,7 +126,12 @@ impl hyper::body::Body for Body {
 /// The body of a request, which may still be on its way.
 pub enum RequestBody {
     Http1(Incoming),
-    Http2 { stream: h2::RecvStream, content_length: u64 },
+    Http2 {
+        stream: h2::RecvStream,
+        content_length: u64,
+    },
+    /// What arrives is discarded.
+    Ignored,
 }
 
 impl RequestBody {
@@ -130,6 +140,7 @@ impl RequestBody {
         match self {
             Self::Http1(body) => body.is_end_stream(),
             Self::Http2 { stream, .. } => stream.is_end_stream(),
+            Self::Ignored => true,
         }
     }
 
@@ -138,6 +149,7 @@ impl RequestBody {
         match self {
             Self::Http1(body) => body.size_hint().lower(),
             Self::Http2 { content_length, .. } => *content_length,
+            Self::Ignored => 0,
         }
     }
 
@@ -150,46 +162,48 @@ impl RequestBody {
                 let chunk = stream.data().await?.ok();
                 chunk.filter(|chunk| stream.flow_control().release_capacity(chunk.len()).is_ok())
             }
+            Self::Ignored => return None,
         };
         Some(chunk.ok_or_else(|| Problem::invalid("the body is incomplete; send it again")))
     }
 }
 
-/// Reads a request's body of up to `limit` bytes.
+/// Reads a request's body of up to `limit` bytes. Returns it with its part of `budget`.
 ///
-/// `permit` reserves the whole `Content-Length` at once. If it grew only with the bytes that
-/// arrive, many large writes would each get a part of the budget, and none would get enough.
+/// Only bytes that have arrived count, or a head alone could take the budget. A body that finds no
+/// room gives its part back at once, so of many large ones, those that fit together get through.
 pub async fn read_body(
     body: &mut RequestBody,
     limit: usize,
     deadline: Instant,
-    permit: &mut Permit,
-) -> Result<Vec<u8>, Problem> {
-    let mut room = SMALL_BODY_SIZE;
-    let mut make_room = |length: usize| {
+    budget: &Budget,
+) -> Result<(Vec<u8>, Permit), Problem> {
+    let counted = |length: usize| {
         if length > limit {
             let detail = format!("the body may have {} MiB; split the request", limit >> 20);
             return Err(Problem::new(Code::TooLarge, detail));
         }
-        if length > room && !permit.grow(length - room) {
-            return Err(Problem::too_many("bytes are in flight"));
-        }
-        room = room.max(length);
-        Ok(())
+        Ok(length.saturating_sub(SMALL_BODY_SIZE))
     };
+    let no_room = || Problem::too_many("bytes are in flight");
     let too_slow = |_| {
         let detail = "the body did not arrive in time; send it faster, or raise `timeout_ms`";
         Problem::new(Code::Timeout, detail)
     };
     let content_length = usize::try_from(body.content_length()).unwrap_or(usize::MAX);
-    make_room(content_length)?;
-    let mut bytes = Vec::with_capacity(content_length);
+    if !budget.has_room_for(counted(content_length)?) {
+        return Err(no_room());
+    }
+    let (mut bytes, mut permit) = (Vec::new(), budget.empty());
     while !body.is_end_stream()
         && let Some(chunk) = timeout_at(deadline, body.next_chunk()).await.map_err(too_slow)?
     {
         let chunk = chunk?;
-        make_room(bytes.len() + chunk.len())?;
+        let more = counted(bytes.len() + chunk.len())? - counted(bytes.len())?;
+        if more > 0 && !permit.grow(more) {
+            return Err(no_room());
+        }
         bytes.extend_from_slice(&chunk);
     }
-    Ok(bytes)
+    Ok((bytes, permit))
 }

@@ -25,6 +25,17 @@ impl Budget {
         Self { used: Arc::default(), limit }
     }
 
+    /// The same budget, for all but writes. It always leaves them a quarter.
+    pub fn for_reads(&self) -> Self {
+        let reserved = self.limit.div_ceil(4).min(self.limit.saturating_sub(1));
+        Self { used: self.used.clone(), limit: self.limit - reserved }
+    }
+
+    /// Whether `amount` could be taken now.
+    pub fn has_room_for(&self, amount: usize) -> bool {
+        amount == 0 || amount <= self.limit.saturating_sub(self.used())
+    }
+
     /// How much is taken.
     pub fn used(&self) -> usize {
         self.used.load(Relaxed)
@@ -74,5 +85,13 @@ mod tests {
         assert!(permit.grow(4) && !permit.grow(1));
         drop(permit);
         assert_eq!(budget.used(), 0);
+    }
+
+    #[test]
+    fn reads_leave_a_quarter_for_writes() {
+        let budget = Budget::new(8);
+        let _reads = budget.for_reads().take(6).unwrap();
+        assert!(budget.for_reads().take(1).is_none() && budget.take(2).is_some());
+        assert!(Budget::new(1).for_reads().take(1).is_some());
     }
 }

@@ -1,10 +1,14 @@
 //! One connection, from its handshake to its close.
 
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::io;
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use http::HeaderValue;
+use http::header::CONNECTION;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
@@ -18,31 +22,49 @@ use tokio_rustls::TlsAcceptor;
 use super::slots::Slot;
 use super::socket::Socket;
 use super::timeout_stream::{ConnectionPhase, HEADER_TIMEOUT, TimeoutStream};
-use super::{Budget, Handler, Permit, Problem, RequestBody, http2};
+use super::unsent::UnsentOfConnection;
+use super::{Budget, Handler, Permit, Problem, RequestBody, Response, Role, http2};
 
 /// The most that a connection buffers each way, and so the longest head.
 pub(super) const BUFFER_SIZE: usize = 64 << 10;
 /// How long a client may go on sending after the server's last response.
 pub(super) const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
+/// The most that a provisional connection reads in one step.
+const BYTES_PER_STEP: usize = 4 << 10;
 
 /// What the requests of one connection share.
 pub(super) struct Connection {
     pub socket: Socket,
-    slot: Slot,
+    pub slot: Slot,
     over_limit: AtomicBool,
     /// The whole server's budget of HTTP/2 streams.
     streams: Budget,
+    unsent: UnsentOfConnection,
 }
 
 impl Connection {
+    pub fn new(stream: TcpStream, slot: Slot, streams: Budget) -> Self {
+        let (over_limit, unsent) = Default::default();
+        Self { socket: Socket::new(stream), slot, over_limit, streams, unsent }
+    }
+
     /// Whether a request on this connection has passed the check of its token.
     pub fn is_confirmed(&self) -> bool {
         self.slot.is_confirmed()
     }
 
     /// Room for one more stream. A client without a valid token gets none.
-    pub fn extra_stream(&self) -> Option<Permit> {
-        self.is_confirmed().then(|| self.streams.take(1))?
+    pub fn extra_stream(&self, is_allowed_write: impl FnOnce() -> bool) -> Option<Permit> {
+        let for_write = || is_allowed_write().then(|| self.streams.take(1))?;
+        self.is_confirmed().then(|| self.streams.for_reads().take(1).or_else(for_write))?
+    }
+
+    /// Charges a provisional connection for an answer, and closes it if it has had enough of them.
+    pub fn charge_answer(&self, response: &mut Response) {
+        self.slot.charge(response.body().whole_length());
+        if self.slot.should_close() {
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
     }
 }
 
@@ -61,10 +83,20 @@ impl Peer<'_> {
 
     /// Records that the client may use the API, so that its connection is never closed to make room
     /// for another. Returns false if the server has no room for this one.
-    pub fn confirm(&self, has_token: bool) -> bool {
-        let has_room = self.connection.slot.confirm(has_token);
+    pub fn confirm(&self, role: Option<Role>) -> bool {
+        let has_room = self.connection.slot.confirm(role);
         self.connection.over_limit.store(!has_room, Ordering::Relaxed);
         has_room
+    }
+
+    /// Whether a request on this connection has passed the check of its token.
+    pub fn is_confirmed(&self) -> bool {
+        self.connection.is_confirmed()
+    }
+
+    /// The connection's answers that the client has not read yet.
+    pub fn unsent(&self) -> &UnsentOfConnection {
+        &self.connection.unsent
     }
 
     /// Whether the client has closed the connection or cancelled the request, as of this instant.
@@ -74,21 +106,35 @@ impl Peer<'_> {
 }
 
 /// Serves a connection until either side is done with it.
-pub async fn serve(
-    stream: TcpStream,
-    slot: Slot,
-    streams: Budget,
+pub(super) async fn serve(
+    connection: &Connection,
     tls: Option<TlsAcceptor>,
     handler: &impl Handler,
 ) {
-    let socket = Socket::new(stream);
-    let connection =
-        Connection { socket: socket.clone(), slot, over_limit: AtomicBool::new(false), streams };
-    let Some(tls) = tls else { return serve_http(socket, &connection, handler).await };
+    let mut serving = pin!(serve_socket(connection, tls, handler));
+    poll_fn(|context| {
+        if connection.is_confirmed() {
+            return serving.as_mut().poll(context);
+        }
+        let step = || serving.as_mut().poll(context);
+        let (poll, read) = connection.socket.with_read_limit(BYTES_PER_STEP, step);
+        connection.slot.charge(read);
+        poll
+    })
+    .await;
+}
+
+async fn serve_socket(connection: &Connection, tls: Option<TlsAcceptor>, handler: &impl Handler) {
+    let socket = connection.socket.clone();
+    let Some(tls) = tls else { return serve_http(socket, connection, handler).await };
+    // It may have waited long for this first step, and its hello would cost a signature.
+    if socket.has_disconnected() {
+        return;
+    }
     // Boxed, so that plain connections do not carry room for the state of TLS.
     let encrypted = Box::pin(async {
         match timeout(HEADER_TIMEOUT, while_clock_is_valid(tls.accept(socket))).await {
-            Ok(Ok(Ok(stream))) => serve_http(stream, &connection, handler).await,
+            Ok(Ok(Ok(stream))) => serve_http(stream, connection, handler).await,
             Ok(Ok(Err(error))) => tracing::debug!(%error, "a TLS handshake failed"),
             Ok(Err(error)) => tracing::debug!(%error, "a TLS handshake was abandoned"),
             Err(_) => tracing::debug!("a TLS handshake took too long"),
@@ -111,13 +157,15 @@ async fn serve_http<S: AsyncRead + AsyncWrite + Unpin + Send>(
         async move {
             // Boxed, so that an idle connection does not carry room for the state of a request.
             let mut response = Box::pin(handler.answer(request, peer)).await;
+            connection.charge_answer(&mut response);
+            request_guard.set_answer_size(response.body().size());
             response.body_mut().request_guard = Some(request_guard);
             Ok::<_, Infallible>(response)
         }
     });
-    let is_short_of_memory = || handler.is_short_of_memory();
+    let time_to_read = |size| handler.time_to_read(size);
     let timeout_stream =
-        TokioIo::new(TimeoutStream::new(&mut stream, phase.clone(), &is_short_of_memory));
+        TokioIo::new(TimeoutStream::new(&mut stream, phase.clone(), &time_to_read));
     let mut serving =
         http1::Builder::new().max_buf_size(BUFFER_SIZE).serve_connection(timeout_stream, service);
 
@@ -144,10 +192,14 @@ async fn serve_http<S: AsyncRead + AsyncWrite + Unpin + Send>(
     let _ = timeout(LINGER_TIMEOUT, close(stream, problem)).await;
 }
 
+pub(super) fn head_too_large() -> Problem {
+    Problem::new(Code::TooLarge, "the URL and headers may have 64 KiB, in up to 100 headers")
+}
+
 /// The error response for a request that never reached the handler.
 fn parse_error(error: &hyper::Error, phase: &ConnectionPhase) -> Option<Problem> {
     let problem = if error.is_parse_too_large() {
-        Problem::new(Code::TooLarge, "the URL and headers may have 64 KiB, in up to 100 headers")
+        head_too_large()
     } else if error.is_parse() {
         Problem::invalid(format!("this is neither HTTP/1.1 nor HTTP/2: {error}"))
     } else if phase.is_mid_head() {

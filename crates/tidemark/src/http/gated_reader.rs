@@ -1,23 +1,44 @@
-//! Backpressure on `h2`'s reads: after each read from the stream, it must be allowed the next.
+//! Backpressure on `h2`'s reads: it gets a few frames, and must then be allowed the next few.
 //!
 //! Otherwise `h2` decodes all that a client sends before it hands over the first request.
-//! Compressed headers can take a hundred times their size, so its memory would be unbounded.
+//! Compressed headers can take a hundred times their size, so its memory would be unbounded. For
+//! the same reason it gets a head only once all of that head's frames have arrived.
 
 use std::io;
+use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes, BytesMut};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, ReadBuf};
+
+/// The most frames that `h2` gets at once. It never gets more than one head.
+const FRAMES_PER_READ: usize = 32;
+const PREFACE_SIZE: usize = 24;
+const FRAME_HEADER_SIZE: usize = 9;
+/// The protocol's default, which the server does not raise.
+const MAX_FRAME_SIZE: usize = 16 << 10;
+/// More than `h2` accepts for one head.
+const MAX_FRAMES_PER_HEAD: usize = 8;
+/// No call uses trailers, but `h2` keeps them, decoded, for as long as their stream is open.
+const MAX_TRAILERS_SIZE: usize = 128;
+
+const DATA: u8 = 0;
+const HEADERS: u8 = 1;
+const RST_STREAM: u8 = 3;
+const PUSH_PROMISE: u8 = 5;
+const CONTINUATION: u8 = 9;
+const END_HEADERS: u8 = 4;
+const CANCEL: u8 = 8;
 
 /// Whether `h2` may read, and what it found when it last tried.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReadGate {
     Allowed,
-    /// `h2` has read once. Its next read is pending, and nothing will wake it.
+    /// `h2` has had its frames. Its next read is pending, and nothing will wake it.
     Paused,
-    /// `h2` has decoded all that it has read, and the stream had no more. It may try again.
+    /// `h2` has decoded all whole frames, and the stream had no more. It may try again.
     Exhausted,
 }
 
@@ -32,37 +53,168 @@ impl ReadGate {
     }
 }
 
+/// What has passed the gate since these counts were last taken.
+#[derive(Default)]
+pub struct Passed {
+    pub heads: usize,
+    /// Roughly the CPU that decoding takes, in small frames. Large frames of a body are free.
+    pub cost: usize,
+}
+
 /// A stream whose reads follow a [`ReadGate`].
 pub struct GatedReader<'a, S> {
     stream: S,
-    /// Read already, while it was not known which protocol the client uses.
-    unread: Bytes,
+    /// Read from the stream, and not yet by `h2`.
+    unread: BytesMut,
+    /// How many bytes of `unread` have passed the gate.
+    released: usize,
+    last_stream_id: u32,
     gate: &'a Mutex<ReadGate>,
+    passed: &'a Mutex<Passed>,
+}
+
+/// A whole frame, or all the frames of one head.
+struct Unit {
+    kind: u8,
+    stream_id: u32,
+    size: usize,
 }
 
 impl<'a, S> GatedReader<'a, S> {
-    pub fn new(stream: S, unread: Bytes, gate: &'a Mutex<ReadGate>) -> Self {
-        Self { stream, unread, gate }
+    /// `unread` was read while it was not known which protocol the client uses. It has the preface.
+    pub fn new(
+        stream: S,
+        unread: Bytes,
+        gate: &'a Mutex<ReadGate>,
+        passed: &'a Mutex<Passed>,
+    ) -> Self {
+        let (released, unread) = (PREFACE_SIZE.min(unread.len()), BytesMut::from(&*unread));
+        Self { stream, unread, released, last_stream_id: 0, gate, passed }
     }
+
+    /// Releases the frames that have arrived, up to the second head.
+    fn release(&mut self) -> io::Result<()> {
+        let (mut passed, mut has_head) = (self.passed.lock(), false);
+        for _ in 0..FRAMES_PER_READ {
+            let Some(unit) = first_unit(&self.unread[self.released..])? else { break };
+            if unit.kind == HEADERS && std::mem::replace(&mut has_head, true) {
+                break;
+            }
+            self.released += unit.size;
+            passed.cost += usize::from(unit.kind != DATA || unit.size < 1024);
+            if unit.kind == HEADERS {
+                passed.heads += 1;
+                passed.cost += unit.size / 16;
+                if unit.stream_id <= self.last_stream_id && unit.size > MAX_TRAILERS_SIZE {
+                    self.cancel(unit.stream_id);
+                }
+                self.last_stream_id = self.last_stream_id.max(unit.stream_id);
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes the next frame a reset of this stream. Closing the connection instead would also fail
+    /// the other requests of a proxy.
+    fn cancel(&mut self, stream_id: u32) {
+        let rest = self.unread.split_off(self.released);
+        let reset = [&[0, 0, 4, RST_STREAM, 0][..], &stream_id.to_be_bytes(), &[0, 0, 0, CANCEL]];
+        reset.into_iter().chain([&*rest]).for_each(|part| self.unread.extend_from_slice(part));
+    }
+}
+
+/// The unit that `bytes` start with, if all of it is there. `h2` checks the rest of the protocol.
+fn first_unit(bytes: &[u8]) -> io::Result<Option<Unit>> {
+    let mut unit: Option<Unit> = None;
+    for _ in 0..MAX_FRAMES_PER_HEAD {
+        let mut frame = &bytes[unit.as_ref().map_or(0, |unit| unit.size)..];
+        if frame.len() < FRAME_HEADER_SIZE {
+            return Ok(None);
+        }
+        let (length, kind, flags) = (frame.get_uint(3) as usize, frame.get_u8(), frame.get_u8());
+        let stream_id = frame.get_u32() & (u32::MAX >> 1);
+        // A client may not push, and `h2` would decode those headers before it said so.
+        if length > MAX_FRAME_SIZE || kind == PUSH_PROMISE {
+            break;
+        } else if frame.len() < length {
+            return Ok(None);
+        }
+        unit.get_or_insert(Unit { kind, stream_id, size: 0 }).size += FRAME_HEADER_SIZE + length;
+        if !matches!(kind, HEADERS | CONTINUATION) || flags & END_HEADERS != 0 {
+            return Ok(unit);
+        }
+    }
+    Err(io::Error::new(io::ErrorKind::InvalidData, "the client's frames break the protocol"))
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for GatedReader<'_, S> {
     fn poll_read(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        if !self.unread.is_empty() {
-            let length = self.unread.len().min(buffer.remaining());
-            buffer.put_slice(&self.unread.split_to(length));
-            return Poll::Ready(Ok(()));
+        let this = self.get_mut();
+        while this.released == 0 {
+            let mut gate = this.gate.lock();
+            if *gate == ReadGate::Paused {
+                return Poll::Pending;
+            }
+            this.release()?;
+            if this.released > 0 {
+                *gate = ReadGate::Paused;
+                break;
+            }
+            let mut room = [MaybeUninit::uninit(); MAX_FRAME_SIZE];
+            let mut room = ReadBuf::uninit(&mut room);
+            let read = Pin::new(&mut this.stream).poll_read(context, &mut room);
+            *gate = if read.is_ready() { ReadGate::Allowed } else { ReadGate::Exhausted };
+            if room.filled().is_empty() {
+                return read;
+            }
+            this.unread.extend_from_slice(room.filled());
         }
-        let mut gate = self.gate.lock();
-        if *gate == ReadGate::Paused {
-            return Poll::Pending;
+        let length = this.released.min(buffer.remaining());
+        buffer.put_slice(&this.unread[..length]);
+        this.unread.advance(length);
+        this.released -= length;
+        if this.unread.is_empty() {
+            // An idle connection keeps no buffer.
+            this.unread = BytesMut::new();
         }
-        let read = Pin::new(&mut self.stream).poll_read(context, buffer);
-        *gate = if read.is_ready() { ReadGate::Paused } else { ReadGate::Exhausted };
-        read
+        Poll::Ready(Ok(()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
+
+    use super::*;
+
+    fn frame(kind: u8, flags: u8, stream_id: u8, payload: &[u8]) -> Vec<u8> {
+        [&[0, 0, payload.len() as u8, kind, flags, 0, 0, 0, stream_id], payload].concat()
+    }
+
+    #[tokio::test]
+    async fn heads_pass_whole_and_one_at_a_time_and_long_trailers_cancel_their_stream() {
+        let (gate, passed) = (Mutex::new(ReadGate::Allowed), Mutex::default());
+        let (mut client, server) = duplex(1 << 16);
+        let mut reader = GatedReader::new(server, Bytes::new(), &gate, &passed);
+        let mut read = || {
+            let mut bytes = Vec::with_capacity(1 << 16);
+            gate.lock().resume();
+            while reader.read_buf(&mut bytes).now_or_never().is_some() {}
+            bytes
+        };
+        let (start, end) = (frame(HEADERS, 0, 1, b"a"), frame(CONTINUATION, END_HEADERS, 1, b"b"));
+        client.write_all(&start).await.unwrap();
+        assert_eq!(read(), b"");
+
+        let (body, trailers) = (frame(DATA, 0, 1, b"c"), frame(HEADERS, END_HEADERS, 1, &[0; 200]));
+        client.write_all(&[&*end, &body, &trailers].concat()).await.unwrap();
+        assert_eq!(read(), [start, end, body].concat());
+        assert_eq!(read(), [trailers, frame(RST_STREAM, 0, 1, &[0, 0, 0, CANCEL])].concat());
+        assert_eq!((read(), *gate.lock()), (Vec::new(), ReadGate::Exhausted));
     }
 }

@@ -4,6 +4,7 @@
 //! write can ask at the last moment whether its client has cancelled it: see
 //! [`Http2Connection::is_cancelled`].
 
+use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::task::{Context, Poll, Waker, ready};
@@ -18,12 +19,13 @@ use http::{HeaderValue, Method};
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
 use parking_lot::Mutex;
+use tidemark_api::Outcome;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::task::coop;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::connection::{BUFFER_SIZE, Connection, LINGER_TIMEOUT, Peer};
-use super::gated_reader::{GatedReader, ReadGate};
+use super::connection::{BUFFER_SIZE, Connection, LINGER_TIMEOUT, Peer, head_too_large};
+use super::gated_reader::{GatedReader, Passed, ReadGate};
 use super::timeout_stream::{BLOCKED_CHECK_INTERVAL, IDLE_TIMEOUT, is_too_slow};
 use super::{Body, Budget, Handler, Permit, Request, RequestBody, with_guard};
 
@@ -32,12 +34,16 @@ const MAX_STREAMS: u32 = 2048;
 /// Every connection may have this many streams. Further ones need a valid token, and a permit from
 /// the server's budget.
 const RESERVED_STREAMS: usize = 8;
-/// Reads from the socket that are enough for a first request. Until a valid token has come, each
-/// further read waits for admission, since frames cost CPU even if they never make a request.
-const UNTHROTTLED_READS: u8 = 8;
-/// Requests that were cancelled before the server saw them, such as all that time out while the
-/// process is paused.
-const MAX_CANCELLED_STREAMS: usize = 65_536;
+/// The memory that `h2` keeps for a stream, even for some seconds after it has been refused.
+const STREAM_MEMORY: usize = 512;
+/// The streams that a connection may open, one after another, until it has shown a valid token. Its
+/// charge makes the server ask it to close after half of these.
+const MAX_PROVISIONAL_STREAMS: usize = 1024;
+/// Frames cost CPU even if they never make a request. Once those since the last request have this
+/// [`Passed::cost`], the next read waits for admission.
+const MAX_WASTE: usize = 64;
+/// As in HTTP/1.1. Each takes far more memory than the one byte in which it can be sent.
+const MAX_HEADERS: usize = 100;
 /// Bodies are read as they arrive, so these windows only keep a distant client from waiting.
 const STREAM_WINDOW: u32 = 1 << 20;
 const CONNECTION_WINDOW: u32 = 4 << 20;
@@ -46,8 +52,18 @@ const CONNECTION_WINDOW: u32 = 4 << 20;
 struct Http2Connection<'a, S, T> {
     protocol: Mutex<h2::server::Connection<S, Bytes>>,
     gate: &'a Mutex<ReadGate>,
+    passed: &'a Mutex<Passed>,
+    /// The requests that were found while looking for a reset.
+    backlog: Mutex<VecDeque<Accepted>>,
     connection: &'a Connection,
     handler: &'a T,
+}
+
+/// A request that has not been started.
+struct Accepted {
+    /// `None` if it has too many headers.
+    request: Option<Request>,
+    reply: SendResponse<Bytes>,
 }
 
 /// Serves HTTP/2 on a `stream` from which `unread` has been taken already.
@@ -57,18 +73,19 @@ pub async fn serve<S: AsyncRead + AsyncWrite + Unpin + Send>(
     connection: &Connection,
     handler: &impl Handler,
 ) -> Result<(), h2::Error> {
-    let gate = &Mutex::new(ReadGate::Allowed);
+    let (gate, passed) = (&Mutex::new(ReadGate::Allowed), &Mutex::default());
     let (incoming, outgoing) = tokio::io::split(stream);
     let handshake = Builder::new()
         .max_concurrent_streams(MAX_STREAMS)
-        .max_pending_accept_reset_streams(MAX_CANCELLED_STREAMS)
         .max_header_list_size(BUFFER_SIZE as u32)
         .max_send_buffer_size(BUFFER_SIZE)
         .initial_window_size(STREAM_WINDOW)
         .initial_connection_window_size(CONNECTION_WINDOW)
-        .handshake(tokio::io::join(GatedReader::new(incoming, unread, gate), outgoing));
+        .handshake(tokio::io::join(GatedReader::new(incoming, unread, gate, passed), outgoing));
     let protocol = Mutex::new(handshake.await?);
-    Http2Connection { protocol, gate, connection, handler }.run().await
+    Http2Connection { protocol, gate, passed, backlog: Mutex::default(), connection, handler }
+        .run()
+        .await
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S, T> {
@@ -77,8 +94,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
             (Budget::new(RESERVED_STREAMS), FuturesUnordered::new());
         let (mut idle, mut is_closing) = (pin!(sleep(IDLE_TIMEOUT)), false);
         let admissions = stream::repeat(()).then(|()| self.handler.admit_anonymous());
-        let mut anonymous_reads =
-            pin!(stream::iter(0..UNTHROTTLED_READS).map(drop).chain(admissions));
+        let (mut admissions, mut provisional_streams) = (pin!(admissions), 0);
         poll_fn(|context| {
             loop {
                 while let Poll::Ready(Some(_)) = requests.poll_next_unpin(context) {
@@ -92,18 +108,29 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
                     idle.as_mut().reset(Instant::now() + LINGER_TIMEOUT);
                     continue;
                 }
-                let accepted = self.protocol.lock().poll_accept(context)?;
-                match accepted {
-                    Poll::Ready(Some((request, mut reply))) => {
-                        match reserved_streams.take(1).or_else(|| self.connection.extra_stream()) {
-                            Some(permit) => requests.push(self.answer(request, reply, permit)),
+                let earlier = self.backlog.lock().pop_front().map(|it| Poll::Ready(Some(Ok(it))));
+                match earlier.unwrap_or_else(|| self.poll_accept(context))? {
+                    Poll::Ready(Some(Accepted { request, mut reply })) => {
+                        let is_write =
+                            || request.as_ref().is_some_and(|it| self.handler.is_allowed_write(it));
+                        let extra_stream = || self.connection.extra_stream(is_write);
+                        match reserved_streams.take(1).or_else(extra_stream) {
+                            Some(permit) => {
+                                if request.is_some() {
+                                    self.passed.lock().cost = 0;
+                                }
+                                requests.push(self.answer(request, reply, permit));
+                            }
                             None => reply.send_reset(Reason::REFUSED_STREAM),
                         }
                     }
                     Poll::Ready(None) => return Poll::Ready(Ok(())),
                     Poll::Pending if *self.gate.lock() == ReadGate::Paused => {
                         if !self.connection.is_confirmed() {
-                            ready!(anonymous_reads.poll_next_unpin(context));
+                            ready!(self.poll_charge_streams(context, &mut provisional_streams));
+                        } else if self.passed.lock().cost > MAX_WASTE {
+                            ready!(admissions.poll_next_unpin(context));
+                            self.passed.lock().cost = 0;
                         }
                         self.gate.lock().resume();
                     }
@@ -116,21 +143,51 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
         .await
     }
 
+    fn poll_accept(&self, context: &mut Context<'_>) -> Poll<Option<Result<Accepted, h2::Error>>> {
+        self.protocol.lock().poll_accept(context).map_ok(|(request, reply)| {
+            let is_legal = request.headers().len() <= MAX_HEADERS;
+            Accepted { request: is_legal.then(|| with_host_header(request)), reply }
+        })
+    }
+
+    /// Charges a provisional connection for the streams that it has just opened, and adds them to
+    /// `total`. If there are any, that ends its step.
+    fn poll_charge_streams(&self, context: &Context<'_>, total: &mut usize) -> Poll<()> {
+        let Passed { heads, .. } = std::mem::take(&mut *self.passed.lock());
+        if heads == 0 {
+            return Poll::Ready(());
+        }
+        *total += heads;
+        self.connection.slot.charge(heads * STREAM_MEMORY);
+        if *total >= MAX_PROVISIONAL_STREAMS {
+            self.protocol.lock().abrupt_shutdown(Reason::ENHANCE_YOUR_CALM);
+        } else if self.connection.slot.should_close() {
+            self.protocol.lock().graceful_shutdown();
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    }
+
     /// Answers one request. Returning early resets its stream, and no other.
     async fn answer(
         &self,
-        request: http::Request<RecvStream>,
+        request: Option<Request>,
         reply: SendResponse<Bytes>,
         permit: Permit,
     ) -> Option<()> {
-        let (reply, wants_body) = (Mutex::new(reply), request.method() != Method::HEAD);
+        let wants_body = request.as_ref().is_none_or(|it| it.method() != Method::HEAD);
+        let reply = Mutex::new(reply);
         let is_cancelled = || self.is_cancelled(&reply);
         let peer = Peer { connection: self.connection, is_cancelled: &is_cancelled };
-        let response = tokio::select! {
-            biased;
-            response = self.handler.answer(with_host_header(request), &peer) => response,
-            _ = poll_fn(|context| reply.lock().poll_reset(context)) => return None,
+        let mut response = match request {
+            Some(request) => tokio::select! {
+                biased;
+                response = self.handler.answer(request, &peer) => response,
+                _ = poll_fn(|context| reply.lock().poll_reset(context)) => return None,
+            },
+            None => head_too_large().with_outcome(Outcome::Refused).into_response(),
         };
+        self.connection.charge_answer(&mut response);
 
         let (mut head, body) = response.into_parts();
         if head.headers.remove(CONNECTION).is_some() {
@@ -153,17 +210,27 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
         let context = &mut Context::from_waker(Waker::noop());
         let read_all = poll_fn(|context| {
             *self.gate.lock() = ReadGate::Allowed;
-            while self.protocol.lock().poll_closed(context).is_pending() {
-                let mut gate = self.gate.lock();
-                if !gate.resume() {
-                    return Poll::Ready(*gate == ReadGate::Exhausted);
+            loop {
+                match self.poll_accept(context) {
+                    Poll::Ready(Some(Ok(accepted))) => self.postpone(accepted, context),
+                    Poll::Ready(_) => return Poll::Ready(false),
+                    Poll::Pending if self.gate.lock().resume() => {}
+                    Poll::Pending => return Poll::Ready(*self.gate.lock() == ReadGate::Exhausted),
                 }
             }
-            Poll::Ready(false)
         });
         let read_all = || coop::unconstrained(read_all).now_or_never() == Some(true);
         !self.connection.socket.with_arrived_bytes(read_all)
             || reply.lock().poll_reset(context).is_ready()
+    }
+
+    /// Keeps a request for `run`. `h2` limits only the streams that have not been reset.
+    fn postpone(&self, accepted: Accepted, context: &mut Context<'_>) {
+        let mut backlog = self.backlog.lock();
+        if backlog.len() >= 2 * MAX_STREAMS as usize {
+            backlog.retain_mut(|it| it.reply.poll_reset(context).is_pending());
+        }
+        backlog.push_back(accepted);
     }
 
     /// Asks `body` for more only when the client has room for what came before.
@@ -173,6 +240,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
         mut body: Body,
         permit: Permit,
     ) -> Option<()> {
+        let size = body.size();
         loop {
             let frame = tokio::select! {
                 biased;
@@ -181,7 +249,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
             };
             let chunk = frame.and_then(|frame| frame.ok()?.into_data().ok());
             let is_last = chunk.is_none() || body.is_end_stream();
-            let rest = self.send_until_it_fits(&mut stream, chunk.unwrap_or_default()).await?;
+            let rest =
+                self.send_until_it_fits(&mut stream, chunk.unwrap_or_default(), size).await?;
             if is_last {
                 // The stream takes memory until its last byte has left.
                 return stream.send_data(with_guard(rest, permit), true).ok();
@@ -191,11 +260,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
     }
 
     /// Sends the start of `chunk`, until the client's window has room for the rest, which it
-    /// returns.
+    /// returns. `size` is that of the whole answer.
     async fn send_until_it_fits(
         &self,
         stream: &mut SendStream<Bytes>,
         mut chunk: Bytes,
+        size: Option<usize>,
     ) -> Option<Bytes> {
         let since = Instant::now();
         let mut last_progress = since;
@@ -211,7 +281,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
             let more = poll_fn(|context| stream.poll_capacity(context));
             let is_open = |more: Option<Result<_, _>>| more.is_some_and(|it| it.is_ok());
             if !timeout(BLOCKED_CHECK_INTERVAL, more).await.map_or(true, is_open)
-                || is_too_slow(since, last_progress, &|| self.handler.is_short_of_memory())
+                || is_too_slow(since, last_progress, self.handler.time_to_read(size))
             {
                 return None;
             }
@@ -224,6 +294,10 @@ fn with_host_header(request: http::Request<RecvStream>) -> Request {
     let (mut head, stream) = request.into_parts();
     if let Some(Ok(host)) = head.uri.authority().map(|it| HeaderValue::from_str(it.as_str())) {
         head.headers.insert(HOST, host);
+    }
+    if head.method != Method::POST {
+        // No such call reads its body, so `h2` would keep all that arrives.
+        return Request::from_parts(head, RequestBody::Ignored);
     }
     let length = head.headers.get(CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
     Request::from_parts(head, RequestBody::Http2 { stream, content_length: length.unwrap_or(0) })

@@ -8,7 +8,9 @@ use std::time::Duration;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio_rustls::TlsAcceptor;
 
-use super::{Budget, Handler, Slots, connection};
+use super::connection::{self, Connection};
+use super::provisional::Scheduler;
+use super::{Budget, Handler, Slots};
 
 /// When a replica fails, all of its clients come to the next one at once.
 const BACKLOG: u32 = 4096;
@@ -38,9 +40,11 @@ impl Listener {
     /// Serves `handler` to as many clients as `connections` allows. Dropping the future closes the
     /// port, and lets the open connections finish. HTTP/2 connections share `streams`.
     pub async fn serve(self, handler: Arc<impl Handler>, connections: Slots, streams: Budget) {
-        loop {
-            let stream = match self.socket.accept().await {
-                Ok((stream, _)) => stream,
+        let threads = tokio::runtime::Handle::current().metrics().num_workers();
+        let schedulers: Vec<_> = (0..threads).map(|_| Scheduler::start()).collect();
+        for scheduler in schedulers.iter().cycle() {
+            let (stream, client) = match self.socket.accept().await {
+                Ok(accepted) => accepted,
                 Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => continue,
                 Err(error) => {
                     tracing::error!(%error, "cannot accept a connection; is `ulimit -n` too low?");
@@ -49,14 +53,10 @@ impl Listener {
                 }
             };
             let (slot, evicted) = connections.take();
-            let (handler, tls, streams) = (handler.clone(), self.tls.clone(), streams.clone());
-            tokio::spawn(async move {
-                tokio::select! {
-                    biased;
-                    _ = evicted => {}
-                    () = connection::serve(stream, slot, streams, tls, &*handler) => {}
-                }
-            });
+            let connection = Arc::new(Connection::new(stream, slot, streams.clone()));
+            let (served, tls, handler) = (connection.clone(), self.tls.clone(), handler.clone());
+            let serving = async move { connection::serve(&served, tls, &*handler).await };
+            scheduler.add(connection, client.ip(), evicted, Box::pin(serving));
         }
     }
 }

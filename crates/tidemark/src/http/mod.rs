@@ -3,11 +3,13 @@
 //! `hyper` implements HTTP/1.1 and `h2` HTTP/2. This module adds what a database needs around them:
 //!
 //! - `listener` accepts connections, `slots` limits their number, and `tls` encrypts them.
+//!   Until one has shown a valid token, `provisional` bounds its CPU and `slots` its memory.
 //! - `connection` serves one. Under it, `timeout_stream` gives every wait on the client a deadline,
 //!   and `socket` can tell at any moment whether the client is still there.
 //! - `http2` takes over a connection that starts with its preface, and reads through
 //!   `gated_reader`.
 //! - `tokens` knows who may do what, and `budget` bounds the requests and bytes in flight.
+//!   `unsent` bounds the answers that clients have not read.
 //! - `body` reads requests and carries answers, and `problem` is the one form of every error.
 //!
 //! What requests *mean* is decided by a [`Handler`]. There is no router or middleware stack in
@@ -21,11 +23,15 @@ mod gated_reader;
 mod http2;
 mod listener;
 mod problem;
+mod provisional;
 mod slots;
 mod socket;
 mod timeout_stream;
 mod tls;
 mod tokens;
+mod unsent;
+
+use std::time::Duration;
 
 pub use body::{Body, RequestBody, json, read_body, respond, with_guard};
 pub use budget::{Budget, Permit};
@@ -35,6 +41,7 @@ pub use problem::{KeyedFields, Problem};
 pub use slots::Slots;
 pub use tls::acceptor;
 pub use tokens::{Role, Tokens};
+pub use unsent::{AnswerMemory, Unsent};
 
 /// A request whose body may still be on its way.
 pub type Request = http::Request<RequestBody>;
@@ -48,10 +55,12 @@ pub trait Handler: Send + Sync + 'static {
     /// An answer with `Connection: close` ends the connection, in either protocol.
     fn answer(&self, request: Request, peer: &Peer<'_>) -> impl Future<Output = Response> + Send;
 
-    /// Waits until the server may do a little work for a client that has shown no valid token.
+    /// Waits until the server may do a little work that no request with a valid token needs.
     fn admit_anonymous(&self) -> impl Future<Output = ()> + Send;
 
-    /// Whether requests are failing for lack of memory. Clients that are slow to read their answers
-    /// are then disconnected sooner.
-    fn is_short_of_memory(&self) -> bool;
+    /// Whether this is a write, with a token that allows it.
+    fn is_allowed_write(&self, request: &Request) -> bool;
+
+    /// How long a client may take to read an answer of `size` bytes, if memory is short.
+    fn time_to_read(&self, size: Option<usize>) -> Option<Duration>;
 }

@@ -5,8 +5,15 @@
 //! request on it has passed the check of its token, and the limit is applied at that moment. Every
 //! new connection is accepted. When too many are open, it evicts the oldest provisional one. A
 //! connection that has been confirmed is never evicted.
+//!
+//! Provisional connections also share a fixed amount of memory. Each is charged for all that it has
+//! sent and been sent, which is the most that it can be holding. When they are charged too much,
+//! the oldest of the costly ones are evicted.
+//!
+//! An eighth of the places are kept for clients that may write.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -14,12 +21,23 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use super::Role;
+
 /// Connections that may be open beyond the limit, so that a full server can still answer 429.
 const MAX_OVER_LIMIT: usize = 256;
 /// A server without tokens cannot tell clients from attackers, and admits them in order of arrival.
 /// It reserves a place for a new connection for this long, and for this many at a time.
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_RESERVATIONS: usize = 32;
+/// A connection is not evicted for this much memory, which is enough for a TLS handshake and a head.
+const FREE_MEMORY: usize = 8 << 10;
+/// The memory beyond that, for all provisional connections together.
+const SHARED_MEMORY: usize = 64 << 20;
+/// The charge at which a connection should be closed after its answer, so that one which is used
+/// for long, as for metrics, does not get evicted in the middle of a request.
+const CLOSING_CHARGE: usize = 256 << 10;
+/// A connection that is closing can hold no more than this, however much it goes on to send.
+const MAX_CHARGE: usize = 2 << 20;
 
 /// A fixed number of slots for connections.
 #[derive(Clone)]
@@ -30,10 +48,23 @@ struct State {
     confirmed: usize,
     /// In order of arrival. Dropping the sender tells the connection that it is evicted.
     provisional: BTreeMap<u64, (Instant, oneshot::Sender<()>)>,
+    /// The provisional connections that are charged more than [`FREE_MEMORY`], and by how much.
+    costly: BTreeMap<u64, usize>,
+    costly_total: usize,
     next_id: u64,
 }
 
 impl State {
+    fn remove_provisional(&mut self, id: u64) -> Option<oneshot::Sender<()>> {
+        self.costly_total -= self.costly.remove(&id).unwrap_or(0);
+        self.provisional.remove(&id).map(|(_, sender)| sender)
+    }
+
+    fn evict(&mut self, id: u64) {
+        self.remove_provisional(id);
+        metrics::counter!("tidemark_http_evicted_connections_total").increment(1);
+    }
+
     /// How many places are reserved for connections that arrived before `id`.
     fn reserved_before(&self, id: u64) -> usize {
         let newest = self.provisional.range(..id).rev().take(MAX_RESERVATIONS);
@@ -44,7 +75,8 @@ impl State {
 /// One connection's slot, which is freed when dropped.
 pub struct Slot {
     slots: Slots,
-    id: u64,
+    pub id: u64,
+    charged: AtomicUsize,
     /// Holds the sender once the connection is confirmed, so that it is not dropped.
     confirmed: OnceLock<oneshot::Sender<()>>,
 }
@@ -55,7 +87,8 @@ pub type Evicted = oneshot::Receiver<()>;
 impl Slots {
     /// Room for `limit` confirmed connections.
     pub fn new(limit: usize) -> Self {
-        let state = State { limit, confirmed: 0, provisional: BTreeMap::new(), next_id: 0 };
+        let (confirmed, provisional, costly, costly_total, next_id) = Default::default();
+        let state = State { limit, confirmed, provisional, costly, costly_total, next_id };
         Self(Arc::new(Mutex::new(state)))
     }
 
@@ -68,14 +101,16 @@ impl Slots {
     /// A provisional slot.
     pub fn take(&self) -> (Slot, Evicted) {
         let mut state = self.0.lock();
-        if state.confirmed + state.provisional.len() >= state.limit + MAX_OVER_LIMIT {
-            state.provisional.pop_first();
-            metrics::counter!("tidemark_http_evicted_connections_total").increment(1);
+        if state.confirmed + state.provisional.len() >= state.limit + MAX_OVER_LIMIT
+            && let Some((&oldest, _)) = state.provisional.first_key_value()
+        {
+            state.evict(oldest);
         }
         let (id, (sender, evicted)) = (state.next_id, oneshot::channel());
         state.next_id += 1;
         state.provisional.insert(id, (Instant::now(), sender));
-        (Slot { slots: self.clone(), id, confirmed: OnceLock::new() }, evicted)
+        let (charged, confirmed) = Default::default();
+        (Slot { slots: self.clone(), id, charged, confirmed }, evicted)
     }
 }
 
@@ -85,19 +120,46 @@ impl Slot {
         self.confirmed.get().is_some()
     }
 
+    /// Records that the connection may hold `bytes` more, if it is provisional.
+    pub fn charge(&self, bytes: usize) {
+        if bytes == 0 || self.is_confirmed() {
+            return;
+        }
+        let charged = (self.charged.fetch_add(bytes, Relaxed) + bytes).min(MAX_CHARGE);
+        let state = &mut *self.slots.0.lock();
+        if charged > FREE_MEMORY && state.provisional.contains_key(&self.id) {
+            let cost = charged - FREE_MEMORY;
+            state.costly_total += cost - state.costly.insert(self.id, cost).unwrap_or(0);
+        }
+        while state.costly_total > SHARED_MEMORY
+            && let Some((&oldest, _)) = state.costly.first_key_value()
+        {
+            state.evict(oldest);
+        }
+    }
+
+    /// Whether the connection has been provisional for so much traffic that it should be closed.
+    pub fn should_close(&self) -> bool {
+        !self.is_confirmed() && self.charged.load(Relaxed) >= CLOSING_CHARGE
+    }
+
     /// Protects the connection from eviction. Returns false if the limit has been reached, or it
-    /// has been evicted already. A client that `has_token` goes ahead of every provisional
-    /// connection.
-    pub fn confirm(&self, has_token: bool) -> bool {
+    /// has been evicted already. A client with a token, which has this `role`, goes ahead of every
+    /// provisional connection.
+    pub fn confirm(&self, role: Option<Role>) -> bool {
         if self.confirmed.get().is_some() {
             return true;
         }
         let mut state = self.slots.0.lock();
-        let reserved = if has_token { 0 } else { state.reserved_before(self.id) };
+        let reserved = match role {
+            None => state.reserved_before(self.id),
+            Some(Role::Read) => state.limit.div_ceil(8).min(state.limit - 1),
+            Some(Role::Write | Role::Admin) => 0,
+        };
         if state.confirmed + reserved >= state.limit {
             return false;
         }
-        let Some((_, sender)) = state.provisional.remove(&self.id) else { return false };
+        let Some(sender) = state.remove_provisional(self.id) else { return false };
         state.confirmed += 1;
         self.confirmed.set(sender).is_ok()
     }
@@ -106,7 +168,7 @@ impl Slot {
 impl Drop for Slot {
     fn drop(&mut self) {
         let mut state = self.slots.0.lock();
-        state.provisional.remove(&self.id);
+        state.remove_provisional(self.id);
         state.confirmed -= usize::from(self.confirmed.get().is_some());
     }
 }
@@ -121,7 +183,7 @@ mod tests {
     async fn only_the_oldest_provisional_connection_is_evicted() {
         let slots = Slots::new(2);
         let (confirmed, mut confirmed_evicted) = slots.take();
-        assert!(confirmed.confirm(true));
+        assert!(confirmed.confirm(Some(Role::Write)));
         let mut silent: Vec<_> = (0..=MAX_OVER_LIMIT).map(|_| slots.take()).collect();
         assert_eq!(silent[0].1.try_recv(), Err(TryRecvError::Empty));
 
@@ -129,20 +191,35 @@ mod tests {
         assert_eq!(silent[0].1.try_recv(), Err(TryRecvError::Closed));
         assert_eq!(silent[1].1.try_recv(), Err(TryRecvError::Empty));
         assert_eq!(confirmed_evicted.try_recv(), Err(TryRecvError::Empty));
-        assert!(!silent[0].0.confirm(true) && newcomer.confirm(true));
+        assert!(!silent[0].0.confirm(Some(Role::Write)) && newcomer.confirm(Some(Role::Write)));
 
-        assert!(!slots.take().0.confirm(true));
+        assert!(!slots.take().0.confirm(Some(Role::Write)));
         drop((confirmed, silent, newcomer));
         assert_eq!(slots.used(), 0);
+    }
+
+    #[tokio::test]
+    async fn costly_connections_evict_the_oldest_of_their_own_kind() {
+        let slots = Slots::new(8192);
+        let (cheap, mut cheap_evicted) = slots.take();
+        cheap.charge(FREE_MEMORY);
+        let mut costly: Vec<_> = (0..100).map(|_| slots.take()).collect();
+        costly.iter().for_each(|(slot, _)| slot.charge(FREE_MEMORY + SHARED_MEMORY / 64));
+        assert_eq!(slots.used(), 1 + 64);
+        assert_eq!(cheap_evicted.try_recv(), Err(TryRecvError::Empty));
+        assert_eq!(costly[0].1.try_recv(), Err(TryRecvError::Closed));
+        assert!(costly[99].0.should_close() && !cheap.should_close());
+        drop(costly);
+        assert_eq!(slots.0.lock().costly_total, 0);
     }
 
     #[tokio::test(start_paused = true)]
     async fn without_tokens_a_new_connection_keeps_its_place_for_a_second() {
         let slots = Slots::new(1);
         let ((_silent, _), (client, _)) = (slots.take(), slots.take());
-        assert!(!client.confirm(false));
+        assert!(!client.confirm(None));
         tokio::time::sleep(RESERVATION_TIMEOUT).await;
-        assert!(client.confirm(false));
+        assert!(client.confirm(None));
     }
 
     #[tokio::test(start_paused = true)]
@@ -152,7 +229,7 @@ mod tests {
             let _flood: Vec<_> = (0..1000).map(|_| slots.take()).collect();
             let (client, _) = slots.take();
             let _more: Vec<_> = (0..99).map(|_| slots.take()).collect();
-            assert!(client.confirm(has_token));
+            assert!(client.confirm(has_token.then_some(Role::Write)));
             assert_eq!(slots.used(), limit + MAX_OVER_LIMIT);
         }
     }

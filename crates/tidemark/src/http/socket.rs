@@ -18,13 +18,37 @@ struct State {
     stream: TcpStream,
     /// During [`Socket::with_arrived_bytes`], how many of the arrived bytes have not been read.
     arrived: Option<usize>,
+    /// During [`Socket::with_read_limit`], how many more bytes may be read.
+    read_limit: Option<usize>,
+    has_read: bool,
 }
 
 impl Socket {
     pub fn new(stream: TcpStream) -> Self {
         // This fails only on a connection that is dead already, as the first read will find.
         let _ = stream.set_nodelay(true);
-        Self(Arc::new(Mutex::new(State { stream, arrived: None })))
+        Self(Arc::new(Mutex::new(State {
+            stream,
+            arrived: None,
+            read_limit: None,
+            has_read: false,
+        })))
+    }
+
+    /// Runs `poll`, whose reads yield once they have returned `limit` bytes. Also returns how many
+    /// they did return.
+    pub fn with_read_limit<T>(&self, limit: usize, poll: impl FnOnce() -> T) -> (T, usize) {
+        self.0.lock().read_limit = Some(limit);
+        let result = poll();
+        let mut state = self.0.lock();
+        let read = limit - state.read_limit.take().unwrap_or(limit);
+        state.has_read |= read > 0;
+        (result, read)
+    }
+
+    /// Whether [`Self::with_read_limit`] has read any bytes.
+    pub fn has_read(&self) -> bool {
+        self.0.lock().has_read
     }
 
     /// Runs `read`, whose reads return what the kernel holds at this instant and are then pending,
@@ -67,9 +91,24 @@ impl AsyncRead for Socket {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let State { stream, arrived } = &mut *self.0.lock();
+        let State { stream, arrived, read_limit, .. } = &mut *self.0.lock();
         match arrived {
-            None => Pin::new(stream).poll_read(context, buffer),
+            None => match read_limit {
+                None => Pin::new(stream).poll_read(context, buffer),
+                Some(0) => {
+                    context.waker().wake_by_ref();
+                    Poll::Pending
+                }
+                Some(limit) => {
+                    let room = buffer.initialize_unfilled_to(buffer.remaining().min(*limit));
+                    let mut room = ReadBuf::new(room);
+                    let read = Pin::new(stream).poll_read(context, &mut room);
+                    let length = room.filled().len();
+                    buffer.advance(length);
+                    *limit -= length;
+                    read
+                }
+            },
             Some(0) => Poll::Pending,
             Some(arrived) => {
                 let room = buffer.initialize_unfilled_to(buffer.remaining().min(*arrived));

@@ -27,19 +27,16 @@ pub const HEADER_TIMEOUT: Duration = Duration::from_secs(5);
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(150);
 /// For a client that reads no byte of its answer.
 const WRITE_STALL_TIMEOUT: Duration = Duration::from_secs(30);
-/// While the server is short of memory, a client has this long to read all that is buffered for it.
-const LOW_MEMORY_WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How often the two write timeouts are checked while a write is blocked.
-pub const BLOCKED_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+pub const BLOCKED_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// As [`super::Handler::time_to_read`].
+type TimeToRead<'a> = &'a (dyn Fn(Option<usize>) -> Option<Duration> + Sync);
 
 /// Whether to disconnect a client for which an answer has been waiting `since` then.
-pub fn is_too_slow(
-    since: Instant,
-    last_progress: Instant,
-    is_short_of_memory: &dyn Fn() -> bool,
-) -> bool {
+pub fn is_too_slow(since: Instant, last_progress: Instant, time_to_read: Option<Duration>) -> bool {
     last_progress.elapsed() >= WRITE_STALL_TIMEOUT
-        || (since.elapsed() >= LOW_MEMORY_WRITE_TIMEOUT && is_short_of_memory())
+        || time_to_read.is_some_and(|limit| since.elapsed() >= limit)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,9 +47,9 @@ enum Phase {
     Flushing,
 }
 
-/// A shared handle to a connection's [`Phase`].
+/// A shared handle to a connection's [`Phase`], and to the size of its latest answer.
 #[derive(Clone)]
-pub struct ConnectionPhase(Arc<Mutex<Phase>>);
+pub struct ConnectionPhase(Arc<Mutex<Phase>>, Arc<Mutex<Option<usize>>>);
 
 /// Keeps the connection in [`Phase::Busy`], from a request's head to the end of its answer.
 pub struct RequestGuard(ConnectionPhase);
@@ -60,7 +57,10 @@ pub struct RequestGuard(ConnectionPhase);
 impl ConnectionPhase {
     /// The phase of a connection whose client has sent nothing yet.
     pub fn new() -> Self {
-        Self(Arc::new(Mutex::new(Phase::Idle { until: Instant::now() + IDLE_TIMEOUT })))
+        Self(
+            Arc::new(Mutex::new(Phase::Idle { until: Instant::now() + IDLE_TIMEOUT })),
+            Arc::default(),
+        )
     }
 
     /// Records that a request's head has arrived.
@@ -105,6 +105,13 @@ impl ConnectionPhase {
     }
 }
 
+impl RequestGuard {
+    /// Records the size of the request's answer, which a stream does not have.
+    pub fn set_answer_size(&self, size: Option<usize>) {
+        *self.0.1.lock() = size;
+    }
+}
+
 impl Drop for RequestGuard {
     fn drop(&mut self) {
         *self.0.0.lock() = Phase::Flushing;
@@ -116,7 +123,7 @@ pub struct TimeoutStream<'a, S> {
     stream: &'a mut S,
     phase: ConnectionPhase,
     read_timer: Pin<Box<Sleep>>,
-    is_short_of_memory: &'a (dyn Fn() -> bool + Sync),
+    time_to_read: TimeToRead<'a>,
     backlog: Option<Backlog>,
 }
 
@@ -128,13 +135,9 @@ struct Backlog {
 }
 
 impl<'a, S> TimeoutStream<'a, S> {
-    pub fn new(
-        stream: &'a mut S,
-        phase: ConnectionPhase,
-        is_short_of_memory: &'a (dyn Fn() -> bool + Sync),
-    ) -> Self {
+    pub fn new(stream: &'a mut S, phase: ConnectionPhase, time_to_read: TimeToRead<'a>) -> Self {
         let read_timer = Box::pin(sleep(IDLE_TIMEOUT));
-        Self { stream, phase, read_timer, is_short_of_memory, backlog: None }
+        Self { stream, phase, read_timer, time_to_read, backlog: None }
     }
 
     /// Ready once the idle timeout or the header timeout has passed.
@@ -164,7 +167,8 @@ impl<'a, S> TimeoutStream<'a, S> {
             Backlog { since: now, last_progress: now, next_check }
         });
         while backlog.next_check.as_mut().poll(context).is_ready() {
-            if is_too_slow(backlog.since, backlog.last_progress, self.is_short_of_memory) {
+            let time_to_read = (self.time_to_read)(*self.phase.1.lock());
+            if is_too_slow(backlog.since, backlog.last_progress, time_to_read) {
                 return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
             }
             backlog.next_check.as_mut().reset(now + BLOCKED_CHECK_INTERVAL);
@@ -243,7 +247,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn the_header_timeout_starts_at_the_first_byte() {
         let (mut client, mut server) = duplex(64);
-        let mut timeout_stream = TimeoutStream::new(&mut server, ConnectionPhase::new(), &|| false);
+        let mut timeout_stream = TimeoutStream::new(&mut server, ConnectionPhase::new(), &|_| None);
         sleep(IDLE_TIMEOUT / 2).await;
 
         client.write_all(b"G").await.unwrap();
@@ -258,7 +262,7 @@ mod tests {
         let (_client, mut server) = duplex(64);
         let phase = ConnectionPhase::new();
         let _request_guard = phase.begin_request();
-        let written = TimeoutStream::new(&mut server, phase, &|| false).write_all(&[0; 65]).await;
+        let written = TimeoutStream::new(&mut server, phase, &|_| None).write_all(&[0; 65]).await;
         assert_eq!(written.unwrap_err().kind(), io::ErrorKind::TimedOut);
     }
 
@@ -272,9 +276,9 @@ mod tests {
                 }
             });
             let phase = ConnectionPhase::new();
-            let (_request_guard, is_short) = (phase.begin_request(), || short_of_memory);
-            let written =
-                TimeoutStream::new(&mut server, phase, &is_short).write_all(&[0; 200]).await;
+            let _request_guard = phase.begin_request();
+            let limit = |_| short_of_memory.then_some(Duration::from_secs(10));
+            let written = TimeoutStream::new(&mut server, phase, &limit).write_all(&[0; 200]).await;
             assert_eq!(written.is_err(), short_of_memory);
         }
     }

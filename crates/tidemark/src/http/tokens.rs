@@ -64,8 +64,8 @@ impl Tokens {
         Ok(Self(tokens))
     }
 
-    /// Fails unless the request's token has the role `needed`.
-    pub fn check(&self, headers: &HeaderMap, needed: Role) -> Result<(), Problem> {
+    /// The role of the request's token. Fails unless that includes the role `needed`.
+    pub fn check(&self, headers: &HeaderMap, needed: Role) -> Result<Role, Problem> {
         let Some(token) = bearer(headers) else {
             let detail = "send a token, as the header `Authorization: Bearer TOKEN`";
             return Err(Problem::new(Code::Unauthenticated, detail));
@@ -79,7 +79,7 @@ impl Tokens {
                 Code::Forbidden,
                 format!("this call needs a token with the role `{}`", needed.name()),
             )),
-            _ => Ok(()),
+            rank => Ok(Role::ALL[usize::from(rank) - 1]),
         }
     }
 
@@ -105,7 +105,7 @@ mod tests {
     fn check(authorization: &str, needed: Role) -> Result<(), Code> {
         let tokens = Tokens::parse("# dispatch\nread eyes\n\n  write  hands \n").unwrap();
         let headers = HeaderMap::from_iter([(AUTHORIZATION, authorization.parse().unwrap())]);
-        tokens.check(&headers, needed).map_err(|problem| problem.code)
+        tokens.check(&headers, needed).map(drop).map_err(|problem| problem.code)
     }
 
     #[test]

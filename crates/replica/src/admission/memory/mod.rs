@@ -87,6 +87,11 @@ impl AnswerBudget {
         self.last_refusal.lock().is_some_and(|at| at.elapsed() < EXHAUSTED_DURATION)
     }
 
+    /// Whether the part that is kept for small reservations is running out.
+    pub fn is_reserve_low(&self) -> bool {
+        self.small.is_crowded()
+    }
+
     /// A reservation of no bytes, to be resized later.
     pub(crate) fn empty(self: &Arc<Self>, priority: Priority) -> Reservation {
         Reservation { budget: self.clone(), priority, held: None }

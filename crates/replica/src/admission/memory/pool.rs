@@ -43,6 +43,11 @@ impl Pool {
         *self.used.lock()
     }
 
+    /// Whether more than three quarters are in use, or anyone waits.
+    pub fn is_crowded(&self) -> bool {
+        self.used() > self.capacity / 4 * 3 || self.queue.available_permits() == 0
+    }
+
     /// Takes `bytes`, if there is room and nobody waits.
     pub fn try_take(self: &Arc<Self>, bytes: usize) -> Option<Share> {
         let mut share = Share { pool: self.clone(), size: 0 };

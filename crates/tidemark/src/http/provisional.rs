@@ -1,0 +1,258 @@
+//! The CPU that *provisional* connections may use: those that have shown no valid token yet.
+//!
+//! With a task each, they would get as much of a thread as their number gives them, and pulling and
+//! pushing would wait for all of them. So they share one task, which measures the time that they
+//! take. A connection gets a task of its own once it is confirmed.
+//!
+//! A *step* is one poll of one connection. `socket` and `gated_reader` keep each step short. While
+//! the thread has other work, the steps together get a quarter of its time, and otherwise all of it.
+//!
+//! A client with a token looks like any other until its first request, so the order matters too:
+//!
+//! - Each [`Stage`] gets an equal part of the time. A flood of TLS hellos then delays neither the
+//!   handshakes that are under way, nor a health check on a connection that is open.
+//! - Within a stage, the clients' addresses take turns.
+//! - Of one address's new connections, the last to become ready goes first. In order of arrival,
+//!   every one of them would time out behind a long enough queue.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::net::{IpAddr, Ipv6Addr};
+use std::sync::Arc;
+use std::task::{Context, Wake, Waker};
+use std::time::{Duration, Instant};
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
+use tokio::task::{coop, yield_now};
+
+use super::connection::Connection;
+use super::slots::Evicted;
+
+/// How long steps may follow one another on a thread that has nothing else to do.
+const IDLE_SLICE: Duration = Duration::from_millis(1);
+/// The same on a thread that is busy, however long its other tasks have taken.
+const MAX_SLICE: Duration = Duration::from_millis(10);
+/// For each unit of time that the other tasks take, the steps may take this fraction of one.
+const SHARE_DIVISOR: u32 = 3;
+/// If a yield returns this soon, the thread had no other work.
+const IDLE_YIELD: Duration = Duration::from_micros(50);
+/// The steps that are enough for a handshake and a first request.
+const EARLY_STEPS: u8 = 12;
+
+/// How far a connection has come.
+#[derive(Clone, Copy)]
+enum Stage {
+    /// Nothing has been read from it. With TLS, its next step may need a signature.
+    New,
+    /// It has taken fewer than [`EARLY_STEPS`] since.
+    Early,
+    Late,
+}
+
+/// Runs provisional connections on one task.
+pub struct Scheduler(UnboundedSender<Event>);
+
+enum Event {
+    Accepted(u64, Box<Entry>),
+    Woken(u64),
+}
+
+struct Entry {
+    connection: Arc<Connection>,
+    serving: BoxFuture<'static, ()>,
+    evicted: Evicted,
+    waker: Waker,
+    address: IpAddr,
+    /// The steps since the first bytes were read.
+    steps: u8,
+    /// Its place, while it waits for a step.
+    queued: Option<(Stage, u64)>,
+}
+
+struct Wakeup(u64, UnboundedSender<Event>);
+
+impl Wake for Wakeup {
+    fn wake(self: Arc<Self>) {
+        let _ = self.1.send(Event::Woken(self.0));
+    }
+}
+
+impl Scheduler {
+    /// Starts the task. It ends when the scheduler and all its connections are gone.
+    pub fn start() -> Self {
+        let (sender, events) = mpsc::unbounded_channel();
+        tokio::spawn(State::default().run(events));
+        Self(sender)
+    }
+
+    /// Runs `serving` to its end, unless the connection is evicted.
+    pub fn add(
+        &self,
+        connection: Arc<Connection>,
+        address: IpAddr,
+        evicted: Evicted,
+        serving: BoxFuture<'static, ()>,
+    ) {
+        let (id, address) = (connection.slot.id, network_of(address));
+        let waker = Arc::new(Wakeup(id, self.0.clone())).into();
+        let entry = Entry { connection, serving, evicted, waker, address, steps: 0, queued: None };
+        let _ = self.0.send(Event::Accepted(id, Box::new(entry)));
+    }
+}
+
+/// One IPv6 host usually has a whole /64 to choose its addresses from.
+fn network_of(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
+    }
+}
+
+#[derive(Default)]
+struct State {
+    entries: HashMap<u64, Box<Entry>>,
+    /// One for each [`Stage`].
+    queues: [Queue; 3],
+    next_ticket: u64,
+}
+
+impl State {
+    async fn run(mut self, mut events: UnboundedReceiver<Event>) {
+        // The time that steps have taken, and may take, since the scheduler was last idle.
+        let (mut spent, mut allowed) = (Duration::ZERO, IDLE_SLICE);
+        loop {
+            while let Ok(event) = events.try_recv() {
+                self.handle(event);
+            }
+            if spent >= allowed || !coop::has_budget_remaining() {
+                let began = Instant::now();
+                yield_now().await;
+                let away = began.elapsed();
+                allowed = match away < IDLE_YIELD {
+                    true => spent + IDLE_SLICE,
+                    false => (allowed + away / SHARE_DIVISOR).min(spent + MAX_SLICE),
+                };
+                // A step during which the process was paused must not stop the others for as long.
+                allowed = allowed.max(spent.saturating_sub(MAX_SLICE));
+            } else if let Some((stage, id)) = self.next() {
+                let took = self.step(id).min(MAX_SLICE);
+                self.queues[stage].spent += took;
+                spent += took;
+            } else {
+                let Some(event) = events.recv().await else { return };
+                self.handle(event);
+                (spent, allowed) = (Duration::ZERO, IDLE_SLICE);
+            }
+        }
+    }
+
+    /// Queues a connection for a step. One that has been evicted is closed at once.
+    fn handle(&mut self, event: Event) {
+        let id = match event {
+            Event::Accepted(id, entry) => {
+                self.entries.insert(id, entry);
+                id
+            }
+            Event::Woken(id) => id,
+        };
+        let Some(entry) = self.entries.get_mut(&id) else { return };
+        let evicted = coop::unconstrained(&mut entry.evicted);
+        if std::pin::pin!(evicted).poll_unpin(&mut Context::from_waker(&entry.waker)).is_ready() {
+            if let Some((stage, ticket)) = entry.queued {
+                self.queues[stage as usize].remove(entry.address, ticket);
+            }
+            self.entries.remove(&id);
+        } else if entry.queued.is_none() {
+            self.next_ticket += 1;
+            let (stage, ticket) = match entry.steps {
+                0 => (Stage::New, u64::MAX - self.next_ticket),
+                1..EARLY_STEPS => (Stage::Early, u64::MAX - self.next_ticket),
+                _ => (Stage::Late, self.next_ticket),
+            };
+            entry.queued = Some((stage, ticket));
+            self.queues[stage as usize].push(entry.address, ticket, id);
+        }
+    }
+
+    /// The next connection of the stage that has had the least time, and that stage's index.
+    fn next(&mut self) -> Option<(usize, u64)> {
+        let mut stages = [0, 1, 2];
+        stages.sort_by_key(|&stage| self.queues[stage].spent);
+        let (stage, id) = stages.into_iter().find_map(|at| Some((at, self.queues[at].pop()?)))?;
+        // A stage with nothing to do saves up no time.
+        let least = self.queues[stage].spent;
+        self.queues.iter_mut().for_each(|queue| queue.spent = queue.spent.max(least));
+        Some((stage, id))
+    }
+
+    /// Polls one connection. Returns the time to count for that.
+    fn step(&mut self, id: u64) -> Duration {
+        let mut entry = self.entries.remove(&id).expect("a queued connection has an entry");
+        let began = Instant::now();
+        let is_open = entry.serving.poll_unpin(&mut Context::from_waker(&entry.waker)).is_pending();
+        if entry.connection.is_confirmed() {
+            if is_open {
+                tokio::spawn(entry.serving);
+            }
+            return Duration::ZERO;
+        }
+        if is_open {
+            entry.steps = entry.steps.saturating_add(entry.connection.socket.has_read().into());
+            entry.queued = None;
+            self.entries.insert(id, entry);
+        }
+        began.elapsed()
+    }
+}
+
+/// The connections of one stage that wait for a step.
+#[derive(Default)]
+struct Queue {
+    /// The keys of `waiting`, in the order of their turns.
+    addresses: VecDeque<IpAddr>,
+    /// Each address's connections, by ticket. The lowest ticket goes first.
+    waiting: HashMap<IpAddr, BTreeMap<u64, u64>>,
+    spent: Duration,
+}
+
+impl Queue {
+    fn push(&mut self, address: IpAddr, ticket: u64, id: u64) {
+        let waiting = self.waiting.entry(address).or_insert_with(|| {
+            self.addresses.push_back(address);
+            BTreeMap::new()
+        });
+        waiting.insert(ticket, id);
+    }
+
+    fn remove(&mut self, address: IpAddr, ticket: u64) {
+        self.waiting.get_mut(&address).and_then(|waiting| waiting.remove(&ticket));
+    }
+
+    fn pop(&mut self) -> Option<u64> {
+        loop {
+            let address = self.addresses.pop_front()?;
+            if let Some((_, id)) = self.waiting.get_mut(&address)?.pop_first() {
+                self.addresses.push_back(address);
+                return Some(id);
+            }
+            self.waiting.remove(&address);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn addresses_take_turns_however_many_connections_each_has() {
+        let [flood, client] = ["2001:db8::1", "2001:db8:1::1"].map(|it| it.parse().unwrap());
+        assert_eq!(network_of(flood), network_of("2001:db8::2".parse().unwrap()));
+        let mut queue = Queue::default();
+        (0..100).for_each(|id| queue.push(network_of(flood), id, id));
+        queue.push(network_of(client), 100, 100);
+        queue.remove(network_of(flood), 1);
+        assert_eq!([queue.pop(), queue.pop(), queue.pop()], [Some(0), Some(100), Some(2)]);
+    }
+}
