@@ -144,18 +144,24 @@ impl Api {
 
     async fn handle(&self, route: Route<'_>, input: Input<'_>) -> Result<Response, Problem> {
         let access = self.check_access(route, &input.head.headers);
-        if access.is_err() || route.role.is_none() {
-            match input.peer.is_confirmed() {
-                true => self.admit_anonymous().await,
-                // The server shares out the steps of such a connection. This makes each short.
-                false => yield_now().await,
+        let peer = input.peer;
+        if peer.is_confirmed() {
+            if access.is_err() || route.role.is_none() {
+                self.admit_anonymous().await;
             }
+        } else if matches!(
+            route.endpoint,
+            Endpoint::Metrics | Endpoint::Openapi | Endpoint::Console
+        ) {
+            peer.defer().await;
         }
         let role = access?;
         route.check_method(&input.head.method)?;
         // A server that is overloaded must still be able to say that it is alive, and how busy.
         let _permits = route.role.map(|_| self.admit(route, role, &input)).transpose()?;
-        let peer = input.peer;
+        if route.role.is_some() {
+            peer.on_own_task().await;
+        }
         let response = self.dispatch(route, input).await?;
         if route.endpoint == Endpoint::Write || !peer.is_confirmed() {
             return Ok(response);

@@ -5,6 +5,7 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::Poll;
 use std::time::Duration;
 
 use http::HeaderValue;
@@ -16,6 +17,7 @@ use tidemark_api::{Code, Outcome};
 use tidemark_bucket::while_clock_is_valid;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::task::yield_now;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
@@ -37,6 +39,7 @@ pub(super) struct Connection {
     pub socket: Socket,
     pub slot: Slot,
     over_limit: AtomicBool,
+    deferred: AtomicBool,
     /// The whole server's budget of HTTP/2 streams.
     streams: Budget,
     unsent: UnsentOfConnection,
@@ -44,13 +47,18 @@ pub(super) struct Connection {
 
 impl Connection {
     pub fn new(stream: TcpStream, slot: Slot, streams: Budget) -> Self {
-        let (over_limit, unsent) = Default::default();
-        Self { socket: Socket::new(stream), slot, over_limit, streams, unsent }
+        let (over_limit, deferred, unsent) = Default::default();
+        Self { socket: Socket::new(stream), slot, over_limit, deferred, streams, unsent }
     }
 
     /// Whether a request on this connection has passed the check of its token.
     pub fn is_confirmed(&self) -> bool {
         self.slot.is_confirmed()
+    }
+
+    /// Whether [`Peer::defer`] has been called.
+    pub fn is_deferred(&self) -> bool {
+        self.deferred.load(Ordering::Relaxed)
     }
 
     /// Room for one more stream. A client without a valid token gets none.
@@ -92,6 +100,25 @@ impl Peer<'_> {
     /// Whether a request on this connection has passed the check of its token.
     pub fn is_confirmed(&self) -> bool {
         self.connection.is_confirmed()
+    }
+
+    /// Lets newer provisional connections go ahead of this one, from now on.
+    pub async fn defer(&self) {
+        self.connection.deferred.store(true, Ordering::Relaxed);
+        yield_now().await;
+    }
+
+    /// Waits until a confirmed connection has its own task, where it may do long work.
+    pub async fn on_own_task(&self) {
+        // The new task polls the request again, but only if it has been woken.
+        poll_fn(|context| {
+            if !self.connection.socket.has_read_limit() {
+                return Poll::Ready(());
+            }
+            context.waker().wake_by_ref();
+            Poll::Pending
+        })
+        .await;
     }
 
     /// The connection's answers that the client has not read yet.

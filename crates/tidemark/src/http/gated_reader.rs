@@ -21,6 +21,8 @@ const FRAME_HEADER_SIZE: usize = 9;
 const MAX_FRAME_SIZE: usize = 16 << 10;
 /// More than `h2` accepts for one head.
 const MAX_FRAMES_PER_HEAD: usize = 8;
+/// The most headers that are decoded for a client that has shown no valid token.
+const MAX_PROVISIONAL_HEADERS: usize = 256;
 /// No call uses trailers, but `h2` keeps them, decoded, for as long as their stream is open.
 const MAX_TRAILERS_SIZE: usize = 128;
 
@@ -30,6 +32,8 @@ const RST_STREAM: u8 = 3;
 const PUSH_PROMISE: u8 = 5;
 const CONTINUATION: u8 = 9;
 const END_HEADERS: u8 = 4;
+const PADDED: u8 = 8;
+const PRIORITY: u8 = 32;
 const CANCEL: u8 = 8;
 
 /// Whether `h2` may read, and what it found when it last tried.
@@ -71,6 +75,7 @@ pub struct GatedReader<'a, S> {
     last_stream_id: u32,
     gate: &'a Mutex<ReadGate>,
     passed: &'a Mutex<Passed>,
+    is_confirmed: &'a (dyn Fn() -> bool + Sync),
 }
 
 /// A whole frame, or all the frames of one head.
@@ -87,9 +92,10 @@ impl<'a, S> GatedReader<'a, S> {
         unread: Bytes,
         gate: &'a Mutex<ReadGate>,
         passed: &'a Mutex<Passed>,
+        is_confirmed: &'a (dyn Fn() -> bool + Sync),
     ) -> Self {
         let (released, unread) = (PREFACE_SIZE.min(unread.len()), BytesMut::from(&*unread));
-        Self { stream, unread, released, last_stream_id: 0, gate, passed }
+        Self { stream, unread, released, last_stream_id: 0, gate, passed, is_confirmed }
     }
 
     /// Releases the frames that have arrived, up to the second head.
@@ -99,6 +105,13 @@ impl<'a, S> GatedReader<'a, S> {
             let Some(unit) = first_unit(&self.unread[self.released..])? else { break };
             if unit.kind == HEADERS && std::mem::replace(&mut has_head, true) {
                 break;
+            }
+            if unit.kind == HEADERS
+                && !(self.is_confirmed)()
+                && count_headers(&self.unread[self.released..][..unit.size])
+                    > MAX_PROVISIONAL_HEADERS
+            {
+                return Err(io::Error::new(io::ErrorKind::InvalidData, "too many headers"));
             }
             self.released += unit.size;
             passed.cost += usize::from(unit.kind != DATA || unit.size < 1024);
@@ -145,6 +158,53 @@ fn first_unit(bytes: &[u8]) -> io::Result<Option<Unit>> {
         }
     }
     Err(io::Error::new(io::ErrorKind::InvalidData, "the client's frames break the protocol"))
+}
+
+/// How many headers the whole `frames` of one head hold, at a small part of the cost of decoding.
+fn count_headers(mut frames: &[u8]) -> usize {
+    let mut block = Vec::new();
+    while !frames.is_empty() {
+        let (length, kind, flags) = (frames.get_uint(3) as usize, frames.get_u8(), frames.get_u8());
+        let (payload, rest) = frames[4..].split_at(length);
+        let has = |flag| usize::from(kind == HEADERS && flags & flag != 0);
+        let padding = has(PADDED) * usize::from(payload.first().copied().unwrap_or(0));
+        let fragment = has(PADDED) + 5 * has(PRIORITY)..length.saturating_sub(padding);
+        block.extend_from_slice(payload.get(fragment).unwrap_or_default());
+        frames = rest;
+    }
+    let mut block = &*block;
+    std::iter::from_fn(|| skip_header(&mut block)).count()
+}
+
+/// Skips one of HPACK's representations (RFC 7541, section 6), unless it is incomplete.
+fn skip_header(block: &mut &[u8]) -> Option<()> {
+    let strings = match *block.first()? {
+        0x80.. => take_integer(block, 0x7f).map(|_| 0)?,
+        0x40..0x80 => 1 + usize::from(take_integer(block, 0x3f)? == 0),
+        0x20..0x40 => take_integer(block, 0x1f).map(|_| 0)?,
+        _ => 1 + usize::from(take_integer(block, 0x0f)? == 0),
+    };
+    for _ in 0..strings {
+        let length = take_integer(block, 0x7f)?;
+        *block = block.get(length..)?;
+    }
+    Some(())
+}
+
+/// Reads an integer whose first byte has these bits for it (RFC 7541, section 5.1).
+fn take_integer(block: &mut &[u8], mask: u8) -> Option<usize> {
+    let mut value = usize::from(block.try_get_u8().ok()? & mask);
+    if value < usize::from(mask) {
+        return Some(value);
+    }
+    for shift in [0, 7, 14, 21] {
+        let byte = block.try_get_u8().ok()?;
+        value += usize::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(value);
+        }
+    }
+    None
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for GatedReader<'_, S> {
@@ -196,11 +256,24 @@ mod tests {
         [&[0, 0, payload.len() as u8, kind, flags, 0, 0, 0, stream_id], payload].concat()
     }
 
+    #[test]
+    fn headers_are_counted_across_frames_and_without_padding() {
+        // An indexed header, one with a literal name, and one with a value of 128 bytes.
+        let block = [&b"\x82\x40\x01a\x01b\x04\x7f\x01"[..], &[0x82; 128]].concat();
+        let first = [&[2, 0, 0, 0, 0, 0], &block[..4], &[0x82; 2]].concat();
+        let head = [
+            frame(HEADERS, PADDED | PRIORITY, 1, &first),
+            frame(CONTINUATION, END_HEADERS, 1, &block[4..]),
+        ];
+        assert_eq!(count_headers(&head.concat()), 3);
+        assert_eq!(count_headers(&frame(HEADERS, PADDED | PRIORITY, 1, &[200])), 0);
+    }
+
     #[tokio::test]
     async fn heads_pass_whole_and_one_at_a_time_and_long_trailers_cancel_their_stream() {
         let (gate, passed) = (Mutex::new(ReadGate::Allowed), Mutex::default());
         let (mut client, server) = duplex(1 << 16);
-        let mut reader = GatedReader::new(server, Bytes::new(), &gate, &passed);
+        let mut reader = GatedReader::new(server, Bytes::new(), &gate, &passed, &|| true);
         let mut read = || {
             let mut bytes = Vec::with_capacity(1 << 16);
             gate.lock().resume();

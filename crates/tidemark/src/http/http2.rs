@@ -75,13 +75,15 @@ pub async fn serve<S: AsyncRead + AsyncWrite + Unpin + Send>(
 ) -> Result<(), h2::Error> {
     let (gate, passed) = (&Mutex::new(ReadGate::Allowed), &Mutex::default());
     let (incoming, outgoing) = tokio::io::split(stream);
+    let is_confirmed = || connection.is_confirmed();
+    let incoming = GatedReader::new(incoming, unread, gate, passed, &is_confirmed);
     let handshake = Builder::new()
         .max_concurrent_streams(MAX_STREAMS)
         .max_header_list_size(BUFFER_SIZE as u32)
         .max_send_buffer_size(BUFFER_SIZE)
         .initial_window_size(STREAM_WINDOW)
         .initial_connection_window_size(CONNECTION_WINDOW)
-        .handshake(tokio::io::join(GatedReader::new(incoming, unread, gate, passed), outgoing));
+        .handshake(tokio::io::join(incoming, outgoing));
     let protocol = Mutex::new(handshake.await?);
     Http2Connection { protocol, gate, passed, backlog: Mutex::default(), connection, handler }
         .run()

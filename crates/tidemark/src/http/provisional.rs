@@ -17,11 +17,11 @@
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::net::{IpAddr, Ipv6Addr};
+use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Wake, Waker};
 use std::time::{Duration, Instant};
 
-use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::task::{coop, yield_now};
@@ -32,7 +32,7 @@ use super::slots::Evicted;
 /// How long steps may follow one another on a thread that has nothing else to do.
 const IDLE_SLICE: Duration = Duration::from_millis(1);
 /// The same on a thread that is busy, however long its other tasks have taken.
-const MAX_SLICE: Duration = Duration::from_millis(10);
+const MAX_SLICE: Duration = Duration::from_millis(25);
 /// For each unit of time that the other tasks take, the steps may take this fraction of one.
 const SHARE_DIVISOR: u32 = 3;
 /// If a yield returns this soon, the thread had no other work.
@@ -47,6 +47,7 @@ enum Stage {
     New,
     /// It has taken fewer than [`EARLY_STEPS`] since.
     Early,
+    /// It has taken more, or has asked for a page that is costly to send.
     Late,
 }
 
@@ -125,7 +126,7 @@ impl State {
             while let Ok(event) = events.try_recv() {
                 self.handle(event);
             }
-            if spent >= allowed || !coop::has_budget_remaining() {
+            if spent >= allowed {
                 let began = Instant::now();
                 yield_now().await;
                 let away = began.elapsed();
@@ -157,8 +158,8 @@ impl State {
             Event::Woken(id) => id,
         };
         let Some(entry) = self.entries.get_mut(&id) else { return };
-        let evicted = coop::unconstrained(&mut entry.evicted);
-        if std::pin::pin!(evicted).poll_unpin(&mut Context::from_waker(&entry.waker)).is_ready() {
+        let evicted = pin!(coop::unconstrained(&mut entry.evicted));
+        if evicted.poll(&mut Context::from_waker(&entry.waker)).is_ready() {
             if let Some((stage, ticket)) = entry.queued {
                 self.queues[stage as usize].remove(entry.address, ticket);
             }
@@ -166,6 +167,7 @@ impl State {
         } else if entry.queued.is_none() {
             self.next_ticket += 1;
             let (stage, ticket) = match entry.steps {
+                _ if entry.connection.is_deferred() => (Stage::Late, self.next_ticket),
                 0 => (Stage::New, u64::MAX - self.next_ticket),
                 1..EARLY_STEPS => (Stage::Early, u64::MAX - self.next_ticket),
                 _ => (Stage::Late, self.next_ticket),
@@ -186,18 +188,16 @@ impl State {
         Some((stage, id))
     }
 
-    /// Polls one connection. Returns the time to count for that.
+    /// Polls one connection. Returns how long that took.
     fn step(&mut self, id: u64) -> Duration {
         let mut entry = self.entries.remove(&id).expect("a queued connection has an entry");
         let began = Instant::now();
-        let is_open = entry.serving.poll_unpin(&mut Context::from_waker(&entry.waker)).is_pending();
-        if entry.connection.is_confirmed() {
-            if is_open {
-                tokio::spawn(entry.serving);
-            }
-            return Duration::ZERO;
-        }
-        if is_open {
+        // The runtime's own budget would end a slice after a few connections.
+        let serving = pin!(coop::unconstrained(&mut entry.serving));
+        let is_open = serving.poll(&mut Context::from_waker(&entry.waker)).is_pending();
+        if is_open && entry.connection.is_confirmed() {
+            tokio::spawn(entry.serving);
+        } else if is_open {
             entry.steps = entry.steps.saturating_add(entry.connection.socket.has_read().into());
             entry.queued = None;
             self.entries.insert(id, entry);

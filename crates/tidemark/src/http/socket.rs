@@ -46,6 +46,11 @@ impl Socket {
         (result, read)
     }
 
+    /// Whether [`Self::with_read_limit`] is running.
+    pub fn has_read_limit(&self) -> bool {
+        self.0.lock().read_limit.is_some()
+    }
+
     /// Whether [`Self::with_read_limit`] has read any bytes.
     pub fn has_read(&self) -> bool {
         self.0.lock().has_read

@@ -69,9 +69,12 @@ impl Unsent {
         memory: AnswerMemory,
     ) -> Option<[Permit; 2]> {
         let is_tiny = size <= TINY_SIZE;
-        let is_scarce =
-            if is_tiny { self.has_too_many_tiny() } else { memory.used > self.max_bytes / 3 * 2 };
+        let is_scarce = match is_tiny {
+            true => self.tiny.used() > self.max_bytes,
+            false => memory.used > self.max_bytes / 3 * 2,
+        };
         let (held, share) = match size <= SMALL_SIZE {
+            true if is_tiny && self.has_too_many_tiny() => (&connection.small, 0),
             true => (&connection.small, self.max_bytes / 16),
             false => (&connection.large, self.max_bytes / 2),
         };
@@ -85,15 +88,16 @@ impl Unsent {
     pub fn time_to_read(&self, size: Option<usize>, memory: AnswerMemory) -> Option<Duration> {
         let holds_scarce_memory = match size.unwrap_or(usize::MAX) {
             ..MIN_COUNTED_SIZE => false,
-            MIN_COUNTED_SIZE..=TINY_SIZE => self.tiny.used() / 2 > self.max_bytes,
+            MIN_COUNTED_SIZE..=TINY_SIZE => self.has_too_many_tiny(),
             size => size <= SMALL_SIZE && memory.is_reserve_low,
         };
         let timeout = holds_scarce_memory.then_some(SMALL_ANSWER_TIMEOUT);
         timeout.or(memory.is_exhausted.then_some(EXHAUSTED_TIMEOUT))
     }
 
+    /// Whether tiny answers go on piling up although each connection is held to its share.
     fn has_too_many_tiny(&self) -> bool {
-        self.tiny.used() > self.max_bytes
+        self.tiny.used() / 3 > self.max_bytes / 2
     }
 }
 

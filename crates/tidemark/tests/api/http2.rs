@@ -14,6 +14,7 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use crate::client::{Answer, Client};
+use crate::floods::start_with_tokens;
 use crate::{FIRST, SECOND, TEST_TIMEOUT, eventually, set, start};
 
 /// One connection, by prior knowledge.
@@ -178,6 +179,75 @@ async fn a_client_without_a_token_can_hold_only_a_few_answers() {
     let head = Request::get("http://test/v1/status").header("authorization", "Bearer eyes");
     client.send(head, None).answer().await.ok();
     client.get("/v1/status").answer().await.problem(401, "unauthenticated");
+}
+
+fn with_token(head: Head, token: &str) -> Head {
+    head.header("authorization", format!("Bearer {token}"))
+}
+
+#[tokio::test]
+async fn a_new_connection_with_a_token_may_open_all_its_streams_at_once() {
+    let (cluster, _) = start_with_tokens(&[]).await;
+    let proxy = Connection::open(&cluster, FIRST, WINDOW).await;
+    let call = |index: usize| match index % 100 {
+        1 => (proxy.get("/readyz"), 200),
+        2 => (proxy.get("/v1/status"), 401),
+        3 => (proxy.send(with_token(write_head(), "eyes"), write_body("k")), 403),
+        _ => (proxy.send(with_token(write_head(), "hands"), write_body("k")), 200),
+    };
+    let check = async |(pending, status): (Pending, u16)| {
+        let answer = pending.answer().await;
+        // A slow machine may have to shed some.
+        let is_shed = answer.status == 429 && !answer.body.contains("too many");
+        assert!(answer.status == status || is_shed, "{}", answer.body);
+    };
+    join_all((0..2000).map(call).map(check)).await;
+}
+
+#[tokio::test]
+async fn too_many_headers_fail_only_their_own_request() {
+    let (cluster, _) = start_with_tokens(&[]).await;
+    let connection = Connection::open(&cluster, FIRST, WINDOW).await;
+    let write = |headers| {
+        let head = (0..headers).fold(write_head(), |head, _| head.header("a", ""));
+        connection.send(with_token(head, "hands"), write_body("k")).answer()
+    };
+    write(99).await.ok();
+    write(1500).await.refused(413, "too_large");
+    write(0).await.ok();
+}
+
+#[tokio::test]
+async fn watches_leave_streams_for_writes() {
+    let (cluster, _) = start_with_tokens(&["--max-connections=64", "--max-requests=64"]).await;
+    let proxy = Connection::open(&cluster, FIRST, WINDOW).await;
+    let watch = || with_token(Request::get("http://test/v1/tables/u/watch"), "eyes");
+    let mut watches = Vec::new();
+    while let Ok(watch) = proxy.send(watch(), None).0.await {
+        watches.push(watch);
+    }
+    let write = |_| proxy.send(with_token(write_head(), "hands"), write_body("k")).answer();
+    join_all((0..16).map(write)).await.iter().for_each(|answer| drop(answer.ok()));
+}
+
+#[tokio::test]
+async fn connections_that_read_nothing_leave_room_for_small_answers() {
+    let (cluster, client) = start(1, &["--max-bytes", "16MiB"]).await;
+    client.write(&[set("large", "v".repeat(60_000))]).await.ok();
+    let target = "/v1/tables/t/rows/large?timeout_ms=60000";
+    let mut unread = Vec::new();
+    // Alone, each would fill the budget.
+    for _ in 0..8 {
+        let connection = Connection::open(&cluster, FIRST, 0).await;
+        unread.push(join_all((0..300).map(|_| connection.get(target).0)).await);
+        if unread.len() == 1 {
+            client.get(target).await.ok();
+        }
+    }
+    // The budget is not exhausted, so only the short time for small answers can free this much.
+    let reserved = async || client.metric("tidemark_answer_bytes").await.unwrap();
+    eventually("some is free", async || reserved().await <= f64::from(15 << 20)).await;
+    client.get(target).await.ok();
 }
 
 #[tokio::test]

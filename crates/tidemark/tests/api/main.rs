@@ -5,6 +5,7 @@ mod client;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod clock;
 mod dev;
+mod floods;
 mod folder;
 mod hostile;
 mod http2;

@@ -1,0 +1,215 @@
+//! Clients with no token, or one that may only read, which take all the CPU, memory or places that
+//! they can.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde_json::json;
+use tidemark_lab::cluster::{Cluster, Extras, Node, raise_open_file_limit};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::rustls::crypto::aws_lc_rs;
+use tokio_rustls::rustls::{ClientConfig, ClientConnection, RootCertStore};
+
+use crate::client::Client;
+use crate::{FIRST, TEST_TIMEOUT, config, eventually, set};
+
+const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
+const HEADERS: u8 = 1;
+const PING: u8 = 6;
+/// The flags of a request that has no body.
+const WHOLE: u8 = 5;
+/// `GET /`, compressed.
+const GET: &[u8] = b"\x82\x86\x84";
+
+/// A replica and a compactor that ask for the token `eyes` or `hands`, and a client with neither.
+pub async fn start_with_tokens(flags: &[&str]) -> (Cluster, Client) {
+    raise_open_file_limit();
+    let tokens = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&tokens, "read eyes\nwrite hands").unwrap();
+    let token_flags = ["--token-file", tokens.path().to_str().unwrap()];
+    let mut config = config(1, &[&token_flags, flags].concat());
+    config.compactor = Extras::args(token_flags);
+    let cluster = Cluster::start(config).await.unwrap();
+    let client = Client::of(&cluster, FIRST);
+    (cluster, client)
+}
+
+fn frame(kind: u8, flags: u8, stream_id: u32, payload: &[u8]) -> Vec<u8> {
+    let length = (payload.len() as u32).to_be_bytes();
+    [&length[1..], &[kind, flags], &stream_id.to_be_bytes(), payload].concat()
+}
+
+/// The start of a connection, and `count` requests with this head.
+fn requests(count: u32, head: &[u8]) -> Vec<u8> {
+    let frames = (0..count).flat_map(|index| frame(HEADERS, WHOLE, 1 + 2 * index, head));
+    PREFACE.iter().copied().chain(frames).collect()
+}
+
+async fn connect(cluster: &Cluster, node: Node, count: usize) -> Vec<TcpStream> {
+    let mut sockets = Vec::new();
+    for _ in 0..count {
+        sockets.push(TcpStream::connect(cluster.address(node)).await.unwrap());
+    }
+    sockets
+}
+
+/// Waits until the server has read all that was sent before, or has closed the connection.
+async fn ping(socket: &mut TcpStream) {
+    let _ = socket.write_all(&frame(PING, 0, 0, b"the last")).await;
+    let mut received = Vec::new();
+    while !received.windows(8).any(|bytes| bytes == b"the last")
+        && timeout(TEST_TIMEOUT, socket.read_buf(&mut received)).await.unwrap().unwrap_or(0) > 0
+    {
+    }
+}
+
+/// Makes 800 connections send `flood` and end, all at once, just ahead of a token holder's request.
+/// That request must not wait for all of them. It asks for the server's own count of them, so the
+/// test measures no time.
+async fn expect_to_overtake(cluster: &Cluster, http: reqwest::Client, url: &str, flood: &[u8]) {
+    let status = async || http.get(format!("{url}/v1/status")).bearer_auth("eyes").send().await;
+    eventually("the token is taken", async || status().await.is_ok_and(|it| it.status() == 200))
+        .await;
+    let open_connections = async || {
+        let answer = http.get(format!("{url}/metrics")).send().await.unwrap();
+        let text = answer.text().await.unwrap();
+        let value = text.lines().find_map(|line| line.strip_prefix("tidemark_http_connections "));
+        value.unwrap().parse::<f64>().unwrap()
+    };
+    let mut strangers = connect(cluster, FIRST, 800).await;
+    eventually("all are accepted", async || open_connections().await > 800.0).await;
+
+    cluster.pause(FIRST).unwrap();
+    sleep(Duration::from_millis(100)).await;
+    for stranger in &mut strangers {
+        stranger.write_all(flood).await.unwrap();
+        stranger.shutdown().await.unwrap();
+    }
+    let resume = async {
+        sleep(Duration::from_millis(100)).await;
+        cluster.resume(FIRST).unwrap();
+    };
+    let (left, ()) = tokio::join!(open_connections(), resume);
+    assert!(left > 50.0, "the token holder waited until only {left} connections were left");
+}
+
+#[tokio::test]
+async fn a_token_holder_does_not_wait_for_the_first_requests_of_new_connections() {
+    let (cluster, _) = start_with_tokens(&[]).await;
+    let http = reqwest::Client::builder().no_proxy().http2_prior_knowledge().build().unwrap();
+    let head = [GET, b"\x40\x01a\x00", &[0xbe; 200]].concat();
+    expect_to_overtake(&cluster, http, &cluster.url(FIRST), &requests(20, &head)).await;
+}
+
+#[tokio::test]
+async fn a_token_holder_does_not_wait_for_tls_handshakes() {
+    let (cluster, _) = start_with_tokens(&[]).await;
+    // The slowest kind of key that can be made here.
+    let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P384_SHA384).unwrap();
+    let names = rcgen::CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
+    let cert = names.self_signed(&key).unwrap();
+    let files = [
+        ("--tls-cert", cert.pem()),
+        ("--tls-key", key.serialize_pem()),
+        ("--token-file", "read eyes".to_owned()),
+    ];
+    let flags = files.map(|(flag, text)| {
+        let path = cluster.dir().join(&flag[2..]);
+        std::fs::write(&path, text).unwrap();
+        format!("{flag}={}", path.display())
+    });
+    cluster.set_extras(FIRST, Extras::args(flags.iter().map(String::as_str)));
+    cluster.restart(FIRST).await.unwrap();
+
+    let config = ClientConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()));
+    let config = config.with_safe_default_protocol_versions().unwrap();
+    let config = config.with_root_certificates(RootCertStore::empty()).with_no_client_auth();
+    let mut tls = ClientConnection::new(Arc::new(config), "test".try_into().unwrap()).unwrap();
+    let mut hello = Vec::new();
+    tls.write_tls(&mut hello).unwrap();
+
+    let root = reqwest::Certificate::from_der(cert.der()).unwrap();
+    let https = reqwest::Client::builder().no_proxy().tls_certs_only([root]).build().unwrap();
+    let url = format!("https://{}", cluster.address(FIRST));
+    expect_to_overtake(&cluster, https, &url, &hello).await;
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn streams_without_a_token_take_bounded_memory() {
+    let (cluster, _) = start_with_tokens(&[]).await;
+    for node in [FIRST, Node::Compactor(0)] {
+        let before = cluster.usage(node).rss_bytes;
+        let mut strangers = connect(&cluster, node, 400).await;
+        // A window of 0, so that no answer can leave.
+        let mut flood = requests(2000, GET);
+        flood.splice(PREFACE.len()..PREFACE.len(), frame(4, 0, 0, &[0, 4, 0, 0, 0, 0]));
+        for stranger in &mut strangers {
+            let _ = stranger.write_all(&flood).await;
+        }
+        for stranger in &mut strangers {
+            ping(stranger).await;
+        }
+        let grown = cluster.usage(node).rss_bytes.saturating_sub(before) >> 20;
+        assert!(grown < 256, "{node:?} took {grown} MiB");
+    }
+}
+
+#[tokio::test]
+async fn a_client_that_breaks_the_protocol_adds_nothing_to_the_log() {
+    let (cluster, _) = start_with_tokens(&[]).await;
+    let stranger = &mut connect(&cluster, FIRST, 1).await[0];
+    let unasked_acks = frame(PING, 1, 0, b"not sent").repeat(1000);
+    stranger.write_all(&[PREFACE, &unasked_acks].concat()).await.unwrap();
+    ping(stranger).await;
+    assert!(cluster.log(FIRST).lines().count() < 100);
+}
+
+#[tokio::test]
+async fn a_scraper_without_a_token_is_told_to_reconnect_and_loses_no_answer() {
+    let (_cluster, scraper) = start_with_tokens(&[]).await;
+    let mut connection = scraper.connect().await;
+    for _ in 0..1000 {
+        connection.send(scraper.request("GET", "/metrics", "")).await;
+        let answer = connection.answer().await;
+        assert_eq!(answer.status, 200);
+        if answer.headers.get("connection").is_some_and(|value| value == "close") {
+            return;
+        }
+    }
+    panic!("the connection was never closed");
+}
+
+#[tokio::test]
+async fn a_read_token_cannot_take_what_writes_need() {
+    let large_write = [set("large", "v".repeat(60_000))];
+    // Each limit, the length that the heads announce, and how much of that is sent.
+    for (limit, announced, sent) in [
+        ("--max-requests=16", 100, 0),
+        ("--max-connections=16", 100, 0),
+        ("--max-bytes=1MiB", 80 << 10, 0),
+        ("--max-bytes=1MiB", 80 << 10, (80 << 10) - 1),
+    ] {
+        let (_cluster, nobody) = start_with_tokens(&[limit]).await;
+        let [reader, writer] =
+            ["eyes", "hands"].map(|token| nobody.with("Authorization", &format!("Bearer {token}")));
+        let read = reader.request("POST", "/v1/read?timeout_ms=30000", vec![b' '; announced]);
+        let mut held = Vec::new();
+        for _ in 0..32 {
+            let mut connection = reader.connect().await;
+            connection.send(&read[..read.len() - announced + sent]).await;
+            held.push(connection);
+        }
+        eventually("the reads hold their places", async || {
+            nobody.metric("tidemark_http_requests_in_flight").await >= Some(9.0)
+        })
+        .await;
+        writer.write(&large_write).await.ok();
+        if limit.contains("bytes") && sent == 0 {
+            let names = json!({"rows": vec![json!({"table": "t", "key": "none"}); 1000]});
+            reader.post("/v1/read", names.to_string()).await.ok();
+        }
+    }
+}
