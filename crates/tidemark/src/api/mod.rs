@@ -145,15 +145,13 @@ impl Api {
     async fn handle(&self, route: Route<'_>, input: Input<'_>) -> Result<Response, Problem> {
         let access = self.check_access(route, &input.head.headers);
         let peer = input.peer;
-        if peer.is_confirmed() {
-            if access.is_err() || route.role.is_none() {
-                self.admit_anonymous().await;
+        if access.is_err() || route.role.is_none() {
+            let is_large_page =
+                matches!(route.endpoint, Endpoint::Metrics | Endpoint::Openapi | Endpoint::Console);
+            match peer.is_confirmed() {
+                true => self.admit_anonymous().await,
+                false => peer.admit_provisional(is_large_page).await,
             }
-        } else if matches!(
-            route.endpoint,
-            Endpoint::Metrics | Endpoint::Openapi | Endpoint::Console
-        ) {
-            peer.defer().await;
         }
         let role = access?;
         route.check_method(&input.head.method)?;

@@ -39,6 +39,7 @@ pub(super) struct Connection {
     pub socket: Socket,
     pub slot: Slot,
     over_limit: AtomicBool,
+    has_been_anonymous: AtomicBool,
     deferred: AtomicBool,
     /// The whole server's budget of HTTP/2 streams.
     streams: Budget,
@@ -47,8 +48,16 @@ pub(super) struct Connection {
 
 impl Connection {
     pub fn new(stream: TcpStream, slot: Slot, streams: Budget) -> Self {
-        let (over_limit, deferred, unsent) = Default::default();
-        Self { socket: Socket::new(stream), slot, over_limit, deferred, streams, unsent }
+        let (over_limit, has_been_anonymous, deferred, unsent) = Default::default();
+        Self {
+            socket: Socket::new(stream),
+            slot,
+            over_limit,
+            has_been_anonymous,
+            deferred,
+            streams,
+            unsent,
+        }
     }
 
     /// Whether a request on this connection has passed the check of its token.
@@ -56,9 +65,9 @@ impl Connection {
         self.slot.is_confirmed()
     }
 
-    /// Whether [`Peer::defer`] has been called.
+    /// Whether a provisional connection has done more than a client needs to before its token.
     pub fn is_deferred(&self) -> bool {
-        self.deferred.load(Ordering::Relaxed)
+        self.deferred.load(Ordering::Relaxed) || self.slot.is_costly()
     }
 
     /// Room for one more stream. A client without a valid token gets none.
@@ -102,10 +111,14 @@ impl Peer<'_> {
         self.connection.is_confirmed()
     }
 
-    /// Lets newer provisional connections go ahead of this one, from now on.
-    pub async fn defer(&self) {
-        self.connection.deferred.store(true, Ordering::Relaxed);
-        yield_now().await;
+    /// Waits until a provisional connection may be answered without a valid token. Its first such
+    /// request, as for a health check, does not wait unless it `is_costly`. After any other, newer
+    /// connections go ahead of this one.
+    pub async fn admit_provisional(&self, is_costly: bool) {
+        if self.connection.has_been_anonymous.swap(true, Ordering::Relaxed) || is_costly {
+            self.connection.deferred.store(true, Ordering::Relaxed);
+            yield_now().await;
+        }
     }
 
     /// Waits until a confirmed connection has its own task, where it may do long work.

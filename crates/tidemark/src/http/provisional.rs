@@ -47,7 +47,7 @@ enum Stage {
     New,
     /// It has taken fewer than [`EARLY_STEPS`] since.
     Early,
-    /// It has taken more, or has asked for a page that is costly to send.
+    /// It has taken more, or [`Connection::is_deferred`].
     Late,
 }
 

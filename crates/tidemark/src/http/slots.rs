@@ -138,6 +138,11 @@ impl Slot {
         }
     }
 
+    /// Whether the connection has been charged for more than a handshake and a head.
+    pub fn is_costly(&self) -> bool {
+        self.charged.load(Relaxed) > FREE_MEMORY
+    }
+
     /// Whether the connection has been provisional for so much traffic that it should be closed.
     pub fn should_close(&self) -> bool {
         !self.is_confirmed() && self.charged.load(Relaxed) >= CLOSING_CHARGE

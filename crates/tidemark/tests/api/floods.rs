@@ -13,7 +13,7 @@ use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::{ClientConfig, ClientConnection, RootCertStore};
 
 use crate::client::Client;
-use crate::{FIRST, TEST_TIMEOUT, config, eventually, set};
+use crate::{FIRST, TEST_TIMEOUT, config, eventually, set, start};
 
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
 const HEADERS: u8 = 1;
@@ -105,7 +105,8 @@ async fn a_token_holder_does_not_wait_for_the_first_requests_of_new_connections(
 
 #[tokio::test]
 async fn a_token_holder_does_not_wait_for_tls_handshakes() {
-    let (cluster, _) = start_with_tokens(&[]).await;
+    raise_open_file_limit();
+    let (cluster, _) = start(1, &[]).await;
     // The slowest kind of key that can be made here.
     let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P384_SHA384).unwrap();
     let names = rcgen::CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
