@@ -65,6 +65,11 @@ impl Connection {
         self.slot.is_confirmed()
     }
 
+    /// Lets newer provisional connections go ahead of this one, from now on.
+    pub fn defer(&self) {
+        self.deferred.store(true, Ordering::Relaxed);
+    }
+
     /// Whether a provisional connection has done more than a client needs to before its token.
     pub fn is_deferred(&self) -> bool {
         self.deferred.load(Ordering::Relaxed) || self.slot.is_costly()
@@ -116,7 +121,7 @@ impl Peer<'_> {
     /// connections go ahead of this one.
     pub async fn admit_provisional(&self, is_costly: bool) {
         if self.connection.has_been_anonymous.swap(true, Ordering::Relaxed) || is_costly {
-            self.connection.deferred.store(true, Ordering::Relaxed);
+            self.connection.defer();
             yield_now().await;
         }
     }

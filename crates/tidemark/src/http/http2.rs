@@ -153,10 +153,13 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
     }
 
     /// Charges a provisional connection for the streams that it has just opened, and adds them to
-    /// `total`. If there are any, that ends its step.
+    /// `total`. If there are any, or it wastes frames, that ends its step.
     fn poll_charge_streams(&self, context: &Context<'_>, total: &mut usize) -> Poll<()> {
-        let Passed { heads, .. } = std::mem::take(&mut *self.passed.lock());
-        if heads == 0 {
+        let heads = std::mem::take(&mut self.passed.lock().heads);
+        if self.passed.lock().cost > MAX_WASTE {
+            self.passed.lock().cost = 0;
+            self.connection.defer();
+        } else if heads == 0 {
             return Poll::Ready(());
         }
         *total += heads;
@@ -187,7 +190,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
                 response = self.handler.answer(request, &peer) => response,
                 _ = poll_fn(|context| reply.lock().poll_reset(context)) => return None,
             },
-            None => head_too_large().with_outcome(Outcome::Refused).into_response(),
+            None => {
+                self.connection.defer();
+                head_too_large().with_outcome(Outcome::Refused).into_response()
+            }
         };
         self.connection.charge_answer(&mut response);
 
