@@ -36,6 +36,8 @@ pub struct AnswerMemory {
 pub struct Unsent {
     max_bytes: usize,
     tiny: Budget,
+    /// Without the tiny ones.
+    small: Budget,
 }
 
 /// The unsent answers of one connection.
@@ -53,7 +55,7 @@ impl Default for UnsentOfConnection {
 impl Unsent {
     /// For a replica whose budget for answers is `max_bytes`.
     pub fn new(max_bytes: usize) -> Self {
-        Self { max_bytes, tiny: Budget::new(usize::MAX) }
+        Self { max_bytes, tiny: Budget::new(usize::MAX), small: Budget::new(usize::MAX) }
     }
 
     /// Whether an answer of `size` bytes needs [`Self::add`].
@@ -81,7 +83,8 @@ impl Unsent {
         if is_scarce && held.used() > share {
             return None;
         }
-        Some([held.take(size)?, self.tiny.take(if is_tiny { size } else { 0 })?])
+        let total = if is_tiny { &self.tiny } else { &self.small };
+        Some([held.take(size)?, total.take(if size <= SMALL_SIZE { size } else { 0 })?])
     }
 
     /// How long an answer may wait for its client, if memory is short. A stream has no `size`.
@@ -89,7 +92,12 @@ impl Unsent {
         let holds_scarce_memory = match size.unwrap_or(usize::MAX) {
             ..MIN_COUNTED_SIZE => false,
             MIN_COUNTED_SIZE..=TINY_SIZE => self.has_too_many_tiny(),
-            size => size <= SMALL_SIZE && memory.is_reserve_low,
+            // If reads in progress hold the memory, dropping answers would not help.
+            size => {
+                size <= SMALL_SIZE
+                    && memory.is_reserve_low
+                    && self.small.used() > self.max_bytes / 8
+            }
         };
         let timeout = holds_scarce_memory.then_some(SMALL_ANSWER_TIMEOUT);
         timeout.or(memory.is_exhausted.then_some(EXHAUSTED_TIMEOUT))
@@ -106,6 +114,20 @@ mod tests {
     use super::*;
 
     const MIB: usize = 1 << 20;
+
+    #[test]
+    fn small_answers_get_less_time_only_while_they_use_up_the_reserve() {
+        let (unsent, connection) = (Unsent::new(64 * MIB), UnsentOfConnection::default());
+        let plenty = AnswerMemory::default();
+        let low = AnswerMemory { is_reserve_low: true, ..plenty };
+        assert_eq!(unsent.time_to_read(Some(MIB), low), None);
+        let _held: Vec<_> = (0..12).map(|_| unsent.add(&connection, MIB, plenty)).collect();
+        assert_eq!(unsent.time_to_read(Some(MIB), plenty), None);
+        assert_eq!(unsent.time_to_read(Some(MIB), low), Some(SMALL_ANSWER_TIMEOUT));
+        for other in [Some(100), Some(TINY_SIZE), Some(2 * MIB), None] {
+            assert_eq!(unsent.time_to_read(other, low), None);
+        }
+    }
 
     #[test]
     fn a_connection_is_held_to_its_share_only_while_memory_is_scarce() {

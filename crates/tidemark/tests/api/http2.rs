@@ -244,7 +244,6 @@ async fn connections_that_read_nothing_leave_room_for_small_answers() {
             client.get(target).await.ok();
         }
     }
-    // The budget is not exhausted, so only the short time for small answers can free this much.
     let reserved = async || client.metric("tidemark_answer_bytes").await.unwrap();
     eventually("some is free", async || reserved().await <= f64::from(15 << 20)).await;
     client.get(target).await.ok();

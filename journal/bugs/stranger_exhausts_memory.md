@@ -1,0 +1,14 @@
+# Someone with no token made a replica take gigabytes
+
+**How it showed.** In the script `stranger_exhausts_memory`, a few kilobytes on each HTTP/2 connection made a replica take 1.5 GB.
+
+**The cause.** `h2` built every stream that one read held before any was refused. It kept half of a head in decoded form, a hundred times its size. And nothing
+counted the answers that such connections left unread.
+
+**The fix.** [`gated_reader.rs`](../../crates/tidemark/src/http/gated_reader.rs) gives `h2` one head at a time, and only whole. A connection that has shown no token is charged for
+all that it sends and is sent, and for each stream. Beyond 8 KiB each, they share 64 MiB, and the oldest costly one is closed to make room
+([`slots.rs`](../../crates/tidemark/src/http/slots.rs)). At 256 KiB a connection is asked to close, so that a scraper's charge does not grow without end.
+
+**The tests** are `streams_without_a_token_take_bounded_memory` in `crates/tidemark/tests/api/floods.rs`, and the unit tests of those two files.
+
+**The cost.** A scraper or health check that keeps its connection must open a new one after 256 KiB. HTTP/2 input is copied once more. The script's three cases peaked at 225, 505 and 281 MiB.
