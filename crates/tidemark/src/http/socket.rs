@@ -29,6 +29,9 @@ struct State {
     stream: TcpStream,
     /// During [`Socket::with_arrived_bytes`], how many of the arrived bytes have not been read.
     arrived: Option<usize>,
+    /// During [`Socket::with_read_limit`], how many more bytes may be read.
+    read_limit: Option<usize>,
+    has_read: bool,
     reads: u64,
     /// How often the socket was found nearly full.
     times_full: u64,
@@ -38,7 +41,35 @@ impl Socket {
     pub fn new(stream: TcpStream) -> Self {
         // This fails only on a connection that is dead already, as the first read will find.
         let _ = stream.set_nodelay(true);
-        Self(Arc::new(Mutex::new(State { stream, arrived: None, reads: 0, times_full: 0 })))
+        Self(Arc::new(Mutex::new(State {
+            stream,
+            arrived: None,
+            read_limit: None,
+            has_read: false,
+            reads: 0,
+            times_full: 0,
+        })))
+    }
+
+    /// Runs `poll`, whose reads yield once they have returned `limit` bytes. Also returns how many
+    /// they did return.
+    pub fn with_read_limit<T>(&self, limit: usize, poll: impl FnOnce() -> T) -> (T, usize) {
+        self.0.lock().read_limit = Some(limit);
+        let result = poll();
+        let mut state = self.0.lock();
+        let read = limit - state.read_limit.take().unwrap_or(limit);
+        state.has_read |= read > 0;
+        (result, read)
+    }
+
+    /// Whether [`Self::with_read_limit`] is running.
+    pub fn has_read_limit(&self) -> bool {
+        self.0.lock().read_limit.is_some()
+    }
+
+    /// Whether [`Self::with_read_limit`] has read any bytes.
+    pub fn has_read(&self) -> bool {
+        self.0.lock().has_read
     }
 
     /// How often the socket has been read, or `None` while bytes are waiting in it.
@@ -92,13 +123,27 @@ impl AsyncRead for Socket {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let State { stream, arrived, reads, times_full } = &mut *self.0.lock();
+        let State { stream, arrived, read_limit, reads, times_full, .. } = &mut *self.0.lock();
         match arrived {
             None => {
-                let room = buffer.remaining();
-                ready!(Pin::new(&mut *stream).poll_read(context, buffer))?;
-                let mut waiting = (room - buffer.remaining()) as u64;
-                if buffer.remaining() == 0 {
+                let room = buffer.remaining().min(read_limit.unwrap_or(usize::MAX));
+                let before = buffer.remaining();
+                match read_limit {
+                    None => ready!(Pin::new(&mut *stream).poll_read(context, buffer))?,
+                    Some(0) => {
+                        context.waker().wake_by_ref();
+                        return Poll::Pending;
+                    }
+                    Some(limit) => {
+                        let mut part = ReadBuf::new(buffer.initialize_unfilled_to(room));
+                        ready!(Pin::new(&mut *stream).poll_read(context, &mut part))?;
+                        let length = part.filled().len();
+                        buffer.advance(length);
+                        *limit -= length;
+                    }
+                }
+                let mut waiting = (before - buffer.remaining()) as u64;
+                if waiting == room as u64 {
                     waiting += rustix::io::ioctl_fionread(&*stream).unwrap_or(0);
                 }
                 *times_full += u64::from(waiting >= NEARLY_FULL);
