@@ -119,6 +119,5 @@ value. The wait grows beyond that, so that a third, healthy compactor gets its t
 ## Limits
 
 - A delete that was already on its way when a copy was put back still lands. Stop every process first.
-- A compactor whose folds succeed keeps the epoch, even if all its merges fail. That raises an alert.
 - On Google Cloud Storage the client deletes one object a request, ten at a time for each batch.
   At 80 ms that is 1,000 a second, short of the peak. S3 and Azure delete in bulk.

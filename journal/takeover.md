@@ -62,7 +62,7 @@ would store a minute, where it now doubles the wait once. One that is cut short 
 work would have taken.
 
 What remains: a gatherer that dies after false takeovers, and before the backlog is gathered, is replaced
-later by the doubled wait. That is about twice the longest silence of a living gatherer, and more if several
+later by the doubled wait, which [now has a limit](bugs/pauses_then_death_stall_fleet.md) unless the CPU was the cause. That is about twice the longest silence of a living gatherer, and more if several
 were replaced before the first of them had counted. A store that limits writes to one object, as Google's does, may refuse heartbeats, which leaves only
 the count. That has not been tried.
 

@@ -26,6 +26,9 @@ pub const MAX_TIDE_GAP: Duration = Duration::from_millis(100);
 /// Backpressure does not stretch the gaps beyond this. They go straight to this while the store
 /// throttles.
 pub const MAX_STRETCHED_GAP: Duration = Duration::from_millis(320);
+/// No gap between tides may be set to more than this. Readers probe once in each gap, so they would
+/// see neither a fresh tide nor a silence.
+pub const MAX_FIXED_TIDE_GAP: Duration = HEARTBEAT_TIDE_INTERVAL;
 /// An idle fleet probes each log this often. Nearly all of its cost is probes that find nothing.
 pub const IDLE_PROBE_INTERVAL: Duration = Duration::from_millis(330);
 /// With nothing to gather, the gatherer stores an empty tide this often, to show that it is alive.
@@ -48,19 +51,28 @@ pub const TRUST_404_FOR: Duration = Duration::from_millis(2500);
 // Failure detection and takeover. A *silence* is a time in which probes find the next slot free.
 
 /// A silence starts anew if two of its probes are further apart than this. The reader may have been
-/// paused or cut off between them, so the gap says nothing about the gatherer.
+/// paused or cut off between them, so the gap says nothing about the gatherer. On a store that is
+/// slow for both probes, the time of an answer is added.
 pub const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(1500);
 /// A compactor takes over when a tide is overdue by this and two tide gaps. A needless takeover
 /// costs only a few hundred milliseconds.
 pub const COMPACTOR_TAKEOVER_TIMEOUT: Duration = Duration::from_millis(400);
 /// A replica takes over after a silence of this length and its stagger, so compactors go first.
 pub const REPLICA_TAKEOVER_TIMEOUT: Duration = Duration::from_millis(3000);
+/// False takeovers do not lengthen a compactor's timeout beyond this, unless the gatherers that
+/// were replaced had stalled in their own computation.
+pub const MAX_DOUBLED_TIMEOUT: Duration = Duration::from_millis(2500);
 /// When the timeouts have been doubled, a replica still waits this much longer than a compactor.
 pub const COMPACTOR_HEAD_START: Duration = Duration::from_millis(1300);
 /// A replica does not prepare a takeover during a shorter silence than this.
 pub const MIN_REPLICA_SILENCE: Duration = Duration::from_millis(1400);
 /// The most random delay that a replica adds, so that a large fleet does not take over all at once.
 pub const MAX_TAKEOVER_STAGGER: Duration = Duration::from_millis(1500);
+/// A read whose answer begins later than this is too slow for gathering.
+pub const SLOW_READ: Duration = Duration::from_secs(1);
+/// A gatherer offers its place once failed or slow reads have kept it from a log's end for this
+/// long.
+pub const OFFER_AFTER: Duration = Duration::from_millis(2500);
 
 // Clocks.
 
@@ -147,6 +159,7 @@ mod tests {
     #[test]
     fn the_probes_of_a_running_reader_form_one_silence() {
         assert!(longest_probe_interval() + FAR_ROUND_TRIP < MAX_PROBE_INTERVAL);
+        assert!(MAX_FIXED_TIDE_GAP + FAR_ROUND_TRIP < MAX_PROBE_INTERVAL);
     }
 
     #[test]
@@ -166,7 +179,8 @@ mod tests {
     fn a_far_replica_takes_over_in_time_to_converge() {
         // An allowance for sealing, reading the logs, and storing and fetching the first tide.
         let takeover = 12 * FAR_ROUND_TRIP;
-        let wait = longest_probe_interval() + REPLICA_TAKEOVER_TIMEOUT + MAX_TAKEOVER_STAGGER;
+        let timeout = REPLICA_TAKEOVER_TIMEOUT.max(MAX_DOUBLED_TIMEOUT + COMPACTOR_HEAD_START);
+        let wait = longest_probe_interval() + timeout + MAX_TAKEOVER_STAGGER;
         assert!(wait + FAR_ROUND_TRIP + takeover < CONVERGENCE_DEADLINE);
     }
 

@@ -53,6 +53,12 @@ impl Backpressure {
         self.cause
     }
 
+    /// Whether most of the logs that were read lately say that the store throttles their replicas.
+    pub fn are_most_replicas_throttled(&self) -> bool {
+        let is_throttled = |(flags, _): &&(u8, Instant)| flags & SendTiming::THROTTLED != 0;
+        2 * self.reports.values().filter(is_throttled).count() > self.reports.len()
+    }
+
     /// Records the report in a segment of `log` that was read at `arrived`.
     pub fn record(&mut self, log: LogId, send_timing: SendTiming, arrived: Instant) {
         self.reports.insert(log, (send_timing.pressure, arrived));

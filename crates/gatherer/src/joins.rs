@@ -2,7 +2,7 @@
 //!
 //! A replica stores its join request under a random name, which the gatherer finds by listing. The
 //! replica also writes that name into one of a few mailboxes, whose keys are known. The gatherer
-//! reads those when its term begins, and whenever a listing fails or is slow.
+//! reads those when its term begins, and whenever a listing fails, is slow or is incomplete.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,11 +10,11 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use tidemark_bucket::format::{JoinRequest, TideHeader};
-use tidemark_bucket::log::Progress;
+use tidemark_bucket::log::{Progress, TroubleReport};
 use tidemark_bucket::timing::JOIN_POLL_INTERVAL;
-use tidemark_bucket::{Bucket, Nonce, ObjectKey, Prefix, Task};
+use tidemark_bucket::{Bucket, Nonce, ObjectKey, Prefix, Result, Task};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 /// The wait for a listing or a deletion is limited to this, since neither is hedged.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
@@ -31,6 +31,8 @@ pub(crate) struct Requests {
 
 pub(crate) struct JoinWatcher {
     pub latest: watch::Receiver<Requests>,
+    /// Whether failed or slow reads keep the watcher from the requests. A failed listing does not.
+    pub trouble: TroubleReport,
     _task: Task<()>,
 }
 
@@ -43,7 +45,8 @@ pub(crate) fn watch_joins(
 ) -> JoinWatcher {
     let none = Requests { waiting: BTreeMap::new(), handover: false };
     let (sender, latest) = watch::channel(none);
-    let bucket = bucket.clone();
+    let (bucket, trouble) = (bucket.clone(), TroubleReport::default());
+    let report = trouble.clone();
     let task = bucket.env().clone().spawn(async move {
         let list = || {
             let (env, bucket) = (bucket.env(), bucket.clone());
@@ -53,20 +56,33 @@ pub(crate) fn watch_joins(
         let (mut slow_listing, mut deletion) = (Some(list()), None::<Task<()>>);
         loop {
             // A mailbox or a slow listing may name a deleted request, so each one is read again.
-            let (mut listing, wait, known) = match slow_listing.take() {
+            let (mut listing, wait, mut known) = match slow_listing.take() {
                 Some(listing) => (listing, Duration::ZERO, BTreeMap::new()),
                 None => (list(), REQUEST_TIMEOUT, sender.borrow().waiting.clone()),
             };
-            let (found, known) = match timeout(wait, &mut listing).await {
-                Ok(Ok(listed)) => (listed.iter().map(|it| it.key).collect(), known),
-                answer => {
-                    // The next round checks the slow listing again, since there may be more
-                    // requests than mailboxes.
-                    slow_listing = answer.is_err().then_some(listing);
-                    (find_without_listing(&bucket, term).await, BTreeMap::new())
-                }
-            };
-            sender.send_replace(read(&bucket, term, &found, &known).await);
+            let listed = timeout(wait, &mut listing).await;
+            // The next round checks a slow listing again, since there may be more requests than
+            // mailboxes.
+            slow_listing = listed.is_err().then_some(listing);
+            let listed = listed.ok().and_then(Result::ok);
+            // While DELETE fails, old requests can fill the listing.
+            let is_complete = listed.as_ref().is_some_and(|listed| listed.len() < MAX_LISTED);
+            let mut found: BTreeSet<_> = listed.iter().flatten().map(|it| it.key).collect();
+            known.retain(|&nonce, _| found.contains(&ObjectKey::Join(nonce)));
+            let (began, mut has_failed) = (Instant::now(), false);
+            if !is_complete {
+                let named = report.watch(&bucket, find_without_listing(&bucket, term)).await;
+                found.extend(successes(named, &mut has_failed));
+            }
+            let requests = report.watch(&bucket, read(&bucket, &found, &known)).await;
+            let waiting = successes(requests, &mut has_failed).collect();
+            let handover = found.contains(&ObjectKey::Handover(term));
+            sender.send_replace(Requests { waiting, handover });
+            if has_failed {
+                report.note(began);
+            } else {
+                report.clear();
+            }
             // Left in the bucket, a dead replica's request would be admitted after each retirement.
             let admitted = admitted_among(&found, &progress.borrow().header);
             if deletion.as_mut().is_none_or(|task| task.now_or_never().is_some()) {
@@ -78,7 +94,7 @@ pub(crate) fn watch_joins(
             }
         }
     });
-    JoinWatcher { latest, _task: task }
+    JoinWatcher { latest, trouble, _task: task }
 }
 
 fn delete_in_background(bucket: &Bucket, joins: Vec<ObjectKey>) -> Task<()> {
@@ -86,44 +102,86 @@ fn delete_in_background(bucket: &Bucket, joins: Vec<ObjectKey>) -> Task<()> {
     env.spawn(async move { drop(timeout(REQUEST_TIMEOUT, bucket.delete(&joins)).await) })
 }
 
+/// What `reads` have found. Sets `has_failed` if any of them has failed.
+fn successes<T>(
+    reads: Vec<Result<Option<T>>>,
+    has_failed: &mut bool,
+) -> impl Iterator<Item = T> + use<T> {
+    *has_failed |= reads.iter().any(Result::is_err);
+    reads.into_iter().flatten().flatten()
+}
+
 /// The join requests that the mailboxes name, and the request for a handover if there is one.
-async fn find_without_listing(bucket: &Bucket, term: Nonce) -> Vec<ObjectKey> {
+async fn find_without_listing(bucket: &Bucket, term: Nonce) -> Vec<Result<Option<ObjectKey>>> {
     let read_mailbox = |number| async move {
-        let name = bucket.get(ObjectKey::Mailbox(number)).await.ok()??;
-        Nonce::parse(str::from_utf8(&name).ok()?).map(ObjectKey::Join)
+        let name = bucket.get(ObjectKey::Mailbox(number)).await?;
+        Ok(name.and_then(|name| Nonce::parse(str::from_utf8(&name).ok()?)).map(ObjectKey::Join))
     };
-    let (joins, handover) = futures::join!(
+    let (mut found, handover) = futures::join!(
         join_all((0..ObjectKey::MAILBOXES).map(read_mailbox)),
         bucket.head(ObjectKey::Handover(term)),
     );
-    let handover = handover.ok().flatten().map(|_| ObjectKey::Handover(term));
-    joins.into_iter().flatten().chain(handover).collect()
+    found.push(handover.map(|size| size.map(|_| ObjectKey::Handover(term))));
+    found
 }
 
-fn admitted_among(found: &[ObjectKey], header: &TideHeader) -> Vec<ObjectKey> {
+fn admitted_among(found: &BTreeSet<ObjectKey>, header: &TideHeader) -> Vec<ObjectKey> {
     let live: BTreeSet<_> =
         header.owners.values().map(|owner| ObjectKey::Join(owner.nonce)).collect();
     found.iter().copied().filter(|key| live.contains(key)).collect()
 }
 
+/// Reads the join requests among `found` that are not `known`.
 async fn read(
     bucket: &Bucket,
-    term: Nonce,
-    found: &[ObjectKey],
+    found: &BTreeSet<ObjectKey>,
     known: &BTreeMap<Nonce, (JoinRequest, u64)>,
-) -> Requests {
-    let handover = found.contains(&ObjectKey::Handover(term));
+) -> Vec<Result<Option<(Nonce, (JoinRequest, u64))>>> {
     let read = async |key: ObjectKey| {
-        let ObjectKey::Join(nonce) = key else { return None };
+        let ObjectKey::Join(nonce) = key else { return Ok(None) };
         if let Some(join) = known.get(&nonce) {
-            return Some((nonce, join.clone()));
+            return Ok(Some((nonce, join.clone())));
         }
         // Safety does not depend on a request's contents, so a damaged one still admits its
         // replica.
-        let bytes = bucket.get(key).await.ok()??;
-        Some((nonce, JoinRequest::decode(nonce, &bytes).unwrap_or_default()))
+        let bytes = bucket.get(key).await?;
+        Ok(bytes.map(|bytes| (nonce, JoinRequest::decode(nonce, &bytes).unwrap_or_default())))
     };
     let reads: Vec<_> = found.iter().map(|&key| read(key)).collect();
-    let waiting = join_all(reads).await.into_iter().flatten().collect();
-    Requests { waiting, handover }
+    join_all(reads).await
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use object_store::memory::InMemory;
+    use tidemark_bucket::Env;
+    use tidemark_bucket::log::TideReader;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn requests_are_found_although_old_ones_fill_the_listing() {
+        let bucket = Bucket::new(Arc::new(InMemory::new()), Env::system(0));
+        tidemark_bucket::init(&bucket, Default::default()).await.unwrap();
+        let store = async |nonce| {
+            let request = JoinRequest::default().encode(nonce, 0);
+            bucket.put(ObjectKey::Join(nonce), request).await.unwrap();
+        };
+        for old in 0..MAX_LISTED as u64 {
+            store(Nonce(old)).await;
+        }
+        let (term, new) = (Nonce(1), Nonce(u64::MAX));
+        let tides = TideReader::new(bucket.clone(), Arc::new(TideHeader::first(term)));
+        let watcher = watch_joins(&bucket, term, tides.progress());
+        sleep(Duration::from_secs(2)).await;
+
+        store(new).await;
+        bucket.put(ObjectKey::Mailbox(3), new.to_string().into()).await.unwrap();
+        bucket.put(ObjectKey::Handover(term), "step down".into()).await.unwrap();
+        sleep(Duration::from_secs(2)).await;
+        let found = watcher.latest.borrow();
+        assert!(found.waiting.contains_key(&new) && found.handover);
+    }
 }

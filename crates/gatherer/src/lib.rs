@@ -15,6 +15,7 @@
 //! They do their I/O with:
 //!
 //! - `liveness`, the failure detector.
+//! - `fitness`, which makes a gatherer that is alive but cannot do its work give way.
 //! - `reader`, which tails one replica's log, and seals it when told to.
 //! - `joins`, which finds the replicas that want a log.
 //!
@@ -27,6 +28,7 @@
 
 mod backpressure;
 mod clock;
+mod fitness;
 mod header_builder;
 mod homes;
 mod joins;
@@ -55,6 +57,7 @@ pub struct Config {
     /// The database's settings.
     pub settings: Settings,
     /// The time between tides while writes are coming, if not the default for the fleet's size.
+    /// More than [`MAX_FIXED_TIDE_GAP`](tidemark_bucket::timing::MAX_FIXED_TIDE_GAP) counts as that.
     pub tide_gap: Option<Duration>,
 }
 
@@ -71,7 +74,9 @@ impl Gatherer {
     pub fn start(bucket: Bucket, progress: watch::Receiver<Progress>, config: Config) -> Self {
         let active = Arc::new(AtomicBool::new(false));
         let env = bucket.env().clone();
-        let standby = standby::Standby { bucket, progress, config, active: active.clone() };
+        let stay_out = fitness::StayOut::default();
+        let standby =
+            standby::Standby { bucket, progress, config, active: active.clone(), stay_out };
         Self { active, _standby: env.spawn(standby.run()) }
     }
 

@@ -13,11 +13,16 @@
 //!   is too slow for heartbeats. So a timeout grows only after it has proved too short for a live
 //!   gatherer. The count's key contains the header's `caught_up`, so the count is reset exactly
 //!   when a term has read every log to its end or to its damage.
+//!
+//! A pause or a cut link also causes a false takeover, and says nothing about the next gatherer. So
+//! the standbys' wait has a limit within which a dead gatherer is still replaced in time. The limit
+//! rises only for a gatherer that stalled in its own computation, which a successor must repeat.
 
 use std::time::Duration;
 
 use tidemark_bucket::format::{Signal, TideId};
 use tidemark_bucket::log::Progress;
+use tidemark_bucket::timing::MAX_DOUBLED_TIMEOUT;
 use tidemark_bucket::{Bucket, ObjectKey, Result};
 use tidemark_crdt::TideNo;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -28,6 +33,29 @@ pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_UPLOAD_RATE: f64 = 500_000.0;
 /// False takeovers double the timeouts this many times at most.
 const MAX_DOUBLINGS: u32 = 7;
+
+/// The stored count of all false takeovers is in the lower bits, and that of the busy ones above.
+const BUSY_SHIFT: u32 = 16;
+
+/// The counts of false takeovers, each up to [`MAX_DOUBLINGS`].
+#[derive(Clone, Copy, Default)]
+pub(crate) struct FalseTakeovers {
+    pub all: u32,
+    /// Those from a gatherer that had stalled in its own computation.
+    busy: u32,
+}
+
+impl FalseTakeovers {
+    fn decode(signal: u32) -> Self {
+        let (all, busy) = (signal % (1 << BUSY_SHIFT), signal >> BUSY_SHIFT);
+        Self { all: all.min(MAX_DOUBLINGS), busy: busy.min(MAX_DOUBLINGS) }
+    }
+
+    /// How long to wait for a gatherer, in place of the `usual` timeout.
+    pub fn lengthen(self, usual: Duration) -> Duration {
+        (usual * (1 << self.all)).min(usual.max(MAX_DOUBLED_TIMEOUT) * (1 << self.busy))
+    }
+}
 
 /// How long tides of `size` bytes may take to store, after `doublings`.
 pub(crate) fn upload_timeout(size: usize, doublings: u32) -> Duration {
@@ -53,10 +81,15 @@ pub(crate) async fn send_heartbeats(
 }
 
 /// Records that a gatherer was replaced although it was alive. `caught_up` is from its last tide.
-pub(crate) async fn count_false_takeover(bucket: Bucket, caught_up: TideNo) -> Result<()> {
+pub(crate) async fn count_false_takeover(
+    bucket: Bucket,
+    caught_up: TideNo,
+    was_busy: bool,
+) -> Result<()> {
     let key = ObjectKey::FalseTakeovers(caught_up);
-    let count = read(&bucket, key).await?.unwrap_or(0);
-    bucket.put(key, Signal(count.saturating_add(1)).encode(key)).await
+    let counts = FalseTakeovers::decode(read(&bucket, key).await?.unwrap_or(0));
+    let signal = counts.all + 1 + ((counts.busy + u32::from(was_busy)) << BUSY_SHIFT);
+    bucket.put(key, Signal(signal).encode(key)).await
 }
 
 /// A damaged signal counts as absent.
@@ -67,8 +100,7 @@ async fn read(bucket: &Bucket, key: ObjectKey) -> Result<Option<u32>> {
 /// What a standby has read of the two signals.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Signals {
-    /// How often false takeovers have doubled the timeouts.
-    pub doublings: u32,
+    pub false_takeovers: FalseTakeovers,
     /// Whether the gatherer has stored a heartbeat for the free slot.
     pub has_heartbeat: bool,
 }
@@ -84,7 +116,7 @@ pub(crate) struct Detector<'a> {
     /// When the gatherer was last known to be alive.
     alive_at: Instant,
     last_heartbeat: Option<u32>,
-    doublings: u32,
+    false_takeovers: FalseTakeovers,
 }
 
 impl<'a> Detector<'a> {
@@ -100,19 +132,28 @@ impl<'a> Detector<'a> {
             ObjectKey::Heartbeat(at.header.tide + 1, at.term),
             ObjectKey::FalseTakeovers(at.header.caught_up),
         ];
-        let alive_at = silent_since;
-        Self { bucket, keys, timeout, poll_interval, alive_at, last_heartbeat: None, doublings: 0 }
+        let (alive_at, false_takeovers) = (silent_since, FalseTakeovers::default());
+        Self {
+            bucket,
+            keys,
+            timeout,
+            poll_interval,
+            alive_at,
+            last_heartbeat: None,
+            false_takeovers,
+        }
     }
 
     /// When to take over, according to the signals that have been read so far.
     pub fn deadline(&self) -> Instant {
         let has_heartbeat = self.last_heartbeat.is_some();
-        self.alive_at + (self.timeout)(Signals { doublings: self.doublings, has_heartbeat })
+        self.alive_at
+            + (self.timeout)(Signals { false_takeovers: self.false_takeovers, has_heartbeat })
     }
 
     /// How often the timeouts have been doubled.
     pub fn doublings(&self) -> u32 {
-        self.doublings
+        self.false_takeovers.all
     }
 
     /// Reads the signals until a request from `slack` before `limit` has been answered. That takes
@@ -153,7 +194,7 @@ impl<'a> Detector<'a> {
         let [heartbeat, count] = self.keys.map(|key| read(self.bucket, key));
         let (heartbeat, count) = futures::join!(heartbeat, count);
         if let Ok(Some(count)) = count {
-            self.doublings = count.min(MAX_DOUBLINGS);
+            self.false_takeovers = FalseTakeovers::decode(count);
         }
         if let Ok(Some(silent_ms)) = heartbeat {
             let now = Instant::now();

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_bucket::format::{Seal, Segment, TideHeader};
-use tidemark_bucket::log::{Found, FreeSegmentSlot, Log, Tail, examine_segment_slot};
+use tidemark_bucket::log::{
+    Found, FreeSegmentSlot, Log, Tail, TroubleReport, examine_segment_slot,
+};
 use tidemark_bucket::{Bucket, Error, ObjectKey, Task};
 use tidemark_crdt::{LogId, Op, Position, Seq, TideNo};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
@@ -37,6 +39,9 @@ const MIN_PROBE_LIMIT: usize = 1200;
 /// How many logs are sealed at once. Each needs a few dozen probes to rule out a lost segment.
 const SEAL_CONCURRENCY: usize = 16;
 const SEAL_INTERVAL: Duration = Duration::from_millis(500);
+/// A reader that has waited this long for room has not attended to its probes, so that they seem
+/// slow or time out.
+const LONG_WAIT: Duration = Duration::from_millis(200);
 /// A log that needs repair is examined again this often.
 const DAMAGE_RECHECK_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -119,14 +124,17 @@ impl Readers {
     pub fn add(&mut self, log: LogId, included: Seq) {
         let (sender, events) = mpsc::channel(MAX_BUFFERED_SEGMENTS);
         let (commands, receiver) = watch::channel(ReaderCommand::default());
+        let trouble = TroubleReport::default();
         let tail = Tail::new(self.bucket.clone(), Log::Replica(log), included + 1, MAX_WINDOW)
             .with_permits(self.permits.clone())
+            .reporting_to(trouble.clone())
             .with_slow_start(INITIAL_WINDOW);
         let (bucket, last_cut) = (self.bucket.clone(), self.last_cut.subscribe());
         let (sealing, memory) = (self.sealing.clone(), self.memory.clone());
-        let reader = ReaderTask { bucket, log, tail, last_cut, sealing, memory };
+        let reader =
+            ReaderTask { bucket, log, tail, trouble: trouble.clone(), last_cut, sealing, memory };
         let task = self.bucket.env().spawn(reader.run(receiver, sender));
-        self.by_log.insert(log, Reader { events, commands, _task: task });
+        self.by_log.insert(log, Reader { trouble, events, commands, _task: task });
         let more = (PROBES_PER_LOG * self.by_log.len()).saturating_sub(self.probe_limit);
         self.permits.add_permits(more);
         self.probe_limit += more;
@@ -134,6 +142,7 @@ impl Readers {
 }
 
 pub(crate) struct Reader {
+    pub trouble: TroubleReport,
     events: mpsc::Receiver<Buffered>,
     commands: watch::Sender<ReaderCommand>,
     _task: Task<Option<()>>,
@@ -160,6 +169,7 @@ struct ReaderTask {
     bucket: Bucket,
     log: LogId,
     tail: Tail<Segment>,
+    trouble: TroubleReport,
     last_cut: watch::Receiver<Arc<TideHeader>>,
     sealing: Arc<Semaphore>,
     memory: Arc<Semaphore>,
@@ -188,6 +198,11 @@ impl ReaderTask {
                 }
                 found = self.tail.next() => found,
             };
+            match &found {
+                Found::Entry(..) => {}
+                Found::Nothing(asked) => self.trouble.read_up_to(*asked),
+                Found::Seal(_) | Found::Corrupt(_) => self.trouble.clear(),
+            }
             match found {
                 Found::Entry(segment, _) if self.last_cut.borrow().rules_out(segment.applied) => {
                     events.send((ReaderEvent::Damaged, None)).await.ok()?;
@@ -195,9 +210,13 @@ impl ReaderTask {
                     draining_since = draining_since.map(|_| self.tail.find_end());
                 }
                 Found::Entry(segment, _) => {
-                    let event = ReaderEvent::Segment(segment, self.tail.head() - 1, Instant::now());
+                    let arrived = Instant::now();
+                    let event = ReaderEvent::Segment(segment, self.tail.head() - 1, arrived);
                     let memory = self.reserve(event.size()).await;
-                    events.send((event, memory)).await.ok()?
+                    events.send((event, memory)).await.ok()?;
+                    if arrived.elapsed() > LONG_WAIT {
+                        self.trouble.clear();
+                    }
                 }
                 // This seal needs no check (rule L6). If it is false, then a snapshot covers a slot
                 // that this gatherer has not read. So a later gatherer has replaced this one, and

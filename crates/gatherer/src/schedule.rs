@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidemark_bucket::LatencyWindow;
 use tidemark_bucket::format::SendTiming;
 use tidemark_bucket::timing::{
-    HEARTBEAT_TIDE_INTERVAL, IDLE_PROBE_INTERVAL, MAX_TIDE_GAP, MIN_TIDE_GAP,
+    HEARTBEAT_TIDE_INTERVAL, IDLE_PROBE_INTERVAL, MAX_FIXED_TIDE_GAP, MAX_TIDE_GAP, MIN_TIDE_GAP,
 };
 use tokio::time::Instant;
 
@@ -52,6 +52,7 @@ pub(crate) struct TideSchedule {
 impl TideSchedule {
     /// Continues from a gatherer whose last tide had the send timing `last`.
     pub fn new(fixed_gap: Option<Duration>, last: SendTiming) -> Self {
+        let fixed_gap = fixed_gap.map(|gap| gap.min(MAX_FIXED_TIDE_GAP));
         let (now, gap) = (Instant::now(), fixed_gap.unwrap_or(gap_for(0)));
         Self {
             origin: now,

@@ -32,16 +32,17 @@
 //!
 //! None of this depends on time. All the timeouts in this file only decide *when* a standby tries,
 //! and *which* one tries first: a compactor before any replica, and a near replica before a far
-//! one. [`liveness`](crate::liveness) makes them longer for a gatherer that is only slow.
+//! one. [`liveness`](crate::liveness) makes them longer for a gatherer that is only slow, and
+//! [`fitness`](crate::fitness) lets a standby skip step 1 if the gatherer offers its place.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use tidemark_bucket::format::{Role, SendTiming};
+use tidemark_bucket::format::{Role, SendTiming, TideId};
 use tidemark_bucket::log::{FreeSlot, Progress, examine_free_slot, seal_term, store_from_copies};
 use tidemark_bucket::timing::{
-    COMPACTOR_HEAD_START, COMPACTOR_TAKEOVER_TIMEOUT, HEARTBEAT_TIDE_INTERVAL,
+    COMPACTOR_HEAD_START, COMPACTOR_TAKEOVER_TIMEOUT, HEARTBEAT_TIDE_INTERVAL, MAX_FRESH_AGE,
     MAX_TAKEOVER_STAGGER, MIN_REPLICA_SILENCE, MIN_TIDE_GAP, REPLICA_TAKEOVER_TIMEOUT,
 };
 use tidemark_bucket::{Bucket, Nonce, ObjectKey};
@@ -51,6 +52,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tracing::Instrument;
 
 use crate::Config;
+use crate::fitness::{Fitness, MAX_OFFERED_LOGS, StayOut, can_read};
 use crate::joins::{JoinWatcher, watch_joins};
 use crate::liveness::{Detector, HEARTBEAT_INTERVAL, Signals, count_false_takeover};
 use crate::reader::Readers;
@@ -71,6 +73,16 @@ const REPLICA_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const READ_BACK_TIMEOUT: Duration = Duration::from_secs(3);
 /// How often a compactor repeats its request that a gathering replica step down.
 const HANDOVER_REQUEST_INTERVAL: Duration = Duration::from_secs(2);
+/// The most that a replica's distance adds to its [stagger](Standby::stagger).
+const MAX_DISTANCE: Duration = Duration::from_millis(500);
+/// A process that stays out waits this much longer than the last replica.
+const STAY_OUT_MARGIN: Duration = Duration::from_millis(300);
+/// A replica leaves an offer to the compactors for this long.
+const OFFER_HEAD_START: Duration = Duration::from_millis(300);
+/// The result of a standby's check of its own reads is used for this long.
+const READ_CHECK_TTL: Duration = Duration::from_secs(2);
+/// The offers of a term belong together while they are at most this far apart.
+const MAX_OFFER_INTERVAL: Duration = Duration::from_secs(6);
 
 /// A process that is ready to gather.
 pub(crate) struct Standby {
@@ -80,6 +92,29 @@ pub(crate) struct Standby {
     pub config: Config,
     /// Whether this process is running a term.
     pub active: Arc<AtomicBool>,
+    pub stay_out: StayOut,
+}
+
+/// What a standby remembers from one attempt to take over to the next.
+#[derive(Default)]
+struct Watch {
+    /// The term of a series of offers, and when the series was first and last seen.
+    offers: Option<(Nonce, Instant, Instant)>,
+    /// The result of [`can_read`] for those offers, and when it came.
+    read_check: Option<(bool, Instant)>,
+    /// The last offer that this process has tried to accept.
+    tried: Option<TideId>,
+    /// The term that this process has asked to stop.
+    asked: Option<Nonce>,
+    /// The term that this process has tried to begin, without success.
+    not_begun: Option<Nonce>,
+}
+
+/// Why a standby tries to take over.
+enum Occasion {
+    Silence(Silence),
+    /// This last tide is an offer, which the process can accept.
+    Offer(Progress),
 }
 
 /// A time without tides that may end in a takeover.
@@ -111,38 +146,52 @@ enum ReadLogs {
 /// The steps of a takeover.
 impl Standby {
     /// Stands by and gathers in turn. If any step fails, the process stands by again.
-    pub async fn run(self) {
+    pub async fn run(mut self) {
         // The task that records a false takeover. Dropping a task stops it, so it is kept here.
         let mut _counting = None;
+        let mut watch = Watch::default();
         loop {
             // Steps 1 and 2.
-            let silence = self.wait_for_silence().await;
-            let Some(takeover) = self.wait_for_timeout(silence).await else { continue };
+            let takeover = match self.wait_for_occasion(&mut watch).await {
+                Occasion::Silence(silence) => self.wait_for_timeout(silence).await,
+                Occasion::Offer(at) => {
+                    let end = self.find_end(at).await;
+                    end.map(|after| Takeover { after, readers: None, doublings: 0 })
+                }
+            };
+            let Some(takeover) = takeover else { continue };
 
             // Steps 3 and 4. Finding the join requests takes as long, so it starts now.
             let term = Nonce(self.bucket.env().random());
             let joins = watch_joins(&self.bucket, term, self.progress.clone());
+            let fitness = Fitness::new(self.bucket.env());
             if !seal_term(&self.bucket, &takeover.after, term).await {
+                watch.not_begun = Some(term);
                 continue;
             }
 
             // Step 5.
-            let ending = self.gather(term, takeover, joins).await;
+            let ending = self.gather(term, takeover, joins, fitness).await;
+            watch = Watch::default();
+            if ending.has_failed {
+                self.stay_out.begin();
+            }
             if let Some(caught_up) = ending.caught_up_when_replaced {
-                let count = count_false_takeover(self.bucket.clone(), caught_up);
+                let count = count_false_takeover(self.bucket.clone(), caught_up, ending.was_busy);
                 _counting = Some(self.bucket.env().spawn(count));
             }
         }
     }
 
-    /// Waits until the tides have stopped for so long that it is time to prepare a takeover.
-    /// Meanwhile, a compactor asks a replica that gathers to stop.
-    async fn wait_for_silence(&self) -> Silence {
+    /// Waits until the tides have stopped for so long that it is time to prepare a takeover, or
+    /// until this process can accept an offer. Meanwhile, a compactor asks a replica that gathers
+    /// to stop.
+    async fn wait_for_occasion(&mut self, watch: &mut Watch) -> Occasion {
         let jitter = (self.bucket.env().random() % 1000) as f64 / 1000.0;
-        let check_interval = Duration::from_millis(if self.is_compactor() { 25 } else { 250 });
         let mut next_request = Instant::now();
         loop {
-            sleep(check_interval).await;
+            let is_alert = self.is_compactor() || watch.offers.is_some();
+            sleep(Duration::from_millis(if is_alert { 25 } else { 250 })).await;
             let at = self.progress.borrow().clone();
             let stagger = self.stagger(&at, jitter);
             let usual_timeout = self.takeover_timeout(&at, stagger, Signals::default());
@@ -151,14 +200,74 @@ impl Standby {
             if let Some((first, last)) = at.silence
                 && last - first >= self.silence_before_preparing(usual_timeout)
             {
-                return Silence { at, since: first, stagger };
+                return Occasion::Silence(Silence { at, since: first, stagger });
+            }
+            if self.accepts_offer(&at, stagger, watch).await {
+                return Occasion::Offer(at);
+            }
+            // This process has kept the others waiting if its seal won but could not be checked, or
+            // if another replica got the place that it had asked for.
+            let was_seal_wasted = watch.not_begun.take_if(|term| *term == at.term).is_some();
+            let asked = watch.asked.take_if(|asked| *asked != at.header.term);
+            if was_seal_wasted || asked.is_some() && at.header.gatherer.role == Role::Replica {
+                self.stay_out.begin();
+            }
+            if self.stay_out.may_end() && Instant::now() >= next_request {
+                next_request = Instant::now() + HANDOVER_REQUEST_INTERVAL;
+                if self.can_read_some_logs(&at).await {
+                    self.stay_out.end();
+                }
             }
             if self.wants_handover(&at) && Instant::now() >= next_request {
                 next_request = Instant::now() + HANDOVER_REQUEST_INTERVAL;
-                // A seal rarely wins a slot in a busy log, so the log's owner is asked to stop.
-                self.bucket.put(ObjectKey::Handover(at.term), "step down".into()).await.ok();
+                // A replica that does its work does not give way to a compactor that could not.
+                if watch.offers.is_some() || self.can_read_some_logs(&at).await {
+                    // A seal rarely wins a slot in a busy log, so the log's owner is asked to stop.
+                    // A reader that is catching up passes terms that ended long ago.
+                    let is_current = at.current_at.is_some_and(|it| it.elapsed() < MAX_FRESH_AGE);
+                    watch.asked = is_current.then_some(at.term);
+                    self.bucket.put(ObjectKey::Handover(at.term), "step down".into()).await.ok();
+                }
             }
         }
+    }
+
+    async fn can_read_some_logs(&self, at: &Progress) -> bool {
+        let logs: Vec<_> = at.header.vector.logs.keys().copied().take(MAX_OFFERED_LOGS).collect();
+        can_read(&self.bucket, &at.header, &logs).await
+    }
+
+    /// Whether the last tide is an offer, it is this process's turn, and it has found that it can
+    /// read what the gatherer cannot.
+    async fn accepts_offer(&self, at: &Progress, stagger: Duration, watch: &mut Watch) -> bool {
+        let now = Instant::now();
+        watch
+            .offers
+            .take_if(|(term, _, last)| *term != at.term || now - *last > MAX_OFFER_INTERVAL);
+        let Some(logs) = &at.offer else { return false };
+        let (_, first, last) = watch.offers.get_or_insert((at.term, now, now));
+        *last = now;
+        let goes_first = self.is_compactor() && !self.stay_out.is_in_force();
+        let is_early = !goes_first && now - *first < OFFER_HEAD_START + stagger;
+        if is_early || watch.tried == Some(at.header.id()) {
+            return false;
+        }
+        watch
+            .read_check
+            .take_if(|(_, checked)| *checked < *first || now - *checked > READ_CHECK_TTL);
+        if watch.read_check.is_none() {
+            let is_able = can_read(&self.bucket, &at.header, logs).await;
+            watch.read_check = Some((is_able, Instant::now()));
+            // A later tide may have come meanwhile.
+            return false;
+        }
+        // A seal that comes too late would also keep this process from the next offer.
+        let is_in_time = at.silence.is_none_or(|(free_since, _)| {
+            now - free_since + 2 * self.bucket.round_trip() < HEARTBEAT_TIDE_INTERVAL
+        });
+        let accepts = is_in_time && watch.read_check.is_some_and(|(is_able, _)| is_able);
+        watch.tried = accepts.then(|| at.header.id());
+        accepts
     }
 
     /// Prepares a takeover, and returns it when the silent gatherer is presumed dead. Returns
@@ -168,7 +277,7 @@ impl Standby {
         let timeout = |signals| self.takeover_timeout(&silent, stagger, signals);
         // Hundreds of replicas may be preparing at once, and only one of them will need readers.
         // On a throttled store, a compactor's readers would take the capacity that step 2 needs.
-        let (poll_interval, read_logs) = match self.config.gatherer.role {
+        let (poll_interval, read_logs) = match self.rank() {
             Role::Compactor if self.bucket.limits_reads() => {
                 (HEARTBEAT_INTERVAL, ReadLogs::AfterSealing)
             }
@@ -286,7 +395,13 @@ impl Standby {
     }
 
     /// Step 5: runs `term`, whose seal has been shown to be true, until it ends.
-    async fn gather(&self, term: Nonce, takeover: Takeover, joins: JoinWatcher) -> Ending {
+    async fn gather(
+        &self,
+        term: Nonce,
+        takeover: Takeover,
+        joins: JoinWatcher,
+        fitness: Fitness,
+    ) -> Ending {
         // A replica that gathers may itself be waiting for a log. If the first tide does not admit
         // it, it must wait for a second drain, so it first waits briefly for the join requests.
         if !self.is_compactor() {
@@ -296,7 +411,7 @@ impl Standby {
         metrics::counter!("tidemark_takeovers_total").increment(1);
         self.set_active(true);
         let span = tracing::info_span!("term", id = %term);
-        let ending = Term::new(self, term, takeover, joins).run().instrument(span).await;
+        let ending = Term::new(self, term, takeover, joins, fitness).run().instrument(span).await;
         self.set_active(false);
         tracing::info!(%term, why = ending.why, "no longer gathering");
         ending
@@ -314,10 +429,15 @@ impl Standby {
         self.config.gatherer.role == Role::Compactor
     }
 
-    /// Whether this process is a compactor, and the current term is a replica's.
+    /// The role by which this process waits. One that stays out waits as the last replica.
+    fn rank(&self) -> Role {
+        if self.stay_out.is_in_force() { Role::Replica } else { self.config.gatherer.role }
+    }
+
+    /// Whether this process ranks as a compactor, and the current term is a replica's.
     fn wants_handover(&self, at: &Progress) -> bool {
         let replica_gathers = at.header.gatherer.role == Role::Replica && at.term == at.header.term;
-        self.is_compactor() && replica_gathers
+        self.rank() == Role::Compactor && replica_gathers
     }
 
     /// How long the slot after `at` must stay free before this process seals it.
@@ -326,12 +446,13 @@ impl Standby {
         let SendTiming { steady, gap_ms, .. } = at.send_timing;
         let gap = if steady { Duration::from_millis(gap_ms.into()) } else { MIN_TIDE_GAP };
         // Longer timeouts protect a live gatherer, but not one that is being asked to stop.
-        let doublings = if self.wants_handover(at) { 0 } else { signals.doublings };
-        let timeout = (COMPACTOR_TAKEOVER_TIMEOUT + 2 * gap) * (1 << doublings);
+        let usual = COMPACTOR_TAKEOVER_TIMEOUT + 2 * gap;
+        let timeout =
+            if self.wants_handover(at) { usual } else { signals.false_takeovers.lengthen(usual) };
         // An idle gatherer waits between tides. One that sends heartbeats has cut its next tide.
         let idle_time =
             if steady || signals.has_heartbeat { Duration::ZERO } else { HEARTBEAT_TIDE_INTERVAL };
-        match self.config.gatherer.role {
+        match self.rank() {
             Role::Compactor if never_gathered => Duration::ZERO,
             Role::Compactor => timeout + idle_time,
             Role::Replica => REPLICA_TAKEOVER_TIMEOUT.max(timeout + COMPACTOR_HEAD_START) + stagger,
@@ -340,7 +461,7 @@ impl Standby {
 
     /// How long a silence must last before this process prepares to take over at `timeout`.
     fn silence_before_preparing(&self, timeout: Duration) -> Duration {
-        match self.config.gatherer.role {
+        match self.rank() {
             Role::Compactor => timeout.saturating_sub(PREPARATION_TIME),
             Role::Replica => {
                 let needed =
@@ -353,8 +474,11 @@ impl Standby {
     /// How long a replica lets other replicas go first. `jitter` is random, from 0 to 1. A replica
     /// near the bucket is the better gatherer, so it waits less.
     fn stagger(&self, at: &Progress, jitter: f64) -> Duration {
-        let distance = self.bucket.round_trip().min(Duration::from_millis(500));
         let range = STAGGER_PER_LOG * at.header.vector.logs.len() as u32;
-        distance + range.clamp(MIN_TAKEOVER_STAGGER, MAX_TAKEOVER_STAGGER).mul_f64(jitter)
+        let range = range.clamp(MIN_TAKEOVER_STAGGER, MAX_TAKEOVER_STAGGER);
+        match self.stay_out.is_in_force() {
+            true => MAX_DISTANCE + range + STAY_OUT_MARGIN,
+            false => self.bucket.round_trip().min(MAX_DISTANCE) + range.mul_f64(jitter),
+        }
     }
 }

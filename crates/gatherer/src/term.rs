@@ -23,6 +23,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -30,14 +31,17 @@ use futures::future::{BoxFuture, Shared};
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use tidemark_bucket::format::{Announcements, Role, TideEncoder, TideHeader, TideId, invariants};
-use tidemark_bucket::log::{PutOutcome, put_slot};
-use tidemark_bucket::timing::{MAX_STRETCHED_GAP, MAX_TIDES_IN_FLIGHT, MIN_TIDE_GAP};
+use tidemark_bucket::log::{PutOutcome, TroubleReport, put_slot_reporting};
+use tidemark_bucket::timing::{
+    HEARTBEAT_TIDE_INTERVAL, MAX_STRETCHED_GAP, MAX_TIDES_IN_FLIGHT, MIN_TIDE_GAP, SLOW_READ,
+};
 use tidemark_bucket::{Bucket, Env, Nonce, ObjectKey, Task};
 use tidemark_crdt::{Dot, LogId, TideNo, Write};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 
 use crate::clock::Readings;
+use crate::fitness::{Fitness, MAX_OFFERED_LOGS};
 use crate::header_builder::HeaderBuilder;
 use crate::joins::JoinWatcher;
 use crate::liveness::{HEARTBEAT_INTERVAL, send_heartbeats, upload_timeout};
@@ -63,9 +67,13 @@ const MAX_FULL_TIDES_IN_FLIGHT: usize = 2;
 /// A replica that gathers finishes its backlog before it hands over, because the compactor would
 /// have to read it all again. The replica may be too slow ever to finish, so it has only this long.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
-/// A gatherer stops if none of its reads was answered for this long. Otherwise its empty tides
-/// would make it look alive, and nobody would replace it.
-const READ_TIMEOUT: Duration = Duration::from_secs(2);
+/// A gatherer offers its place if none of its reads was answered for this long.
+const READ_SILENCE: Duration = Duration::from_secs(2);
+/// After this long it stops, since it could not even learn that it has been replaced. That is
+/// longer than the timeout of a request, so that slow answers never end a term.
+const READ_TIMEOUT: Duration = Duration::from_secs(8);
+/// A tide that is not stored after this long is overdue.
+const TIDE_OVERDUE_AFTER: Duration = Duration::from_secs(3);
 
 /// The state of the active gatherer.
 pub(crate) struct Term<'a> {
@@ -75,8 +83,7 @@ pub(crate) struct Term<'a> {
     /// The number of the sealed slot, and so of this term's first tide.
     first_tide: TideNo,
     began: Instant,
-    /// When the term began, or when this process last resumed after a pause.
-    running_since: Instant,
+    fitness: Fitness,
     header_builder: HeaderBuilder,
     proposals: Proposals,
     schedule: TideSchedule,
@@ -90,8 +97,8 @@ pub(crate) struct Term<'a> {
     joins: JoinWatcher,
     /// The PUTs of the tides in flight. Their results come in the order of the tides.
     in_flight: FuturesOrdered<Task<StoredTide>>,
-    /// The size of each tide in flight.
-    sizes_in_flight: VecDeque<usize>,
+    /// What is known of each of those PUTs.
+    uploads: VecDeque<Upload>,
     /// The last tide that is known to be stored.
     acknowledged: Arc<TideHeader>,
     /// The task that stores heartbeats for the oldest tide in flight.
@@ -109,17 +116,29 @@ pub(crate) struct Ending {
     /// If the gatherer was replaced although it was alive, the `caught_up` of its last stored tide.
     /// False takeovers are counted under that number.
     pub caught_up_when_replaced: Option<TideNo>,
+    /// Whether it had just stalled in its own computation.
+    pub was_busy: bool,
+    /// Whether it was replaced because it could not read, or could not store a tide.
+    pub has_failed: bool,
 }
 
 impl Ending {
     /// The gatherer stops by its own decision. A standby will find the silence, and seal the term.
     fn voluntary(why: &'static str) -> Self {
-        Self { why, caught_up_when_replaced: None }
+        Self { why, caught_up_when_replaced: None, was_busy: false, has_failed: false }
     }
 }
 
 /// The bytes of a tide, once they are encoded. The PUTs of the tide and of its copy share them.
 type EncodedTide = Shared<BoxFuture<'static, Bytes>>;
+
+/// A tide in flight.
+struct Upload {
+    size: usize,
+    began: Instant,
+    /// Whether its PUT has failed, and is being repeated.
+    has_failed: Arc<AtomicBool>,
+}
 
 /// The result of storing a tide.
 struct StoredTide {
@@ -146,7 +165,13 @@ struct TideInput {
 
 impl<'a> Term<'a> {
     /// Starts the term `term`. The caller must have stored a true seal that names `term`.
-    pub fn new(standby: &'a Standby, term: Nonce, takeover: Takeover, joins: JoinWatcher) -> Self {
+    pub fn new(
+        standby: &'a Standby,
+        term: Nonce,
+        takeover: Takeover,
+        joins: JoinWatcher,
+        fitness: Fitness,
+    ) -> Self {
         let Standby { bucket, config, .. } = standby;
         let Takeover { after, readers, doublings } = takeover;
         if let Some(readers) = &readers {
@@ -158,7 +183,7 @@ impl<'a> Term<'a> {
             term,
             first_tide: after.header.tide + 1,
             began: Instant::now(),
-            running_since: Instant::now(),
+            fitness,
             header_builder: HeaderBuilder::new(&after.header, Readings::now(bucket), term, config),
             proposals: Proposals::new(after.header.tide),
             schedule: TideSchedule::new(config.tide_gap, after.send_timing),
@@ -168,7 +193,7 @@ impl<'a> Term<'a> {
             first_served: 0,
             joins,
             in_flight: FuturesOrdered::new(),
-            sizes_in_flight: VecDeque::new(),
+            uploads: VecDeque::new(),
             acknowledged: after.header.clone(),
             heartbeats: None,
             doublings,
@@ -183,17 +208,15 @@ impl<'a> Term<'a> {
             tokio::select! {
                 biased;
                 Some(stored) = self.in_flight.next() => {
+                    self.fitness.on_run(self.schedule.next_tick());
                     if stored.outcome != PutOutcome::Ours {
                         return self.replaced("another gatherer has sealed this term");
                     }
                     self.on_stored(stored);
                 }
                 () = sleep_until(self.schedule.next_tick()) => {
-                    // A late tick shows that this process was paused. It sent no reads in that
-                    // time, so the time must not count as a failure to read.
-                    if self.schedule.next_tick().elapsed() > READ_TIMEOUT / 2 {
-                        self.running_since = Instant::now();
-                    }
+                    self.fitness.on_run(self.schedule.next_tick());
+                    self.check_uploads();
                     if let Some(ending) = self.reason_to_stop() {
                         return ending;
                     }
@@ -207,8 +230,6 @@ impl<'a> Term<'a> {
     /// work early, or lets a better gatherer take over.
     fn reason_to_stop(&self) -> Option<Ending> {
         let (at, joins) = (self.standby.progress.borrow(), self.joins.latest.borrow());
-        let last_read = self.standby.bucket.last_read();
-        let last_read = last_read.map_or(self.running_since, |at| at.max(self.running_since));
         let may_hand_over =
             self.has_caught_up() || self.began.elapsed() > HANDOVER_TIMEOUT * (1 << self.doublings);
         if at.header.tide >= self.first_tide && at.term != self.term {
@@ -216,9 +237,10 @@ impl<'a> Term<'a> {
         } else if joins.handover
             && self.standby.config.gatherer.role == Role::Replica
             && may_hand_over
+            && !self.fitness.is_offering()
         {
             Some(Ending::voluntary("a compactor asked for a handover"))
-        } else if last_read.elapsed() > READ_TIMEOUT {
+        } else if self.read_silence() > READ_TIMEOUT {
             Some(Ending::voluntary("the bucket cannot be read"))
         } else {
             None
@@ -232,7 +254,81 @@ impl<'a> Term<'a> {
 
     /// The ending of a gatherer that was replaced although it is alive.
     fn replaced(&self, why: &'static str) -> Ending {
-        Ending { why, caught_up_when_replaced: Some(self.acknowledged.caught_up) }
+        let has_offered = self.fitness.has_offered();
+        Ending {
+            why,
+            caught_up_when_replaced: (!has_offered).then_some(self.acknowledged.caught_up),
+            was_busy: self.fitness.was_busy(),
+            has_failed: has_offered || self.is_stuck() && !self.fitness.is_fleet_throttled(),
+        }
+    }
+
+    /// For how long this process has run without an answer to any read.
+    fn read_silence(&self) -> Duration {
+        let running_since = self.fitness.running_since;
+        self.standby.bucket.last_read().map_or(running_since, |at| at.max(running_since)).elapsed()
+    }
+
+    /// Whether the PUT of the oldest tide in flight has failed.
+    fn has_failed_put(&self) -> bool {
+        self.uploads.front().is_some_and(|oldest| oldest.has_failed.load(Ordering::Relaxed))
+    }
+
+    /// Whether the oldest tide in flight has taken far too long, although this process runs.
+    fn is_overdue(&self) -> bool {
+        let age = |oldest: &Upload| oldest.began.max(self.fitness.running_since).elapsed();
+        self.uploads.front().is_some_and(|oldest| age(oldest) > TIDE_OVERDUE_AFTER)
+    }
+
+    /// Whether this process cannot store the oldest tide in flight.
+    fn is_stuck(&self) -> bool {
+        // A PUT also times out while its process is paused.
+        let has_stalled = self.fitness.running_since > self.last_stored;
+        self.is_overdue() || self.has_failed_put() && !has_stalled
+    }
+
+    /// Acts on the signs that the store, or the way to it, takes no tides.
+    fn check_uploads(&mut self) {
+        if self.schedule.backpressure.are_most_replicas_throttled() {
+            self.fitness.note_throttled_fleet();
+        }
+        // The whole store may be out of reach, or large tides may be filling the link.
+        let is_outage = self.has_failed_put() && self.read_silence() > SLOW_READ;
+        if is_outage || self.is_overdue() || self.bytes_in_flight() > LARGE_TIDE {
+            self.fitness.excuse();
+        }
+        if self.is_refused() {
+            self.heartbeats = None;
+        }
+    }
+
+    /// Whether the oldest tide in flight is refused, and not just slow. It then gets no heartbeats.
+    fn is_refused(&self) -> bool {
+        self.has_failed_put() && !self.fitness.is_fleet_throttled()
+    }
+
+    /// The logs to name in an offer, if the next tide should be one. See [`crate::fitness`].
+    fn offer(&self) -> Option<Vec<LogId>> {
+        let is_serious =
+            |it: &TroubleReport| it.get().is_some_and(|it| self.fitness.is_serious(it));
+        // If no tide is stored either, the whole store may be silent.
+        let is_blind =
+            self.read_silence() > READ_SILENCE && self.last_stored.elapsed() < READ_SILENCE * 3 / 4;
+        let unread =
+            self.readers.by_log.iter().filter(|(_, it)| is_blind || is_serious(&it.trouble));
+        let logs: Vec<_> = unread.map(|(&log, _)| log).take(MAX_OFFERED_LOGS).collect();
+        let has_trouble = is_blind || !logs.is_empty() || is_serious(&self.joins.trouble);
+        (has_trouble && self.fitness.may_offer()).then_some(logs)
+    }
+
+    /// Whether the last tide is an offer, and the standbys still have time to accept it.
+    fn awaits_successor(&self) -> bool {
+        self.fitness.is_offering()
+            && (!self.in_flight.is_empty() || self.last_stored.elapsed() < HEARTBEAT_TIDE_INTERVAL)
+    }
+
+    fn bytes_in_flight(&self) -> usize {
+        self.uploads.iter().map(|upload| upload.size).sum()
     }
 
     /// Handles the acknowledgement of the oldest tide in flight.
@@ -243,7 +339,7 @@ impl<'a> Term<'a> {
         let now = Readings::now(&self.standby.bucket);
         self.header_builder.tide_stored(self.last_stored.elapsed(), now);
         self.last_stored = Instant::now();
-        self.sizes_in_flight.pop_front();
+        self.uploads.pop_front();
         (self.acknowledged, self.heartbeats) = (header, None);
         if self.has_caught_up() {
             self.doublings = 0;
@@ -254,8 +350,8 @@ impl<'a> Term<'a> {
     /// Starts heartbeats for the oldest tide in flight, if it may take long and has none yet.
     fn start_heartbeats(&mut self) {
         // The later tides count too, because they share the link with the oldest.
-        let timeout = upload_timeout(self.sizes_in_flight.iter().sum(), self.doublings);
-        if self.heartbeats.is_none() && timeout > HEARTBEAT_INTERVAL {
+        let timeout = upload_timeout(self.bytes_in_flight(), self.doublings);
+        if self.heartbeats.is_none() && timeout > HEARTBEAT_INTERVAL && !self.is_refused() {
             let bucket = self.standby.bucket.clone();
             let oldest = TideId { term: self.term, tide: self.acknowledged.tide + 1 };
             let heartbeats =
@@ -267,13 +363,18 @@ impl<'a> Term<'a> {
     /// Cuts the next tide, if the pipeline has room, and there is new data or a tide is due.
     fn on_tick(&mut self) {
         let tick = self.schedule.step(self.readers.by_log.len());
-        let bytes_in_flight: usize = self.sizes_in_flight.iter().sum();
         let is_throttled = self.standby.bucket.is_overloaded_with_writes();
         let max_in_flight =
             if is_throttled { MAX_TIDES_IN_FLIGHT_WHILE_THROTTLED } else { MAX_TIDES_IN_FLIGHT };
-        let max_size = max_tide_size(self.schedule.gap());
+        // The tide after an offer carries the writes of a whole second.
+        let gap = if self.fitness.is_offering() { MAX_STRETCHED_GAP } else { self.schedule.gap() };
+        let max_size = max_tide_size(gap);
         if self.in_flight.len() >= max_in_flight
-            || bytes_in_flight >= MAX_FULL_TIDES_IN_FLIGHT * max_size
+            || self.bytes_in_flight() >= MAX_FULL_TIDES_IN_FLIGHT * max_size
+            || self.awaits_successor()
+            // A standby would store each further tide from its copy, and never reach the end.
+            || self.is_refused()
+            || self.is_overdue() && self.bytes_in_flight() <= LARGE_TIDE
         {
             return;
         }
@@ -285,11 +386,13 @@ impl<'a> Term<'a> {
             let last = self.readers.last_cut.borrow().clone();
             if !last.next_may_be_large && last.term == self.term {
                 self.deferred = Some(collected);
-                return self.cut(tick, TideInput::default());
+                return self.cut(tick, TideInput::default(), None);
             }
         }
         let input = self.include(collected);
+        let offer = self.offer();
         let has_new_data = admitted
+            || offer.is_some()
             || input.any_log_ended
             || !input.writes.is_empty()
             || self.header_builder.is_awaited();
@@ -297,7 +400,7 @@ impl<'a> Term<'a> {
             self.schedule.note_activity(tick);
         }
         if has_new_data || self.schedule.is_tide_due(tick) {
-            self.cut(tick, input);
+            self.cut(tick, input, offer);
         }
         if let Some(after) = self.header_builder.begin_drain() {
             self.readers.by_log.values().for_each(|reader| reader.drain(after));
@@ -369,7 +472,8 @@ impl<'a> Term<'a> {
     }
 
     /// Completes the next tide, and starts to store it.
-    fn cut(&mut self, tick: Instant, TideInput { mut writes, size, .. }: TideInput) {
+    fn cut(&mut self, tick: Instant, input: TideInput, offer: Option<Vec<LogId>>) {
+        let TideInput { mut writes, size, .. } = input;
         let (bucket, env) = (&self.standby.bucket, self.standby.bucket.env());
         let warns = self.last_large.is_some_and(|at| at.elapsed() < LARGE_TIDE_WARNING_TIMEOUT);
         if let Some((manifest, _)) = bucket.known_manifest() {
@@ -378,8 +482,13 @@ impl<'a> Term<'a> {
         let header = Arc::new(self.header_builder.cut(Readings::now(bucket), warns));
         let before = self.readers.last_cut.send_replace(header.clone());
         invariants::check_succession(&before, &header).expect("a new tide must be valid");
-        let send_timing = self.schedule.send_timing(tick, !writes.is_empty());
-        let mut announcements = Announcements::from(send_timing);
+        let mut send_timing = self.schedule.send_timing(tick, !writes.is_empty());
+        if let Some(logs) = &offer {
+            tracing::warn!(?logs, "reads fail or are slow; offering to let a standby take over");
+            send_timing.steady = false;
+        }
+        self.fitness.on_cut(offer.is_some());
+        let mut announcements = Announcements { offer, ..send_timing.into() };
         announcements.dropped = self.proposals.decide(&mut writes, header.tidemark);
         assert_eq!(self.proposals.last_tide(), header.tide, "every tide must be decided once");
         writes.iter_mut().for_each(|(_, write)| write.set_receipt_expiry(&header.keys));
@@ -407,8 +516,15 @@ impl<'a> Term<'a> {
             self.copying.pop_front();
         }
         let copy = store_copy(bucket.clone(), id, encoded.clone());
+        let has_failed = Arc::new(AtomicBool::new(false));
+        self.uploads.push_back(Upload {
+            size,
+            began: Instant::now(),
+            has_failed: has_failed.clone(),
+        });
         let store = async move {
-            let outcome = put_slot(&bucket, id.key(), encoded.await).await;
+            let on_failure = || has_failed.store(true, Ordering::Relaxed);
+            let outcome = put_slot_reporting(&bucket, id.key(), encoded.await, on_failure).await;
             StoredTide { outcome, tick, stored_at: Instant::now(), header }
         };
         // The serving thread must stay free to send heartbeats.
@@ -418,7 +534,6 @@ impl<'a> Term<'a> {
         };
         self.in_flight.push_back(store);
         self.copying.push_back(copy);
-        self.sizes_in_flight.push_back(size);
         // The search for evidence of a lost tide relies on this limit (rule X2).
         assert!(self.in_flight.len() <= MAX_TIDES_IN_FLIGHT, "too many tides are in flight");
         self.start_heartbeats();

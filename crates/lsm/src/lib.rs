@@ -166,6 +166,16 @@ impl Tree {
         self.fold.as_ref().is_some_and(|fold| fold.job.has_failed())
     }
 
+    /// Whether any merge has been begun, and is not finished.
+    pub fn is_merging(&self) -> bool {
+        self.tiers.iter().any(Tier::is_merging)
+    }
+
+    /// Whether the last attempt of any merge was a failure.
+    pub fn merge_has_failed(&self) -> bool {
+        self.tiers.iter().any(|tier| tier.job.has_failed())
+    }
+
     /// Starts folding `tides`, the last of which has `header`.
     ///
     /// Keep folding when no tide has rows: that is how the tree learns that the tidemark has moved.

@@ -48,6 +48,14 @@ pub fn period(text: &str) -> Result<Duration, String> {
     }
 }
 
+/// Parses the [`period`] between two tides.
+pub fn tide_gap(text: &str) -> Result<Duration, String> {
+    match period(text)? {
+        gap if gap <= tidemark_bucket::timing::MAX_FIXED_TIDE_GAP => Ok(gap),
+        _ => Err("it must be at most 1s, or the gatherer could not be told from a dead one".into()),
+    }
+}
+
 /// Parses a number of bytes such as `256MiB` or `2GiB`.
 pub fn size(text: &str) -> Result<u64, String> {
     let size: Result<bytesize::ByteSize, _> = text.parse();
@@ -66,4 +74,15 @@ pub fn label(text: &str) -> Result<String, String> {
         return Ok(text.into());
     }
     Err("it must be 1 to 64 bytes of printable text".into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_tide_gap_may_be_one_second_at_most() {
+        assert_eq!(tide_gap("1s"), Ok(Duration::from_secs(1)));
+        assert!(tide_gap("1500ms").is_err() && tide_gap("0s").is_err());
+    }
 }

@@ -40,6 +40,9 @@ pub use plan::{Plan, Region, ReplicaPlan};
 pub use random_run::{Kind, Workload, large_write, random_run};
 pub use rng::SimRng;
 pub use run::{Report, for_each_in_parallel, simulate};
-pub use store::{Cut, Damage, Failure, FaultRates, Latency, Partition, Request, RequestKind};
+pub use store::{
+    Cut, Damage, Effect, Failure, FaultRates, Latency, PartialFault, Partition, Request,
+    RequestKind,
+};
 pub use tracing::Level;
 pub use world::{Backup, Canary, Client, KeyedWrite, Node, Watcher, World};

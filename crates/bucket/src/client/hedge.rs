@@ -222,8 +222,11 @@ impl Sender {
         }
     }
 
-    /// Tells the monitor if `error` says that the attempt sent at `sent` was throttled.
+    /// Tells the monitor that the attempt sent at `sent` has failed with `error`.
     fn note_failure(&self, class: RequestClass, error: &Error, sent: Instant) {
+        if matches!(class, RequestClass::TideRead | RequestClass::SegmentRead) {
+            self.monitor().log_read_failed_at = Some(Instant::now());
+        }
         if error.is_throttled() {
             self.monitor().throttled(class, sent);
         }
@@ -297,6 +300,6 @@ impl Sender {
     }
 }
 
-fn timeout_for(size: usize) -> Duration {
+pub(super) fn timeout_for(size: usize) -> Duration {
     REQUEST_TIMEOUT + Duration::from_micros(size as u64)
 }

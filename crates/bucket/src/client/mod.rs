@@ -44,6 +44,7 @@ use self::database::Database;
 pub use self::date::StoreClock;
 use self::hedge::Sender;
 pub use self::list::Listing;
+use crate::timing::SLOW_READ;
 use crate::{Env, Error, ObjectKey, Result};
 
 /// S3's limit on keys in one listing page, and in one bulk delete.
@@ -195,6 +196,28 @@ impl Bucket {
         self.shared.sender.monitor().last_read()
     }
 
+    /// Whether this process limits its reads, or an attempt to read a log has just failed.
+    pub fn has_read_trouble(&self) -> bool {
+        let failed_at = self.shared.sender.monitor().log_read_failed_at;
+        self.limits_reads() || failed_at.is_some_and(|at| at.elapsed() < SLOW_READ)
+    }
+
+    /// Whether a long download is making progress, which explains why reads are slow.
+    pub(crate) fn is_downloading(&self) -> bool {
+        self.shared.sender.monitor().long_download_at.is_some_and(|at| at.elapsed() < 2 * SLOW_READ)
+    }
+
+    /// Whether a fifth of the reads of SSTs wait long for their first byte.
+    pub fn are_fetches_slow(&self) -> bool {
+        let slow = self.shared.sender.monitor().latencies(RequestClass::RangeRead).quantile(0.8);
+        slow > Some(SLOW_READ)
+    }
+
+    /// Whether the latest delete that succeeded took longer than one attempt may.
+    pub fn are_deletes_slow(&self) -> bool {
+        self.shared.sender.monitor().was_delete_slow
+    }
+
     /// Whether the bucket is so far away that this process is among the last to see a write. An
     /// extra round trip here then adds to the latency of the whole fleet.
     pub fn is_far(&self) -> bool {
@@ -328,9 +351,12 @@ impl Bucket {
         let expected = (answer.range.end - answer.range.start).min(1 << 28) as usize;
         let value = if let GetResultPayload::Stream(mut chunks) = answer.payload {
             // Copied, since a slice of the connection's buffer would keep all of that buffer alive.
-            let mut body = BytesMut::with_capacity(expected);
+            let (mut body, began) = (BytesMut::with_capacity(expected), Instant::now());
             while let Some(chunk) = self.shared.sender.with_timeout(0, chunks.try_next()).await?? {
                 body.extend_from_slice(&chunk);
+                if began.elapsed() > SLOW_READ / 4 {
+                    self.shared.sender.monitor().long_download_at = Some(Instant::now());
+                }
             }
             body.freeze()
         } else {
@@ -419,7 +445,10 @@ impl Bucket {
                 }
                 Ok(())
             };
+            let began = Instant::now();
             self.shared.sender.retry(RequestClass::Delete, attempt).await?;
+            let was_slow = began.elapsed() >= hedge::timeout_for(keys.len() << 14);
+            self.shared.sender.monitor().was_delete_slow = was_slow;
         }
         Ok(())
     }

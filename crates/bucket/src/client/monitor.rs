@@ -47,6 +47,12 @@ pub(super) struct Monitor {
     /// Indexed by [`Direction`].
     directions: [DirectionState; 2],
     min_rtt: Option<Duration>,
+    /// When an attempt to read a tide or a segment last failed.
+    pub log_read_failed_at: Option<Instant>,
+    /// When a piece of a long download last came.
+    pub long_download_at: Option<Instant>,
+    /// Whether the latest bulk delete took longer than one attempt may.
+    pub was_delete_slow: bool,
     outlier_share: f64,
     last_was_late: bool,
     hedge_tokens: f64,
@@ -61,6 +67,9 @@ impl Monitor {
             latencies: std::array::from_fn(|_| LatencyWindow::new(LATENCY_SAMPLES)),
             directions: [direction; 2],
             min_rtt: None,
+            log_read_failed_at: None,
+            long_download_at: None,
+            was_delete_slow: false,
             outlier_share: 0.0,
             last_was_late: false,
             hedge_tokens: MAX_HEDGE_TOKENS,

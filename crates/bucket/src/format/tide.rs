@@ -14,6 +14,8 @@ use crate::{Error, ObjectKey, Result};
 const AWAITED_HOMES: u16 = 2;
 /// The tag of the extension that holds [`Announcements::dropped`].
 const DROPPED: u16 = 3;
+/// The tag of the extension that holds [`Announcements::offer`].
+const OFFER: u16 = 4;
 
 /// The contents of a tide's envelope: the header, the send timing, and the SST's description and
 /// checksum if the tide has any rows.
@@ -41,6 +43,9 @@ pub struct Announcements {
     /// The proposals that this tide has dropped, and those that the previous tide has dropped if it
     /// is of the same term. With them, `repair` can rebuild either tide from the logs.
     pub dropped: Vec<Dot>,
+    /// Present if the gatherer has trouble reading, and leaves the next slot free for the seal of a
+    /// standby that has none. It names some of the logs concerned.
+    pub offer: Option<Vec<LogId>>,
 }
 
 impl Announcements {
@@ -49,13 +54,14 @@ impl Announcements {
             send_timing,
             awaited_homes: frame::get_extension(key, &extensions, AWAITED_HOMES)?,
             dropped: frame::get_extension(key, &extensions, DROPPED)?,
+            offer: frame::get_extension(key, &extensions, OFFER)?,
         })
     }
 }
 
 impl From<SendTiming> for Announcements {
     fn from(send_timing: SendTiming) -> Self {
-        Self { send_timing, awaited_homes: Vec::new(), dropped: Vec::new() }
+        Self { send_timing, awaited_homes: Vec::new(), dropped: Vec::new(), offer: None }
     }
 }
 
@@ -77,7 +83,7 @@ impl Tide {
         announcements: Announcements,
         writer: SstWriter,
     ) -> Bytes {
-        let Announcements { send_timing, awaited_homes, dropped } = announcements;
+        let Announcements { send_timing, awaited_homes, dropped, offer } = announcements;
         let key = ObjectKey::Tide(header.term, header.tide);
         let (meta, body) = writer.finish().unzip();
         let body = body.unwrap_or_default();
@@ -88,6 +94,7 @@ impl Tide {
         let mut extensions = Extensions::new();
         frame::put_extension(&mut extensions, AWAITED_HOMES, &awaited_homes);
         frame::put_extension(&mut extensions, DROPPED, &dropped);
+        frame::put_extension(&mut extensions, OFFER, &offer);
         let envelope = frame::pack(key, Kind::Tide, required, &value, &extensions);
         [&envelope[..], &body].concat().into()
     }

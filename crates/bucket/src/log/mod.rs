@@ -24,6 +24,7 @@ mod schedule;
 mod seal;
 mod tail;
 mod tide_reader;
+mod trouble;
 
 use bytes::Bytes;
 
@@ -37,6 +38,7 @@ pub use self::rollback::check_reachable;
 pub use self::seal::{delete_seals, is_exactly_seal, is_true_seal, may_be_seal, seal_term};
 pub use self::tail::{Found, Log, Tail, read_slot};
 pub use self::tide_reader::{CatchUp, Progress, Step, TideReader};
+pub use self::trouble::{Trouble, TroubleReport};
 use crate::format::Seal;
 use crate::{Backoff, Bucket, ObjectKey};
 
@@ -58,6 +60,16 @@ pub enum PutOutcome {
 ///
 /// The caller must always try a slot with the same bytes, which makes retries idempotent.
 pub async fn put_slot(bucket: &Bucket, key: ObjectKey, bytes: Bytes) -> PutOutcome {
+    put_slot_reporting(bucket, key, bytes, || ()).await
+}
+
+/// As [`put_slot`], and calls `on_failure` before each retry.
+pub async fn put_slot_reporting(
+    bucket: &Bucket,
+    key: ObjectKey,
+    bytes: Bytes,
+    on_failure: impl Fn(),
+) -> PutOutcome {
     let mut has_reread = false;
     loop {
         match bucket.create_or_get(key, &bytes).await {
@@ -71,6 +83,7 @@ pub async fn put_slot(bucket: &Bucket, key: ObjectKey, bytes: Bytes) -> PutOutco
             },
             Err(error) => {
                 tracing::debug!(%key, %error, "retrying the PUT of a slot");
+                on_failure();
                 PUT_BACKOFF.wait(bucket.env()).await;
             }
         }

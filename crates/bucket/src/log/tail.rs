@@ -12,6 +12,7 @@ use tidemark_crdt::{LogId, Position};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until};
 
+use super::TroubleReport;
 use super::delay::Ms;
 use super::schedule::{Probe, Schedule};
 use crate::error::twice_if_corrupt;
@@ -63,6 +64,9 @@ pub struct Tail<T> {
     bucket: Bucket,
     log: Log,
     permits: Option<Arc<Semaphore>>,
+    trouble: Option<TroubleReport>,
+    /// When the latest trouble that this tail has acted on was first seen.
+    trouble_began: Option<Instant>,
     /// The time from which the schedule's milliseconds are counted.
     origin: Instant,
     schedule: Schedule,
@@ -82,6 +86,8 @@ impl<T: Entry> Tail<T> {
             bucket,
             log,
             permits: None,
+            trouble: None,
+            trouble_began: None,
             origin: Instant::now(),
             schedule: Schedule::new(head, max_window),
             requests: FuturesUnordered::new(),
@@ -95,6 +101,12 @@ impl<T: Entry> Tail<T> {
     /// do not open thousands of connections.
     pub fn with_permits(self, permits: Arc<Semaphore>) -> Self {
         Self { permits: Some(permits), ..self }
+    }
+
+    /// Reports failed and slow probes to `trouble`. After the first, the tail looks for the end of
+    /// the log, so that its owner can tell when the trouble is over.
+    pub fn reporting_to(self, trouble: TroubleReport) -> Self {
+        Self { trouble: Some(trouble), ..self }
     }
 
     /// Begins by asking for as many slots at once as `earlier` does, instead of one.
@@ -169,6 +181,7 @@ impl<T: Entry> Tail<T> {
             if let Some(found) = self.take_ready() {
                 return found;
             }
+            self.look_for_end_of_trouble();
             let wake = self.send_due();
             let (sent, answer) = tokio::select! {
                 biased;
@@ -213,7 +226,14 @@ impl<T: Entry> Tail<T> {
         self.schedule.min_interval = self.quiet_interval.max(floor).as_secs_f64() * 1000.0;
         let sent = self.now();
         let wake = self.schedule.poll(sent, |probe| {
-            self.requests.push(request(&self.bucket, self.log, &self.permits, probe, sent));
+            let request = request(&self.bucket, self.log, &self.permits, probe, sent);
+            self.requests.push(match self.trouble.clone() {
+                Some(trouble) => {
+                    let bucket = self.bucket.clone();
+                    async move { trouble.watch(&bucket, request).await }.boxed()
+                }
+                None => request,
+            });
         });
         let wait = wake.map_or(Ms::INFINITY, |wake| wake - sent).clamp(0.001, 1000.0);
         Instant::now() + Duration::from_secs_f64(wait / 1000.0)
@@ -241,10 +261,21 @@ impl<T: Entry> Tail<T> {
             }
             Answer::Fetched { slot, result: Err(error) } => {
                 tracing::debug!(log = ?self.log, slot, %error, "a probe failed");
+                if let (Some(trouble), Some(sent)) = (&self.trouble, self.instant(sent)) {
+                    trouble.note(sent);
+                }
                 self.schedule.on_failure(slot, self.retry_at(UNREACHABLE_BACKOFF));
             }
         }
         None
+    }
+
+    /// Looks for the end of the log, once after each beginning of trouble.
+    fn look_for_end_of_trouble(&mut self) {
+        let began = self.trouble.as_ref().and_then(TroubleReport::get).map(|it| it.first_seen);
+        if began.is_some() && std::mem::replace(&mut self.trouble_began, began) != began {
+            self.find_end();
+        }
     }
 
     fn record_presence(&mut self, probe: Probe, sent: Ms, is_present: bool) {

@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
-use tidemark_crdt::TideNo;
+use tidemark_crdt::{LogId, TideNo};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -77,6 +77,8 @@ pub struct Progress {
     /// The send times of the first and the latest in an unbroken series of probes that found the
     /// next slot free. A standby's failure detector measures this.
     pub silence: Option<(Instant, Instant)>,
+    /// The last tide's [offer](crate::format::Announcements::offer), until its term is sealed.
+    pub offer: Option<Vec<LogId>>,
     /// The term whose seal led to `term`, until `term` has a tide.
     pub sealed_term: Option<Nonce>,
 }
@@ -126,6 +128,8 @@ pub struct TideReader {
     verified_at: Option<Instant>,
     /// When the machine was last suspended. A 404 from before then proves nothing.
     suspended_at: Option<Instant>,
+    /// How long the last probe that found a free slot took.
+    last_miss_took: Duration,
     cut_time: CutTimeBound,
     /// A free slot that the reader has not reached yet.
     free_ahead: Option<VerifiedFreeSlot>,
@@ -164,10 +168,12 @@ impl TideReader {
                 send_timing: SendTiming::default(),
                 current_at: None,
                 silence: None,
+                offer: None,
                 sealed_term: None,
             }),
             verified_at: None,
             suspended_at: None,
+            last_miss_took: Duration::ZERO,
             cut_time: CutTimeBound::default(),
             free_ahead: None,
             lost: None,
@@ -264,6 +270,9 @@ impl TideReader {
                 self.verified_at = self.verified_at.max(newest_until);
                 let current_at = certain.max(reached);
                 self.move_to(tide.header.clone(), tide.announcements.send_timing, current_at);
+                if let Some(logs) = &tide.announcements.offer {
+                    self.progress.send_modify(|progress| progress.offer = Some(logs.clone()));
+                }
                 self.tail.set_max_window(self.max_window(&tide));
                 if newest_until.is_some_and(|until| until.elapsed() > self.catch_up.max_replay) {
                     let min_useful_tide = tide.header.tide + self.catch_up.min_skipped_tides;
@@ -281,6 +290,7 @@ impl TideReader {
                 self.progress.send_modify(|progress| {
                     (progress.silence, progress.sealed_term) = (None, Some(progress.term));
                     (progress.term, progress.send_timing.steady) = (seal.successor, false);
+                    progress.offer = None;
                 });
                 None
             }
@@ -299,9 +309,13 @@ impl TideReader {
                 if trusted {
                     self.cut_time.on_free_slot(self.tail.head(), sent_at);
                 }
+                // A pause or an outage delays only the probes before it. A slow store delays all.
+                let took = sent_at.elapsed();
+                let latency = took.min(std::mem::replace(&mut self.last_miss_took, took));
                 self.progress.send_modify(|progress| {
+                    let max_interval = MAX_PROBE_INTERVAL + latency;
                     let unbroken =
-                        progress.silence.filter(|&(_, last)| sent_at - last <= MAX_PROBE_INTERVAL);
+                        progress.silence.filter(|&(_, last)| sent_at - last <= max_interval);
                     progress.silence =
                         Some((unbroken.map_or(sent_at, |(first, _)| first), sent_at));
                     progress.current_at = progress.current_at.max(trusted.then_some(sent_at));
@@ -473,8 +487,9 @@ impl TideReader {
         self.bucket.observe_tide_clock(header.clock_ms);
         self.progress.send_modify(|progress| {
             let (term, current_at) = (header.term, progress.current_at.max(current_at));
-            let (silence, sealed_term) = (None, None);
-            *progress = Progress { header, term, send_timing, current_at, silence, sealed_term };
+            let (silence, offer, sealed_term) = (None, None, None);
+            *progress =
+                Progress { header, term, send_timing, current_at, silence, offer, sealed_term };
         });
     }
 }

@@ -16,11 +16,15 @@ const POLL_INTERVAL: Duration = Duration::from_millis(400);
 
 impl FoldTask {
     /// Returns the first manifest of an epoch that is certainly ours. Before `not_before`, this
-    /// only polls the manifest.
+    /// only polls the manifest. It waits `extra_wait` longer than other standbys.
     ///
     /// Standbys cannot livelock: each claim is a new generation, and so restarts every timeout,
     /// and a claim that took effect is never followed by a second from the same standby.
-    pub(super) async fn claim(&self, not_before: Instant) -> Versioned<Arc<Manifest>> {
+    pub(super) async fn claim(
+        &self,
+        not_before: Instant,
+        extra_wait: Duration,
+    ) -> Versioned<Arc<Manifest>> {
         let mut unchanged: Option<(u64, Instant)> = None;
         let nonce = Some(Nonce(self.bucket.env().random()));
         let mut claimed_generation = None;
@@ -38,7 +42,7 @@ impl FoldTask {
                         self.store_manifest_copy(&manifest.value).await;
                         return manifest;
                     }
-                    let is_quiet = asked - since >= takeover_timeout(&manifest.value);
+                    let is_quiet = asked - since >= takeover_timeout(&manifest.value) + extra_wait;
                     if asked >= not_before && is_quiet {
                         let next = self.next_epoch(&manifest.value, since.elapsed());
                         let claim = Manifest { claim: nonce, ..next };

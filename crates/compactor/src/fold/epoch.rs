@@ -2,8 +2,8 @@
 //!
 //! Every replica fetches every manifest, so only one is published at each tick, with whatever the
 //! merges have done since the last. It is published even if nothing has changed, because it is also
-//! the heartbeat that keeps the standbys waiting. So a compactor that cannot fold must give up the
-//! epoch.
+//! the heartbeat that keeps the standbys waiting. So a compactor that cannot fold, merge or sweep
+//! must give up the epoch.
 //!
 //! Replicas keep the tides in memory until a manifest covers them. So under heavy traffic a tick
 //! comes early, and every fold is published as soon as it ends.
@@ -58,7 +58,7 @@ pub(super) enum End {
     Replaced,
     /// The process is shutting down.
     Stopped,
-    /// No tide could be folded for too long.
+    /// Folding, merging or sweeping has failed for too long.
     Stalled,
 }
 
@@ -215,9 +215,19 @@ impl<'a> Epoch<'a> {
         self.process.status.record_manifest(&published.value);
         let covers_new_tides = published.value.header.tide > self.published.value.header.tide;
         self.stall.on_publish(covers_new_tides, self.is_busy());
+        self.stall.on_cleanup(self.is_cleanup_failing(), published.value.settings);
         self.sweeper.published(published.value.clone());
         self.published = published;
         true
+    }
+
+    /// Whether a merge or a sweep has failed, or its requests are so slow that it falls behind.
+    fn is_cleanup_failing(&self) -> bool {
+        let bucket = &self.process.background_bucket;
+        self.tree.merge_has_failed()
+            || self.tree.is_merging() && bucket.are_fetches_slow()
+            || self.sweeper.has_failed()
+            || bucket.are_deletes_slow()
     }
 
     /// Retries until `new` is known to be published, or another compactor's manifest is found.

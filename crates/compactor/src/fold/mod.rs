@@ -8,7 +8,7 @@
 //! - `claim` stands by, and claims an epoch when the manifest stops changing.
 //! - `epoch` is one epoch's work: folding and publishing at each tick.
 //! - `backlog` supplies the tides, from memory when it can.
-//! - `stall` decides when to give up the epoch, because no fold succeeds.
+//! - `stall` decides when to give up the epoch, because folds, merges or sweeps keep failing.
 
 mod backlog;
 mod claim;
@@ -47,7 +47,7 @@ impl FoldTask {
             let claimed = tokio::select! {
                 biased;
                 _ = stopping.wait_for(|&stop| stop) => return,
-                claimed = self.claim(claim_from) => claimed,
+                claimed = self.claim(claim_from, stall.extra_wait()) => claimed,
             };
             let Manifest { epoch, settings, .. } = *claimed.value;
             tracing::info!(epoch, after_tide = claimed.value.header.tide, "compacting");
@@ -62,7 +62,10 @@ impl FoldTask {
                 let claim_delay = stall.on_yield(settings);
                 claim_from = Instant::now() + claim_delay;
                 metrics::counter!("tidemark_epochs_yielded_total").increment(1);
-                tracing::warn!(?claim_delay, "cannot fold any tide; leaving the work to a standby");
+                tracing::warn!(
+                    ?claim_delay,
+                    "cannot fold, merge or sweep; leaving the work to a standby"
+                );
             }
         }
     }

@@ -48,7 +48,20 @@ const BACKOFF: Backoff = Backoff::from_millis(1000);
 /// The sweeping tasks of one epoch. Dropping the sweeper stops them.
 pub(crate) struct Sweeper {
     tracker: watch::Sender<RetentionTracker>,
+    failures: Failures,
     _tasks: [Task<()>; 5],
+}
+
+/// The folders whose current or latest sweep has had a failure.
+#[derive(Clone, Default)]
+struct Failures(Arc<parking_lot::Mutex<Vec<Prefix>>>);
+
+impl Failures {
+    fn set(&self, folder: Prefix, has_failed: bool) {
+        let mut folders = self.0.lock();
+        folders.retain(|&other| other != folder);
+        folders.extend(has_failed.then_some(folder));
+    }
 }
 
 impl Sweeper {
@@ -60,7 +73,9 @@ impl Sweeper {
         status: &StatusTracker,
     ) -> Self {
         let (tracker, receiver) = watch::channel(RetentionTracker::new(claimed, Instant::now()));
+        let failures = Failures::default();
         let task = SweepTask {
+            failures: failures.clone(),
             bucket: bucket.clone(),
             tracker: receiver,
             manifest_wait: Arc::default(),
@@ -74,7 +89,12 @@ impl Sweeper {
             spawn(bucket, task.clone().sweep_superseded(Prefix::Tides)),
             spawn(bucket, task.sweep_superseded(Prefix::Snapshots)),
         ];
-        Self { tracker, _tasks: tasks }
+        Self { tracker, failures, _tasks: tasks }
+    }
+
+    /// Whether the current or latest sweep of any folder has had a failure.
+    pub fn has_failed(&self) -> bool {
+        !self.failures.0.lock().is_empty()
     }
 
     /// The [`Manifest::retention`] for `next`, which is about to be published.
@@ -97,6 +117,7 @@ fn spawn(bucket: &Bucket, work: impl Future<Output = ()> + Send + 'static) -> Ta
 
 #[derive(Clone)]
 struct SweepTask {
+    failures: Failures,
     bucket: Bucket,
     tracker: watch::Receiver<RetentionTracker>,
     /// Concurrent deletes wait for a manifest one at a time. A `watch` channel wakes several
@@ -172,7 +193,7 @@ impl SweepTask {
     async fn sweep_requests_and_garbage(mut self, folder: Prefix) {
         let mut first_seen = BTreeMap::new();
         loop {
-            let mut waiting = BTreeMap::new();
+            let mut seen = BTreeMap::new();
             let due = |page: Vec<Listed>| {
                 let (manifest, now) = (self.manifest(), Instant::now());
                 let rules = SweepRules::new(&manifest, BTreeSet::new());
@@ -180,23 +201,28 @@ impl SweepTask {
                     Verdict::Request => {
                         let since = first_seen.get(&object.key).copied().unwrap_or(now);
                         let is_old = now - since >= REQUEST_TTL;
-                        waiting.extend((!is_old).then_some((object.key, since)));
+                        seen.insert(object.key, (since, is_old));
                         is_old
                     }
                     verdict => verdict == Verdict::Garbage,
                 };
                 page.into_iter().filter(is_due).map(|object| object.key).collect()
             };
-            self.sweep_folder(folder, due).await;
-            first_seen = waiting;
+            // A request that was deleted may be stored again, and is then new.
+            let complete = self.sweep_folder(folder, due).await;
+            seen.retain(|_, (_, is_old)| !(*is_old && complete));
+            first_seen = seen.into_iter().map(|(key, (since, _))| (key, since)).collect();
             self.next_manifest(Instant::now() + 3 * self.manifest().settings.snapshot_every).await;
         }
     }
 
     async fn sweep_superseded(self, folder: Prefix) {
         loop {
-            self.sweep_folder(folder, |page| self.expired_among(page)).await;
-            sleep(listing_interval(self.manifest().settings)).await;
+            let complete = self.sweep_folder(folder, |page| self.expired_among(page)).await;
+            // A failure that has passed must not stay on record, or it would end the epoch.
+            let settings = self.manifest().settings;
+            let pause = listing_interval(settings);
+            sleep(if complete { pause } else { pause.min(settings.snapshot_every) }).await;
         }
     }
 
@@ -218,18 +244,22 @@ impl SweepTask {
     ) -> bool {
         let deletes = self.pages(folder).map(choose).map(|keys| self.delete(keys));
         let results = deletes.buffer_unordered(DELETE_CONCURRENCY);
-        results.fold(true, |all, result| std::future::ready(all && result.is_ok())).await
+        let results = results.inspect_err(|_| self.failures.set(folder, true));
+        let complete = results.fold(true, |all, it| std::future::ready(all && it.is_ok())).await;
+        self.failures.set(folder, !complete);
+        complete
     }
 
     /// Every page of `folder`. A page that fails is reported, and retried until it succeeds.
     fn pages(&self, folder: Prefix) -> impl Stream<Item = Vec<Listed>> + use<> {
-        let start = (self.bucket.listing(folder), self.bucket.env().clone());
-        stream::unfold(start, |(mut listing, env)| async move {
+        let start = (self.bucket.listing(folder), self.bucket.env().clone(), self.failures.clone());
+        stream::unfold(start, move |(mut listing, env, failures)| async move {
             loop {
                 match listing.next_page().await {
-                    Ok(page) => return Some((page?, (listing, env))),
+                    Ok(page) => return Some((page?, (listing, env, failures))),
                     Err(error) => report_failure("list", &error),
                 }
+                failures.set(folder, true);
                 BACKOFF.wait(&env).await;
             }
         })

@@ -41,10 +41,10 @@ pub struct Args {
     #[command(flatten)]
     server: ServerFlags,
 
-    /// Use a fixed time between two tides (batches of all replicas' writes). A shorter time shows
-    /// writes sooner and costs more
+    /// Use a fixed time between two tides (batches of all replicas' writes), of at most 1s. A
+    /// shorter time shows writes sooner and costs more
     #[arg(long, env = "TIDEMARK_TIDE_GAP", value_name = "DURATION", help_heading = "Tuning")]
-    #[arg(value_parser = flags::period)]
+    #[arg(value_parser = flags::tide_gap)]
     tide_gap: Option<Duration>,
 
     /// Threads that collect the replicas' writes into tides

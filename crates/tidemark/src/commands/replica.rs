@@ -57,7 +57,7 @@ pub struct Args {
     /// Use a fixed time between two tides (batches of all replicas' writes), if this replica has to
     /// make them in place of a compactor
     #[arg(long, env = "TIDEMARK_TIDE_GAP", value_name = "DURATION", help_heading = "Tuning")]
-    #[arg(value_parser = flags::period)]
+    #[arg(value_parser = flags::tide_gap)]
     tide_gap: Option<Duration>,
 
     /// Threads that answer requests. One thread uses the least CPU, if it is enough for the load

@@ -78,7 +78,7 @@ const RARE_COUNTERS: &[(&str, &str)] = &[
     ("local_copy_failures_total", "Failures to keep the replica's local snapshot on disk."),
     ("takeovers_total", "Times this process took over gathering."),
     ("epochs_claimed_total", "Times this process took over compacting."),
-    ("epochs_yielded_total", "Times this process gave up compacting, because no fold succeeded."),
+    ("epochs_yielded_total", "Times this process gave up compacting, because it kept failing."),
     ("compaction_failures_total", "Folds and merges that failed."),
     (
         "sweep_failures_total",

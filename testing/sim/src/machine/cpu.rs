@@ -39,11 +39,17 @@ struct State {
     /// The thread of the task that is running. Calls from outside belong to the serving thread.
     current: Thread,
     busy_until: [Option<Instant>; 2],
+    used: Duration,
 }
 
 impl Cpu {
     pub fn set_cost(&self, cost: CpuCost) {
         self.0.lock().cost = cost;
+    }
+
+    /// All the work that has been charged.
+    pub fn used(&self) -> Duration {
+        self.0.lock().used
     }
 
     pub fn current_thread(&self) -> Thread {
@@ -67,9 +73,10 @@ impl Cpu {
 
     /// Adds work to the current thread.
     pub fn charge(&self, work: impl FnOnce(CpuCost) -> Duration) {
-        let State { cost, current, busy_until } = &mut *self.0.lock();
+        let State { cost, current, busy_until, used } = &mut *self.0.lock();
         let (work, until) = (work(*cost), &mut busy_until[*current as usize]);
         if !work.is_zero() {
+            *used += work;
             let now = Instant::now();
             *until = Some(until.map_or(now, |until| until.max(now)) + work);
         }

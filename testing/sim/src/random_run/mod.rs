@@ -7,6 +7,7 @@ mod clocks;
 mod faults;
 mod keyed;
 mod loss;
+mod partial;
 mod restore;
 mod slow;
 mod workload;
@@ -29,7 +30,8 @@ const FLOWS_IN: Duration = Duration::from_secs(3);
 /// A watch may have to move to another replica before it receives the last changes.
 const WATCH_CATCHES_UP_IN: Duration = Duration::from_secs(10);
 
-/// The faults and workloads that a random run draws from. Every kind has the faults of the first.
+/// The faults and workloads that a random run draws from. Every kind but `Partial` has the faults
+/// of the first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Kind {
     /// Crashes, pauses, partitions, damage, and requests that land late or twice.
@@ -46,6 +48,8 @@ pub enum Kind {
     Keyed,
     /// Keyed writes, in a run of the kind slow, loss, restore or clocks.
     KeyedMixed,
+    /// One kind of request, or one prefix, fails for some compactors, and never recovers.
+    Partial,
 }
 
 impl Kind {
@@ -67,6 +71,7 @@ impl Kind {
             }
             Self::Faults => simulate(seed, plan, level, scenario),
             Self::Slow => simulate(seed, slow::plan(plan, &rng), level, slow::scenario),
+            Self::Partial => simulate(seed, partial::plan(plan), level, partial::scenario),
             Self::Loss => simulate(seed, plan, level, loss::scenario),
             Self::Restore => simulate(seed, plan, level, restore::scenario),
             Self::Clocks => simulate(seed, clocks::plan(plan, &rng), level, clocks::scenario),

@@ -15,7 +15,7 @@ use super::adapter::Backend;
 use super::bandwidth::{Bandwidth, CHUNK};
 use super::network::RESET;
 use super::objects::Response;
-use super::{Cut, Network, Request};
+use super::{Cut, Effect, Network, PartialFault, Request};
 use crate::Region;
 use crate::machine::Process;
 
@@ -49,6 +49,7 @@ pub(crate) struct NodeLink {
     pub unavailable: Mutex<Option<f64>>,
     /// The error of the next answer's date.
     pub wrong_date_ms: Mutex<i64>,
+    pub partial_fault: Mutex<Option<PartialFault>>,
     pause_trigger: Mutex<Option<PauseTrigger>>,
 }
 
@@ -63,6 +64,7 @@ impl NodeLink {
             loses: Mutex::default(),
             unavailable: Mutex::default(),
             wrong_date_ms: Mutex::default(),
+            partial_fault: Mutex::default(),
             pause_trigger: Mutex::default(),
         }
     }
@@ -126,6 +128,21 @@ impl Backend for Connection {
         if link.unavailable.lock().is_some_and(|share| network.rng.chance(share)) {
             sleep(Duration::from_millis(2)).await;
             return Response::Failed("503 Service Unavailable");
+        }
+        let fault = link.partial_fault.lock().filter(|fault| fault.matches(&request));
+        match fault.filter(|fault| network.rng.chance(fault.share)).map(|fault| fault.effect) {
+            Some(Effect::Lost) => return std::future::pending().await,
+            Some(Effect::Late(by)) => sleep(by).await,
+            Some(effect) => {
+                sleep(Duration::from_millis(2)).await;
+                let is_denied = effect == Effect::Denied;
+                return Response::Failed(if is_denied {
+                    "403 Forbidden"
+                } else {
+                    "503 Service Unavailable"
+                });
+            }
+            None => {}
         }
         let lag = link.lag.lock().as_ref().filter(|lag| (lag.matches)(&request)).map(|lag| lag.by);
         let (reply, answer) = oneshot::channel();

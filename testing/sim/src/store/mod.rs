@@ -4,7 +4,8 @@
 //! - `network` stands between the processes and the bucket's objects. A request that has been sent
 //!   is independent of its sender: it may land late, twice, or after its sender has died.
 //! - `fault_rates` says how often that happens, and `link` has the faults of one node alone.
-//! - `outage` takes one kind of request out of service.
+//! - `outage` takes one kind of request out of service, and `partial_fault` does that to one
+//!   node, or to one prefix.
 //! - `damage` is what can go wrong with the stored objects themselves.
 //! - `service` and `bandwidth` are the limits of a store and a link that have no fault.
 //! - `disk` is a node's own store, with its own faults.
@@ -19,6 +20,7 @@ mod link;
 mod network;
 mod objects;
 mod outage;
+mod partial_fault;
 mod service;
 
 pub(crate) use adapter::Adapter;
@@ -29,5 +31,6 @@ pub(crate) use network::Network;
 pub(crate) use objects::Objects;
 pub use objects::{Damage, Request};
 pub use outage::{Failure, RequestKind};
+pub use partial_fault::{Effect, PartialFault};
 pub(crate) use service::Throttle;
 pub use service::{Latency, Partition};

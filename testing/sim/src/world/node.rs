@@ -12,7 +12,7 @@ use super::SimContext;
 use super::program::{Program, supervise};
 use crate::machine::{Process, WallClock};
 use crate::store::{Disk, Lag, NodeLink, Objects};
-use crate::{CpuCost, Cut, Region, ReplicaPlan, Request};
+use crate::{CpuCost, Cut, PartialFault, Region, ReplicaPlan, Request};
 
 /// A machine. Clones share it.
 #[derive(Clone)]
@@ -170,8 +170,15 @@ impl Node {
         *self.0.link.unavailable.lock() = Some(share);
     }
 
+    /// Until [`Self::reconnect`], some of the node's requests meet `fault`.
+    pub fn impair(&self, fault: PartialFault) {
+        tracing::info!("FAULT: {} has a {fault:?}", self.name());
+        *self.0.link.partial_fault.lock() = Some(fault);
+    }
+
     /// Ends the faults of the node's link to the bucket.
     pub fn reconnect(&self) {
+        self.0.link.partial_fault.lock().take();
         self.0.link.unavailable.lock().take();
         self.0.link.loses.lock().take();
         self.0.link.lag.lock().take();

@@ -10,6 +10,7 @@ mod damage;
 mod disk;
 mod expiry;
 mod gathering;
+mod half_working;
 mod heavy_traffic;
 mod histories;
 mod keyed;

@@ -48,6 +48,12 @@ fn lost_objects_cost_no_more_than_they_must() {
 }
 
 #[test]
+fn a_process_that_half_works_stops_neither_convergence_nor_compaction() {
+    let total @ Tally { saved, terms, epochs, .. } = tally_of(Kind::Partial, 60);
+    assert!(saved > 1_000 && terms > 80 && epochs > 80, "{total:?}");
+}
+
+#[test]
 fn a_replaced_bucket_never_forks_silently() {
     let total = tally_of(Kind::Restore, 40);
     assert!(total.saved > 500 && total.halts > 15, "{total:?}");

@@ -1,0 +1,225 @@
+//! Whether a process is fit to gather. Only progress depends on this, and never safety.
+//!
+//! Tides show that a gatherer is alive, but not that it moves any write forward. A gatherer whose
+//! reads fail can go on cutting empty tides. It cannot tell whether the fault is its own or the
+//! store's, and in the second case a successor would do no better. So it does not simply stop:
+//!
+//! 1. It *offers* its place. A tide names the logs that it cannot read, and it leaves the next slot
+//!    free for a second ([`Fitness`]).
+//! 2. A standby that [can read](can_read) those logs seals that slot. If there is none, the term
+//!    goes on.
+//! 3. A gatherer that was replaced because it could not read, or could not store a tide, *stays
+//!    out* for a while, and until it can read. It takes over only after every other process,
+//!    and asks for no handover ([`StayOut`]).
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use tidemark_bucket::format::TideHeader;
+use tidemark_bucket::log::Trouble;
+use tidemark_bucket::timing::{HEARTBEAT_TIDE_INTERVAL, OFFER_AFTER, SLOW_READ};
+use tidemark_bucket::{Bucket, Env, ObjectKey};
+use tidemark_crdt::{LogId, Position};
+use tokio::time::{Instant, timeout};
+
+/// An offer names at most this many logs.
+pub(crate) const MAX_OFFERED_LOGS: usize = 8;
+/// A standby's check reads this many slots of logs, so that it rarely passes by luck.
+const CHECKED_SLOTS: usize = 8;
+const CHECKED_TIDES: u64 = 4;
+/// One failure or slow answer gives a reader at least this long to reach the end of its log.
+const RECOVERY_TIME: Duration = Duration::from_secs(1);
+/// Trouble counts for this long after its latest sign, which is more than a request's timeout. A
+/// reader that is behind for longer than that only has a backlog.
+const TROUBLE_TTL: Duration = Duration::from_secs(5);
+/// Offers delay the logs that can be read. So once no standby has accepted one for this long,
+/// ordinary tides are cut for [`OFFER_PAUSE`] between two offers.
+const URGENT_OFFER_TIME: Duration = Duration::from_secs(6);
+const OFFER_PAUSE: Duration = Duration::from_secs(3);
+/// A term's loop that is this late was paused, or busy.
+const STALL: Duration = Duration::from_millis(400);
+/// A stall, an offer or a report of throttling explains a takeover for this long.
+const EXPLAINS_FOR: Duration = Duration::from_secs(10);
+/// A process stays out for this long at first, and twice as long after each further failure.
+const FIRST_STAY_OUT: Duration = Duration::from_secs(15);
+const MAX_STAY_OUT: Duration = Duration::from_secs(120);
+
+/// What a gatherer knows about its own work in one term. No I/O.
+pub(crate) struct Fitness {
+    env: Env,
+    /// When the term's loop last ran, and the process's CPU time then.
+    last_run: (Instant, Duration),
+    /// When the term began, or the latest stall ended.
+    pub running_since: Instant,
+    /// When the latest stall ended that this process spent computing.
+    busy_at: Option<Instant>,
+    /// When most replicas last reported that the store throttles them.
+    throttled_at: Option<Instant>,
+    /// The time before this does not count against the gatherer's reads.
+    excused_until: Instant,
+    /// When the first and the latest of a series of offers were cut.
+    offered: Option<(Instant, Instant)>,
+    /// Whether the last tide that was cut is an offer.
+    is_offering: bool,
+}
+
+impl Fitness {
+    pub fn new(env: &Env) -> Self {
+        let now = Instant::now();
+        Self {
+            env: env.clone(),
+            last_run: (now, env.cpu_time()),
+            running_since: now,
+            busy_at: None,
+            throttled_at: None,
+            excused_until: now,
+            offered: None,
+            is_offering: false,
+        }
+    }
+
+    /// Notes that the term's loop runs, which it should have done by `due`.
+    pub fn on_run(&mut self, due: Instant) {
+        let (now, cpu_time) = (Instant::now(), self.env.cpu_time());
+        let (ran_at, cpu_time_then) = std::mem::replace(&mut self.last_run, (now, cpu_time));
+        if now - due.max(ran_at) > STALL {
+            (self.running_since, self.excused_until) = (now, now);
+            if 2 * cpu_time.saturating_sub(cpu_time_then) > now - ran_at {
+                self.busy_at = Some(now);
+            }
+        }
+    }
+
+    /// Notes that most replicas report throttling. Then every gatherer would have trouble.
+    pub fn note_throttled_fleet(&mut self) {
+        self.throttled_at = Some(Instant::now());
+        self.excuse();
+    }
+
+    /// Excuses the trouble so far, because it may be an outage of the whole store.
+    pub fn excuse(&mut self) {
+        self.excused_until = Instant::now();
+    }
+
+    /// Whether this process has just stalled because it had too much to compute.
+    pub fn was_busy(&self) -> bool {
+        is_recent(self.busy_at)
+    }
+
+    pub fn is_fleet_throttled(&self) -> bool {
+        is_recent(self.throttled_at)
+    }
+
+    pub fn has_offered(&self) -> bool {
+        is_recent(self.offered.map(|(_, latest)| latest))
+    }
+
+    /// Whether `trouble` has lasted so long that another process should gather, if it can.
+    pub fn is_serious(&self, trouble: Trouble) -> bool {
+        let age = |at: Instant| at.max(self.excused_until).elapsed();
+        age(trouble.since) >= OFFER_AFTER
+            && age(trouble.first_seen) >= RECOVERY_TIME
+            && trouble.last_seen > self.excused_until
+            && trouble.last_seen.elapsed() < TROUBLE_TTL
+    }
+
+    /// Whether the next tide may be an offer.
+    pub fn may_offer(&self) -> bool {
+        self.offered.is_none_or(|(first, latest)| {
+            latest - first < URGENT_OFFER_TIME
+                || latest.elapsed() >= HEARTBEAT_TIDE_INTERVAL + OFFER_PAUSE
+        })
+    }
+
+    /// Notes that a tide is cut.
+    pub fn on_cut(&mut self, is_offer: bool) {
+        self.is_offering = is_offer;
+        if is_offer {
+            let (series, now) = (self.offered.filter(|_| self.has_offered()), Instant::now());
+            self.offered = Some((series.map_or(now, |(first, _)| first), now));
+        }
+    }
+
+    /// Whether the last tide that was cut is an offer.
+    pub fn is_offering(&self) -> bool {
+        self.is_offering
+    }
+}
+
+fn is_recent(at: Option<Instant>) -> bool {
+    at.is_some_and(|at| at.elapsed() < EXPLAINS_FOR)
+}
+
+/// Whether this process reads promptly, and without a failure, the next slots of `logs` after the
+/// tide `header`, those of the tides, and the folder of the join requests.
+pub(crate) async fn can_read(bucket: &Bucket, header: &TideHeader, logs: &[LogId]) -> bool {
+    if bucket.has_read_trouble() {
+        return false;
+    }
+    let included = logs.iter().filter_map(|log| Some((*log, *header.vector.logs.get(log)?)));
+    let slots = (1..=CHECKED_SLOTS as u64).flat_map(|ahead| {
+        included.clone().map(move |(log, seq)| Position { log, seq: seq + ahead })
+    });
+    let mut keys: Vec<_> = slots.take(CHECKED_SLOTS).map(ObjectKey::Segment).collect();
+    keys.push(ObjectKey::Mailbox(0));
+    keys.extend((1..=CHECKED_TIDES).map(|ahead| ObjectKey::Tide(header.term, header.tide + ahead)));
+    // A segment may be large, so only the first is downloaded.
+    let reads = futures::future::try_join(
+        bucket.get(keys[0]),
+        try_join_all(keys.iter().map(|&key| bucket.head(key))),
+    );
+    matches!(timeout(SLOW_READ, reads).await, Ok(Ok(_))) && !bucket.has_read_trouble()
+}
+
+/// For how long a process lets all others go first, after it has failed as a gatherer. No I/O.
+#[derive(Default)]
+pub(crate) struct StayOut {
+    is_in_force: bool,
+    until: Option<Instant>,
+    length: Duration,
+}
+
+impl StayOut {
+    pub fn is_in_force(&self) -> bool {
+        self.is_in_force
+    }
+
+    /// Whether the time is over, so that the process may come back once it [can read](can_read).
+    pub fn may_end(&self) -> bool {
+        self.is_in_force && self.until <= Some(Instant::now())
+    }
+
+    pub fn end(&mut self) {
+        (self.is_in_force, self.until) = (false, Some(Instant::now()));
+    }
+
+    /// Notes a failure. One that comes long after the last counts as the first.
+    pub fn begin(&mut self) {
+        let is_repeated =
+            self.is_in_force || self.until.is_some_and(|until| until.elapsed() < MAX_STAY_OUT);
+        self.length = if is_repeated { MAX_STAY_OUT.min(2 * self.length) } else { FIRST_STAY_OUT };
+        (self.is_in_force, self.until) = (true, Some(Instant::now() + self.length));
+        tracing::warn!(length = ?self.length, "could not gather; letting the others go first");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_process_stays_out_for_longer_after_each_failure_until_it_has_been_well() {
+        let mut stay_out = StayOut::default();
+        for (well_for, expected) in [(0, 15), (5, 30), (5, 60), (5, 120), (5, 120), (200, 15)] {
+            sleep(Duration::from_secs(well_for)).await;
+            stay_out.begin();
+            sleep(Duration::from_secs(expected - 1)).await;
+            assert!(stay_out.is_in_force() && !stay_out.may_end());
+            sleep(Duration::from_secs(1)).await;
+            assert!(stay_out.may_end());
+            stay_out.end();
+        }
+    }
+}

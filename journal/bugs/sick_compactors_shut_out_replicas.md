@@ -1,0 +1,15 @@
+# Two compactors that could not store a large tide kept the healthy replicas out
+
+**How it showed.** In `sick_compactors_shut_out_replicas`, a proxy rejects the compactors' PUTs of over 1 MB. After one large write they replaced each other for ever.
+
+**The cause.** A compactor always went before any replica, whatever it had just failed at. It also sent heartbeats for an upload that had been refused.
+
+**The fix.** A gatherer sends no heartbeat once its PUT has failed, unless most replicas report throttling. One that is replaced while it cannot store a tide, or
+[cannot read](half_blind_gatherer_stays.md), stays out: it waits longer than any replica, and asks for no handover. That lasts 15 s, twice as long after each further failure up to two
+minutes, and then until it can read the logs. It still takes over if nobody else does. A compactor that asks for a handover and then lets another replica take the place stays out too, and so does a process whose seal won but could not be checked.
+
+**The test** is `compactors_that_cannot_store_a_large_tide_give_way_to_a_replica`.
+
+**The cost.** A compactor that was cut off while it gathered stays out too. If the other compactor dies in that time, the takeover takes a replica's 3 to 5 s. In the script, the write shows after 5 s.
+
+**What remains.** If large PUTs hang and are not refused, each compactor first uses its allowance for a slow link, of 2 s for each megabyte and doubled for the next. With two such compactors that is more than 10 s.

@@ -1,0 +1,247 @@
+//! A process that is alive, but moves nothing forward, gives way to one that can.
+
+use tidemark_bucket::ObjectKey;
+use tidemark_bucket::format::Role;
+use tidemark_replica::Hold;
+use tidemark_sim::{
+    Effect, Node, PartialFault, Plan, Region, ReplicaPlan, Request, RequestKind, Workload, World,
+    large_write,
+};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    all_ready, expect, gatherer, key, millis, regions, run_scenario, secs, set, short_timers,
+};
+
+/// The ways in which a process can fail to read the logs.
+fn read_faults() -> [PartialFault; 6] {
+    let logs = PartialFault::denying(RequestKind::Get, "logs/");
+    [
+        logs,
+        PartialFault { effect: Effect::Lost, ..logs },
+        PartialFault { effect: Effect::Lost, prefix: "", ..logs },
+        PartialFault { effect: Effect::Unavailable, prefix: "", share: 0.9, ..logs },
+        PartialFault { effect: Effect::Late(secs(3)), ..logs },
+        PartialFault { prefix: "", ..logs },
+    ]
+}
+
+fn is_gathering(node: &&Node) -> bool {
+    let as_compactor = node.compactor_status().map(|it| it.gathering);
+    as_compactor.or(node.replica_status().map(|it| it.gathering)).unwrap_or(false)
+}
+
+fn compacting(world: &World) -> &Node {
+    world.compactors.iter().find(|node| node.name() == world.manifest().compactor).unwrap()
+}
+
+#[test]
+fn a_gatherer_that_cannot_read_the_logs_gives_way_to_the_other_compactor() {
+    for fault in read_faults() {
+        run_scenario(Plan::default(), async |world| {
+            let _clients = Workload::default().start(world);
+            all_ready(world).await?;
+            let sick = gatherer(world);
+            sick.impair(fault);
+            for _ in 0..3 {
+                world.flows_within(secs(8)).await?;
+            }
+            assert_ne!(gatherer(world).name(), sick.name());
+            assert_eq!(world.newest_tide().gatherer.role, Role::Compactor);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn compactors_that_cannot_read_the_logs_give_way_to_a_far_replica_and_leave_it_alone() {
+    let replicas = vec![ReplicaPlan::roomy(Region::Sydney, Hold::Hot); 2];
+    for fault in read_faults() {
+        run_scenario(Plan { replicas: replicas.clone(), ..Plan::default() }, async |world| {
+            let _clients = Workload::default().start(world);
+            all_ready(world).await?;
+            world.compactors.iter().for_each(|node| node.impair(fault));
+            world.flows_within(secs(10)).await?;
+            let terms = world.tally().terms;
+            for _ in 0..20 {
+                world.flows_within(secs(3)).await?;
+            }
+            assert_eq!(world.tally().terms, terms);
+
+            world.compactors.iter().for_each(Node::reconnect);
+            let is_back = || world.newest_tide().gatherer.role == Role::Compactor;
+            expect(world, secs(20), "a compactor gathers again", is_back).await
+        });
+    }
+}
+
+#[test]
+fn a_gatherer_that_cannot_read_one_log_gives_way() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        gatherer(world).lose_requests(
+            |it| matches!(it, Request::Get { key: ObjectKey::Segment(at), .. } if at.log == 2),
+        );
+        world.flows_within(secs(8)).await
+    });
+}
+
+#[test]
+fn a_gatherer_that_cannot_read_the_join_requests_gives_way() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        gatherer(world).impair(PartialFault::denying(RequestKind::Get, "joins/"));
+        world.replicas[0].restart();
+        all_ready(world).await
+    });
+}
+
+#[test]
+fn a_gatherer_keeps_its_place_while_nobody_reads_better() {
+    for fault in [read_faults()[0], read_faults()[4]] {
+        run_scenario(Plan::default(), async |world| {
+            let _clients = Workload::default().start(world);
+            all_ready(world).await?;
+            let terms = world.tally().terms;
+            world.nodes().for_each(|node| node.impair(fault));
+            sleep(secs(40)).await;
+            assert_eq!(world.tally().terms, terms);
+
+            // The first process that recovers takes over.
+            let sick = gatherer(world);
+            world.compactors.iter().filter(|it| it.name() != sick.name()).for_each(Node::reconnect);
+            world.catches_up_within(secs(10)).await
+        });
+    }
+}
+
+#[test]
+fn a_short_failure_of_the_gatherers_reads_causes_no_takeover() {
+    run_scenario(Plan::default(), async |world| {
+        let _clients = Workload::default().start(world);
+        all_ready(world).await?;
+        let terms = world.tally().terms;
+        for _ in 0..10 {
+            gatherer(world).impair(read_faults()[0]);
+            sleep(millis(1_200)).await;
+            gatherer(world).reconnect();
+            world.flows_within(secs(3)).await?;
+        }
+        assert_eq!(world.tally().terms, terms);
+        Ok(())
+    });
+}
+
+#[test]
+fn compactors_that_cannot_store_a_large_tide_give_way_to_a_replica() {
+    let mut plan = Plan::default();
+    plan.compaction.file_size = 4 << 20;
+    run_scenario(plan, async |world| {
+        let [us_east, ..] = regions(world);
+        all_ready(world).await?;
+        let fault =
+            PartialFault { min_size: 1_000_000, ..PartialFault::denying(RequestKind::Put, "") };
+        world.compactors.iter().for_each(|node| node.impair(fault));
+        // Later writes find a compactor that has come back.
+        for _ in 0..3 {
+            let ops = large_write(&key("large"), 2_000_000, world.rng());
+            world.client().write(us_east, ops).await.unwrap();
+            world.catches_up_within(secs(10)).await?;
+            sleep(secs(20)).await;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn gathering_goes_on_and_can_be_taken_over_while_every_read_is_slow() {
+    run_scenario(Plan::default(), async |world| {
+        let [us_east, ..] = regions(world);
+        all_ready(world).await?;
+        let (terms, first) = (world.tally().terms, gatherer(world));
+        let slow = PartialFault {
+            effect: Effect::Late(millis(2_500)),
+            ..PartialFault::denying(RequestKind::Get, "")
+        };
+        world.nodes().for_each(|node| node.impair(slow));
+        world.client().write(us_east, set("S1", "booked")).await.unwrap();
+        world.catches_up_within(secs(20)).await?;
+        sleep(secs(20)).await;
+        assert_eq!(world.tally().terms, terms);
+
+        first.kill();
+        let has_successor = || gatherer(world).name() != first.name();
+        expect(world, secs(45), "another process gathers", has_successor).await
+    });
+}
+
+#[test]
+fn a_gatherer_that_was_given_a_long_tide_gap_is_replaced() {
+    run_scenario(Plan { tide_gap: Some(secs(2)), ..Plan::default() }, async |world| {
+        all_ready(world).await?;
+        world.flows_within(secs(6)).await?;
+        gatherer(world).kill();
+        world.flows_within(secs(10)).await
+    });
+}
+
+#[test]
+fn earlier_pauses_do_not_delay_the_takeover_from_a_dead_gatherer() {
+    run_scenario(Plan { compactors: 3, ..Plan::default() }, async |world| {
+        all_ready(world).await?;
+        // Each gatherer is paused before it has caught up, and resumes when it has been replaced.
+        let (mut current, mut paused) = (gatherer(world), None::<&Node>);
+        for round in 0..=8 {
+            if round < 8 {
+                current.pause();
+            } else {
+                current.kill();
+            }
+            paused.replace(current).inspect(|node| node.resume());
+            sleep(millis(300)).await;
+            let (began, others) =
+                (Instant::now(), || world.nodes().filter(|it| it.name() != current.name()));
+            while others().find(is_gathering).is_none() {
+                assert!(began.elapsed() < secs(6), "no takeover in round {round}");
+                sleep(millis(2)).await;
+            }
+            current = others().find(is_gathering).unwrap();
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_compactor_that_cannot_merge_or_sweep_gives_way() {
+    use RequestKind::*;
+    for (kind, prefix) in [(Get, "snapshots/"), (Delete, ""), (List, "tides/")] {
+        run_scenario(Plan { compactors: 3, ..short_timers() }, async |world| {
+            let clients = Workload::default().start(world);
+            all_ready(world).await?;
+            let first = compacting(world);
+            let second = world.compactors.iter().find(|it| it.name() != first.name()).unwrap();
+            for sick in [first, second] {
+                sick.impair(PartialFault::denying(kind, prefix));
+            }
+            sleep(secs(10)).await;
+            drop(clients);
+            world.converge().await?;
+            world.sweep().await
+        });
+    }
+}
+
+#[test]
+fn the_only_compactor_goes_on_folding_although_it_cannot_merge() {
+    run_scenario(Plan { compactors: 1, ..short_timers() }, async |world| {
+        let _clients = Workload::default().start(world);
+        all_ready(world).await?;
+        world.compactors[0].impair(PartialFault::denying(RequestKind::Get, "snapshots/"));
+        for _ in 0..15 {
+            let newest = world.newest_tide().tide;
+            sleep(secs(8)).await;
+            assert!(world.manifest().header.tide >= newest);
+        }
+        Ok(())
+    });
+}
