@@ -110,8 +110,9 @@ impl Fitness {
         is_recent(self.throttled_at)
     }
 
+    /// Whether an offer explains a takeover. After a stall, the stall does.
     pub fn has_offered(&self) -> bool {
-        is_recent(self.offered.map(|(_, latest)| latest))
+        is_recent(self.offered.map(|(_, latest)| latest).filter(|&at| at >= self.running_since))
     }
 
     /// Whether `trouble` has lasted so long that another process should gather, if it can.
