@@ -21,3 +21,8 @@ same rates.
 compactor works in an epoch that may be another's. Its replacement,
 `of_two_claims_without_a_clear_answer_only_the_stored_one_counts`, checks that directly under the same fault,
 with two compactors of one name. It fails if the nonce is not compared.
+
+**A second reader** finds the replacement as strict: both twins lose every answer, and it demands exactly one
+epoch and one compactor at work. The planted bug `claim_by_compare` is the same as before, a claim recognised by
+its generation alone. A claim that is recognised late is as safe as a late success, since the next swap fails if
+another has claimed since.

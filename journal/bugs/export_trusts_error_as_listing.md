@@ -14,3 +14,7 @@ client. [stores.md](../../docs/stores.md#gateways-and-proxies) has the rules.
 `no_request_takes_the_page_of_a_gateway_for_an_answer` in `crates/bucket/src/client/pool/answer/tests.rs`.
 
 **Cost.** Each page is searched once more in memory. Not measured.
+
+**A second reader** found that a listing of another prefix was believed, as a cache that ignores the query would
+give. The last folder of the prefix in the answer must now be the one that was asked for. The case is in
+`answers_that_only_resemble_those_of_a_store_are_foreign`.

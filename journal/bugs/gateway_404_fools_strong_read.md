@@ -20,3 +20,6 @@ be used.
 
 **Changed tests.** The fake store in `a_store_that_sends_no_date_is_refused` answered with an empty 404, which
 is now a gateway's. It sends `NoSuchKey`, still with no date. The assertions are the same.
+
+**A second reader** finds that test as strict as before: the answer still has no date, and is still refused for
+that.

@@ -22,3 +22,7 @@ connections. Not measured.
 **Changed tests.** The scripted server in `crates/bucket/src/client/pool/tests.rs` now answers as a store
 does: objects have an ETag and a date, its 404 has `NoSuchKey`, and its 307 keeps the object's name. The
 assertions are the same.
+
+**A second reader** finds these tests as strict as before. Only the fake answers changed.
+`a_redirect_is_followed` covers fewer redirects, as the fix intends, and the others are tested not to be
+followed.

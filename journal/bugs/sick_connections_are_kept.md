@@ -15,3 +15,9 @@ the same rule (`client/pool/failures.rs`).
 `crates/bucket/src/client/pool/tests.rs`.
 
 **Cost.** Each such error costs a new connection, within the pool's existing budget. Not measured.
+
+**A second reader** found two gaps. In an outage of the store itself, every 502 cost a new connection. Now, once
+replacing all connections has not helped, they are replaced only every 3 s
+(`an_outage_does_not_cost_a_connection_for_each_request`). And the standard client was kept if its requests got
+no answer at all, as on a lost HTTP/2 connection. Those now count as failures
+(`a_client_whose_requests_all_time_out_is_replaced`).

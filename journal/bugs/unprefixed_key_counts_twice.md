@@ -15,3 +15,6 @@ used UUIDv7s as their plain keys, so they have gained keys of the form `plain-â€
 and of a key from the future still lacked the forms without the prefix, and they have them again.
 
 **The cost.** An id such as `1042.3`, or a UUIDv7 that is older than `remember`, is rejected even on its first delivery. A word in front of it makes it a plain key.
+
+**A further reader** finds the changed tests as strict as before. Each string that stopped being plain has a
+test as a dated key, and a plain key of a similar form in its place.

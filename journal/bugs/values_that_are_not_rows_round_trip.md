@@ -16,3 +16,6 @@ stores. Without the flag a scan decodes the row, so its answer would be right ev
 as well, in `gathered_rows_are_cut_into_cells_and_round_trip`.
 
 **The cost.** None.
+
+**A second reader** agrees that the test is as strict as before. The new expectation does not use the encoder's
+own rule.

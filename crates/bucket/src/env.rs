@@ -157,14 +157,28 @@ struct System {
 }
 
 impl System {
-    fn start_threads(&self, name: &str, on_start: fn()) -> Runtime {
-        Builder::new_multi_thread()
-            .worker_threads(self.background_threads)
-            .thread_name(name)
-            .on_thread_start(on_start)
-            .enable_all()
-            .build()
-            .expect("the system can start threads")
+    /// Runs `task` on `threads`, which are started if need be. While they cannot be, for lack of
+    /// file descriptors, the task runs on the caller's threads.
+    fn spawn_on(
+        &self,
+        threads: &OnceLock<Runtime>,
+        name: &str,
+        on_start: fn(),
+        task: BoxFuture<'static, ()>,
+    ) {
+        if self.background_threads > 0 && threads.get().is_none() {
+            let mut builder = Builder::new_multi_thread();
+            builder.worker_threads(self.background_threads).thread_name(name);
+            match builder.on_thread_start(on_start).enable_all().build() {
+                // Another thread may have been quicker.
+                Ok(runtime) => threads.set(runtime).unwrap_or_else(Runtime::shutdown_background),
+                Err(error) => tracing::warn!(%error, "cannot start threads"),
+            }
+        }
+        match threads.get() {
+            Some(threads) => drop(threads.spawn(task)),
+            None => self.spawn(task),
+        }
     }
 }
 
@@ -188,19 +202,11 @@ impl Host for System {
     }
 
     fn spawn_background(&self, task: BoxFuture<'static, ()>) {
-        if self.background_threads == 0 {
-            return self.spawn(task);
-        }
-        self.background
-            .get_or_init(|| self.start_threads("tidemark-bulk", lower_priority))
-            .spawn(task);
+        self.spawn_on(&self.background, "tidemark-bulk", lower_priority, task);
     }
 
     fn spawn_urgent(&self, task: BoxFuture<'static, ()>) {
-        if self.background_threads == 0 {
-            return self.spawn(task);
-        }
-        self.urgent.get_or_init(|| self.start_threads("tidemark-urgent", || ())).spawn(task);
+        self.spawn_on(&self.urgent, "tidemark-urgent", || (), task);
     }
 }
 

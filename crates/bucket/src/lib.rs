@@ -37,7 +37,9 @@ pub mod timing;
 pub use alarm::Alarm;
 pub use backoff::Backoff;
 pub use client::{Bucket, Listed, Listing, Revision, Versioned};
-pub use client::{InvalidClock, StoreClock, check_clock, while_clock_is_valid};
+pub use client::{
+    InvalidClock, StoreClock, check_clock, note_upload_progress, while_clock_is_valid,
+};
 pub use env::{Env, Host, Task};
 pub use error::{Error, Result};
 pub use init::{InitError, init, init_with_gateways};

@@ -6,8 +6,8 @@
 //! sends neither, so it is always replaced at the usual time.
 //!
 //! - While a tide is being uploaded, its gatherer overwrites a *heartbeat* object. It does so only
-//!   for as long as the upload should need, so that a gatherer whose uploads never finish is
-//!   replaced too.
+//!   for as long as the upload should need, and until it has stalled twice. So a gatherer whose
+//!   uploads never finish is replaced too.
 //! - A gatherer that finds itself replaced counts a *false takeover*. Each doubles the timeouts, as
 //!   in Chandra and Toueg's eventually perfect failure detector. That covers a link or a CPU that
 //!   is too slow for heartbeats. So a timeout grows only after it has proved too short for a live
@@ -69,11 +69,17 @@ pub(crate) async fn send_heartbeats(
     tide: TideId,
     silent_since: Instant,
     deadline: Instant,
+    doublings: u32,
 ) {
     let (key, mut next) =
         (ObjectKey::Heartbeat(tide.tide, tide.term), Instant::now() + HEARTBEAT_INTERVAL);
+    let began = Instant::now();
     while next < deadline {
         sleep_until(next).await;
+        // After a false takeover, the link is more likely to be slow than to lose uploads.
+        if doublings == 0 && bucket.has_lost_tide_uploads_since(began) {
+            return;
+        }
         next = Instant::now() + HEARTBEAT_INTERVAL;
         let silent_ms = silent_since.elapsed().as_millis().try_into().unwrap_or(u32::MAX);
         bucket.put(key, Signal(silent_ms).encode(key)).await.ok();

@@ -289,10 +289,17 @@ impl Standby {
         // A compactor's timeout is so short that the first heartbeat may come at its very end.
         let slack = if self.is_compactor() { Duration::ZERO } else { poll_interval };
         // Usually the gatherer has left no signal, so the standby prepares while it looks for one.
-        let prepared = futures::try_join!(
+        let mut prepared = futures::try_join!(
             async { self.prepare(silent.clone(), usual_deadline, read_logs).await.ok_or(()) },
             async { detector.watch_until(usual_deadline, slack).await.ok_or(()) },
         );
+        // If a busy link has delayed the preparation, the signals that were read are out of date.
+        if prepared.is_ok()
+            && Instant::now() >= usual_deadline + poll_interval
+            && detector.watch_until(usual_deadline, slack).await.is_none()
+        {
+            prepared = Err(());
+        }
         let (after, readers) = match prepared {
             Ok((prepared, ())) => prepared,
             // The deadline has not moved, so it was the preparation that gave up.

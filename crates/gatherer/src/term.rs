@@ -354,8 +354,13 @@ impl<'a> Term<'a> {
         if self.heartbeats.is_none() && timeout > HEARTBEAT_INTERVAL && !self.is_refused() {
             let bucket = self.standby.bucket.clone();
             let oldest = TideId { term: self.term, tide: self.acknowledged.tide + 1 };
-            let heartbeats =
-                send_heartbeats(bucket, oldest, self.last_stored, Instant::now() + timeout);
+            let heartbeats = send_heartbeats(
+                bucket,
+                oldest,
+                self.last_stored,
+                Instant::now() + timeout,
+                self.doublings,
+            );
             self.heartbeats = Some(self.standby.bucket.env().spawn(heartbeats));
         }
     }

@@ -11,7 +11,7 @@ use object_store::{ClientConfigKey, ObjectStore, ObjectStoreScheme, RetryConfig}
 use url::Url;
 
 use super::Shared;
-use super::credentials::refreshed;
+use super::credentials::{CredentialFlags, refreshed};
 use super::hedge::Sender;
 use super::pool::Connector;
 use crate::{Bucket, Env, Error, Result, StoreClock};
@@ -42,13 +42,14 @@ impl Bucket {
     pub(super) fn connect_with(s3: AmazonS3Builder, url: &str, env: Env) -> Result<Self> {
         check_plain_http(url, &s3)?;
         let (clock, lacks_pool) = (StoreClock::new(env.clone()), Arc::default());
-        let store = open(url, s3, &env, &clock, &lacks_pool).map_err(|why| {
-            Error::Misconfigured(format!(
-                "cannot use the bucket `{url}`: {why}. A bucket looks like s3://name/prefix, \
-                 gs://name/prefix or az://container/prefix"
-            ))
-        })?;
         let sender = Sender::new(env.clone(), false);
+        let store =
+            open(url, s3, &env, &clock, &lacks_pool, &sender.credentials).map_err(|why| {
+                Error::Misconfigured(format!(
+                    "cannot use the bucket `{url}`: {why}. A bucket looks like s3://name/prefix, \
+                 gs://name/prefix or az://container/prefix"
+                ))
+            })?;
         let shared = Shared { store, env, sender, clock: Some(clock), lacks_pool, is_http: true };
         Ok(Self { shared: Arc::new(shared), database: Arc::default() })
     }
@@ -86,6 +87,7 @@ fn open(
     env: &Env,
     clock: &StoreClock,
     lacks_pool: &Arc<AtomicBool>,
+    flags: &Arc<CredentialFlags>,
 ) -> Result<Arc<dyn ObjectStore>, Box<dyn std::error::Error>> {
     // The three builders have the same methods, but no trait in common.
     macro_rules! build {
@@ -93,10 +95,15 @@ fn open(
             let no_retries = RetryConfig { max_retries: 0, ..RetryConfig::default() };
             let builder = $builder.with_url(url).with_retry(no_retries);
             // Building a store is the only way to get the source of its credentials.
-            let source = builder.clone().with_http_connector(Connector::Standard).build()?;
+            let standard = builder.clone().with_http_connector(Connector::Standard);
+            let new_source = move || Ok(standard.clone().build()?.credentials().clone());
             let builder = builder
-                .with_credentials(refreshed(source.credentials(), env))
-                .with_http_connector(Connector::Pooled(clock.clone(), lacks_pool.clone()))
+                .with_credentials(refreshed(Box::new(new_source), flags, env)?)
+                .with_http_connector(Connector::Pooled(
+                    clock.clone(),
+                    lacks_pool.clone(),
+                    flags.clone(),
+                ))
                 .with_config($key::Client(TIMEOUT.0), TIMEOUT.1);
             Box::new(builder.build()?)
         }};

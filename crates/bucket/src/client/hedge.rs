@@ -6,7 +6,8 @@
 //! everyone.
 
 use std::pin::pin;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -17,7 +18,10 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::class::{Direction, KINDS, RequestClass};
 use super::clock::{InvalidClock, while_clock_is_valid};
+use super::credentials::CredentialFlags;
+use super::download::Downloads;
 use super::monitor::{Monitor, SILENCE_TIMEOUT};
+use super::upload::is_moving;
 use crate::{Env, Error, Result};
 
 /// A request fails after this many failed attempts.
@@ -28,7 +32,7 @@ const MAX_THROTTLED_FAILURES: u32 = 64;
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 /// The timeout of a request, plus one second for each megabyte that it carries.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
-/// A larger request is limited by bandwidth, so a hedge would only slow it down.
+/// A larger request is limited by bandwidth, so it is hedged only if it [stalls](super::upload).
 const MAX_HEDGED_SIZE: usize = 1 << 20;
 /// The assumed bandwidth. The time to transfer a request's body is added to its hedge delay.
 const HEDGED_BYTES_PER_MS: usize = 10_000;
@@ -64,6 +68,10 @@ pub(super) struct Sender {
     monitor: Mutex<Monitor>,
     timeout_doublings: AtomicU32,
     small_writes: Mutex<SmallWrites>,
+    /// The sizes of the large uploads in progress, together.
+    pub uploading: AtomicUsize,
+    pub downloads: Downloads,
+    pub credentials: Arc<CredentialFlags>,
     retries_while_throttled: AtomicBool,
 }
 
@@ -83,6 +91,9 @@ impl Sender {
             monitor: Mutex::new(Monitor::new()),
             timeout_doublings: 0.into(),
             small_writes: Mutex::default(),
+            uploading: 0.into(),
+            downloads: Downloads::default(),
+            credentials: Arc::default(),
             retries_while_throttled: false.into(),
         }
     }
@@ -92,7 +103,8 @@ impl Sender {
     }
 
     fn keeps_retrying(&self, error: &Error) -> bool {
-        error.is_throttled() && self.retries_while_throttled.load(Ordering::Relaxed)
+        (error.is_throttled() || self.credentials.is_first_fetch_running())
+            && self.retries_while_throttled.load(Ordering::Relaxed)
     }
 
     pub fn is_local(&self) -> bool {
@@ -159,7 +171,8 @@ impl Sender {
             return attempt().await;
         }
         if size > MAX_HEDGED_SIZE {
-            return self.retry(class, || self.upload(size, Box::pin(attempt()))).await;
+            let timed = || self.upload(size, Box::pin(attempt()));
+            return self.retry(class, || Box::pin(self.race_upload(class, size, timed))).await;
         }
         let began = Instant::now();
         let timed = || async {
@@ -196,8 +209,7 @@ impl Sender {
                 () = sleep_until(next) => {
                     if original.is_terminated() {
                         original.set(timed().fuse());
-                    } else if self.monitor().take_hedge_token(class, began) {
-                        self.count(class, |it| &it.hedges, 1);
+                    } else if self.take_hedge(class, began) {
                         hedges.swap(0, 1);
                         hedges[0] = Box::pin(timed()).fuse();
                     }
@@ -220,6 +232,13 @@ impl Sender {
                 next = Instant::now() + delay;
             }
         }
+    }
+
+    /// Whether a request that was first sent at `began` may be hedged now. If so, that is counted.
+    pub fn take_hedge(&self, class: RequestClass, began: Instant) -> bool {
+        let is_allowed = self.monitor().take_hedge_token(class, began);
+        self.count(class, |it| &it.hedges, is_allowed.into());
+        is_allowed
     }
 
     /// Tells the monitor that the attempt sent at `sent` has failed with `error`.
@@ -261,11 +280,16 @@ impl Sender {
     async fn upload<T>(
         &self,
         size: usize,
-        request: impl Future<Output = Result<T>> + Unpin,
+        mut request: impl Future<Output = Result<T>> + Unpin,
     ) -> Result<T> {
         let doublings = self.timeout_doublings.load(Ordering::Relaxed);
         let (began, allowed) = (Instant::now(), size << doublings);
-        let result = self.with_timeout(allowed, request).await;
+        let mut result = self.with_timeout(allowed, &mut request).await;
+        // An upload that is still moving also gets the time of those that share its link.
+        let others = self.uploading.load(Ordering::Relaxed).saturating_sub(size);
+        if result.is_err() && others > 0 && size > MAX_HEDGED_SIZE && is_moving() {
+            result = self.with_timeout(others << doublings, request).await;
+        }
         if size > MAX_HEDGED_SIZE / 4 {
             let doublings = match result {
                 Err(_) if self.small_writes.lock().show_outage_since(began) => doublings,

@@ -7,6 +7,7 @@
 //! `docs/protocol.md`).
 //!
 //! - `hedge` sends the attempts of a request, and `class` says what kind of request it is.
+//! - `upload` and `download` hedge large bodies, by their progress.
 //! - `monitor` measures latencies and limits hedges, and `throttling` reacts to 503s.
 //! - `connect` builds the store, with `credentials` and the connection `pool`.
 //! - `database` ties a client to one database. `manifest` and `list` have the larger operations.
@@ -18,24 +19,24 @@ mod connect;
 mod credentials;
 mod database;
 mod date;
+mod download;
 mod hedge;
 mod list;
 mod manifest;
 mod monitor;
 mod pool;
 mod throttling;
+mod upload;
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
-use futures::{StreamExt, TryStreamExt};
+use bytes::Bytes;
+use futures::StreamExt;
 use object_store::path::Path;
-use object_store::{
-    GetOptions, GetResult, GetResultPayload, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion,
-};
+use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
 use tokio::time::Instant;
 
 use self::class::{Direction, RequestClass};
@@ -44,6 +45,7 @@ use self::database::Database;
 pub use self::date::StoreClock;
 use self::hedge::Sender;
 pub use self::list::Listing;
+pub use self::upload::note_upload_progress;
 use crate::timing::SLOW_READ;
 use crate::{Env, Error, ObjectKey, Result};
 
@@ -218,6 +220,11 @@ impl Bucket {
         self.shared.sender.monitor().was_delete_slow
     }
 
+    /// Whether a large tide has been sent repeatedly since `time`, and had no answer.
+    pub fn has_lost_tide_uploads_since(&self, time: Instant) -> bool {
+        self.shared.sender.monitor().tide_upload_lost_at() > Some(time)
+    }
+
     /// Whether the bucket is so far away that this process is among the last to see a write. An
     /// extra round trip here then adds to the latency of the whole fleet.
     pub fn is_far(&self) -> bool {
@@ -331,12 +338,12 @@ impl Bucket {
         };
         let is_range = options.range.is_some();
         let class = if is_range { RequestClass::RangeRead } else { RequestClass::read_of(key) };
-        // Only the wait for the first byte is hedged, so a large body is never fetched twice.
+        let ask = || self.shared.sender.send_hedged(class, 0, attempt);
         let once = || async {
-            let answer = self.shared.sender.send_hedged(class, 0, attempt).await?;
+            let answer = ask().await?;
             self.require_date()?;
             match answer {
-                Ok(answer) => Ok(self.download(answer).await),
+                Ok(answer) => Ok(self.download(class, answer, ask).await),
                 Err(nothing) => Ok::<_, Error>(Ok(nothing)),
             }
         };
@@ -344,28 +351,6 @@ impl Bucket {
             Err(_) => once().await?,
             fetched => fetched,
         }
-    }
-
-    async fn download(&self, answer: GetResult) -> Result<Fetched> {
-        let (e_tag, version) = (answer.meta.e_tag.clone(), answer.meta.version.clone());
-        let expected = (answer.range.end - answer.range.start).min(1 << 28) as usize;
-        let value = if let GetResultPayload::Stream(mut chunks) = answer.payload {
-            // Copied, since a slice of the connection's buffer would keep all of that buffer alive.
-            let (mut body, began) = (BytesMut::with_capacity(expected), Instant::now());
-            while let Some(chunk) = self.shared.sender.with_timeout(0, chunks.try_next()).await?? {
-                body.extend_from_slice(&chunk);
-                if began.elapsed() > SLOW_READ / 4 {
-                    self.shared.sender.monitor().long_download_at = Some(Instant::now());
-                }
-            }
-            body.freeze()
-        } else {
-            // As a stream, a file would cost a change of threads for every 8 KiB.
-            self.shared.sender.with_timeout(expected, answer.bytes()).await??
-        };
-        self.shared.sender.count_bytes(RequestClass::OtherRead, value.len());
-        let revision = Revision(UpdateVersion { e_tag, version });
-        Ok(Fetched::Found(Versioned { value, revision }))
     }
 
     /// Stores an object unconditionally. Use it only where overwriting the key is harmless.

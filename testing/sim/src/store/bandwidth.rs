@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidemark_bucket::note_upload_progress;
 use tokio::time::{Instant, sleep_until};
 
 /// Bodies move in pieces of this size, so that concurrent transfers share the bandwidth.
@@ -25,9 +26,11 @@ impl Bandwidth {
 
     /// Waits until `size` bytes have passed. Dropping the future abandons the rest of them.
     pub(super) async fn transfer(&self, size: usize) {
+        note_upload_progress();
         for offset in (0..size).step_by(CHUNK) {
             let Some(done) = self.reserve(CHUNK.min(size - offset)) else { return };
             sleep_until(done).await;
+            note_upload_progress();
         }
     }
 

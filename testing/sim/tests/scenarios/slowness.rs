@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tidemark_replica::Pull;
 use tidemark_sim::{
-    CpuCost, Cut, Latency, Partition, Plan, Violation, Workload, World, large_write,
+    CpuCost, Cut, Latency, Node, Partition, Plan, Request, Violation, Workload, World, large_write,
 };
 use tokio::time::sleep;
 
@@ -82,6 +82,37 @@ fn an_outage_does_not_lengthen_the_timeout_of_a_large_upload() {
     };
     check_each(0..2, |seed| {
         tidemark_sim::simulate(seed, plan.clone(), tidemark_sim::Level::INFO, scenario)
+    });
+}
+
+#[test]
+fn a_large_upload_is_saved_soon_after_an_outage_of_any_length() {
+    let mut plan = Plan::default();
+    plan.replicas.iter_mut().for_each(|replica| replica.memory = 2 << 30);
+    for outage in [33, 39, 62] {
+        run_scenario(plan.clone(), async |world| {
+            let [us_east, ..] = regions(world);
+            all_ready(world).await?;
+            us_east.cut_off(Cut { reads: true, writes: true, silent: true });
+            let ops = large_write(&key("large"), 4_000_000, world.rng());
+            let mut client = world.client();
+            assert!(futures::join!(client.write(us_east, ops), sleep(secs(outage))).0.is_err());
+            us_east.reconnect();
+            sleep(secs(8)).await;
+            let ops = large_write(&key("small"), 100, world.rng());
+            client.timeout = secs(2);
+            client.write(us_east, ops).await.unwrap();
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_gatherer_that_loses_every_large_upload_is_replaced() {
+    large_writes_arrive(2, 4_000_000, secs(10), |world| {
+        let is_large = |request: &Request| matches!(request, Request::Put { bytes, .. } if bytes.len() > 1 << 20);
+        let is_gathering = |node: &&Node| node.compactor_status().is_some_and(|it| it.gathering);
+        world.compactors.iter().find(is_gathering).unwrap().lose_requests(is_large);
     });
 }
 

@@ -12,13 +12,15 @@ use http::{HeaderValue, Uri};
 use hyper::client::conn::http1;
 use hyper_rustls::{HttpsConnector, MaybeHttpsStream};
 use hyper_util::rt::TokioIo;
-use object_store::client::{HttpRequest, HttpRequestBody};
+use object_store::client::HttpRequest;
 use object_store::{ClientConfigKey, ClientOptions};
 use rustls::{ClientConfig, RootCertStore};
 use rustls_platform_verifier::BuilderVerifierExt;
 use tokio::net::TcpStream;
 use tower_service::Service;
 
+use super::descriptors::Descriptor;
+use super::request_body::RequestBody;
 use super::tcp::TcpConnector;
 
 pub const DEFAULT_USER_AGENT: &str = concat!("tidemark/", env!("CARGO_PKG_VERSION"));
@@ -71,16 +73,19 @@ impl Dialer {
     }
 
     /// A copy of `request` in the form that is sent on a connection.
-    pub fn prepare(&self, request: &HttpRequest) -> HttpRequest {
+    pub fn prepare(&self, request: &HttpRequest) -> http::Request<RequestBody> {
         let mut request = request.clone();
         let path = request.uri().path_and_query().cloned();
         *request.uri_mut() = path.unwrap_or(PathAndQuery::from_static("/")).into();
         request.headers_mut().entry(HOST).or_insert_with(|| self.host.clone());
         request.headers_mut().entry(USER_AGENT).or_insert_with(|| self.user_agent.clone());
-        request
+        request.map(RequestBody::new)
     }
 
-    pub fn dial(&self) -> impl Future<Output = Result<Connection, DialError>> + use<> {
+    pub fn dial(
+        &self,
+        descriptor: Descriptor,
+    ) -> impl Future<Output = Result<Connection, DialError>> + use<> {
         let (mut connector, origin) = (self.connector.clone(), self.origin.clone());
         let timeout = self.timeout;
         async move {
@@ -89,7 +94,7 @@ impl Dialer {
                 .map_err(|_| format!("no connection in {timeout:?}"))??;
             let (sender, driver) =
                 http1::Builder::new().max_buf_size(MAX_BUFFER).handshake(stream).await?;
-            Ok(Connection { sender, driver: Some(Box::new(driver)) })
+            Ok(Connection { sender, driver: Some(Box::new(driver)), _descriptor: descriptor })
         }
     }
 }
@@ -99,14 +104,15 @@ pub fn is_true(value: &str) -> bool {
     ["1", "true", "on", "yes", "y"].iter().any(|word| value.eq_ignore_ascii_case(word))
 }
 
-type Driver = http1::Connection<MaybeHttpsStream<TokioIo<TcpStream>>, HttpRequestBody>;
+type Driver = http1::Connection<MaybeHttpsStream<TokioIo<TcpStream>>, RequestBody>;
 
 /// An open connection. It has no task of its own: the request that uses it also does its I/O, which
 /// saves two switches between tasks for each request.
 pub struct Connection {
-    pub sender: http1::SendRequest<HttpRequestBody>,
+    pub sender: http1::SendRequest<RequestBody>,
     /// `None` once the connection is closed.
     driver: Option<Box<Driver>>,
+    _descriptor: Descriptor,
 }
 
 impl Connection {

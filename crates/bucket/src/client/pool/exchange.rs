@@ -24,8 +24,8 @@ use tokio::time::{Instant, timeout_at};
 use super::answer::{self, Checked, Verdict};
 use super::class::{PoolClass, range_length};
 use super::estimates::MIN_WINDOW_WAIT;
-use super::failures::spoils_connection;
-use super::host::{HostPool, Lease, spawn};
+use super::host::{HostPool, Lease};
+use crate::note_upload_progress;
 
 /// A larger transfer is not finished in the background, since a new connection is cheaper.
 const MAX_BACKGROUND_BYTES: u64 = 1 << 20;
@@ -42,6 +42,8 @@ pub async fn send(
     let is_get = request.method() == Method::GET;
     let answer_size = if is_get { range_length(request) } else { Some(0) };
     let mut may_resend = true;
+    // From here on, a request that reports nothing has stalled.
+    note_upload_progress();
     loop {
         let lease = pool.lease(class, answer_size).await?;
         let mut call = Call(Some(Exchange::start(lease, request)));
@@ -179,7 +181,7 @@ impl Exchange {
         if are_all_failing {
             state.groups[*class as usize].retain_idle(|_, _| false);
         }
-        *is_spoilt = are_all_failing || spoils_connection(verdict);
+        *is_spoilt = are_all_failing || state.failures[*class as usize].spoils_connection(verdict);
     }
 
     fn poll_body(
@@ -246,7 +248,7 @@ struct Call(Option<Exchange>);
 impl Drop for Call {
     fn drop(&mut self) {
         if let Some(mut exchange) = self.0.take().filter(Exchange::is_worth_finishing) {
-            spawn(async move { exchange.discard_answer().await });
+            exchange.lease.pool.clone().spawn(async move { exchange.discard_answer().await });
         }
     }
 }

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::class::PoolClass;
 use super::connection_state::ConnectionState;
+use super::descriptors::{self, Descriptor};
 use super::dial::{Connection, DialError, Dialer};
 use super::estimates::StoreEstimates;
 use super::exchange;
@@ -32,6 +33,10 @@ pub struct HostPool {
     pub dialer: Dialer,
     pub state: Mutex<State>,
     counters: [Counters; PoolClass::ALL.len()],
+    /// The limit on open files.
+    files: usize,
+    /// Only `maintain` keeps this alive, so it ends with its runtime.
+    runtime: Mutex<Weak<Handle>>,
 }
 
 pub struct State {
@@ -62,13 +67,34 @@ impl Counters {
 }
 
 impl HostPool {
-    pub fn start(dialer: Dialer) -> Arc<Self> {
+    pub fn start(dialer: Dialer, files: usize) -> Arc<Self> {
         let groups = PoolClass::ALL.map(Group::new);
         let (failures, store) = (Default::default(), StoreEstimates::new());
         let state = Mutex::new(State { groups, failures, store, warm_up: WarmUp::new() });
-        let pool = Arc::new(Self { dialer, state, counters: PoolClass::ALL.map(Counters::new) });
-        spawn(maintain(Arc::downgrade(&pool)));
+        let (counters, runtime) = (PoolClass::ALL.map(Counters::new), Mutex::default());
+        let pool = Arc::new(Self { dialer, state, counters, files, runtime });
+        pool.runtime();
         pool
+    }
+
+    /// The runtime of the first request, or of a later one if that runtime has ended. Connections
+    /// depend on the runtime that opened them, and another caller's may be short-lived or idle.
+    fn runtime(self: &Arc<Self>) -> Option<Arc<Handle>> {
+        let mut known = self.runtime.lock();
+        known.upgrade().or_else(|| {
+            let runtime = Arc::new(Handle::try_current().ok()?);
+            *known = Arc::downgrade(&runtime);
+            runtime.spawn(maintain(Arc::downgrade(self), runtime.clone()));
+            Some(runtime)
+        })
+    }
+
+    /// Runs `task` on the pool's runtime, or drops it if there is none. The simulator never gets
+    /// here, since it has no HTTP.
+    pub fn spawn(self: &Arc<Self>, task: impl Future<Output = ()> + Send + 'static) {
+        if let Some(runtime) = self.runtime() {
+            runtime.spawn(task);
+        }
     }
 
     pub fn counters(&self, class: PoolClass) -> &Counters {
@@ -127,6 +153,7 @@ impl HostPool {
         let (group, now) = (&mut groups[class as usize], Instant::now());
         let served =
             Vec::from_iter(std::iter::from_fn(|| group.serve_waiter(store, now, Reply::is_closed)));
+        group.descriptors = descriptors::available(class, self.files);
         let dials = group.dials_for_waiters(store);
         // A lease that cannot be delivered takes the lock when it is dropped.
         drop(state);
@@ -138,13 +165,12 @@ impl HostPool {
 
     fn open(self: &Arc<Self>, class: PoolClass, count: usize) {
         for _ in 0..count {
-            let (pool, dial, dialed) = (Arc::downgrade(self), self.dialer.dial(), Instant::now());
-            spawn(async move {
+            let connect = self.dialer.dial(Descriptor::new(class));
+            let (pool, began) = (Arc::downgrade(self), Instant::now());
+            let dial = Dial { pool, class, began, result: None };
+            self.spawn(async move {
                 // Checking a certificate reads the system clock.
-                let result = while_clock_is_valid(dial).await.unwrap_or_else(|it| Err(it.into()));
-                if let Some(pool) = pool.upgrade() {
-                    pool.dial_ended(class, dialed, result);
-                }
+                dial.end(while_clock_is_valid(connect).await.unwrap_or_else(|it| Err(it.into())));
             });
         }
     }
@@ -186,9 +212,11 @@ impl HostPool {
             group.retain_idle(|it, conn_state| {
                 !became_silent && is_usable(it, conn_state, store, now)
             });
+            group.descriptors = descriptors::available(class, self.files);
             let spares = group.tick(TICK_INTERVAL, store, now, Reply::is_closed);
-            self.dispatch(state, class);
+            drop(state);
             self.open(class, spares);
+            self.dispatch(self.state.lock(), class);
         }
         while self.state.lock().warm_up.can_begin() && self.start_warm_up() {}
     }
@@ -205,7 +233,7 @@ impl HostPool {
         let request = warm_up.take_request().expect("there is a goal only if it can be paid for");
         drop(state);
         let (pool, lease) = (Arc::downgrade(self), Lease::new(self, PoolClass::Tide, taken));
-        spawn(async move {
+        self.spawn(async move {
             // One answer is often not enough, and the next should not wait for a tick.
             if exchange::warm_up(lease, request).await
                 && let Some(pool) = pool.upgrade()
@@ -217,7 +245,7 @@ impl HostPool {
     }
 }
 
-async fn maintain(pool: Weak<HostPool>) {
+async fn maintain(pool: Weak<HostPool>, _runtime: Arc<Handle>) {
     loop {
         sleep(TICK_INTERVAL).await;
         let Some(pool) = pool.upgrade() else { return };
@@ -243,11 +271,26 @@ fn is_usable(
     is_open
 }
 
-/// Runs `task` on the caller's runtime, or drops it if there is none. The simulator never gets
-/// here, since it has no HTTP.
-pub fn spawn(task: impl Future<Output = ()> + Send + 'static) {
-    if let Ok(runtime) = Handle::try_current() {
-        runtime.spawn(task);
+/// A dial in progress. It is reported when it is dropped, even if that is by its runtime's end.
+struct Dial {
+    pool: Weak<HostPool>,
+    class: PoolClass,
+    began: Instant,
+    result: Option<Result<Connection, DialError>>,
+}
+
+impl Dial {
+    fn end(mut self, result: Result<Connection, DialError>) {
+        self.result = Some(result);
+    }
+}
+
+impl Drop for Dial {
+    fn drop(&mut self) {
+        let result = self.result.take().unwrap_or_else(|| Err("its runtime has ended".into()));
+        if let Some(pool) = self.pool.upgrade() {
+            pool.dial_ended(self.class, self.began, result);
+        }
     }
 }
 

@@ -12,8 +12,10 @@
 //! - `connection_state` estimates a connection's state, and `warm_up` raises its congestion window.
 //! - `estimates` learns the store's distance, limits and health, and `budget` limits new
 //!   connections.
+//! - `descriptors` keeps the connections within the limit on open files.
 //! - `host` carries out those decisions, with the connections that `dial` and `tcp` open.
-//! - `exchange` runs one request, to its end even if the caller stops waiting.
+//! - `exchange` runs one request, to its end even if the caller stops waiting, and
+//!   `request_body` reports the progress of its upload.
 //! - `answer` decides whether an answer is the store's, and `failures` closes connections that
 //!   keep giving errors.
 //!
@@ -24,12 +26,14 @@ mod answer;
 mod budget;
 mod class;
 mod connection_state;
+mod descriptors;
 mod dial;
 mod estimates;
 mod exchange;
 mod failures;
 mod group;
 mod host;
+mod request_body;
 mod standard;
 mod tcp;
 #[cfg(test)]
@@ -58,6 +62,7 @@ use self::class::PoolClass;
 use self::dial::Dialer;
 use self::host::HostPool;
 use self::standard::Standard;
+use super::credentials::CredentialFlags;
 use crate::StoreClock;
 
 /// The pool is used only if each of these options has its default value.
@@ -75,8 +80,8 @@ const UNSUPPORTED_OPTIONS: [ClientConfigKey; 6] = [
 pub(super) enum Connector {
     /// For the store, with Tidemark's pool. Every request must be safe to send twice, and have its
     /// own timeout. The dates of the answers go to the clock. The flag is set if the pool turns out
-    /// not to be usable.
-    Pooled(StoreClock, Arc<AtomicBool>),
+    /// not to be usable. Rejections are reported to the credentials.
+    Pooled(StoreClock, Arc<AtomicBool>, Arc<CredentialFlags>),
     /// For the source of credentials: the client of `object_store`, which is not built until it is
     /// used.
     Standard,
@@ -87,13 +92,16 @@ impl HttpConnector for Connector {
         let defaults = ClientOptions::default();
         let is_default = |key| options.get_config_value(key) == defaults.get_config_value(key);
         let supported = UNSUPPORTED_OPTIONS.iter().all(is_default);
-        let (clock, lacks_pool) = match self {
-            Self::Pooled(clock, lacks_pool) => (clock.clone(), lacks_pool.clone()),
+        let (clock, lacks_pool, credentials) = match self {
+            Self::Pooled(clock, lacks_pool, flags) => {
+                (clock.clone(), lacks_pool.clone(), flags.clone())
+            }
             Self::Standard => return Ok(HttpClient::new(Lazy(options.clone(), OnceLock::new()))),
         };
         let client = Client {
             clock,
             lacks_pool,
+            credentials,
             options: options.clone(),
             pool: OnceLock::new(),
             standard: Default::default(),
@@ -127,6 +135,7 @@ impl HttpService for Lazy {
 struct Client {
     clock: StoreClock,
     lacks_pool: Arc<AtomicBool>,
+    credentials: Arc<CredentialFlags>,
     options: ClientOptions,
     /// The pool for the host of the first request, which is how the store's address becomes known.
     pool: OnceLock<Option<Arc<HostPool>>>,
@@ -144,7 +153,7 @@ impl Client {
             let dialer = Dialer::new(uri, &self.options).inspect_err(
                 |error| tracing::warn!(%error, "cannot keep connections to the store"),
             );
-            dialer.ok().map(HostPool::start)
+            dialer.ok().map(|dialer| HostPool::start(dialer, descriptors::open_file_limit()))
         };
         self.pool.get_or_init(start).as_ref().filter(|pool| pool.dialer.reaches(uri))
     }
@@ -162,10 +171,11 @@ impl Client {
         let standard = &self.standard[class as usize];
         let invalid = |error| HttpError::new_boxed(HttpErrorKind::InvalidRequest, error);
         let client = standard.client(&self.options).map_err(invalid)?;
+        let pending = standard.pending();
         let (head, mut unread) = client.execute(request.clone()).await?.into_parts();
         let Checked { verdict, body } =
             answer::check(&request, &head, (&mut unread).into_data_stream()).await?;
-        standard.answered(verdict);
+        pending.answered(verdict);
         Ok((HttpResponse::from_parts(head, body.map_or(unread, Into::into)), verdict))
     }
 }
@@ -175,6 +185,10 @@ impl HttpService for Client {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let sent = Instant::now();
         let (response, verdict) = self.send(request).await?;
+        // S3 answers an expired token with 400, and the other stores with 401 or 403.
+        if matches!(response.status().as_u16(), 400 | 401 | 403) {
+            self.credentials.note_rejection();
+        }
         verdict.allow(response.status())?;
         if let Some(seconds) = store_date(&response) {
             self.clock.observe(sent, seconds);

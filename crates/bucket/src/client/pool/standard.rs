@@ -18,6 +18,8 @@ use super::dial::{DEFAULT_USER_AGENT, is_true};
 use super::failures::Failures;
 
 const MAX_REDIRECTS: usize = 4;
+/// A request that is given up after this long counts as a failure of its connection.
+const UNANSWERED_AFTER: Duration = Duration::from_secs(1);
 
 pub type BuildError = Box<dyn Error + Send + Sync>;
 
@@ -40,9 +42,33 @@ impl Standard {
         Ok(built.insert(Built { client, failures }).client.clone())
     }
 
-    /// Replaces the client if it keeps failing, which is the only way to close its connections.
-    pub fn answered(&self, verdict: Verdict) {
-        self.0.lock().take_if(|built| built.failures.answered(verdict, Instant::now()));
+    /// To be called when a request is sent.
+    pub fn pending(&self) -> Pending<'_> {
+        Pending { standard: self, sent: Instant::now(), verdict: None }
+    }
+}
+
+/// A request in flight. When it ends, the client is replaced if it keeps failing, which is the only
+/// way to close its connections.
+pub struct Pending<'a> {
+    standard: &'a Standard,
+    sent: Instant,
+    verdict: Option<Verdict>,
+}
+
+impl Pending<'_> {
+    pub fn answered(mut self, verdict: Verdict) {
+        self.verdict = Some(verdict);
+    }
+}
+
+impl Drop for Pending<'_> {
+    fn drop(&mut self) {
+        // An HTTP/2 connection outlives the requests that time out on it.
+        let unanswered = (self.sent.elapsed() >= UNANSWERED_AFTER).then_some(Verdict::Failed);
+        if let Some(verdict) = self.verdict.or(unanswered) {
+            self.standard.0.lock().take_if(|it| it.failures.answered(verdict, Instant::now()));
+        }
     }
 }
 
@@ -107,5 +133,23 @@ fn on_redirect(attempt: Attempt<'_>) -> Action {
         attempt.follow()
     } else {
         attempt.stop()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_client_whose_requests_all_time_out_is_replaced() {
+        let standard = Standard::default();
+        standard.client(&ClientOptions::new().with_no_system_certificates(true)).unwrap();
+        for (milliseconds, is_kept) in [(500, true), (4_000, false)] {
+            for _ in 0..3 {
+                let _pending = standard.pending();
+                tokio::time::sleep(Duration::from_millis(milliseconds)).await;
+            }
+            assert_eq!(standard.0.lock().is_some(), is_kept);
+        }
     }
 }

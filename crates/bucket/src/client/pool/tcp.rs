@@ -95,6 +95,8 @@ async fn connect_to(address: SocketAddr) -> io::Result<TcpStream> {
     socket.set_nodelay(true)?;
     #[cfg(target_os = "linux")]
     use_all_local_ports(&socket);
+    #[cfg(target_os = "linux")]
+    limit_unsent_bytes(&socket);
     socket.connect(address).await
 }
 
@@ -111,6 +113,15 @@ fn use_all_local_ports(socket: &TcpSocket) {
     const ALL_PORTS: usize = 0xffff << 16;
     sockopt_impl!(LocalPortRange, SetOnly, libc::IPPROTO_IP, IP_LOCAL_PORT_RANGE, usize);
     nix::sys::socket::setsockopt(socket, LocalPortRange, &ALL_PORTS).ok();
+}
+
+/// Otherwise the system takes megabytes at once, and a slow upload then seems to have stalled.
+#[cfg(target_os = "linux")]
+fn limit_unsent_bytes(socket: &TcpSocket) {
+    use nix::{libc, setsockopt_impl, sockopt_impl};
+
+    sockopt_impl!(MaxUnsent, SetOnly, libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT, usize);
+    nix::sys::socket::setsockopt(socket, MaxUnsent, &(256 << 10)).ok();
 }
 
 #[cfg(test)]

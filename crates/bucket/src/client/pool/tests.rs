@@ -14,13 +14,17 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::estimates::StoreEstimates;
-use super::host::{HostPool, spawn};
+use super::host::HostPool;
 use super::{Connector, Dialer, PoolClass, exchange};
 use crate::{Env, StoreClock};
 
 const TIDE: &str = "tides/database/0/term/000000000004";
 const OBJECT: &str = "etag: \"1\"\r\nlast-modified: Fri, 15 Jan 2027 08:00:00 GMT";
 const NO_SUCH_KEY: &str = "<Error><Code>NoSuchKey</Code></Error>";
+
+pub fn spawn(task: impl Future<Output = ()> + Send + 'static) {
+    tokio::runtime::Handle::current().spawn(task);
+}
 
 /// Answers each request according to its path, with the number of its connection.
 #[derive(Default)]
@@ -112,7 +116,7 @@ impl Server {
 }
 
 fn connector() -> Connector {
-    Connector::Pooled(StoreClock::new(Env::system(0)), Default::default())
+    Connector::Pooled(StoreClock::new(Env::system(0)), Default::default(), Default::default())
 }
 
 fn client() -> HttpClient {
@@ -231,7 +235,7 @@ async fn connections_that_give_only_errors_are_replaced_also_behind_a_proxy() {
 async fn an_error_is_not_taken_for_the_round_trip_to_the_store() {
     let (server, _) = Server::start().await;
     let options = ClientOptions::new().with_allow_http(true);
-    let pool = HostPool::start(Dialer::new(&server.url.parse().unwrap(), &options).unwrap());
+    let pool = HostPool::start(Dialer::new(&server.url.parse().unwrap(), &options).unwrap(), 1024);
     for path in [TIDE, "failed"] {
         let request = http::Request::get(format!("{}/{path}", server.url));
         let request = request.body(HttpRequestBody::empty()).unwrap();
@@ -275,8 +279,9 @@ async fn the_date_of_the_store_is_noted_also_through_a_proxy_but_not_that_of_an_
     let proxied = direct.clone().with_proxy_url(&server.url);
     for (options, url) in [(direct, &*server.url), (proxied, "http://store.invalid")] {
         let clock = StoreClock::new(Env::system(0));
-        let client =
-            Connector::Pooled(clock.clone(), Default::default()).connect(&options).unwrap();
+        let client = Connector::Pooled(clock.clone(), Default::default(), Default::default())
+            .connect(&options)
+            .unwrap();
         get(&client, &format!("{url}/failed")).await.unwrap();
         assert_eq!(clock.now_ms(), None);
         get(&client, &format!("{url}/dated")).await.unwrap();
@@ -300,4 +305,57 @@ async fn a_large_answer_does_not_leave_its_connection_a_large_buffer() {
     let reads = answer.into_body().bytes_stream().map(|chunk| chunk.unwrap().len());
     let largest = reads.collect::<Vec<_>>().await.into_iter().max().unwrap();
     assert!(largest <= 64 << 10, "one read took {largest} bytes");
+}
+
+#[tokio::test]
+async fn a_burst_stays_within_its_share_of_the_open_files() {
+    let (server, _) = Server::start().await;
+    let options = ClientOptions::new().with_allow_http(true);
+    let pool = HostPool::start(Dialer::new(&server.url.parse().unwrap(), &options).unwrap(), 128);
+    let request = http::Request::get(format!("{}/small", server.url));
+    let request = request.body(HttpRequestBody::empty()).unwrap();
+    let send = async |_| {
+        let (response, _) = exchange::send(&pool, PoolClass::Other, &request).await.unwrap();
+        response.into_body().bytes().await.unwrap();
+    };
+    futures::future::join_all((0..80).map(send)).await;
+    assert!(server.accepted.load(Ordering::SeqCst) <= 32);
+}
+
+#[test]
+fn a_call_from_a_runtime_that_is_idle_or_has_ended_does_not_stop_later_ones() {
+    use tokio::runtime::{Builder, Runtime};
+    for (is_first, is_kept) in [(true, false), (false, false), (false, true)] {
+        let main = Runtime::new().unwrap();
+        let (server, client) = main.block_on(Server::start());
+        if !is_first {
+            main.block_on(server.get(&client, "first")).unwrap();
+        }
+        let other = Builder::new_current_thread().enable_all().build().unwrap();
+        let burst = futures::future::join_all((0..20).map(|_| server.get(&client, "small")));
+        other.block_on(async { drop(futures::FutureExt::now_or_never(burst)) });
+        let _other = is_kept.then_some(other);
+        // Only a new connection can answer the next request.
+        main.block_on(async {
+            for _ in 0..30 {
+                server.close_below.store(server.accepted.load(Ordering::SeqCst), Ordering::SeqCst);
+                let answer = timeout(Duration::from_secs(60), server.get(&client, "next"));
+                answer.await.expect("no connection was opened").ok();
+            }
+        });
+    }
+}
+
+#[tokio::test]
+async fn only_a_rejection_is_reported_to_the_credentials() {
+    let (server, _) = Server::start().await;
+    server.fail_below.store(usize::MAX, Ordering::SeqCst);
+    let flags = Arc::<super::CredentialFlags>::default();
+    let clock = StoreClock::new(Env::system(0));
+    let connector = Connector::Pooled(clock, Arc::default(), flags.clone());
+    let client = connector.connect(&ClientOptions::new().with_allow_http(true)).unwrap();
+    for status in [400, 401, 403, 404, 503] {
+        get(&client, &format!("{}/{status}", server.url)).await.ok();
+        assert_eq!(flags.take_rejection(), status < 404, "{status}");
+    }
 }

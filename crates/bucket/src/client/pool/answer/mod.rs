@@ -71,7 +71,7 @@ pub async fn check(
     let text = String::from_utf8_lossy(&body);
     let verdict = if !head.status.is_success() {
         judge_error(request, head, &text)
-    } else if operation.has_succeeded(head, &text) {
+    } else if operation.has_succeeded(head, &text) && !is_for_another_prefix(request, &text) {
         Verdict::Served
     } else {
         Verdict::Foreign
@@ -165,6 +165,19 @@ fn is_listing(body: &str) -> bool {
     is_whole && !body.contains("<Error>")
 }
 
+/// Whether `body` lists another prefix than was asked for, as from a cache that ignores the query.
+/// Stores escape a prefix in different ways, so only its last folder is compared, which is ours.
+fn is_for_another_prefix(request: &HttpRequest, body: &str) -> bool {
+    let query = request.uri().query().unwrap_or_default();
+    let asked = query.split('&').find_map(|pair| pair.strip_prefix("prefix="));
+    let last_folder = |prefix: &str| {
+        prefix.replace("%2F", "/").trim_end_matches('/').rsplit('/').next().map(str::to_owned)
+    };
+    let is_plain = |name: &String| name.bytes().all(|it| it.is_ascii_alphanumeric() || it == b'-');
+    let given = element(body, "Prefix").filter(|it| !it.is_empty()).and_then(last_folder);
+    asked.and_then(last_folder).filter(is_plain).zip(given).is_some_and(|(a, b)| a != b)
+}
+
 fn judge_error(request: &HttpRequest, head: &Parts, body: &str) -> Verdict {
     let in_body = document(body, "Error").and_then(|error| element(error, "Code"));
     let code = in_body.unwrap_or_else(|| header(&head.headers, "x-ms-error-code"));
@@ -176,7 +189,8 @@ fn judge_error(request: &HttpRequest, head: &Parts, body: &str) -> Verdict {
         | (412, "PreconditionFailed" | "ConditionNotMet") => Verdict::Served,
         (404, "NoSuchBucket" | "ContainerNotFound") => Verdict::NoBucket,
         (409, code) if !code.is_empty() => Verdict::Conflict,
-        (429 | 503, "SlowDown" | "ServerBusy" | "TooManyRequests") => Verdict::Refused,
+        (429 | 503, "SlowDown" | "ServerBusy" | "TooManyRequests")
+        | (503, "SlowDownRead" | "SlowDownWrite") => Verdict::Refused,
         (429 | 503, _) => Verdict::Unavailable,
         (500.., _) => Verdict::Failed,
         // An answer to a HEAD has no body, and so no code.

@@ -9,7 +9,7 @@ use tokio::net::TcpListener;
 
 use super::Verdict::{Conflict, Failed, Foreign, NoBucket, Refused, Served, Unavailable};
 use super::*;
-use crate::client::pool::host::spawn;
+use crate::client::pool::tests::spawn;
 use crate::{Bucket, Env, Error, Nonce, ObjectKey, Prefix};
 
 const DATED: &str = "etag: \"1\"\nlast-modified: Fri, 15 Jan 2027 08:00:00 GMT";
@@ -44,6 +44,7 @@ async fn verdict(request: &str, status: u16, headers: &str, body: &str) -> Verdi
 async fn the_answers_of_s3_azure_and_google_are_understood() {
     let (list, azure_list) = ("GET /b?list-type=2", "GET /c?restype=container&comp=list");
     let more = "<IsTruncated>true</IsTruncated><NextContinuationToken>a</NextContinuationToken>";
+    let of_logs = listing(&format!("<Prefix>a &amp;/logs/</Prefix>{more}"));
     let sniffed = format!("{DATED}\ncontent-type: text/plain\nx-amz-request-id: 1");
     for (request, status, headers, body, expected) in [
         ("GET /b/k", 200, DATED, "bytes", Served),
@@ -75,6 +76,8 @@ async fn the_answers_of_s3_azure_and_google_are_understood() {
         ("POST /c?comp=batch", 202, "content-type: multipart/mixed; boundary=a", "--a", Served),
         (list, 200, "", &listing("<IsTruncated>false</IsTruncated>"), Served),
         (list, 200, "", &listing(more), Served),
+        ("GET /b?list-type=2&prefix=a+%26%2Flogs%2F", 200, "", &of_logs, Served),
+        ("GET /b/k", 503, "", &error("SlowDownRead"), Refused),
         (azure_list, 200, "", "<EnumerationResults a=\"b\"><Blobs/></EnumerationResults>", Served),
     ] {
         let verdict = verdict(request, status, headers, body).await;
@@ -99,6 +102,12 @@ async fn answers_that_only_resemble_those_of_a_store_are_foreign() {
         ("PUT /b/k", 202, DATED, ""),
         ("PUT /b/k", 200, DATED, &error("InternalError")),
         (list, 200, "", ""),
+        (
+            "GET /b?list-type=2&prefix=db%2Ftides%2F",
+            200,
+            "",
+            &listing("<Prefix>db/logs/</Prefix><IsTruncated>false</IsTruncated>"),
+        ),
         (list, 200, "", &error("InternalError")),
         (list, 200, "", last.trim_end_matches("</ListBucketResult>")),
         (list, 200, "", &listing("<IsTruncated>true</IsTruncated>")),

@@ -22,6 +22,8 @@ const DEMAND_FALL: f64 = 1.0 / 64.0;
 const HEADROOM: f64 = 1.0 + 1.0 / 16.0;
 /// A larger range, such as a whole file, may occupy its connection for seconds.
 const MAX_SHORT_RANGE: u64 = 1 << 20;
+/// A group may have this many connections even if other pools have used up its descriptors.
+const MIN_CONNECTIONS: usize = 8;
 
 /// What a request needs from a connection in order not to be delayed.
 #[derive(Clone, Copy, Default)]
@@ -74,6 +76,8 @@ pub struct Group<C, W> {
     /// How many long-idle connections should get a request, to keep them open.
     to_refresh: usize,
     pub budget: ConnectionBudget,
+    /// How many more connections the limit on open files allows.
+    pub descriptors: usize,
 }
 
 impl<C, W> Group<C, W> {
@@ -91,6 +95,7 @@ impl<C, W> Group<C, W> {
             demand: None,
             to_refresh: 0,
             budget: ConnectionBudget::new(),
+            descriptors: usize::MAX,
         }
     }
 
@@ -264,6 +269,8 @@ impl<C, W> Group<C, W> {
     }
 
     fn start_dials(&mut self, wanted: usize, store: &StoreEstimates) -> usize {
+        let open = self.dialing + self.idle.len() + self.busy_demand;
+        let wanted = wanted.min(self.descriptors.max(MIN_CONNECTIONS.saturating_sub(open)));
         let allowed = (0..wanted).take_while(|_| self.budget.take(store.is_healthy())).count();
         self.dialing += allowed;
         allowed
