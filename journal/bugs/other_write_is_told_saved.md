@@ -19,3 +19,7 @@ of $0.03. By calculation, a receipt in a segment or in the snapshot grows by abo
 **Changed tests.** A dated receipt has room for an answer's number of 62 bits, and a tide cuts it into columns up to 59 bits. The number is a segment's
 or a tide's. So `a_receipt_round_trips_through_a_value_only_row` now tries the largest number of 62 bits, and the generator in
 `sst/columns/tests.rs` draws numbers of up to 30 or 59 bits, where both had 64. Both have checksums of 64 bits.
+
+**Independent check of those tests.** The narrower ranges were needed, and no segment or tide reaches them, but they were applied too widely. A plain
+key's receipt still has 64 bits, and only the assertion about cells needs 59. So the round trip now tries 64 bits for plain keys, and every kind of answer on
+both sides of the split at 30 bits. Blocks are again tested with any number, for the round trip and for damage. With that, both are as strict as the format allows.

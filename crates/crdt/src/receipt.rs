@@ -211,14 +211,18 @@ mod tests {
 
     #[test]
     fn a_receipt_round_trips_through_a_value_only_row() {
-        use Decision::*;
         let key = RowKey::of_plain_receipt(b"k");
-        for decision in [SavedAtHome(u64::MAX >> KIND_BITS), SavedInTide(9), NoSuchRow(0)] {
+        // The largest number, and those on both sides of the place where a dated receipt splits it.
+        let numbers = [u64::MAX, 0, (1 << 30) - 1, 1 << 30];
+        for (kind, number) in (0..3).flat_map(|kind| numbers.map(|number| (kind, number))) {
             let dot = Dot { position: Position { log: u32::MAX, seq: u64::MAX }, index: 3 };
             for (checksum, proposal) in [(0, None), (u64::MAX, Some(dot))] {
                 for until in [None, Some(0), Some(u64::MAX)] {
+                    // Only a dated receipt has less room than 64 bits.
+                    let number = number.min(u64::MAX >> until.map_or(KIND_BITS, |_| 0));
+                    let decision = Decision::of_kind(kind, number);
                     let receipt = Receipt { decision, checksum, proposal, until };
-                    let (row, mut encoded) = (receipt.to_row(9), Vec::new());
+                    let (row, mut encoded) = (receipt.to_row(number), Vec::new());
                     assert!(row.is_value_only());
                     assert_eq!(Receipt::from_row(&row), Some(receipt));
                     row.encode(&mut encoded);

@@ -9,6 +9,8 @@ use super::*;
 use crate::sst::Block;
 
 const TIDE: u64 = 1000;
+/// A receipt with a larger number is stored whole, and not in cells.
+const MAX_SEQ_IN_CELLS: u64 = (1 << 59) - 1;
 
 type Entries = Vec<(Vec<u8>, Vec<u8>)>;
 
@@ -60,10 +62,11 @@ fn any_op() -> impl Strategy<Value = Op> {
     )
 }
 
-fn any_write() -> impl Strategy<Value = (LogId, Write)> {
+/// A write whose receipt, if it has one, names a segment up to `max_seq`.
+fn any_write(max_seq: u64) -> impl Strategy<Value = (LogId, Write)> {
     let log = prop_oneof![1..4u32, any::<u32>()];
     let receipt =
-        prop::option::of((any::<u16>(), prop_oneof![0..1u64 << 30, 0..1u64 << 59], any::<u64>()));
+        prop::option::of((any::<u16>(), prop_oneof![0..1u64 << 30, 0..=max_seq], any::<u64>()));
     (log, TIDE - 3..TIDE, any::<u64>(), vec(any_op(), 1..4), any::<bool>(), receipt).prop_map(
         |(log, seen, timestamp, ops, is_proposal, receipt)| {
             let receipt = receipt.map(|(name, seq, checksum)| {
@@ -98,7 +101,7 @@ fn a_tombstone_beside_a_set_without_members_round_trips() {
 
 proptest! {
     #[test]
-    fn gathered_rows_are_cut_into_cells_and_round_trip(writes in vec(any_write(), 1..60)) {
+    fn gathered_rows_are_cut_into_cells_and_round_trip(writes in vec(any_write(MAX_SEQ_IN_CELLS), 1..60)) {
         let entries = gathered(&writes);
         assert_round_trip(&entries);
         for (_, row) in &entries {
@@ -110,6 +113,11 @@ proptest! {
     }
 
     #[test]
+    fn receipts_with_any_number_round_trip(writes in vec(any_write(u64::MAX), 1..60)) {
+        assert_round_trip(&gathered(&writes));
+    }
+
+    #[test]
     fn values_that_are_not_rows_round_trip(
         entries in btree_map(vec(0..3u8, 1..9), vec(prop_oneof![0..3u8, any::<u8>()], 0..24), 1..40),
     ) {
@@ -118,7 +126,7 @@ proptest! {
 
     #[test]
     fn no_change_to_a_block_makes_a_reader_panic(
-        writes in vec(any_write(), 1..6),
+        writes in vec(any_write(u64::MAX), 1..6),
         edits in vec(any::<(prop::sample::Index, u8)>(), 40),
     ) {
         let stored = encode(&gathered(&writes));
