@@ -3,17 +3,23 @@
 use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::StreamExt;
 use tidemark_bucket::format::{Entry, Manifest, Slot, Tide, TideHeader, TideId};
 use tidemark_bucket::log::{read_slot, read_tide_copy, slots_from};
 use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey};
+use tokio::time::{Instant, sleep};
 
 use crate::verify::{Damage, Problem};
 use crate::{Error, Result};
 
 /// Each attempt starts from a newer manifest, so even a few failures are unlikely.
 const MAX_ATTEMPTS: usize = 50;
+/// How long a walk waits for a tide or a seal to fill a slot whose copy it has read. A standby that
+/// looked before the copy arrived may be about to seal that slot.
+const SLOT_TIMEOUT: Duration = Duration::from_secs(5);
+const SLOT_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Receives the tides of a [`Walk`].
 pub(crate) trait Visitor {
@@ -42,8 +48,8 @@ pub(crate) struct Walk {
     pub damage: Option<Damage>,
     /// The tides whose copies are read if their slots are free.
     copies: BTreeSet<ObjectKey>,
-    /// The free slots in whose place the walk has read a copy.
-    read_from_copies: Vec<ObjectKey>,
+    /// The free slots in whose place the walk has read a copy, and when it did.
+    read_from_copies: Vec<(ObjectKey, Instant)>,
 }
 
 /// How a tide that some replica had applied relates to the tides of a [`Walk`].
@@ -89,8 +95,9 @@ impl Walk {
             while self.read_copy(bucket, visitor).await? {
                 self.read_to_end(bucket, visitor).await?;
             }
+            let is_beaten = self.has_read_beaten_copy(bucket).await?;
             let manifest = bucket.manifest().await?.value;
-            if manifest.header.tide <= self.head.tide && !self.has_read_beaten_copy(bucket).await? {
+            if manifest.header.tide <= self.head.tide && !is_beaten {
                 return Ok(());
             }
             *self = Self::at(manifest, std::mem::take(&mut self.copies));
@@ -135,15 +142,21 @@ impl Walk {
         let tide = Tide::decode(key, bytes)?;
         visitor.visit(&self.head, &tide).await?;
         self.head = tide.header;
-        self.read_from_copies.push(key);
+        self.read_from_copies.push((key, Instant::now()));
         Ok(true)
     }
 
-    /// Whether a seal has won the slot of a tide that was read from its copy.
+    /// Whether a seal has won the slot of a tide that was read from its copy. While such a slot is
+    /// free, this waits for up to [`SLOT_TIMEOUT`].
     async fn has_read_beaten_copy(&self, bucket: &Bucket) -> Result<bool> {
-        for &key in &self.read_from_copies {
-            if let Some(Slot::Sealed(_)) = read_slot::<Tide>(bucket, key).await? {
-                return Ok(true);
+        for &(key, read_at) in &self.read_from_copies {
+            loop {
+                let is_last_look = read_at.elapsed() >= SLOT_TIMEOUT;
+                match read_slot::<Tide>(bucket, key).await? {
+                    Some(Slot::Sealed(_)) => return Ok(true),
+                    None if !is_last_look => sleep(SLOT_POLL_INTERVAL).await,
+                    _ => break,
+                }
             }
         }
         Ok(false)

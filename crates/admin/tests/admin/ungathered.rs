@@ -177,3 +177,19 @@ async fn the_copy_of_a_tide_that_a_seal_has_beaten_is_not_exported() {
     db.lose(&[slot]).await;
     assert!(db.export().await.unwrap() == db.expected());
 }
+
+#[tokio::test]
+async fn a_copy_is_not_exported_if_a_standby_is_about_to_seal_its_slot() {
+    let db = TestDb::in_use().await;
+    let mut replaced = db.clone();
+    let segment = replaced.push(1, vec![incr("dropped", 1)]).await;
+    let slot = replaced.tide().await;
+    replaced.copy(slot).await;
+    db.lose(&[segment, slot]).await;
+    let take_over = async {
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        db.clone().take_over().await
+    };
+    let (exported, _) = tokio::join!(db.export(), take_over);
+    assert!(exported.unwrap() == db.expected());
+}
