@@ -306,3 +306,26 @@ async fn old_versions_do_not_make_a_small_batch_too_large() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_write_does_not_wait_for_the_home_of_a_key_from_the_future() {
+    let (_, [replica, other]) = two_replicas().await;
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    let options = RequestOptions { timeout: Duration::from_secs(10), ..Default::default() };
+    let send = async |ahead: u64, home: u32| {
+        let key = WriteKey::new(replica.clock_ms() / 1000 + ahead, &format!("a@{home}")).unwrap();
+        replica.write_keyed(&key, batch(json!([incr("k")])), false, &options).await.result
+    };
+    let (live, made_up) = (other.home().unwrap(), 1_000_000);
+    for (ahead, home) in [(600, made_up), (20, made_up), (600, live)] {
+        let failure = send(ahead, home).await.unwrap_err();
+        assert!(matches!(failure.error, Error::Invalid(_)), "{ahead} {home}: {failure:?}");
+        assert_eq!(failure.outcome, Outcome::Refused);
+    }
+    // A client may still name a log of the database that it used before an import.
+    for (ahead, home) in [(0, made_up), (20, live)] {
+        // These wait for the database's clock, which follows the real time and not the virtual.
+        let failure = send(ahead, home).await.err();
+        assert!(failure.is_none_or(|it| it.error == Error::Timeout), "{ahead} {home}");
+    }
+}

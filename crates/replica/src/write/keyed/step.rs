@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use tidemark_bucket::format::TideHeader;
-use tidemark_crdt::{CommitMode, Decision, Dot, KeyWindow, Position, Receipt, RowKey, TideNo};
+use tidemark_crdt::{
+    CommitMode, Decision, Dot, KeyWindow, LogId, Position, Receipt, RowKey, TideNo,
+};
 use tokio::time::Instant;
 
 use super::KeyedAttempt;
@@ -14,6 +16,9 @@ use crate::{Error, Pull};
 
 /// A home keeps a key in memory until its fast path ends, so it takes none from further ahead.
 const MAX_FAST_PATH_AHEAD_MS: u64 = 30_000;
+/// The longest wait for the fast path of a home that no tide has admitted. Such a home has either
+/// just joined, or belongs to another database, or is made up.
+const MAX_UNKNOWN_HOME_WAIT_MS: u64 = 8_000;
 
 /// How far one hold of the lock has brought an attempt.
 pub(super) enum Step {
@@ -67,6 +72,7 @@ impl KeyedAttempt<'_> {
             }
             if !self.is_fast_path_closed(&header) {
                 if let Some(home) = key.home() {
+                    self.check_wait_for(home, &header)?;
                     state.request_home(home, Instant::now());
                 }
                 // The two waits overlap, so that one call has time for both.
@@ -123,17 +129,28 @@ impl KeyedAttempt<'_> {
             return Err(if self.key.born().is_some() { Error::KeyExpired } else { Error::Timeout });
         }
         let Some(born) = self.key.born() else { return Ok(()) };
-        // This bounds how long receipts are kept. After a long outage the last tide's clock can be
-        // behind, but it will step to a time that both the store and this machine have reached.
+        // This bounds how long receipts are kept.
+        let ahead = Duration::from_millis((born * 1000).saturating_sub(self.now_ms(header)));
+        if ahead > header.keys.remember { Err(future_key_error()) } else { Ok(()) }
+    }
+
+    /// Fails if the fast path of another log, `home`, ends too late to wait for that. Waiting writes
+    /// count toward the replica's limits, so they would keep other clients out.
+    fn check_wait_for(&self, home: LogId, header: &TideHeader) -> Result<(), Error> {
+        let limit_ms = match header.owners.contains_key(&home) {
+            true => MAX_FAST_PATH_AHEAD_MS,
+            false => MAX_UNKNOWN_HOME_WAIT_MS,
+        };
+        let wait_ms = self.key.fast_until_ms().saturating_sub(self.now_ms(header));
+        if wait_ms > limit_ms { Err(future_key_error()) } else { Ok(()) }
+    }
+
+    /// The database's clock. After a long outage the last tide's can be behind, but it will step to
+    /// a time that both the store and this machine have reached.
+    fn now_ms(&self, header: &TideHeader) -> u64 {
         let bucket = &self.shared.bucket;
         let witnessed_ms = bucket.env().wall_clock_ms().min(*bucket.store_time_ms().start());
-        let now_ms = header.clock_ms.max(witnessed_ms);
-        let ahead = Duration::from_millis((born * 1000).saturating_sub(now_ms));
-        if ahead > header.keys.remember {
-            let why = "the time in this idempotency key is in the future; check the client's clock";
-            return Err(Error::Invalid(why.into()));
-        }
-        Ok(())
+        header.clock_ms.max(witnessed_ms)
     }
 
     /// Whether every attempt that the key's home will ever store by the fast path is in the tides.
@@ -150,4 +167,9 @@ impl KeyedAttempt<'_> {
             None => header.vector.is_retired(home) || self.cutoff_tide.is_some(),
         }
     }
+}
+
+fn future_key_error() -> Error {
+    let why = "the time in this idempotency key is in the future; check the client's clock";
+    Error::Invalid(why.into())
 }
