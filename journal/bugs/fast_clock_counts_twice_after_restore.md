@@ -14,4 +14,4 @@ horizon covers that key.
 **Test.** `no_log_of_a_restored_database_is_the_home_of_a_key_that_has_counted`, in `crates/tidemark/tests/operator.rs`.
 `a_backup_carries_a_dated_key_from_a_client_whose_clock_is_ahead` there has the script's own case.
 
-**Cost.** One more member in a backup's header. An older backup lacks it, and is imported as before.
+**Cost.** One more member in a backup's header. For [an older backup](restored_home_ignores_receipt.md), the import finds a value itself.

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::path::PathBuf;
+use std::time::Duration;
 
 /// The result of a command.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -29,6 +30,14 @@ pub enum Error {
     /// The database cannot take an import.
     #[error("{0}. Nothing was imported; create a new database with `tidemark init` and use that")]
     NotEmpty(&'static str),
+    /// An import needs the time, and the two clocks that it can read are this far apart.
+    #[error(
+        "this machine's clock and the store's are about {} s apart, so the import cannot tell which \
+         idempotency keys are older than the rows. Nothing was imported; correct the wrong clock \
+         and import again",
+        .0.as_secs()
+    )]
+    ClocksDisagree(Duration),
     /// An import was sent, and whether it took effect cannot be told.
     #[error("the import may or may not have taken effect, since {0}; look with `tidemark status`")]
     Unknown(String),

@@ -525,3 +525,19 @@ async fn a_replica_saves_writes_while_its_credentials_cannot_be_refreshed() {
     wait_until("a refresh failed", || refused.load(Ordering::SeqCst) > 1);
     wait_until("a write was saved with the old token", saves);
 }
+
+#[tokio::test]
+async fn a_dated_key_does_not_count_again_after_an_import_of_plain_rows() {
+    let (old, new) = (Operator::start().await, Operator::start().await);
+    let new_key = || format!("tidemark:{}.a", SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs());
+    old.succeeds("init --bucket s3://lab/db", "");
+    let key = new_key();
+    assert_eq!(keyed_incr(&old.serve(), key.as_bytes(), 500, false).await.0, 200);
+
+    new.succeeds("init --bucket s3://lab/db", "");
+    new.succeeds("import --bucket s3://lab/db -", &old.succeeds("export --bucket s3://lab/db", ""));
+    let (fresh, replica) = (new_key(), new.serve());
+    assert_eq!(keyed_incr(&replica, key.as_bytes(), 500, false).await.0, 410);
+    assert_eq!(keyed_incr(&replica, fresh.as_bytes(), 1, false).await.0, 200);
+    assert!(new.succeeds("export --bucket s3://lab/db", "").contains(r#""n":501"#));
+}

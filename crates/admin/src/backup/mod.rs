@@ -11,12 +11,12 @@
 //! before it. Plain JSON Lines that were cut at the end of a line look complete. The header tells
 //! an import that a trailer must follow.
 //!
-//! A backup has the [receipts](receipt) of plain keys, which expire by `uptime_ms`. `clock` is a
-//! Unix second after all its writes. The imported database rejects the dated keys that were created
+//! A backup has the [receipts](receipt) of plain keys, which expire by `uptime_ms`. `clock` is the
+//! Unix second of its last write. The imported database rejects the dated keys that were created
 //! by then, so only later ones need their receipts. Such a key may name a home, which would take
 //! its write without looking for the receipt. So the imported database numbers its logs from
 //! `next_log`, and every earlier home counts as retired. `remember_ms` is the database's setting.
-//! Older backups lack some of these.
+//! Older backups lack some of these, and the import then takes safe values.
 //!
 //! If the export has left out what was damaged, the header has `"incomplete":true`.
 
@@ -75,6 +75,22 @@ impl KeySettings {
         self.remember_ms.map(Duration::from_millis)
     }
 
+    /// Whether the input has the receipt of every dated key in its rows that was born after `clock`.
+    /// Backups have had receipts for as long as they have had `uptime_ms`.
+    pub fn has_later_receipts(&self) -> bool {
+        self.clock.is_some() && self.uptime_ms.is_some() && !self.incomplete
+    }
+
+    /// Raises the horizon of the imported database to at least `horizon`.
+    pub fn raise_horizon(&mut self, horizon: u64) {
+        self.clock = self.clock.max(horizon.checked_sub(1));
+    }
+
+    /// Dated keys that were born before this second are rejected.
+    pub fn horizon(&self) -> u64 {
+        self.clock.map_or(0, |clock| clock.saturating_add(1))
+    }
+
     /// The vector of the imported database, in which all logs of the original are retired.
     pub fn vector(&self) -> VersionVector {
         let empty = VersionVector::default();
@@ -86,7 +102,7 @@ impl KeySettings {
         KeyWindow {
             remember: self.remember().unwrap_or(remember),
             uptime: Duration::from_millis(self.uptime_ms.unwrap_or(0)),
-            horizon: self.clock.map_or(0, |clock| clock.saturating_add(1)),
+            horizon: self.horizon(),
         }
     }
 }
@@ -177,14 +193,14 @@ impl Write for Appender {
     }
 }
 
-/// Calls `consume` with the rows in `input`, and with whether that is a backup rather than plain
-/// JSON Lines.
+/// Calls `consume` with the rows in `input`, and with a parser for receipts if that is a backup
+/// rather than plain JSON Lines.
 ///
 /// `consume` must read to the end: that is where a backup is checked. Its result is returned with
 /// what the header says.
 pub(crate) fn read_rows<T>(
     input: impl Read,
-    consume: impl FnOnce(&mut dyn Read, bool) -> Result<T>,
+    consume: impl FnOnce(&mut dyn Read, Option<&receipt::Parser>) -> Result<T>,
 ) -> Result<(T, KeySettings)> {
     let (mut input, mut first) = (BufReader::new(input), Vec::new());
     input.by_ref().take(MAX_HEADER).read_until(b'\n', &mut first).map_err(Error::Input)?;
@@ -192,7 +208,7 @@ pub(crate) fn read_rows<T>(
         return Err(Error::EmptyInput);
     }
     if !first.starts_with(HEADER_START.as_bytes()) && !HEADER_START.as_bytes().starts_with(&first) {
-        return Ok((consume(&mut Cursor::new(first).chain(input), false)?, KeySettings::default()));
+        return Ok((consume(&mut Cursor::new(first).chain(input), None)?, KeySettings::default()));
     }
     if !first.ends_with(b"\n") {
         return Err(Error::BadBackup(TRUNCATED));
@@ -201,11 +217,13 @@ pub(crate) fn read_rows<T>(
         return Err(Error::BadBackup("its header is damaged, or a later version wrote it"));
     }
     let mut reader = BackupReader::after_header(&first, input);
-    // An empty line in place of the header keeps the line numbers in error messages right.
-    let consumed = consume(&mut b"\n".chain(&mut reader), true);
     // A header that cannot be parsed also fails the checksum.
-    let consumed =
-        consumed.map(|value| (value, serde_json::from_slice(&first).unwrap_or_default()));
+    let mut keys: KeySettings = serde_json::from_slice(&first).unwrap_or_default();
+    let receipts = receipt::Parser::new(&keys.window(KeyWindow::DEFAULT_REMEMBER));
+    // An empty line in place of the header keeps the line numbers in error messages right.
+    let consumed = consume(&mut b"\n".chain(&mut reader), Some(&receipts));
+    keys.next_log.get_or_insert(receipts.last_home().saturating_add(1));
+    let consumed = consumed.map(|value| (value, keys));
     match reader.check_result {
         Some(Err(why)) => Err(Error::BadBackup(why)),
         Some(Ok(())) => consumed,

@@ -3,8 +3,11 @@
 //! The line leaves out where the write was saved, and which attempt was the first. Neither means
 //! anything in another database. There, the write is part of tide 1, and every attempt is a repeat.
 
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+
 use serde::{Deserialize, Serialize};
-use tidemark_crdt::{Decision, KeyWindow, Receipt, Row, RowKey, TideNo, WriteKey};
+use tidemark_crdt::{Decision, KeyWindow, LogId, Receipt, Row, RowKey, TideNo, WriteKey};
 
 const LINE_START: &[u8] = br#"{"tidemark_receipt":"#;
 /// The tide that stands for all that was imported.
@@ -48,15 +51,39 @@ pub(crate) fn is_line(line: &[u8]) -> bool {
     line.starts_with(LINE_START)
 }
 
-/// The row that an import stores for `line`.
-pub(crate) fn parse_line(line: &[u8]) -> Result<(RowKey, Row), String> {
-    let Line { tidemark_receipt, checksum, until, no_such_row } =
-        serde_json::from_slice(line).map_err(|why| why.to_string())?;
-    let bytes: Option<Vec<u8>> = tidemark_receipt.chars().map(|it| it.try_into().ok()).collect();
-    let key = bytes.and_then(|bytes| WriteKey::from_bytes(&bytes).ok());
-    let key = key.filter(|key| key.born().is_none() == until.is_some());
-    let key = key.ok_or("it is not the receipt of an idempotency key")?;
-    let decision = no_such_row.map_or(Decision::SavedInTide(IMPORTED_TIDE), Decision::NoSuchRow);
-    let receipt = Receipt { decision, checksum, proposal: None, until };
-    Ok((key.receipt_row().clone(), receipt.to_row(IMPORTED_TIDE)))
+/// Turns the lines of one backup into rows, on any number of threads.
+pub(crate) struct Parser {
+    /// No plain key's receipt expires before this second of uptime.
+    min_until: u64,
+    last_home: AtomicU32,
+}
+
+impl Parser {
+    /// For a database that begins with `window`. Every plain key gets a whole `remember` again, since
+    /// a replay of the oldest writes can only begin some time after the restore.
+    pub fn new(window: &KeyWindow) -> Self {
+        Self { min_until: window.new_receipts_until(), last_home: AtomicU32::new(0) }
+    }
+
+    /// The highest log that a key has named as its home, or 0.
+    pub fn last_home(&self) -> LogId {
+        self.last_home.load(Relaxed)
+    }
+
+    /// The row that an import stores for `line`.
+    pub fn parse_line(&self, line: &[u8]) -> Result<(RowKey, Row), String> {
+        let Line { tidemark_receipt, checksum, until, no_such_row } =
+            serde_json::from_slice(line).map_err(|why| why.to_string())?;
+        let bytes: Option<Vec<u8>> =
+            tidemark_receipt.chars().map(|it| it.try_into().ok()).collect();
+        let key = bytes.and_then(|bytes| WriteKey::from_bytes(&bytes).ok());
+        let key = key.filter(|key| key.born().is_none() == until.is_some());
+        let key = key.ok_or("it is not the receipt of an idempotency key")?;
+        self.last_home.fetch_max(key.home().unwrap_or(0), Relaxed);
+        let until = until.map(|until| until.max(self.min_until));
+        let decision =
+            no_such_row.map_or(Decision::SavedInTide(IMPORTED_TIDE), Decision::NoSuchRow);
+        let receipt = Receipt { decision, checksum, proposal: None, until };
+        Ok((key.receipt_row().clone(), receipt.to_row(IMPORTED_TIDE)))
+    }
 }

@@ -93,7 +93,7 @@ pub async fn export_to_file(
     let mut backup = BackupWriter::create(path).map_err(Error::Output)?;
     let mut version = capture::capture(bucket, options, &*progress).await?;
     // Nearly all receipts of dated keys are left out, so the horizon passes those keys.
-    version.keys.horizon = version.keys.horizon.max(version.clock_ms / 1000 + 1);
+    version.keys.horizon = version.keys.horizon.max(version.clock_ms.div_ceil(1000));
     let is_complete = version.lost.is_empty() && version.stopped_at.is_empty();
     if !is_complete {
         backup = BackupWriter::create(&incomplete_path(path)).map_err(Error::Output)?;

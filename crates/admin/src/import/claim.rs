@@ -72,16 +72,19 @@ impl<'a> Claim<'a> {
         now.generation == self.manifest.value.generation
     }
 
-    /// Makes `files` the bottom run. If they come from a backup, they may hold the effects of dated
-    /// keys that were created up to its clock, so those keys are rejected from now on. The backup's
-    /// `remember` replaces the one given to `init`.
+    /// Makes `files` the bottom run. They may hold the effects of dated keys that were created
+    /// before the horizon, so those keys are rejected from now on. A backup's `remember` replaces
+    /// the one given to `init`.
     pub async fn publish(&self, files: Vec<File>, backup: KeySettings) -> Result<()> {
         self.check().await?;
         let mut new = Manifest::clone(&self.manifest.value);
         new.runs[0].files = files;
         let keys = backup.window(new.settings.remember);
-        (new.settings.remember, Arc::make_mut(&mut new.header).keys) = (keys.remember, keys);
-        Arc::make_mut(&mut new.header).vector = backup.vector();
+        new.settings.remember = keys.remember;
+        let header = Arc::make_mut(&mut new.header);
+        (header.keys, header.vector) = (keys, backup.vector());
+        // Client libraries date their keys by this clock, so it must not be behind the horizon.
+        header.clock_ms = header.clock_ms.max(keys.horizon.saturating_mul(1000));
         for _ in 0..MAX_ATTEMPTS {
             if let Ok(Some(_)) = self.bucket.swap_manifest(&self.manifest, new.clone()).await {
                 return Ok(());

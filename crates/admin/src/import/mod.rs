@@ -11,11 +11,13 @@
 //! - `spill` keeps such a sorted batch on disk, compressed about as well as the snapshot will be.
 //! - `merge` cuts the key space into ranges, makes a file of each, and frees the spills that it has
 //!   passed.
+//! - `horizon` decides which dated keys the database rejects.
 //! - `claim` makes the import atomic. No reader knows of a file until one swap of the manifest
 //!   names them all, and that swap fails if anyone has opened the database meanwhile.
 
 mod batch;
 mod claim;
+mod horizon;
 mod long_line;
 mod merge;
 mod parse;
@@ -98,18 +100,21 @@ pub async fn import(
 
     progress.begin("sorting", size);
     let deadlines = Arc::new(DeadlineTally::default());
-    let (spills, keys) = {
+    let (spills, mut keys) = {
         let deadlines = deadlines.clone();
         let (scratch, options, progress) = (scratch.clone(), options.clone(), progress.clone());
         crate::run_blocking(move || {
-            let (spills, keys) = backup::read_rows(input, |rows, is_backup| {
-                parse::sort(rows, is_backup, &deadlines, &scratch, &options, &*progress)
+            let (spills, keys) = backup::read_rows(input, |rows, receipts| {
+                parse::sort(rows, receipts, &deadlines, &scratch, &options, &*progress)
             })?;
             merge::merge_until_few(spills, &scratch, &options).map(|spills| (spills, keys))
         })
         .await?
     };
     claim.check().await?;
+    if !keys.has_later_receipts() {
+        keys.raise_horizon(horizon::after(horizon::clocks_ms(bucket))?);
+    }
 
     let stored = async {
         let files = merge::store(bucket, claim.epoch(), spills, scratch, options, progress).await?;
@@ -122,6 +127,7 @@ pub async fn import(
             remember: keys.remember(),
             incomplete: keys.incomplete,
         };
+        horizon::wait_for(bucket, keys.horizon()).await;
         claim.publish(files, keys).await.map(|()| imported)
     };
     match stored.await {

@@ -67,7 +67,7 @@ impl DeadlineTally {
 /// uptime.
 pub(super) fn sort(
     input: impl Read,
-    is_backup: bool,
+    receipts: Option<&receipt::Parser>,
     deadlines: &DeadlineTally,
     scratch: &Scratch,
     options: &Options,
@@ -86,7 +86,7 @@ pub(super) fn sort(
         for _ in 0..threads {
             // The rest of the share is for chunks in flight, and the spill being written.
             let batch = Batch::new(share / 4 * 3, scratch);
-            scope.spawn(|| report(parse_chunks(batch, &receiver, is_backup, deadlines, &failure)));
+            scope.spawn(|| report(parse_chunks(batch, &receiver, receipts, deadlines, &failure)));
         }
         let input = BufReader::new(Reported { input, progress });
         report(distribute_chunks(input, share, sender, scratch, deadlines, &failure));
@@ -151,13 +151,13 @@ fn distribute_chunks(
 fn parse_chunks(
     mut batch: Batch,
     chunks: &Mutex<Receiver<Chunk>>,
-    is_backup: bool,
+    receipts: Option<&receipt::Parser>,
     deadlines: &DeadlineTally,
     failure: &Failure,
 ) -> Result<Vec<Spill>> {
     let next = || chunks.lock().recv().ok();
     while let Some(chunk) = next() {
-        add_lines(&mut batch, &chunk, is_backup, deadlines)
+        add_lines(&mut batch, &chunk, receipts, deadlines)
             .unwrap_or_else(|error| failure.note(error));
     }
     if failure.happened() { Ok(Vec::new()) } else { batch.finish() }
@@ -166,7 +166,7 @@ fn parse_chunks(
 fn add_lines(
     batch: &mut Batch,
     chunk: &Chunk,
-    is_backup: bool,
+    receipts: Option<&receipt::Parser>,
     deadlines: &DeadlineTally,
 ) -> Result<()> {
     let ends = memchr::memchr_iter(b'\n', &chunk.text).chain([chunk.text.len()]);
@@ -174,9 +174,9 @@ fn add_lines(
     for (line, end) in (chunk.first_line..).zip(ends) {
         let text = chunk.text[start..end].trim_ascii_end();
         start = end + 1;
-        if is_backup && receipt::is_line(text) {
+        if let Some(receipts) = receipts.filter(|_| receipt::is_line(text)) {
             let (key, row) =
-                receipt::parse_line(text).map_err(|why| Error::BadLine { line, why })?;
+                receipts.parse_line(text).map_err(|why| Error::BadLine { line, why })?;
             batch.add(line, key.as_bytes(), |out| row.encode(out))?;
         } else if !text.is_empty() {
             let (key, value) = parse(text).map_err(|why| Error::BadLine { line, why })?;

@@ -1,11 +1,13 @@
 //! Proposals and receipts, as an export and an import meet them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidemark_admin::export::export_to_file;
 use tidemark_bucket::ObjectKey;
-use tidemark_bucket::format::Segment;
+use tidemark_bucket::format::{Segment, TideHeader};
 use tidemark_crdt::{CommitMode, Decision, Position, Receipt, Write, WriteKey};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::test_db::{TestDb, incr};
 
@@ -62,4 +64,53 @@ async fn a_chain_of_restores_on_which_nothing_runs_keeps_the_horizon_and_the_ret
         let header = db.bucket.manifest().await.unwrap().value.header.clone();
         assert_eq!((header.keys.horizon, header.vector.next_log), (BORN + 1, next_log));
     }
+}
+
+/// A backup of one line, whose header has `members`.
+fn backup(members: &str, line: &str) -> String {
+    let text = format!("{{\"tidemark_backup\":1,{members}}}\n{line}\n");
+    let hash = xxh3_64(text.as_bytes());
+    format!("{text}{{\"tidemark_backup_end\":1,\"rows\":1,\"xxh3\":\"{hash:016x}\"}}\n")
+}
+
+/// A new database with `input`, and its header.
+async fn imported(input: &str) -> (TestDb, Arc<TideHeader>) {
+    let db = TestDb::new().await;
+    db.import(input, &Default::default()).await.unwrap();
+    let header = db.bucket.manifest().await.unwrap().value.header.clone();
+    (db, header)
+}
+
+#[tokio::test]
+async fn an_input_that_may_lack_receipts_rejects_the_keys_from_before_its_import_and_no_later_one()
+{
+    let row = r#"{"table":"t","key":"k","counters":{"n":1}}"#;
+    let now = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let incomplete = backup(r#""clock":1000,"uptime_ms":0,"incomplete":true"#, row);
+    for input in [row, &incomplete, &backup(r#""clock":1000"#, row)] {
+        let before = now();
+        let (_, header) = imported(input).await;
+        assert!((before + 1..=now()).contains(&header.keys.horizon), "{input}");
+        assert!(header.clock_ms / 1000 >= header.keys.horizon, "{input}");
+    }
+    // A write that a complete backup lacks may be sent again.
+    assert_eq!(imported(&backup(r#""clock":1000,"uptime_ms":0"#, row)).await.1.keys.horizon, 1001);
+}
+
+#[tokio::test]
+async fn a_restore_gives_every_plain_key_a_whole_remember_and_shortens_none() {
+    let members = r#""clock":1000,"remember_ms":3600000,"uptime_ms":5000000"#;
+    for (until, at_least) in [(5001, 5000 + 3600 + 60), (90_000, 90_000)] {
+        let line = format!(r#"{{"tidemark_receipt":"order","checksum":1,"until":{until}}}"#);
+        let (db, header) = imported(&backup(members, &line)).await;
+        assert_eq!(header.keys.uptime, Duration::from_secs(5000));
+        assert!(db.files().await[0].meta.latest_until >= Some(at_least));
+    }
+}
+
+#[tokio::test]
+async fn a_backup_without_next_log_retires_the_homes_of_its_receipts() {
+    let line = r#"{"tidemark_receipt":"tidemark:1020.a@7","checksum":1}"#;
+    let (_, header) = imported(&backup(r#""clock":1000,"uptime_ms":0"#, line)).await;
+    assert!(header.vector.is_retired(7));
 }

@@ -64,7 +64,7 @@ impl Args {
             if done.incomplete {
                 note!(
                     "This backup is incomplete: its export left out what was damaged. Rows may be \
-                     missing or old, and no earlier write may be sent again."
+                     missing or old, and no earlier write with a plain key may be sent again."
                 );
             }
             if let Some(InvalidDeadlines { rows, first_line }) = done.invalid_deadlines {
