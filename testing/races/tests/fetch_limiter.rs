@@ -8,6 +8,7 @@ mod source;
 use std::future::{pending, ready};
 use std::sync::Arc;
 use std::task::{Context, Waker};
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -18,12 +19,13 @@ use self::source::ConcurrencyLimit;
 
 /// The limiter's limit.
 const PERMITS: usize = 24;
+const NEVER_OVERDUE: Duration = Duration::from_secs(3600);
 const SCHEDULES: usize = 5000;
 
 fn fetch(limiter: &Arc<ConcurrencyLimit>, work: BoxFuture<'static, ()>) -> BoxFuture<'static, ()> {
     let limiter = limiter.clone();
     let fetch = async move {
-        let _permit = limiter.acquire(PERMITS, false).await;
+        let _permit = limiter.acquire(PERMITS, NEVER_OVERDUE, false).await;
         work.await;
     };
     fetch.boxed()

@@ -127,6 +127,6 @@ impl Caches {
             });
         }
         ReadContext::note_fetch();
-        self.limiter.run(sst.fetch(&self.bucket, range, decode)).await
+        self.limiter.run(range.end - range.start, sst.fetch(&self.bucket, range, decode)).await
     }
 }

@@ -17,7 +17,7 @@ use tidemark_bucket::sst::{
 };
 use tidemark_bucket::{Error, ObjectKey, Result};
 use tidemark_crdt::{ElementRange, Row, RowKey};
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, Semaphore};
 
 use super::KeySummary;
 use super::blocks::Caches;
@@ -29,6 +29,10 @@ use crate::admission::memory::{Held, hold_or_stop};
 const MAX_CACHED_READ_BLOCKS: usize = 16;
 /// Readers reserve memory for blocks of the usual size. They are charged for bytes beyond this.
 const USUAL_BLOCK_MEMORY: usize = 64 << 10;
+
+/// While fetches are rate-limited, only this many reads wait for an index. The others would mostly
+/// be refused when they ask for their blocks, so they are refused at once.
+const MAX_LIMITED_INDEX_WAITERS: usize = 4;
 
 /// Selects an SST's index, its filter, both or neither.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,6 +48,8 @@ pub(crate) struct CachedSst {
     loaded: Mutex<Loaded>,
     /// Held while the index is fetched, so that concurrent readers fetch it only once.
     loading: tokio::sync::Mutex<()>,
+    /// One permit for each of [`MAX_LIMITED_INDEX_WAITERS`].
+    places: Semaphore,
 }
 
 #[derive(Default)]
@@ -98,7 +104,8 @@ impl CachedSst {
 
     fn new(sst: Sst, on_disk: bool, caches: &Arc<Caches>, loaded: Loaded) -> Arc<Self> {
         let (caches, loaded) = (caches.clone(), Mutex::new(loaded));
-        Arc::new(Self { sst, on_disk, caches, loaded, loading: Default::default() })
+        let places = Semaphore::new(MAX_LIMITED_INDEX_WAITERS);
+        Arc::new(Self { sst, on_disk, caches, loaded, loading: Default::default(), places })
     }
 
     /// Adds the summary of a tide, before the tide is put among the layers.
@@ -151,6 +158,10 @@ impl CachedSst {
 
     /// Fetches the index, and with it the filter if that is wanted too.
     pub async fn load(&self, with_filter: bool) -> Result<Arc<Index>> {
+        let place = self.places.try_acquire();
+        if place.is_err() && !self.on_disk {
+            self.caches.limiter.refuse_if_limited().await?;
+        }
         let _only_one = self.loading.lock().await;
         let loaded_index = |loaded: &Loaded| {
             loaded.index.clone().filter(|_| !with_filter || loaded.filter.is_some())

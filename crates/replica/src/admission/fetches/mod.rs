@@ -21,7 +21,7 @@ use tidemark_bucket::{Bucket, Error, Result};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use self::concurrency::{ConcurrencyLimit, limit_for};
+use self::concurrency::{ConcurrencyLimit, limit_for, overdue_after};
 use crate::admission::context::ReadContext;
 
 /// The maximum number of concurrent background fetches: of indexes, filters and whole files that no
@@ -73,10 +73,15 @@ impl FetchLimiter {
         self.sharing_replicas.store(replicas.max(1), Relaxed);
     }
 
-    /// Runs `fetch` within the limits. Only a read can be refused: see [`ReadContext`].
-    pub(crate) async fn run<T>(&self, fetch: impl Future<Output = Result<T>>) -> Result<T> {
+    /// Runs `fetch`, which gets `bytes`, within the limits. Only a read can be refused: see
+    /// [`ReadContext`].
+    pub(crate) async fn run<T>(
+        &self,
+        bytes: u64,
+        fetch: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
         if !ReadContext::is_admitted(|| self.admit_read()).await {
-            return Err(Error::Unreachable("the replica is limiting its cold reads".into()));
+            return Err(refusal());
         }
         if let Some(interval) = self.bucket.fetch_interval() {
             let (mut next_token_at, now) = (self.next_token_at.lock(), Instant::now());
@@ -85,8 +90,22 @@ impl FetchLimiter {
         }
         let replicas = self.sharing_replicas.load(Relaxed);
         let limit = limit_for(self.bucket.min_rtt(), self.bucket.has_pool(), replicas);
-        let _permit = self.concurrency.acquire(limit, ReadContext::is_for_watch()).await;
+        let overdue_after = overdue_after(self.bucket.min_rtt(), bytes);
+        let _permit =
+            self.concurrency.acquire(limit, overdue_after, ReadContext::is_for_watch()).await;
         fetch.await
+    }
+
+    /// Refuses the current read if the rate is limited, unless the read has been admitted already.
+    pub(crate) async fn refuse_if_limited(&self) -> Result<()> {
+        if self.rate_limit().is_none() || ReadContext::is_for_watch() {
+            return Ok(());
+        }
+        let refuse = || async {
+            metrics::counter!("tidemark_throttled_reads_total").increment(1);
+            false
+        };
+        ReadContext::is_admitted(refuse).await.then_some(()).ok_or_else(refusal)
     }
 
     /// Waits until a fetch that no read waits for may begin. Keep the permit until it has ended.
@@ -124,4 +143,8 @@ impl FetchLimiter {
         }
         true
     }
+}
+
+fn refusal() -> Error {
+    Error::Unreachable("the replica is limiting its cold reads".into())
 }

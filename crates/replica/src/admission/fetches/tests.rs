@@ -4,7 +4,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::concurrency::{ConcurrencyLimit, limit_for};
+use super::concurrency::{ConcurrencyLimit, limit_for, overdue_after};
 
 const FAR: Duration = Duration::from_millis(200);
 
@@ -26,7 +26,8 @@ async fn offer(
     let (limit, start, in_flight) = (ConcurrencyLimit::default(), Instant::now(), Cell::new(0));
     let peaks = vec![Cell::new(0); seconds as usize + 6];
     let fetch = async |number| {
-        let _permit = limit.acquire(limit_for(FAR, has_pool, 1), false).await;
+        let _permit =
+            limit.acquire(limit_for(FAR, has_pool, 1), overdue_after(FAR, 5000), false).await;
         let (_counted, second) = (InFlight(&in_flight), start.elapsed().as_secs());
         in_flight.update(|count| count + 1);
         peaks[second as usize].update(|peak| peak.max(in_flight.get()));
@@ -57,7 +58,7 @@ async fn a_sudden_load_with_jitter_and_new_connections_does_not_queue() {
 async fn a_request_does_not_wait_behind_the_fetches_of_a_watch() {
     let (limit, start) = (ConcurrencyLimit::default(), Instant::now());
     let fetch = async |is_for_watch| {
-        let _permit = limit.acquire(100, is_for_watch).await;
+        let _permit = limit.acquire(100, overdue_after(FAR, 5000), is_for_watch).await;
         sleep(FAR).await;
         start.elapsed()
     };
@@ -67,13 +68,12 @@ async fn a_request_does_not_wait_behind_the_fetches_of_a_watch() {
     assert_eq!(times[998], 10 * FAR, "the watch must get every permit that no request needs");
 }
 
-/// With the connection pool, the pool bounds the connections.
 #[tokio::test(start_paused = true)]
-async fn a_slow_store_gets_few_connections_without_the_pool_and_no_queue_outlasts_it() {
+async fn a_slow_store_gets_few_connections_until_it_recovers() {
     for has_pool in [false, true] {
         let latency = |_, second| if second < 20 { 2000 } else { 250 };
         let (times, peaks) = offer(has_pool, 200, 40, latency).await;
-        assert!(has_pool || peaks[10..20].iter().all(|&peak| peak <= 256), "{peaks:?}");
+        assert!(peaks[10..20].iter().all(|&peak| peak <= 16), "{peaks:?}");
         assert!(times[30 * 200..].iter().all(|&time| time < Duration::from_millis(260)));
     }
 }
@@ -83,7 +83,7 @@ async fn a_queue_that_built_up_during_an_outage_clears() {
     for has_pool in [false, true] {
         let latency = |_, second| if second < 10 { 60_000 } else { 300 };
         let (times, peaks) = offer(has_pool, 200, 30, latency).await;
-        assert!(has_pool || peaks[2..10].iter().all(|&peak| peak <= 256), "{peaks:?}");
+        assert!(peaks[2..10].iter().all(|&peak| peak <= 16), "{peaks:?}");
         assert!(times[20 * 200..].iter().all(|&time| time < Duration::from_secs(5)));
     }
 }
