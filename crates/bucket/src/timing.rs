@@ -34,6 +34,15 @@ pub const IDLE_PROBE_INTERVAL: Duration = Duration::from_millis(330);
 /// With nothing to gather, the gatherer stores an empty tide this often, to show that it is alive.
 pub const HEARTBEAT_TIDE_INTERVAL: Duration = Duration::from_secs(1);
 
+// Waiting on a store that throttles. It must cost less than normal work, or it would never end.
+
+/// A process that is throttled leaves this long between the reads of its periodic checks.
+pub const BACKGROUND_READ_INTERVAL: Duration = Duration::from_millis(80);
+/// It leaves this long while the store is still rejecting a large share of its reads.
+pub const OVERLOADED_BACKGROUND_READ_INTERVAL: Duration = Duration::from_millis(400);
+/// A gatherer that is throttled probes a log ever more rarely while it is quiet, up to this.
+pub const MAX_QUIET_LOG_INTERVAL: Duration = Duration::from_secs(1);
+
 // Freshness. A replica's *age* is the time since it last knew that it had the newest tide.
 
 /// A read is marked stale if the replica's age is above this.
@@ -160,6 +169,16 @@ mod tests {
     fn the_probes_of_a_running_reader_form_one_silence() {
         assert!(longest_probe_interval() + FAR_ROUND_TRIP < MAX_PROBE_INTERVAL);
         assert!(MAX_FIXED_TIDE_GAP + FAR_ROUND_TRIP < MAX_PROBE_INTERVAL);
+    }
+
+    #[test]
+    fn the_probes_of_a_reader_on_an_overloaded_store_form_one_silence() {
+        assert!(2 * MAX_STRETCHED_GAP + 2 * FAR_ROUND_TRIP < MAX_PROBE_INTERVAL);
+    }
+
+    #[test]
+    fn checks_on_an_overloaded_store_cost_less_than_the_rarest_tides() {
+        assert!(OVERLOADED_BACKGROUND_READ_INTERVAL > MAX_STRETCHED_GAP);
     }
 
     #[test]

@@ -34,6 +34,9 @@ pub(crate) struct Backpressure {
     stretched_gap: Duration,
     stretched_at: Instant,
     relax_at: Instant,
+    /// Whether the gatherer's own requests show a shortage. The replicas' reports come late from a
+    /// store that throttles, and replicas that are idle or starting send none.
+    pub is_throttled: bool,
 }
 
 impl Backpressure {
@@ -45,6 +48,7 @@ impl Backpressure {
             stretched_gap: Duration::from_millis(last.gap_ms.into()),
             stretched_at: Instant::now(),
             relax_at: Instant::now() + RELAX_INTERVAL,
+            is_throttled: false,
         }
     }
 
@@ -73,7 +77,7 @@ impl Backpressure {
         let max_short_of_cpu = (live_logs / SHORT_OF_CPU_ONE_IN).max(1);
         // A store's shortage reaches all its clients. A failing proxy or endpoint reaches only
         // some, and slowing the others would not help them.
-        if 2 * count(SendTiming::THROTTLED) > self.reports.len() {
+        if self.is_throttled || 2 * count(SendTiming::THROTTLED) > self.reports.len() {
             (self.cause, self.relax_at) = (SendTiming::THROTTLED, now + RELAX_INTERVAL);
             gap = MAX_STRETCHED_GAP;
         } else if count(SendTiming::SHORT_OF_CPU) > max_short_of_cpu && gap <= max_for_cpu {

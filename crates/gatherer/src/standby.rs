@@ -360,7 +360,14 @@ impl Standby {
     /// that readers have applied (rule X2).
     async fn find_end(&self, mut at: Progress) -> Option<Progress> {
         loop {
-            match examine_free_slot(&self.bucket, &at.header, at.term).await.ok()? {
+            // Many standbys may be at this work. Once one has sealed the term, the others stop.
+            let mut progress = self.progress.clone();
+            let found = tokio::select! {
+                biased;
+                found = examine_free_slot(&self.bucket, &at.header, at.term) => found.ok()?,
+                _ = progress.wait_for(|now| now.term != at.term) => return None,
+            };
+            match found {
                 FreeSlot::End => return Some(at),
                 // These tides have copies, but nothing shows whether their slots were ever filled.
                 // Storing them is right in both cases, and a seal would be wrong if they were lost.

@@ -362,6 +362,7 @@ impl<'a> Term<'a> {
 
     /// Cuts the next tide, if the pipeline has room, and there is new data or a tide is due.
     fn on_tick(&mut self) {
+        self.schedule.backpressure.is_throttled = self.standby.bucket.has_confirmed_shortage();
         let tick = self.schedule.step(self.readers.by_log.len());
         let is_throttled = self.standby.bucket.is_overloaded_with_writes();
         let max_in_flight =

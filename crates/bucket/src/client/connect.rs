@@ -13,6 +13,7 @@ use url::Url;
 use super::Shared;
 use super::credentials::refreshed;
 use super::hedge::Sender;
+use super::patience::Patience;
 use super::pool::Connector;
 use crate::{Bucket, Env, Error, Result, StoreClock};
 
@@ -50,7 +51,7 @@ impl Bucket {
         })?;
         let sender = Sender::new(env.clone(), false);
         let shared = Shared { store, env, sender, clock: Some(clock), lacks_pool, is_http: true };
-        Ok(Self { shared: Arc::new(shared), database: Arc::default() })
+        Ok(Self { shared: Arc::new(shared), database: Arc::default(), patience: Patience::Usual })
     }
 }
 

@@ -5,6 +5,7 @@
 //! it reads, and puts that id in every other key (rule X4 in `docs/protocol.md`).
 
 use std::collections::BTreeSet;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use object_store::path::Path;
@@ -22,6 +23,8 @@ pub(super) struct Database {
     pub id: OnceLock<Nonce>,
     /// The newest manifest known, and when the manifest was last read.
     pub manifest: Mutex<Option<(Versioned<Arc<Manifest>>, Instant)>>,
+    /// Whether the latest tide said that the store is throttling the fleet.
+    pub is_throttled: AtomicBool,
     halted: SetOnce<Error>,
 }
 
@@ -31,13 +34,14 @@ impl Bucket {
 
     /// A client with the same connections, for the database of `other`. The two halt together.
     pub fn sharing_database_with(&self, other: &Self) -> Self {
-        Self { shared: self.shared.clone(), database: other.database.clone() }
+        Self { database: other.database.clone(), ..self.clone() }
     }
 
     /// A client with the same connections, for the database `id`, whatever the manifest says.
     pub fn for_database(&self, id: Nonce) -> Self {
         Self {
             shared: self.shared.clone(),
+            patience: self.patience,
             database: Arc::new(Database { id: id.into(), ..Database::default() }),
         }
     }

@@ -65,6 +65,8 @@ pub(super) struct Sender {
     timeout_doublings: AtomicU32,
     small_writes: Mutex<SmallWrites>,
     retries_while_throttled: AtomicBool,
+    /// When the last background read had its turn. Held by the read that waits for the next.
+    pub background_turn: tokio::sync::Mutex<Instant>,
 }
 
 impl Sender {
@@ -84,6 +86,7 @@ impl Sender {
             timeout_doublings: 0.into(),
             small_writes: Mutex::default(),
             retries_while_throttled: false.into(),
+            background_turn: Instant::now().into(),
         }
     }
 
@@ -243,12 +246,13 @@ impl Sender {
             // No write waits for a fetch, and a store at its limit would refuse an immediate retry
             // too.
             (false, RequestClass::RangeRead) if error.is_throttled() => (MAX_FAILURES, 100),
-            (false, _) => (MAX_FAILURES, 4),
             // The capacity that is left goes to tides and segments.
             (true, RequestClass::RangeRead) => (2, 100),
             // The reader of the log retries too, with a backoff of its own.
             (true, RequestClass::TideRead | RequestClass::SegmentRead) => (2, 30),
-            (true, _) => (MAX_FAILURES, 30),
+            // These are most of the writes. They leave room for the tide, which everyone waits for.
+            (true, RequestClass::SegmentWrite | RequestClass::Delete) => (MAX_FAILURES, 30),
+            _ => (MAX_FAILURES, 4),
         };
         let pause = Duration::from_millis(first_pause_ms) * 4u32.saturating_pow(failures - 1);
         (failures < max_failures).then(|| self.env.jittered(pause.min(MAX_BACKOFF)))

@@ -8,6 +8,7 @@
 //!
 //! - `hedge` sends the attempts of a request, and `class` says what kind of request it is.
 //! - `monitor` measures latencies and limits hedges, and `throttling` reacts to 503s.
+//! - `patience` repeats and paces the reads of checks while the store throttles.
 //! - `connect` builds the store, with `credentials` and the connection `pool`.
 //! - `database` ties a client to one database. `manifest` and `list` have the larger operations.
 //! - `date` bounds the store's clock, and `clock` checks this machine's.
@@ -22,6 +23,7 @@ mod hedge;
 mod list;
 mod manifest;
 mod monitor;
+mod patience;
 mod pool;
 mod throttling;
 
@@ -44,6 +46,7 @@ use self::database::Database;
 pub use self::date::StoreClock;
 use self::hedge::Sender;
 pub use self::list::Listing;
+use self::patience::Patience;
 use crate::timing::SLOW_READ;
 use crate::{Env, Error, ObjectKey, Result};
 
@@ -79,6 +82,7 @@ pub struct Listed {
 pub struct Bucket {
     shared: Arc<Shared>,
     database: Arc<Database>,
+    patience: Patience,
 }
 
 struct Shared {
@@ -127,7 +131,7 @@ impl Bucket {
         let sender = Sender::new(env.clone(), is_local);
         let shared =
             Shared { store, env, sender, clock, lacks_pool: Arc::default(), is_http: false };
-        Self { shared: Arc::new(shared), database: Arc::default() }
+        Self { shared: Arc::new(shared), database: Arc::default(), patience: Patience::Usual }
     }
 
     /// Makes this client retry a throttled request for minutes. A server fails quickly to shed
@@ -242,8 +246,22 @@ impl Bucket {
             .any(|it| monitor.throttling(it).needs_longer_gaps(now))
     }
 
+    /// Whether this process alone has seen enough of such throttling to slow the whole fleet.
+    pub fn has_confirmed_shortage(&self) -> bool {
+        let (monitor, now) = (self.shared.sender.monitor(), Instant::now());
+        [Direction::Reads, Direction::Writes]
+            .into_iter()
+            .any(|it| monitor.throttling(it).has_confirmed_shortage(now))
+    }
+
+    /// Whether the latest tide said that the store is throttling the fleet.
+    pub fn is_fleet_throttled(&self) -> bool {
+        self.database.is_throttled.load(Ordering::Relaxed)
+    }
+
     /// Notes whether the latest tide says that the store is throttling most replicas.
     pub(crate) fn set_fleet_throttled(&self, is_throttled: bool) {
+        self.database.is_throttled.store(is_throttled, Ordering::Relaxed);
         self.shared.sender.monitor().set_fleet_throttled(is_throttled);
     }
 
@@ -286,7 +304,8 @@ impl Bucket {
                 other => Ok(Some(other?)),
             }
         };
-        self.shared.sender.send_hedged(RequestClass::read_of(key), 0, attempt).await
+        let class = RequestClass::read_of(key);
+        self.read_patiently(|| self.shared.sender.send_hedged(class, 0, attempt)).await
     }
 
     /// Over HTTP this is a GET of one byte. The answer to a HEAD has no body, so its 404 does not
@@ -333,7 +352,8 @@ impl Bucket {
         let class = if is_range { RequestClass::RangeRead } else { RequestClass::read_of(key) };
         // Only the wait for the first byte is hedged, so a large body is never fetched twice.
         let once = || async {
-            let answer = self.shared.sender.send_hedged(class, 0, attempt).await?;
+            let send = || self.shared.sender.send_hedged(class, 0, attempt);
+            let answer = self.read_patiently(send).await?;
             self.require_date()?;
             match answer {
                 Ok(answer) => Ok(self.download(answer).await),

@@ -7,7 +7,6 @@
 use bytes::Bytes;
 use futures::future::try_join_all;
 
-use super::retry::{probe_size, retry_throttled};
 use super::{FreeSlot, may_be_seal, put_slot};
 use crate::format::{Entry, Seal, Slot, Tide, TideHeader, TideId};
 use crate::{Bucket, Error, ObjectKey, Result};
@@ -73,9 +72,9 @@ pub async fn store_seal_copy(bucket: &Bucket, slot: TideId, seal: Seal) {
 /// Stores the copies of `tides` in those of their slots that are free, and says of each slot
 /// whether it is filled now. A gatherer whose own PUTs are only slow will find its own bytes there.
 pub async fn store_from_copies(bucket: &Bucket, tides: &[TideId]) -> Result<Vec<bool>> {
+    let bucket = &bucket.persistent();
     let store = |&id: &TideId| async move {
-        let copy = retry_throttled(bucket, || read_tide_copy(bucket, id));
-        match futures::try_join!(probe_size(bucket, id.key()), copy)? {
+        match futures::try_join!(bucket.head(id.key()), read_tide_copy(bucket, id))? {
             (None, Some((_, bytes))) => bucket.create_or_get(id.key(), &bytes).await.map(|_| true),
             (size, _) => Ok(size.is_some()),
         }

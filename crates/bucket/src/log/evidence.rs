@@ -11,7 +11,6 @@ use futures::future::try_join_all;
 
 use super::copies::read_intact;
 use super::may_be_seal;
-use super::retry::{probe_size, retry_throttled};
 use crate::format::{Seal, Segment, Slot, Tide};
 use crate::timing::EVIDENCE_WINDOW;
 use crate::{Bucket, Error, ObjectKey, Result};
@@ -65,8 +64,7 @@ impl<'a, K: Fn(u64) -> ObjectKey> LaterObjects<'a, K> {
     async fn probe_more(&mut self, distances: Vec<u64>) -> Result<()> {
         let mut slots = Vec::from_iter(distances.into_iter().map(|distance| self.slot + distance));
         slots.retain(|slot| self.probed.iter().all(|(probed, _)| probed != slot));
-        let heads: Vec<_> =
-            slots.iter().map(|&it| probe_size(self.bucket, (self.key_of)(it))).collect();
+        let heads: Vec<_> = slots.iter().map(|&it| self.bucket.head((self.key_of)(it))).collect();
         let sizes = try_join_all(heads).await?;
         self.probed.extend(slots.into_iter().zip(sizes));
         self.probed.sort_unstable();
@@ -85,10 +83,7 @@ impl<'a, K: Fn(u64) -> ObjectKey> LaterObjects<'a, K> {
             return Ok(false);
         }
         self.probe_more((1..=EVIDENCE_WINDOW).collect()).await?;
-        let read = |(slot, size)| {
-            let (bucket, key) = (self.bucket, (self.key_of)(slot));
-            retry_throttled(bucket, move || read_witness(bucket, key, slot, size))
-        };
+        let read = |(slot, size)| read_witness(self.bucket, (self.key_of)(slot), slot, size);
         let mut earlier = self.found();
         let Some(last) = earlier.pop() else { return Ok(false) };
         // The last entry, if intact, acknowledges all that the earlier ones do. Then only those

@@ -11,7 +11,6 @@ use tidemark_crdt::Position;
 
 use super::copies::restore_slot;
 use super::evidence::LaterObjects;
-use super::retry::{probe_size, retry_throttled};
 use super::{Log, may_be_seal, read_slot};
 use crate::format::{Manifest, Slot, Tide, TideHeader, TideId};
 use crate::timing::EVIDENCE_WINDOW;
@@ -39,6 +38,7 @@ pub enum FreeSegmentSlot {
 ///
 /// If an owner died before its last few PUTs were acknowledged, those segments leave no evidence.
 pub async fn examine_segment_slot(bucket: &Bucket, position: Position) -> Result<FreeSegmentSlot> {
+    let bucket = &bucket.persistent();
     let key_of = |seq| Log::Replica(position.log).slot(seq);
     let distances = (1..=EVIDENCE_WINDOW).chain(FAR_SEGMENT_PROBE_DISTANCES).collect();
     let mut later = LaterObjects::probe(bucket, key_of, position.seq, distances).await?;
@@ -79,6 +79,7 @@ pub async fn examine_free_slot(
     last: &TideHeader,
     term: Nonce,
 ) -> Result<FreeSlot> {
+    let bucket = &bucket.persistent();
     let check = FreeSlotCheck { bucket, last, slot: TideId { term, tide: last.tide + 1 } };
     check.run().await.inspect_err(|error| bucket.halt_if_fatal(error))
 }
@@ -86,6 +87,7 @@ pub async fn examine_free_slot(
 /// Puts a copy into the damaged `slot`, if the evidence shows whether the slot held a tide or a
 /// seal.
 pub(super) async fn examine_damaged_slot(bucket: &Bucket, slot: TideId) -> Result<FreeSlot> {
+    let bucket = &bucket.persistent();
     let held_tide = later_slots(bucket, slot).await?.show_stored().await?;
     restore_slot(bucket, slot, held_tide).await
 }
@@ -111,11 +113,11 @@ impl FreeSlotCheck<'_> {
         let Self { bucket, last, slot } = *self;
         let (mut later, tide_copy, seal_copy, size_of_last, size, manifest) = futures::try_join!(
             later_slots(bucket, slot),
-            probe_size(bucket, ObjectKey::TideCopy(slot.tide, slot.term)),
-            probe_size(bucket, ObjectKey::SealCopy(slot.tide, slot.term)),
-            probe_size(bucket, last.id().key()),
-            probe_size(bucket, slot.key()),
-            retry_throttled(bucket, || self.manifest()),
+            bucket.head(ObjectKey::TideCopy(slot.tide, slot.term)),
+            bucket.head(ObjectKey::SealCopy(slot.tide, slot.term)),
+            bucket.head(last.id().key()),
+            bucket.head(slot.key()),
+            self.manifest(),
         )?;
         if manifest.header.tide >= slot.tide {
             return Ok(FreeSlot::Covered(manifest));

@@ -18,7 +18,6 @@ mod cut_time;
 mod delay;
 mod evidence;
 mod holes;
-mod retry;
 mod rollback;
 mod schedule;
 mod seal;

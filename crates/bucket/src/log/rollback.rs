@@ -37,6 +37,7 @@ pub async fn check_reachable(
     if last.tide <= snapshot.tide {
         return Ok(());
     }
+    let bucket = &bucket.persistent();
     let copies = list_copies(bucket, snapshot, last).await.unwrap_or_default();
     let check_slot = |tide| {
         let (previous, term) = (last.term_of(tide - 1)?, last.term_of(tide)?);

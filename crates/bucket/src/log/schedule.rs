@@ -104,6 +104,8 @@ pub(super) struct Schedule {
     pub hedges: bool,
     /// Whether a slot gets only one GET at a time, because each GET that hits downloads the entry.
     pub expects_large_entries: bool,
+    /// Whether the store throttles this reader, so that requests matter more than timing.
+    pub is_throttled: bool,
 }
 
 impl Schedule {
@@ -126,6 +128,7 @@ impl Schedule {
             min_interval: 0.0,
             hedges: false,
             expects_large_entries: false,
+            is_throttled: false,
         }
     }
 
@@ -257,9 +260,12 @@ impl Schedule {
         let median = self.delay.median().filter(|_| self.is_steady())?;
         let is_imprecise = median.end() - median.start() > self.jitter();
         let probes = self.slots.get(&slot);
-        if !(is_imprecise
-            || !self.has_calibration_miss
-            || slot.is_multiple_of(SLOTS_PER_CALIBRATION))
+        let slots_per_calibration = match is_imprecise || !self.has_calibration_miss {
+            true if self.is_throttled => SLOTS_PER_CALIBRATION / 2,
+            true => 1,
+            false => SLOTS_PER_CALIBRATION,
+        };
+        if !slot.is_multiple_of(slots_per_calibration)
             || probes.is_some_and(|probes| probes.is_calibrated || probes.is_fetched)
         {
             return None;
@@ -284,7 +290,8 @@ impl Schedule {
     fn next_fetch(&self, slot: u64) -> Option<Ms> {
         let unprobed = SlotProbes::default();
         let probes = self.slots.get(&slot).unwrap_or(&unprobed);
-        let max_in_flight = if self.expects_large_entries { 1 } else { MAX_PROBES_IN_FLIGHT };
+        let is_costly = self.expects_large_entries || self.is_throttled;
+        let max_in_flight = if is_costly { 1 } else { MAX_PROBES_IN_FLIGHT };
         if probes.is_fetched || probes.in_flight >= max_in_flight {
             return None;
         }

@@ -17,7 +17,7 @@ use super::delay::Ms;
 use super::schedule::{Probe, Schedule};
 use crate::error::twice_if_corrupt;
 use crate::format::{Entry, Seal, Slot};
-use crate::timing::MAX_STRETCHED_GAP;
+use crate::timing::{MAX_QUIET_LOG_INTERVAL, MAX_STRETCHED_GAP};
 use crate::{Backoff, Bucket, Error, Nonce, ObjectKey, Result};
 
 const UNREACHABLE_BACKOFF: Backoff = Backoff::from_millis(200);
@@ -77,6 +77,8 @@ pub struct Tail<T> {
     reported_end_at: Ms,
     /// See [`Self::set_quiet_interval`].
     quiet_interval: Duration,
+    /// When the last entry was delivered, or else when the tail began.
+    last_entry_at: Instant,
 }
 
 impl<T: Entry> Tail<T> {
@@ -94,6 +96,7 @@ impl<T: Entry> Tail<T> {
             fetched: BTreeMap::new(),
             reported_end_at: Ms::NEG_INFINITY,
             quiet_interval: Duration::ZERO,
+            last_entry_at: Instant::now(),
         }
     }
 
@@ -199,6 +202,7 @@ impl<T: Entry> Tail<T> {
         match self.fetched.remove(&self.head()) {
             Some(Slot::Sealed(seal)) => Some(Found::Seal(seal)),
             Some(Slot::Filled(entry)) => {
+                self.last_entry_at = Instant::now();
                 let sent = self.schedule.advance(entry.send_timing());
                 // A write is visible everywhere only once the last replica has its tide. For a far
                 // replica, a GET that is early, slow or lost would add a long round trip, so it
@@ -219,10 +223,24 @@ impl<T: Entry> Tail<T> {
         }
     }
 
+    /// The least time between the probes of a quiet log, while the store throttles. A log that has
+    /// stopped cannot announce a longer gap, so its reader assumes one.
+    fn throttled_interval(&self) -> Duration {
+        let interval = match self.log {
+            Log::Term(_) => MAX_STRETCHED_GAP,
+            // After a restart of the fleet, half of the logs have no owner.
+            Log::Replica(_) => {
+                (self.last_entry_at.elapsed() / 2).clamp(MAX_STRETCHED_GAP, MAX_QUIET_LOG_INTERVAL)
+            }
+        };
+        if self.bucket.is_overloaded_with_reads() { 2 * interval } else { interval }
+    }
+
     /// Sends the probes that are due, and returns when to call this again.
     fn send_due(&mut self) -> Instant {
-        // A log that has stopped cannot announce a longer gap, so its reader assumes one.
-        let floor = if self.bucket.limits_reads() { MAX_STRETCHED_GAP } else { Duration::ZERO };
+        self.schedule.is_throttled = self.bucket.limits_reads();
+        let floor =
+            if self.schedule.is_throttled { self.throttled_interval() } else { Duration::ZERO };
         self.schedule.min_interval = self.quiet_interval.max(floor).as_secs_f64() * 1000.0;
         let sent = self.now();
         let wake = self.schedule.poll(sent, |probe| {

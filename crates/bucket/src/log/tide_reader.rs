@@ -137,6 +137,8 @@ pub struct TideReader {
     lost: Option<ObjectKey>,
     /// The check that is running.
     check: Option<BoxFuture<'static, ManifestCheck>>,
+    /// If that check examines a free slot, the slot and when it was found free.
+    examined: Option<(TideId, Instant)>,
     next_check: Instant,
     /// When the reader may next look for a free slot, if it is [keeping fresh](Self::keeping_fresh).
     next_probe_ahead: Option<Instant>,
@@ -178,6 +180,7 @@ impl TideReader {
             free_ahead: None,
             lost: None,
             check: None,
+            examined: None,
             next_check: Instant::now(),
             next_probe_ahead: None,
             fence_check: None,
@@ -251,6 +254,9 @@ impl TideReader {
     }
 
     fn on_found(&mut self, found: Found<Tide>) -> Option<Step> {
+        if let Found::Entry(..) | Found::Seal(_) = found {
+            self.cut_examination_short();
+        }
         match found {
             Found::Entry(tide, newest_until) => {
                 self.check_history(&tide.header)?;
@@ -300,7 +306,9 @@ impl TideReader {
                 if unverified_for > VERIFY_404_AFTER {
                     let Progress { header, term, .. } = self.progress.borrow().clone();
                     self.start_fence_check();
-                    self.start_check(explain_free(self.bucket.clone(), header, term, sent_at));
+                    if self.start_check(explain_free(self.bucket.clone(), header, term, sent_at)) {
+                        self.examined = Some((TideId { term, tide: self.tail.head() }, sent_at));
+                    }
                 }
                 if self.lost == Some(self.next_slot()) {
                     return None;
@@ -407,19 +415,33 @@ impl TideReader {
         self.free_ahead.take_if(reached).map(|free| free.free_at)
     }
 
-    /// Starts `check`, unless another is running or began too recently.
-    fn start_check(&mut self, check: impl Future<Output = Result<ManifestCheck>> + Send + 'static) {
-        if self.check.is_none() && Instant::now() >= self.next_check {
+    /// On a throttled store, the examination of a free slot is slow. Once the slot has been filled,
+    /// only the manifest is still needed, to show whether the slot had been swept.
+    fn cut_examination_short(&mut self) {
+        if let Some((slot, free_at)) = self.examined.take_if(|_| self.bucket.limits_reads()) {
+            (self.check, self.next_check) = (None, Instant::now());
+            self.start_check(explain_filled(self.bucket.clone(), slot, free_at));
+        }
+    }
+
+    /// Starts `check`, unless another is running or began too recently. Returns whether it did.
+    fn start_check(
+        &mut self,
+        check: impl Future<Output = Result<ManifestCheck>> + Send + 'static,
+    ) -> bool {
+        let may_start = self.check.is_none() && Instant::now() >= self.next_check;
+        if may_start {
             self.next_check = Instant::now() + MIN_CHECK_INTERVAL;
             let check = check.map(|result| result.unwrap_or(ManifestCheck::Inconclusive));
             self.check = Some(check.boxed());
         }
+        may_start
     }
 
     /// Starts a search for a seal that the bucket has lost or replaced, unless one began recently.
     fn start_fence_check(&mut self) {
         self.fence_check.take_if(|(began, _)| began.elapsed() > FENCE_CHECK_INTERVAL);
-        let bucket = self.bucket.clone();
+        let bucket = self.bucket.in_background();
         let Progress { header: last, term, sealed_term, .. } = self.progress.borrow().clone();
         let check = async move {
             if let Some(sealed) = sealed_term {
@@ -432,7 +454,7 @@ impl TideReader {
     }
 
     fn on_check_done(&mut self, result: ManifestCheck) -> Option<Step> {
-        self.check = None;
+        (self.check, self.examined) = (None, None);
         match result {
             ManifestCheck::NotYet(sent_at) => {
                 self.cut_time.on_free_slot(self.tail.head(), sent_at);
@@ -502,7 +524,7 @@ async fn explain_free(
     free_at: Instant,
 ) -> Result<ManifestCheck> {
     let (tide, slot) = (last.tide + 1, ObjectKey::Tide(term, last.tide + 1));
-    match examine_free_slot(&bucket, &last, term).await? {
+    match examine_free_slot(&bucket.in_background(), &last, term).await? {
         FreeSlot::End | FreeSlot::Filled | FreeSlot::Unconfirmed(_) => {
             Ok(ManifestCheck::NotYet(free_at))
         }
@@ -510,6 +532,15 @@ async fn explain_free(
         FreeSlot::Lost => Ok(ManifestCheck::Lost(slot)),
         FreeSlot::Covered(manifest) => explain_covered(&bucket, slot, tide, manifest).await,
     }
+}
+
+/// Finds out why `slot`, which has been filled since, was free at `free_at`.
+async fn explain_filled(bucket: Bucket, slot: TideId, free_at: Instant) -> Result<ManifestCheck> {
+    let manifest = bucket.persistent().manifest().await?.value;
+    if manifest.header.tide < slot.tide {
+        return Ok(ManifestCheck::NotYet(free_at));
+    }
+    explain_covered(&bucket, slot.key(), slot.tide, manifest).await
 }
 
 /// Restores the damaged `slot` from its copy, or else resyncs if the snapshot covers the slot.

@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tidemark_bucket::format::{Manifest, Retention, Settings};
-use tidemark_bucket::timing::REQUEST_TTL;
+use tidemark_bucket::timing::{MAX_STRETCHED_GAP, REQUEST_TTL};
 use tidemark_bucket::{Backoff, Bucket, Error, Listed, ObjectKey, Prefix, Result, Task};
 use tidemark_crdt::{Position, VersionVector};
 use tidemark_lsm::LiveFiles;
@@ -43,6 +43,8 @@ const LOGS_PER_EXTRA_DELETE: usize = 25;
 /// The segments that a manifest covers go in about this many batches, unless they would be tiny.
 const PACED_BATCHES: usize = 40;
 const MIN_PACED_BATCH: usize = 64;
+/// The time between two deletes while the store throttles.
+const THROTTLED_DELETE_INTERVAL: Duration = Duration::from_millis(200);
 const BACKOFF: Backoff = Backoff::from_millis(1000);
 
 /// The sweeping tasks of one epoch. Dropping the sweeper stops them.
@@ -79,6 +81,7 @@ impl Sweeper {
             bucket: bucket.clone(),
             tracker: receiver,
             manifest_wait: Arc::default(),
+            delete_turn: Arc::default(),
             live_files,
             status: status.clone(),
         };
@@ -123,6 +126,8 @@ struct SweepTask {
     /// Concurrent deletes wait for a manifest one at a time. A `watch` channel wakes several
     /// waiters in a random order, which the simulator cannot replay.
     manifest_wait: Arc<tokio::sync::Mutex<()>>,
+    /// Held by the delete that is waiting for its turn on a throttled store.
+    delete_turn: Arc<tokio::sync::Mutex<()>>,
     live_files: LiveFiles,
     status: StatusTracker,
 }
@@ -266,13 +271,32 @@ impl SweepTask {
     }
 
     async fn delete(&self, keys: Vec<ObjectKey>) -> Result<()> {
-        if keys.is_empty() {
-            return Ok(());
+        let mut rest = &keys[..];
+        while !rest.is_empty() {
+            let batch;
+            (batch, rest) = rest.split_at(self.wait_for_turn().await.min(rest.len()));
+            self.check_manifest().await.inspect_err(|error| report_failure("manifest", error))?;
+            self.bucket.delete(batch).await.inspect_err(|error| report_failure("delete", error))?;
+            self.status.count_swept(batch);
         }
-        self.check_manifest().await.inspect_err(|error| report_failure("manifest", error))?;
-        self.bucket.delete(&keys).await.inspect_err(|error| report_failure("delete", error))?;
-        self.status.count_swept(&keys);
         Ok(())
+    }
+
+    /// Waits until a batch may be deleted, and returns how many keys it may have.
+    ///
+    /// A store counts each key as a write. At its limit, one large batch would shut out all tides
+    /// and segments for seconds. So the batches are then small and evenly spaced, and only just
+    /// keep up with a fleet whose gaps are stretched.
+    async fn wait_for_turn(&self) -> usize {
+        if !self.bucket.is_fleet_throttled() {
+            return usize::MAX;
+        }
+        let _turn = self.delete_turn.lock().await;
+        sleep(THROTTLED_DELETE_INTERVAL).await;
+        // In each gap, every log stores a segment, and the gatherer a tide and its copy.
+        let per_gap = self.manifest().header.vector.logs.len() + 2;
+        let gaps = THROTTLED_DELETE_INTERVAL.div_duration_f64(MAX_STRETCHED_GAP);
+        (per_gap as f64 * gaps) as usize + 1
     }
 
     /// Returns `Ok` once the bucket's manifest is known to be this epoch's own.

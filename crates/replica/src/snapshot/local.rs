@@ -246,6 +246,8 @@ async fn is_in_history(bucket: &Bucket, header: &TideHeader, manifest: &Manifest
     if header.tide <= manifest.header.tide {
         return manifest.header.descends_from(header.id());
     }
+    // A 503 must not cost the local snapshot, whose download would need many more requests.
+    let bucket = &bucket.persistent();
     // Tides are stored several at a time, so a backup can have this one and lack an earlier one.
     let first = (header.acknowledged.max(manifest.header.tide) + 1).min(header.tide);
     // Tides that were stored after a rollback have a gap before them, so earlier ones are sampled.

@@ -59,7 +59,13 @@ async fn request_log(shared: &Shared) -> Option<Nonce> {
     let send_requests = async {
         loop {
             let request = join.encode(nonce, shared.bucket.credible_wall_clock_ms());
-            let is_stored = shared.bucket.put(ObjectKey::Join(nonce), request).await.is_ok();
+            let stored = shared.bucket.put(ObjectKey::Join(nonce), request).await;
+            // The store has rejected the request, so there is no admission to look out for.
+            if stored.as_ref().is_err_and(|error| error.is_throttled()) {
+                JOIN_BACKOFF.wait(shared.bucket.env()).await;
+                continue;
+            }
+            let is_stored = stored.is_ok();
             // The gatherer may be unable to list the join requests, so the nonce is also stored
             // under one of a few keys that the gatherer knows.
             if is_stored {

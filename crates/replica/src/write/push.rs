@@ -69,7 +69,10 @@ impl<'a> Pusher<'a> {
             }
             let earliest = self.schedule.earliest();
             let due = if has_unsent { earliest } else { earliest.max(self.next_idle_push) };
-            let may_push = storing.len() < MAX_SEGMENTS_IN_FLIGHT;
+            // While a segment is being throttled, later writes wait and then share the next one.
+            let max_in_flight =
+                if bucket.is_overloaded_with_writes() { 1 } else { MAX_SEGMENTS_IN_FLIGHT };
+            let may_push = storing.len() < max_in_flight;
             tokio::select! {
                 biased;
                 // `storing` yields in the order of the slots.

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use tidemark_bucket::format::SendTiming;
+use tidemark_bucket::timing::MAX_STRETCHED_GAP;
 use tokio::time::Instant;
 
 /// How a log is timed, given its replica's distance from the bucket.
@@ -77,7 +78,9 @@ impl PushSchedule {
             None => self.back_to_back / 2,
         };
         let timing = if conditions.is_far { FAR } else { NEAR };
-        let gap = self.fixed_gap.unwrap_or(timing.gap).max(conditions.min_gap);
+        // A throttled replica does not wait for a tide to stretch the gap, since none may come.
+        let own_min_gap = if conditions.is_throttled { MAX_STRETCHED_GAP } else { Duration::ZERO };
+        let gap = self.fixed_gap.unwrap_or(timing.gap).max(conditions.min_gap).max(own_min_gap);
         self.next = Some((at + gap, gap));
         SendTiming {
             at_ms: (at - self.origin).as_millis() as u64,

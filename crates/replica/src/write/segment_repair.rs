@@ -21,6 +21,7 @@ pub(super) async fn run_segment_repair(
     bucket: &Bucket,
     first_uncovered: impl Fn() -> Option<SavedSegment>,
 ) {
+    let bucket = &bucket.in_background();
     loop {
         sleep(CHECK_SEGMENT_AFTER / 2).await;
         if let Some(SavedSegment { position, sent_at, bytes }) = first_uncovered()

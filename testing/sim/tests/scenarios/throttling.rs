@@ -4,9 +4,13 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tidemark_bucket::ObjectKey;
-use tidemark_replica::{Error, Pull};
-use tidemark_sim::{FaultRates, Node, Partition, Plan, Request, Violation, Workload, World};
-use tokio::time::{Instant, sleep};
+use tidemark_lsm::CompactionOptions;
+use tidemark_replica::{Error, Hold, Pull};
+use tidemark_sim::{
+    Cut, FaultRates, Node, Partition, Plan, Region, ReplicaPlan, Request, Violation, Workload,
+    World,
+};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::cold_reads::{cold_row, hot_replicas, hundred_blocks};
 use crate::{all_ready, gatherer, key, millis, run_scenario, secs, set};
@@ -275,5 +279,80 @@ fn a_replica_takes_over_after_unconfirmed_tides_while_the_store_throttles() {
     run_scenario(seven_replicas(), async |world| {
         stop_with_unconfirmed_tides(world).await?;
         world.converge().await
+    });
+}
+
+/// A tenth of the target fleet, in three regions.
+fn thirty_replicas() -> Plan {
+    let regions = [Region::UsEast, Region::London, Region::Sydney].into_iter().cycle();
+    let replicas = regions.take(30).map(|it| ReplicaPlan::roomy(it, Hold::Auto)).collect();
+    Plan { replicas, compaction: CompactionOptions::COMPACTOR, ..Plan::default() }
+}
+
+/// That fleet's share of a new S3 bucket.
+const TENTH_OF_A_PARTITION: Partition = Partition { writes: 350, reads: 550 };
+
+/// Limits the store for good, and makes two writes a second at each replica for `time`.
+async fn write_everywhere(world: &World, limit: Partition, time: Duration) {
+    world.throttle(limit);
+    let end = Instant::now() + time;
+    let write = async |replica: &Node| {
+        while Instant::now() < end {
+            let pause = sleep(world.rng().millis(250..=750));
+            let mut client = world.client();
+            let _ = tokio::join!(client.write(replica, set(replica.name(), "sailing")), pause);
+        }
+    };
+    timeout_at(end, join_all(world.replicas.iter().map(write))).await.ok();
+}
+
+/// Checks that within 10 s a new write is saved, and every replica has it and all earlier ones.
+async fn recovers(world: &World) -> Result<(), Violation> {
+    let deadline = Instant::now() + secs(10);
+    let mut client = world.client();
+    while client.write(&world.replicas[0], set("after", "sailing")).await.is_err() {
+        assert!(Instant::now() < deadline, "no write is saved");
+        sleep(millis(100)).await;
+    }
+    world.catches_up_within(deadline - Instant::now()).await
+}
+
+/// The checks of thirty waiting replicas left no room for the takeover that they waited for.
+#[test]
+fn a_fleet_at_the_limit_of_its_store_replaces_its_dead_compactors() {
+    run_scenario(thirty_replicas(), async |world| {
+        write_everywhere(world, TENTH_OF_A_PARTITION, secs(18)).await;
+        // Copies without their tides make each check of the free slot five times as large.
+        gatherer(world)
+            .lose_requests(|it| matches!(it, Request::Put { key: ObjectKey::Tide(..), .. }));
+        world.client().write(&world.replicas[0], set("last", "sailing")).await.unwrap();
+        sleep(millis(250)).await;
+        world.compactors.iter().for_each(Node::kill);
+        recovers(world).await
+    });
+}
+
+#[test]
+fn a_fleet_at_the_limit_of_its_store_recovers_from_an_outage() {
+    run_scenario(thirty_replicas(), async |world| {
+        write_everywhere(world, TENTH_OF_A_PARTITION, secs(18)).await;
+        world.nodes().for_each(|node| node.cut_off(Cut::BLACK_HOLE));
+        world.replicas[20..].iter().for_each(Node::kill);
+        world.replicas[20..].iter().for_each(Node::wipe_disk);
+        sleep(secs(20)).await;
+        world.nodes().for_each(Node::reconnect);
+        world.nodes().for_each(Node::start);
+        recovers(world).await
+    });
+}
+
+/// The store has little more than half of the reads of the fleet's share, and a third of its writes.
+#[test]
+fn a_fleet_that_restarts_together_on_a_small_store_recovers() {
+    run_scenario(thirty_replicas(), async |world| {
+        write_everywhere(world, Partition { writes: 100, reads: 300 }, secs(13)).await;
+        world.replicas.iter().for_each(Node::restart);
+        let (recovered, ready) = tokio::join!(recovers(world), all_ready(world));
+        recovered.and(ready)
     });
 }

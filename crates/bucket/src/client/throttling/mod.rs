@@ -24,6 +24,8 @@ const DECAY_TIME: Duration = Duration::from_secs(2);
 const THROTTLED_SHARE: f64 = 0.01;
 /// The store is overloaded if it throttles this share of requests.
 const OVERLOADED_SHARE: f64 = 0.1;
+/// No store fails this share of requests at random, so one process can confirm such a shortage.
+const SEVERE_SHARE: f64 = 0.25;
 /// With fewer 503s than this, their share is not statistically significant.
 const MIN_THROTTLED_COUNT: f64 = 3.5;
 
@@ -73,6 +75,8 @@ struct Episode {
     began: Instant,
     last: Instant,
     is_shortage: bool,
+    /// Whether the shortage has been severe, or the tides have reported it too.
+    is_confirmed: bool,
     /// Whether tides or segments were throttled. A store may limit only the prefix of the snapshot.
     affects_logs: bool,
     /// The limit that the latest 503 has set, in requests a second.
@@ -133,10 +137,12 @@ impl Throttling {
             return;
         }
         let limit = MIN_LIMIT.max(DECREASE_FACTOR * self.served.rate(now));
+        let is_severe = self.share(now) >= SEVERE_SHARE;
         let episode = self.episode.get_or_insert(Episode {
             began: now,
             last: now,
             is_shortage: false,
+            is_confirmed: false,
             affects_logs: false,
             limit,
         });
@@ -147,6 +153,7 @@ impl Throttling {
         let has_lasted =
             sent > episode.began + MAX_TRANSIENT && now - self.served.at < TRANSIENT_TIMEOUT;
         episode.is_shortage |= is_confirmed || has_lasted;
+        episode.is_confirmed |= is_confirmed || has_lasted && is_severe;
         episode.affects_logs |= class.delays_writes();
     }
 
@@ -169,6 +176,11 @@ impl Throttling {
     /// Whether there is a shortage that fewer tides and segments would relieve.
     pub fn needs_longer_gaps(&self, now: Instant) -> bool {
         self.episode.is_some_and(|it| it.is_shortage && it.affects_logs && it.silence(now) < 1.0)
+    }
+
+    /// Whether that shortage is so certain that the gatherer need not wait for the replicas' votes.
+    pub fn has_confirmed_shortage(&self, now: Instant) -> bool {
+        self.needs_longer_gaps(now) && self.episode.is_some_and(|it| it.is_confirmed)
     }
 
     /// The average time to leave between fetches. It falls to zero with the time since the last
