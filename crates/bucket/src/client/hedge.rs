@@ -241,8 +241,12 @@ impl Sender {
         self.count(class, |it| &it.throttled, error.is_throttled().into());
         let is_overloaded = error.is_throttled()
             && self.monitor().throttling(class.direction()).is_overloaded(Instant::now());
+        let is_in_shortage =
+            self.monitor().throttling(Direction::Reads).is_shortage(Instant::now());
         let (max_failures, first_pause_ms) = match (is_overloaded, class) {
             _ if self.keeps_retrying(error) => (MAX_THROTTLED_FAILURES, 30),
+            // A retry does not pass the limit on fetches, so it waits until that has had its effect.
+            (_, RequestClass::RangeRead) if error.is_throttled() && is_in_shortage => (2, 500),
             // No write waits for a fetch, and a store at its limit would refuse an immediate retry
             // too.
             (false, RequestClass::RangeRead) if error.is_throttled() => (MAX_FAILURES, 100),

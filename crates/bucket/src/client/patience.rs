@@ -48,7 +48,8 @@ impl Bucket {
     }
 
     async fn wait_for_turn(&self) {
-        let (mut last_turn, now) = (self.shared.sender.background_turn.lock().await, Instant::now());
+        let (mut last_turn, now) =
+            (self.shared.sender.background_turn.lock().await, Instant::now());
         let turn = match self.is_overloaded_with_reads() {
             true => now + OVERLOADED_BACKGROUND_READ_INTERVAL,
             false => {

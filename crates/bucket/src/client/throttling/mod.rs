@@ -173,9 +173,14 @@ impl Throttling {
         self.is_throttling(now) && self.share(now) >= OVERLOADED_SHARE
     }
 
+    /// Whether the store has been short of capacity for a while, and lately.
+    pub fn is_shortage(&self, now: Instant) -> bool {
+        self.episode.is_some_and(|it| it.is_shortage && it.silence(now) < 1.0)
+    }
+
     /// Whether there is a shortage that fewer tides and segments would relieve.
     pub fn needs_longer_gaps(&self, now: Instant) -> bool {
-        self.episode.is_some_and(|it| it.is_shortage && it.affects_logs && it.silence(now) < 1.0)
+        self.is_shortage(now) && self.episode.is_some_and(|it| it.affects_logs)
     }
 
     /// Whether that shortage is so certain that the gatherer need not wait for the replicas' votes.
