@@ -207,7 +207,8 @@ impl TideReader {
     pub fn note_suspend(&mut self, at: Option<Instant>) {
         if at > self.suspended_at {
             (self.suspended_at, self.cut_time) = (at, CutTimeBound::default());
-            (self.verified_at, self.free_ahead, self.check) = (None, None, None);
+            (self.verified_at, self.free_ahead) = (None, None);
+            (self.check, self.examined) = (None, None);
             self.progress.send_modify(|progress| progress.current_at = progress.current_at.min(at));
         }
     }
