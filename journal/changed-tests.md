@@ -375,7 +375,8 @@ A reader who wrote none of them compared every test, oracle and checker of `f62e
 
 ### Weaker, and the system fails the old limit
 
-None of these breaks a promise. In none was the old test wrong: the behaviour was changed.
+None of these breaks a promise. In none was the old test wrong: the behaviour was changed. All three
+[have their old limits again](bugs/slow_store_gets_many_connections.md).
 
 | Test | What the system now does | What is now demanded |
 |---|---|---|

@@ -81,6 +81,8 @@ replica's one thread needed more than half a core:
 
 ## One defence against a storm of connections
 
+**Superseded.** The adaptation [is back](bugs/slow_store_gets_many_connections.md).
+
 The limit in flight was made to adapt because a slow store caused cold reads to open thousands of
 connections. The connection pool has since got a budget for requests of every kind, with its own test of
 "slow". So the adaptation was deleted. The limit that follows from the distance stays, and so does the queue's

@@ -321,6 +321,8 @@ those rounds need not have met unconfirmed tides. The scenarios are the regressi
 
 ### What is left
 
+The first two points were [fixed later](bugs/throttled_fleet_never_recovers.md).
+
 - With 30 replicas and 550 reads a second, which is the target fleet's share of one partition, all 6 runs stalled before. Now a new term
   begins within 9 s in all of 12 runs, but all replicas take writes only after up to 15.4 s, and 11 runs exceed 10 s. That misses P5 while the store
   stays at that limit and 28 of the 30 replicas start at once. It was not run with 300 replicas.
