@@ -73,6 +73,8 @@ pub(super) struct Sender {
     pub downloads: Downloads,
     pub credentials: Arc<CredentialFlags>,
     retries_while_throttled: AtomicBool,
+    /// When the last background read had its turn. Held by the read that waits for the next.
+    pub background_turn: tokio::sync::Mutex<Instant>,
 }
 
 impl Sender {
@@ -95,6 +97,7 @@ impl Sender {
             downloads: Downloads::default(),
             credentials: Arc::default(),
             retries_while_throttled: false.into(),
+            background_turn: Instant::now().into(),
         }
     }
 
@@ -257,17 +260,22 @@ impl Sender {
         self.count(class, |it| &it.throttled, error.is_throttled().into());
         let is_overloaded = error.is_throttled()
             && self.monitor().throttling(class.direction()).is_overloaded(Instant::now());
+        let is_in_shortage =
+            self.monitor().throttling(Direction::Reads).is_shortage(Instant::now());
         let (max_failures, first_pause_ms) = match (is_overloaded, class) {
             _ if self.keeps_retrying(error) => (MAX_THROTTLED_FAILURES, 30),
+            // A retry does not pass the limit on fetches, so it waits until that has had its effect.
+            (_, RequestClass::RangeRead) if error.is_throttled() && is_in_shortage => (2, 500),
             // No write waits for a fetch, and a store at its limit would refuse an immediate retry
             // too.
             (false, RequestClass::RangeRead) if error.is_throttled() => (MAX_FAILURES, 100),
-            (false, _) => (MAX_FAILURES, 4),
             // The capacity that is left goes to tides and segments.
             (true, RequestClass::RangeRead) => (2, 100),
             // The reader of the log retries too, with a backoff of its own.
             (true, RequestClass::TideRead | RequestClass::SegmentRead) => (2, 30),
-            (true, _) => (MAX_FAILURES, 30),
+            // These are most of the writes. They leave room for the tide, which everyone waits for.
+            (true, RequestClass::SegmentWrite | RequestClass::Delete) => (MAX_FAILURES, 30),
+            _ => (MAX_FAILURES, 4),
         };
         let pause = Duration::from_millis(first_pause_ms) * 4u32.saturating_pow(failures - 1);
         (failures < max_failures).then(|| self.env.jittered(pause.min(MAX_BACKOFF)))
