@@ -20,6 +20,7 @@
 
 mod finding;
 mod manifest;
+mod owners;
 mod rebuild;
 mod reseal;
 mod retire;
@@ -93,6 +94,8 @@ struct Round<'a> {
     truncated_at: Option<TideNo>,
     /// The result of [`Self::flushed`].
     flushed: OnceCell<Walk>,
+    /// What [`Self::wait_for_owner`] has found, for all logs at once.
+    waited: OnceCell<owners::Waited>,
 }
 
 impl<'a> Round<'a> {
@@ -101,7 +104,14 @@ impl<'a> Round<'a> {
             Remedy::Truncate { after, .. } => Some(after),
             _ => None,
         });
-        Self { bucket, history, act, truncated_at, flushed: OnceCell::new() }
+        Self {
+            bucket,
+            history,
+            act,
+            truncated_at,
+            flushed: OnceCell::new(),
+            waited: OnceCell::new(),
+        }
     }
 
     /// Plans a remedy for each problem that no `earlier` finding has, and applies it if told to.

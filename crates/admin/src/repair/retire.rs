@@ -34,6 +34,11 @@ impl Round<'_> {
             self.read_to_end(&mut lost).await?;
             return Ok((Remedy::Retire(lost), false));
         }
+        if *damage != Damage::Foreign
+            && let Some(reason) = self.wait_for_owner(&[slot]).await?
+        {
+            return Ok((reason, false));
+        }
         self.seal_end(&mut lost).await?;
         let newest = self.flushed().await?;
         let old = bucket.get_versioned(key).await?;
@@ -102,8 +107,7 @@ impl Round<'_> {
         Err(Error::TooSlow("the replica that owns the damaged log is still writing; stop it first"))
     }
 
-    /// A walk after which no tide can include a segment that was read before this round. By its
-    /// end, a live owner has also had time to write a damaged or missing segment again.
+    /// A walk after which no tide can include a segment that was read before this round.
     pub(super) async fn flushed(&self) -> Result<&Walk> {
         self.flushed.get_or_try_init(|| flush_gatherer(self.bucket)).await
     }

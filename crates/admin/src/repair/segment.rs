@@ -81,18 +81,8 @@ impl Round<'_> {
         if !self.act {
             return Ok((remedy, false));
         }
-        let gathered = &self.flushed().await?.head.vector;
-        let is_back = async |slot| -> Result<bool> {
-            let key = ObjectKey::Segment(slot);
-            Ok(gathered.includes(slot)
-                || bucket.get(key).await?.is_some_and(|bytes| is_intact(key, bytes)))
-        };
-        match (is_back(first).await?, is_back(last).await?) {
-            (true, true) => return Ok((Remedy::AlreadyRepaired, false)),
-            (true, false) => {
-                return Ok((Remedy::Blocked("its replica is writing it again"), false));
-            }
-            (false, _) => {}
+        if let Some(reason) = self.wait_for_owner(slots).await? {
+            return Ok((reason, false));
         }
         let empty = Segment { floor: owner.floor, ..Segment::empty(head.id()) };
         let fill = |slot| fill_unless_intact(bucket, ObjectKey::Segment(slot), empty.encode(slot));

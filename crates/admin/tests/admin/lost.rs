@@ -49,6 +49,44 @@ async fn a_lost_segment_is_left_to_an_owner_that_writes_it_again() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn no_segment_is_given_up_while_its_owner_stores_them_again_one_by_one() {
+    let mut db = TestDb::in_use().await;
+    let mut lost = Vec::new();
+    for _ in 0..20 {
+        let key = db.push(1, vec![incr("a", 1)]).await;
+        db.push(1, vec![incr("b", 1)]).await;
+        lost.push((key, db.bytes(key).await));
+        db.lose(&[key]).await;
+    }
+    let owner = async {
+        for (key, whole) in lost {
+            sleep(Duration::from_secs(3)).await;
+            assert!(db.bucket.create(key, whole).await.unwrap(), "{key} was given up");
+        }
+    };
+    let (findings, ()) = tokio::join!(repair(&db.bucket, true, Arc::new(())), owner);
+    assert!(findings.unwrap().iter().all(|it| it.remedy == Remedy::AlreadyRepaired));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_segment_is_given_up_while_its_log_grows() {
+    let mut db = TestDb::in_use().await;
+    let lost = db.push(1, vec![incr("a", 1)]).await;
+    db.push(1, vec![incr("b", 1)]).await;
+    db.lose(&[lost]).await;
+    let bucket = db.bucket.clone();
+    let idle_owner = async {
+        for _ in 0..10 {
+            sleep(Duration::from_secs(10)).await;
+            db.push(1, vec![incr("b", 1)]).await;
+        }
+    };
+    let (findings, ()) = tokio::join!(repair(&bucket, true, Arc::new(())), idle_owner);
+    assert!(matches!(findings.unwrap()[0].remedy, Remedy::Blocked(_)));
+    assert_eq!(db.named().await, [lost]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn corrupt_and_lost_segments_cost_only_their_own_writes() {
     let mut db = TestDb::in_use().await;
     let mut slots = Vec::new();

@@ -1,0 +1,118 @@
+//! Waiting for replicas to store their lost or damaged segments again.
+//!
+//! A replica that is running does that by itself, but only for one segment at a time, when the
+//! gatherer has reached it. So no segment of a log is given up until the whole log has stood still.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use tidemark_bucket::{Bucket, ObjectKey, Prefix};
+use tidemark_crdt::{LogId, Position, Seq, VersionVector};
+use tokio::time::{Instant, sleep};
+
+use super::segment::is_intact;
+use super::{Remedy, Round};
+use crate::Result;
+use crate::verify::Damage;
+use crate::walk::Walk;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Longer than an idle replica waits between two segments, and than a takeover by a replica.
+const STILL_TIME: Duration = Duration::from_secs(12);
+/// How long to wait for a log that moves, but in which no segment is stored again.
+const MAX_WAIT: Duration = Duration::from_secs(30);
+
+/// The end of the wait.
+pub(super) struct Waited {
+    /// The segments that the tides include by now.
+    gathered: VersionVector,
+    /// The logs that still move, and still lack segments.
+    moving: BTreeSet<LogId>,
+}
+
+impl Round<'_> {
+    /// Waits for the owner of the missing or corrupt `slots`, which are in one log. Returns why
+    /// they must not be given up, if there is a reason.
+    pub(super) async fn wait_for_owner(&self, slots: &[Position]) -> Result<Option<Remedy>> {
+        let waited = self.waited.get_or_try_init(|| self.wait_for_all_owners()).await?;
+        let is_back = |slot| is_back(self.bucket, &waited.gathered, slot);
+        let (first, last) = (slots[0], slots[slots.len() - 1]);
+        if is_back(first).await? {
+            return Ok(Some(match is_back(last).await? {
+                true => Remedy::AlreadyRepaired,
+                false => Remedy::Blocked("its replica has stored only some of the segments again"),
+            }));
+        }
+        let why = "its replica is running, and may yet store it again. If it does not, stop it";
+        Ok(waited.moving.contains(&first.log).then_some(Remedy::Blocked(why)))
+    }
+
+    async fn wait_for_all_owners(&self) -> Result<Waited> {
+        let bucket = self.bucket;
+        // A takeover that the flush causes must come before the wait.
+        self.flushed().await?;
+        let mut logs = BTreeMap::<LogId, Watched>::new();
+        for problem in &self.history.problems {
+            if let ObjectKey::Segment(slot) = problem.key
+                && problem.needed
+                && problem.damage != Damage::Foreign
+            {
+                logs.entry(slot.log).or_insert_with(Watched::new).holes.push_back(slot);
+            }
+        }
+        let mut walk = Walk::to_end(bucket, &mut ()).await?;
+        loop {
+            let looks = logs.values_mut().map(|log| log.look(bucket, &walk.head.vector));
+            futures::future::try_join_all(looks).await?;
+            if !logs.values().any(|log| log.is_moving() && log.refilled_at.elapsed() < MAX_WAIT) {
+                logs.retain(|_, log| log.is_moving());
+                let (gathered, moving) = (walk.head.vector.clone(), logs.into_keys().collect());
+                return Ok(Waited { gathered, moving });
+            }
+            sleep(POLL_INTERVAL).await;
+            walk.resume(bucket, &mut ()).await?;
+        }
+    }
+}
+
+/// A log that lacks segments.
+struct Watched {
+    /// The slots that are still missing or corrupt, in order.
+    holes: VecDeque<Position>,
+    /// The last slot that a tide includes, and the last object of the log.
+    reach: (Option<Seq>, Option<ObjectKey>),
+    moved_at: Instant,
+    refilled_at: Instant,
+}
+
+impl Watched {
+    fn new() -> Self {
+        let now = Instant::now();
+        Self { holes: VecDeque::new(), reach: (None, None), moved_at: now, refilled_at: now }
+    }
+
+    async fn look(&mut self, bucket: &Bucket, gathered: &VersionVector) -> Result<()> {
+        while let Some(&hole) = self.holes.front()
+            && is_back(bucket, gathered, hole).await?
+        {
+            self.holes.pop_front();
+            (self.moved_at, self.refilled_at) = (Instant::now(), Instant::now());
+        }
+        let Some(&Position { log, .. }) = self.holes.front() else { return Ok(()) };
+        let listed = bucket.list(Prefix::Log(log), usize::MAX).await?;
+        let reach = (gathered.logs.get(&log).copied(), listed.iter().map(|it| it.key).max());
+        if std::mem::replace(&mut self.reach, reach) != reach {
+            self.moved_at = Instant::now();
+        }
+        Ok(())
+    }
+
+    fn is_moving(&self) -> bool {
+        !self.holes.is_empty() && self.moved_at.elapsed() < STILL_TIME
+    }
+}
+
+async fn is_back(bucket: &Bucket, gathered: &VersionVector, slot: Position) -> Result<bool> {
+    let key = ObjectKey::Segment(slot);
+    Ok(gathered.includes(slot) || bucket.get(key).await?.is_some_and(|bytes| is_intact(key, bytes)))
+}
