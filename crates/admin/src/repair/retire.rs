@@ -9,8 +9,8 @@
 
 use std::time::Duration;
 
-use tidemark_bucket::format::{Seal, Segment, Slot};
-use tidemark_bucket::log::read_slot;
+use tidemark_bucket::format::{Seal, Segment, Slot, TideId};
+use tidemark_bucket::log::{FreeSlot, examine_free_slot, read_slot, store_from_copies};
 use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey};
 use tidemark_crdt::Position;
 
@@ -123,15 +123,35 @@ async fn flush_gatherer(bucket: &Bucket) -> Result<Walk> {
     }
     // The gatherer is dead, paused or slow. Ending its term costs only a takeover, which the
     // standbys make when they find the successor silent.
-    let seal = Seal { successor: Nonce(bucket.env().random()) };
-    let mut walk = after;
+    let (term, mut walk) = (after.term(), after);
     for _ in 0..MAX_SEAL_ATTEMPTS {
-        bucket.create(walk.end(), seal.encode(walk.end())).await?;
-        let term = walk.term();
-        walk = Walk::to_end(bucket, &mut ()).await?;
         if walk.term() != term {
-            break;
+            return Ok(walk);
         }
+        seal_unless_lost(bucket, &walk).await?;
+        walk.resume(bucket, &mut ()).await?;
     }
-    Ok(walk)
+    Err(Error::TooSlow("the gatherer is too slow to wait for, and cannot be stopped; try again"))
+}
+
+/// Seals the slot at which `walk` ended, as a standby does: a tide that the bucket has lost also
+/// leaves a free slot, and is put back instead (rule X2).
+async fn seal_unless_lost(bucket: &Bucket, walk: &Walk) -> Result<()> {
+    let (key, slot) = (walk.end(), TideId { term: walk.term(), tide: walk.head.tide + 1 });
+    if let Some(problem) = walk.problem() {
+        return Err(BucketError::from(&problem).into());
+    }
+    match examine_free_slot(bucket, &walk.head, slot.term).await? {
+        FreeSlot::End => {}
+        FreeSlot::Unconfirmed(tides) => {
+            if store_from_copies(bucket, &tides).await?[0] {
+                return Ok(());
+            }
+        }
+        FreeSlot::Filled | FreeSlot::Restored | FreeSlot::Covered(_) => return Ok(()),
+        FreeSlot::Lost => return Err(BucketError::lost(key).into()),
+    }
+    // The standby that follows this seal stores its copy.
+    bucket.create(key, Seal { successor: Nonce(bucket.env().random()) }.encode(key)).await?;
+    Ok(())
 }

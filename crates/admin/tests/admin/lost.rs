@@ -144,6 +144,19 @@ async fn lost_and_corrupt_tides_are_put_back_from_their_copies() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn repairing_a_log_does_not_seal_over_a_lost_last_tide() {
+    let mut db = TestDb::in_use().await;
+    db.push(2, vec![incr("kept", 1)]).await;
+    let last = db.tide().await;
+    let original = db.bytes(db.copy(last).await).await;
+    let segment = db.push_behind(1, 1, vec![incr("gone", 1)]).await;
+    db.push_behind(1, 1, vec![incr("later", 1)]).await;
+    db.lose(&[last, segment]).await;
+    assert!(matches!(db.repaired().await[..], [Remedy::Skip { .. }]));
+    assert_eq!(db.bytes(last).await, original);
+}
+
 #[tokio::test]
 async fn a_lost_seal_is_not_replaced_by_the_copy_of_the_tide_that_it_beat() {
     let mut db = TestDb::in_use().await;
