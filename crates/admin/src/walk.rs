@@ -81,6 +81,18 @@ impl Walk {
         Ok(walk)
     }
 
+    /// Passes every tide after `manifest` to `visitor`, in a bucket that has lost its manifest.
+    /// Nothing is swept there.
+    pub async fn after(
+        bucket: &Bucket,
+        manifest: Arc<Manifest>,
+        visitor: &mut impl Visitor,
+    ) -> Result<Self> {
+        let mut walk = Self::at(manifest, BTreeSet::new());
+        walk.read_to_end(bucket, visitor).await?;
+        Ok(walk)
+    }
+
     fn at(manifest: Arc<Manifest>, copies: BTreeSet<ObjectKey>) -> Self {
         let head = manifest.header.clone();
         let (terms, read_from_copies) = (vec![head.term], Vec::new());

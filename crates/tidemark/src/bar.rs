@@ -1,10 +1,13 @@
 //! The progress bar of a long command. It is drawn on stderr, and only if that is a terminal.
 
+use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressStyle};
 use tidemark_admin::Progress;
+
+use crate::output::note;
 
 const BOUNDED: &str = "{msg:>11} [{bar:32}] {binary_bytes} of {binary_total_bytes}, {binary_bytes_per_sec}, {eta} left";
 const UNBOUNDED: &str = "{msg:>11} {spinner} {binary_bytes}, {binary_bytes_per_sec}, {elapsed}";
@@ -31,5 +34,13 @@ impl Progress for Bar {
 
     fn advance(&self, bytes: u64) {
         self.0.inc(bytes);
+    }
+
+    fn announce(&self, text: &str) {
+        self.0.suspend(|| {
+            if writeln!(io::stdout(), "{text}\n").is_err() {
+                note!("{text}\n");
+            }
+        });
     }
 }

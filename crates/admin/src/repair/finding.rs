@@ -84,6 +84,8 @@ pub enum Remedy {
     Blocked(&'static str),
     /// A remedy can be chosen only once an earlier tide is repaired.
     Later,
+    /// This remedy will be needed, unless an earlier tide turns out to include the segment.
+    AtRisk(Box<Remedy>),
     /// Move what is left to a new database, and lose the rows with these keys.
     Salvage(Vec<LostRange>),
     /// Nothing can safely be done, for this reason.
@@ -109,6 +111,14 @@ pub struct LostWrites {
     pub rows: BTreeSet<RowKey>,
 }
 
+impl Remedy {
+    /// Whether to apply the remedy gives up writes, or their order.
+    pub fn loses_anything(&self) -> bool {
+        use Remedy::{Discard, Restamp, Retire, Skip, Truncate};
+        matches!(self, Retire(_) | Skip { .. } | Restamp { .. } | Truncate { .. } | Discard { .. })
+    }
+}
+
 impl Finding {
     /// Whether the database still has the damage.
     pub fn is_open(&self) -> bool {
@@ -118,7 +128,10 @@ impl Finding {
     /// Whether a repair that is allowed to act can end the damage.
     pub fn is_repairable(&self) -> bool {
         self.is_open()
-            && !matches!(self.remedy, Remedy::Later | Remedy::Salvage(_) | Remedy::Unrepairable(_))
+            && !matches!(
+                self.remedy,
+                Remedy::Later | Remedy::AtRisk(_) | Remedy::Salvage(_) | Remedy::Unrepairable(_)
+            )
     }
 }
 
@@ -132,8 +145,14 @@ const EXPORT_ADVICE: &str = "save all that is left with `tidemark export --skip-
 impl fmt::Display for Finding {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "{}", self.problem)?;
+        self.describe(&self.remedy, f)
+    }
+}
+
+impl Finding {
+    fn describe(&self, remedy: &Remedy, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let action = if self.applied { "  Done: " } else { "  Plan: " };
-        match &self.remedy {
+        match remedy {
             Remedy::Retire(lost) => {
                 write!(f, "{lost}{action}retire log {} after slot {}.", lost.log, lost.first - 1)
             }
@@ -194,6 +213,10 @@ impl fmt::Display for Finding {
             Remedy::Reseal => write!(f, "  Lost: nothing.\n{action}write the seal again."),
             Remedy::Unneeded => write!(f, "  Lost: nothing. The sweeper will remove it."),
             Remedy::Later => write!(f, "  It can be judged only once the tides are repaired."),
+            Remedy::AtRisk(remedy) => {
+                writeln!(f, "  Unless the tides include it once they are repaired:")?;
+                self.describe(remedy, f)
+            }
             Remedy::Salvage(lost) => {
                 if lost.is_empty() {
                     writeln!(f, "  Lost: nothing yet, since all its blocks can be read.")?;

@@ -19,9 +19,12 @@ const COUNTER_MARGIN: u64 = 1000;
 const MAX_CONCURRENT_READS: usize = 64;
 const NO_COPY: &str = "it has no copy, and nothing else says which files make up the snapshot";
 
-/// Replaces a manifest that is missing or corrupt.
-pub(super) async fn restore_lost(bucket: &Bucket, act: bool) -> Result<Outcome> {
-    let unrepairable = |why| Ok((Remedy::Unrepairable(why), false));
+/// Replaces a manifest that is missing or corrupt. Also returns the new one, if there can be one.
+pub(super) async fn restore_lost(
+    bucket: &Bucket,
+    act: bool,
+) -> Result<(Outcome, Option<Manifest>)> {
+    let unrepairable = |why| Ok(((Remedy::Unrepairable(why), false), None));
     let id = match bucket.databases_with_manifest_copy().await?[..] {
         [id] => id,
         [] => return unrepairable(NO_COPY),
@@ -30,7 +33,7 @@ pub(super) async fn restore_lost(bucket: &Bucket, act: bool) -> Result<Outcome> 
     let bucket = &bucket.for_database(id);
     let old = bucket.get_versioned(ObjectKey::Manifest).await?;
     if old.as_ref().is_some_and(|old| Manifest::decode_valid(&old.value).is_ok()) {
-        return Ok((Remedy::AlreadyRepaired, false));
+        return Ok(((Remedy::AlreadyRepaired, false), None));
     }
     let Some(copy) = newest_copy(bucket).await? else {
         return unrepairable(NO_COPY);
@@ -44,19 +47,21 @@ pub(super) async fn restore_lost(bucket: &Bucket, act: bool) -> Result<Outcome> 
     let opened = copy.opened || !bucket.list(Prefix::Tides, 1).await?.is_empty();
     let new = Manifest { opened, ..successor_of(&copy) };
     let applied = act && publish(bucket, old, &new).await?;
-    Ok((Remedy::RestoreManifest { generation: copy.generation }, applied))
+    Ok(((Remedy::RestoreManifest { generation: copy.generation }, applied), Some(new)))
 }
 
 impl Round<'_> {
     /// Gets past lost tides with a snapshot that has them, if an older manifest was put over it.
     pub(super) async fn restore_later_manifest(&self) -> Result<Option<Outcome>> {
         let (bucket, head) = (self.bucket, &self.history.walk.head);
-        let old =
-            bucket.get_versioned(ObjectKey::Manifest).await?.ok_or(BucketError::NoDatabase)?;
-        let generation = Manifest::decode(&old.value)?.generation;
         let mut newest_first = self.history.copies.values().rev();
         let Some(Content::Manifest(copy)) = newest_first.next() else { return Ok(None) };
-        let is_ahead = copy.generation > generation && copy.header.tide > head.tide;
+        if copy.header.tide <= head.tide {
+            return Ok(None);
+        }
+        let old =
+            bucket.get_versioned(ObjectKey::Manifest).await?.ok_or(BucketError::NoDatabase)?;
+        let is_ahead = copy.generation > Manifest::decode(&old.value)?.generation;
         if !is_ahead || copy.header.diverges_from(head) || !has_all_files(bucket, copy).await? {
             return Ok(None);
         }

@@ -17,6 +17,9 @@
 //! cached those rows would go on showing them, at the same version at which others do not. Only
 //! `truncate` gives a tide's number a new meaning, so it refuses while any process uses the old
 //! one.
+//!
+//! Each loss is announced before it is applied. A repair that finds more damage behind a repaired
+//! tide gives up only what the plan had shown, and leaves the rest for another run.
 
 mod finding;
 mod manifest;
@@ -32,6 +35,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidemark_bucket::format::Manifest;
 use tidemark_bucket::{Bucket, ObjectKey, Versioned};
 use tidemark_crdt::TideNo;
 use tokio::sync::OnceCell;
@@ -51,19 +55,29 @@ pub async fn repair(
     progress: Arc<dyn Progress>,
 ) -> Result<Vec<Finding>> {
     let mut findings: Vec<Finding> = Vec::new();
+    let mut shown = None;
     if let Some(problem) = check_manifest(bucket).await? {
-        let (remedy, applied) = manifest::restore_lost(bucket, accept_loss).await?;
-        findings.push(Finding { problem, remedy, applied });
-        if !applied {
+        let ((remedy, _), restored) = manifest::restore_lost(bucket, false).await?;
+        findings.push(Finding { problem, remedy, applied: false });
+        let Some(restored) = restored else { return Ok(findings) };
+        let (behind, keys) = plan_behind(bucket, restored, &*progress).await?;
+        if !accept_loss {
+            findings.extend(behind);
             return Ok(findings);
         }
+        (findings[0].remedy, findings[0].applied) = manifest::restore_lost(bucket, true).await?.0;
+        if !findings[0].applied {
+            return Ok(findings);
+        }
+        shown = Some(keys);
     }
     // The history comes first: damage there stalls the whole database, and the files take long to
     // read.
     loop {
         let history = History::check(bucket, &*progress).await?;
-        let round = Round::new(bucket, &history, accept_loss, &findings);
-        let mut round = round.repair_all(&findings).await?;
+        let round = Round::new(bucket, &history, accept_loss, &findings, &*progress);
+        let mut round = Round { shown: shown.as_ref(), ..round }.repair_all(&findings).await?;
+        shown.get_or_insert_with(|| shown_by(&round, &history));
         // What lies after a repaired tide can be judged only now.
         let unblocked = round.iter().any(|it| it.applied && it.problem.key == history.walk.end());
         round.retain(|finding| finding.applied || !unblocked);
@@ -84,12 +98,45 @@ pub async fn repair(
     Ok(findings)
 }
 
+/// The plan for the history behind a lost manifest, once `restored` has taken its place, and the
+/// objects whose loss that plan shows.
+async fn plan_behind(
+    bucket: &Bucket,
+    restored: Manifest,
+    progress: &dyn Progress,
+) -> Result<(Vec<Finding>, BTreeSet<ObjectKey>)> {
+    let database = restored.database;
+    let bucket = &bucket.for_database(database);
+    let mut history = History::check_after(bucket, Some(Arc::new(restored)), progress).await?;
+    history.problems.retain(|problem| problem.needed || problem.damage == Damage::Foreign);
+    let mut plan = Round::new(bucket, &history, false, &[], progress).repair_all(&[]).await?;
+    plan.iter_mut().for_each(|finding| finding.problem.database = Some(database));
+    let shown = shown_by(&plan, &history);
+    Ok((plan, shown))
+}
+
+/// The objects whose loss the `plan` for `history` shows.
+fn shown_by(plan: &[Finding], history: &History) -> BTreeSet<ObjectKey> {
+    let named = plan.iter().filter(|it| it.remedy.loses_anything()).map(|it| &it.problem);
+    // One finding stands for several slots of a log.
+    let holes = history.problems.iter().filter(|it| {
+        let next_log = history.walk.head.vector.next_log;
+        matches!(it.key, ObjectKey::Segment(slot) if slot.log < next_log)
+            && it.needed
+            && it.damage != Damage::Foreign
+    });
+    named.chain(holes).map(|problem| problem.key).collect()
+}
+
 /// One pass over the problems of a [`History`].
 struct Round<'a> {
     bucket: &'a Bucket,
     history: &'a History,
     /// Whether to apply the remedies.
     act: bool,
+    /// The objects that may be given up, unless this round's own plan is the one that is shown.
+    shown: Option<&'a BTreeSet<ObjectKey>>,
+    progress: &'a dyn Progress,
     /// The tide after which an earlier round has truncated the chain.
     truncated_at: Option<TideNo>,
     /// The result of [`Self::flushed`].
@@ -99,19 +146,41 @@ struct Round<'a> {
 }
 
 impl<'a> Round<'a> {
-    fn new(bucket: &'a Bucket, history: &'a History, act: bool, earlier: &[Finding]) -> Self {
+    fn new(
+        bucket: &'a Bucket,
+        history: &'a History,
+        act: bool,
+        earlier: &[Finding],
+        progress: &'a dyn Progress,
+    ) -> Self {
         let truncated_at = earlier.iter().find_map(|finding| match finding.remedy {
             Remedy::Truncate { after, .. } => Some(after),
             _ => None,
         });
-        Self {
-            bucket,
-            history,
-            act,
-            truncated_at,
-            flushed: OnceCell::new(),
-            waited: OnceCell::new(),
-        }
+        let (flushed, waited) = (OnceCell::new(), OnceCell::new());
+        Self { bucket, history, act, shown: None, progress, truncated_at, flushed, waited }
+    }
+
+    /// Whether to apply a remedy that loses something, for the problem at `key`.
+    fn may_give_up(&self, key: ObjectKey) -> bool {
+        let walk = &self.history.walk;
+        // The plan to truncate covers what that leaves of the old history.
+        let is_shown = self.shown.is_none_or(|shown| shown.contains(&key))
+            || (self.truncated_at.is_some() && self.problem(key).damage == Damage::Foreign);
+        self.act && is_shown && (walk.damage.is_none() || key == walk.end())
+    }
+
+    /// Tells the operator what is about to be lost, since the repair may not get to its end.
+    fn announce(&self, key: ObjectKey, remedy: &Remedy) {
+        let database = Some(self.history.walk.manifest.database);
+        let problem = Problem { database, ..self.problem(key).clone() };
+        let finding = Finding { problem, remedy: remedy.clone(), applied: false };
+        self.progress.announce(&finding.to_string());
+    }
+
+    fn problem(&self, key: ObjectKey) -> &Problem {
+        let found = self.history.problems.iter().find(|problem| problem.key == key);
+        found.expect("each remedy is for a problem")
     }
 
     /// Plans a remedy for each problem that no `earlier` finding has, and applies it if told to.
@@ -126,11 +195,19 @@ impl<'a> Round<'a> {
             let (remedy, applied) = match *key {
                 _ if !needed && *damage != Damage::Foreign => self.repair_unneeded(problem).await?,
                 key if blocked && key == walk.end() => self.repair_tide().await?,
+                ObjectKey::Segment(slot)
+                    if blocked
+                        && *damage != Damage::Foreign
+                        && slot.log < walk.head.vector.next_log =>
+                {
+                    let (remedy, _) = self.repair_segment(slot, damage, &mut handled).await?;
+                    (Remedy::AtRisk(Box::new(remedy)), false)
+                }
                 _ if blocked => (Remedy::Later, false),
                 ObjectKey::Segment(slot) if slot.log < walk.head.vector.next_log => {
                     self.repair_segment(slot, damage, &mut handled).await?
                 }
-                _ if *damage == Damage::Foreign => self.discard_foreign(&mut handled).await?,
+                _ if *damage == Damage::Foreign => self.discard_foreign(*key, &mut handled).await?,
                 ObjectKey::Tide(_, tide) if tide > walk.head.tide => (Remedy::Unneeded, false),
                 _ => (Remedy::Unrepairable("it was written that way"), false),
             };
@@ -139,8 +216,12 @@ impl<'a> Round<'a> {
         Ok(findings)
     }
 
-    /// Deletes every object of another history that is not in a log of this one.
-    async fn discard_foreign(&self, handled: &mut BTreeSet<ObjectKey>) -> Result<Outcome> {
+    /// Deletes every object of another history that is not in a log of this one, from `first` on.
+    async fn discard_foreign(
+        &self,
+        first: ObjectKey,
+        handled: &mut BTreeSet<ObjectKey>,
+    ) -> Result<Outcome> {
         let History { walk, problems, segments, .. } = self.history;
         let keys: Vec<_> = (problems.iter().filter(|problem| problem.damage == Damage::Foreign))
             .map(|problem| problem.key)
@@ -154,11 +235,13 @@ impl<'a> Round<'a> {
         };
         let remedy =
             Remedy::Discard { objects: keys.len(), writes: keys.iter().map(writes_of).sum() };
-        if self.act {
+        let act = self.may_give_up(first);
+        if act {
+            self.announce(first, &remedy);
             self.bucket.delete(&keys).await?;
         }
         handled.extend(keys);
-        Ok((remedy, self.act))
+        Ok((remedy, act))
     }
 }
 

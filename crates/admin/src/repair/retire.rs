@@ -30,7 +30,7 @@ impl Round<'_> {
     pub(super) async fn retire(&self, slot: Position, damage: &Damage) -> Result<Outcome> {
         let (bucket, key) = (self.bucket, ObjectKey::Segment(slot));
         let mut lost = self.lost_from(slot);
-        if !self.act {
+        if !self.may_give_up(key) {
             self.read_to_end(&mut lost).await?;
             return Ok((Remedy::Retire(lost), false));
         }
@@ -50,8 +50,9 @@ impl Round<'_> {
         if is_repaired || newest.head.vector.includes(slot) {
             return Ok((Remedy::AlreadyRepaired, false));
         }
-        let applied = replace(bucket, key, old, Seal::FINAL.encode(key)).await?;
-        Ok((Remedy::Retire(lost), applied))
+        let remedy = Remedy::Retire(lost);
+        self.announce(key, &remedy);
+        Ok((remedy, replace(bucket, key, old, Seal::FINAL.encode(key)).await?))
     }
 
     /// Begins to count the writes from `slot` on, with none read yet.

@@ -78,12 +78,13 @@ impl Round<'_> {
             slots: first.seq..=last.seq,
             may_have_been_seal,
         };
-        if !self.act {
+        if !self.may_give_up(ObjectKey::Segment(first)) {
             return Ok((remedy, false));
         }
         if let Some(reason) = self.wait_for_owner(slots).await? {
             return Ok((reason, false));
         }
+        self.announce(ObjectKey::Segment(first), &remedy);
         let empty = Segment { floor: owner.floor, ..Segment::empty(head.id()) };
         let fill = |slot| fill_unless_intact(bucket, ObjectKey::Segment(slot), empty.encode(slot));
         let fills =
@@ -118,9 +119,10 @@ impl Round<'_> {
         let (first, last) = (slots[0], slots[slots.len() - 1]);
         let (log, writes) = (first.log, slots.iter().map(writes_in).sum());
         let remedy = Remedy::Restamp { log, slots: first.seq..=last.seq, writes, tide: common };
-        if !self.act {
+        if !self.may_give_up(ObjectKey::Segment(first)) {
             return Ok((remedy, false));
         }
+        self.announce(ObjectKey::Segment(first), &remedy);
         // If the owner is only paused, it must not go on saving writes in the lost history.
         self.seal_end(&mut self.lost_from(last)).await?;
         let lowered = futures::stream::iter(slots.to_vec()).map(|slot| self.lower(slot, common));

@@ -42,7 +42,7 @@ impl Round<'_> {
             _ => 0,
         });
         let remedy = Remedy::Truncate { after: walk.head.tide, last, proposals: ungathered.sum() };
-        if !self.act {
+        if !self.may_give_up(walk.end()) {
             return Ok((remedy, false));
         }
         let leftovers = self.list_later_tides().await?;
@@ -57,6 +57,7 @@ impl Round<'_> {
             return Ok((Remedy::Blocked(why), false));
         }
 
+        self.announce(walk.end(), &remedy);
         // In this order a crash leaves only one more later tide, which the next repair deletes.
         let header = self.first_header();
         invariants::check_succession(&walk.head, &header)?;

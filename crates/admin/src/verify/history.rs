@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use tidemark_bucket::format::{Manifest, Tide, TideHeader, invariants};
 use tidemark_bucket::log::{Log, may_be_seal};
@@ -36,6 +37,15 @@ pub(crate) struct History {
 
 impl History {
     pub async fn check(bucket: &Bucket, progress: &dyn Progress) -> Result<Self> {
+        Self::check_after(bucket, None, progress).await
+    }
+
+    /// As [`Self::check`], but with an `assumed` manifest in place of one that cannot be read.
+    pub async fn check_after(
+        bucket: &Bucket,
+        assumed: Option<Arc<Manifest>>,
+        progress: &dyn Progress,
+    ) -> Result<Self> {
         let list = |folder| bucket.list(folder, usize::MAX);
         let (logs, tides, copies, joins) = futures::try_join!(
             list(Prefix::Logs),
@@ -53,11 +63,14 @@ impl History {
         )?;
 
         let mut chain = Chain { checked: &tides, included: BTreeMap::new(), problems: Vec::new() };
-        let walk = Walk::to_end(bucket, &mut chain).await?;
+        let walk = match assumed.clone() {
+            Some(manifest) => Walk::after(bucket, manifest, &mut chain).await?,
+            None => Walk::to_end(bucket, &mut chain).await?,
+        };
         let Chain { included, problems, .. } = chain;
         let mut history = Self { walk, tides, copies, segments, problems };
         history.check_end();
-        let manifest = history.find_missing(bucket, &included).await?;
+        let manifest = history.find_missing(bucket, &included, assumed).await?;
         let foreign = history.find_foreign(bucket, &manifest).await?;
         history.report(&joins, &foreign);
         Ok(history)
@@ -82,6 +95,7 @@ impl History {
         &mut self,
         bucket: &Bucket,
         included: &BTreeMap<LogId, Seq>,
+        assumed: Option<Arc<Manifest>>,
     ) -> Result<Manifest> {
         let (head, covered) = (&self.walk.head, &self.walk.manifest.header.vector);
         let old_seals: BTreeSet<_> = self.old_seals().map(|(key, _)| key).collect();
@@ -102,7 +116,10 @@ impl History {
 
         let listed = unread.iter().map(|&key| Listed { key, size: 0 }).collect();
         let mut found = read_all(bucket, listed, SEGMENT_CONCURRENCY, &()).await?;
-        let manifest = bucket.manifest().await?.value;
+        let manifest = match assumed {
+            Some(manifest) => manifest,
+            None => bucket.manifest().await?.value,
+        };
         for key in unread {
             let (objects, may_be_swept) = match key {
                 ObjectKey::Segment(slot) => {

@@ -3,7 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use object_store::memory::InMemory;
+use parking_lot::Mutex;
+use tidemark_admin::Progress;
 use tidemark_admin::repair::{Remedy, repair};
 use tidemark_admin::verify::{Damage, verify};
 use tidemark_bucket::format::{Manifest, Seal};
@@ -325,6 +328,54 @@ async fn a_lost_or_corrupt_manifest_is_put_back_from_its_copy() {
         assert!(db.export().await.unwrap() == db.expected());
         assert!(db.bucket.manifest().await.unwrap().value.epoch > epoch + 1);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_plan_shows_the_losses_behind_a_lost_manifest_and_a_lost_tide() {
+    let (mut db, connect) = with_manifest_copy().await;
+    let tide = db.tide().await;
+    db.copy(tide).await;
+    let segment = db.push(2, vec![incr("gone", 1)]).await;
+    db.push(2, vec![incr("kept", 1)]).await;
+    db.lose(&[segment, tide, ObjectKey::Manifest]).await;
+    db.bucket = connect();
+    let plan = repair(&db.bucket, false, Arc::new(())).await.unwrap();
+    assert!(plan.iter().any(|it| it.to_string().contains("from sydney-2")), "{plan:?}");
+    assert_eq!(db.repaired().await.len(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_loss_that_the_plan_could_not_show_is_left_for_another_run() {
+    let mut db = TestDb::in_use().await;
+    let log = db.admit("london-3");
+    let tide = db.tide().await;
+    db.copy(tide).await;
+    let segment = db.push(log, vec![incr("gone", 1)]).await;
+    db.push(log, vec![incr("kept", 1)]).await;
+    db.lose(&[segment, tide]).await;
+    let first = repair(&db.bucket, true, Arc::new(())).await.unwrap();
+    assert!(first[1].is_open() && first[1].to_string().contains("from london-3"), "{first:?}");
+    assert!(matches!(db.repaired().await[..], [Remedy::Skip { .. }]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_loss_is_announced_before_it_is_applied() {
+    struct Operator(Bucket, ObjectKey, Mutex<String>);
+    impl Progress for Operator {
+        fn begin(&self, _: &'static str, _: Option<u64>) {}
+        fn advance(&self, _: u64) {}
+        fn announce(&self, text: &str) {
+            assert_eq!(self.0.head(self.1).now_or_never().unwrap().unwrap(), None);
+            self.2.lock().push_str(text);
+        }
+    }
+    let mut db = TestDb::in_use().await;
+    let segment = db.push(2, vec![incr("gone", 1)]).await;
+    db.push(2, vec![incr("kept", 1)]).await;
+    db.lose(&[segment]).await;
+    let operator = Arc::new(Operator(db.bucket.clone(), segment, Mutex::default()));
+    assert!(repair(&db.bucket, true, operator.clone()).await.unwrap()[0].applied);
+    assert!(operator.2.lock().contains("from sydney-2"));
 }
 
 #[tokio::test]

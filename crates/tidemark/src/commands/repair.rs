@@ -40,6 +40,9 @@ impl Args {
                 say!("Nothing was changed. To carry out the plan, add --accept-loss.");
                 return Ok(());
             }
+            if findings.iter().any(|it| it.is_open() && it.remedy.loses_anything()) {
+                say!("Some of the plan was not carried out. To accept it, run the repair again.");
+            }
             ensure!(!findings.iter().any(Finding::is_open), "the database is still damaged");
             if findings.iter().any(|finding| finding.applied) {
                 say!("The database is repaired.");

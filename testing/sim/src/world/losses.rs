@@ -100,7 +100,14 @@ impl World {
             let can_rewrite = self.context.oracle.lock().can_rewrite(at.log);
             ensure!(!can_rewrite, Loss, "the owner of {key} is alive, and has not stored it again");
         }
-        let findings = self.repair().await;
+        let mut findings = self.repair().await;
+        // A loss that the plan could not show, because it lay behind a lost tide, takes another run.
+        if let Ok(first) = &mut findings
+            && first.iter().any(|it| it.is_open() && it.remedy.loses_anything())
+        {
+            first.retain(|finding| finding.applied);
+            findings = self.repair().await.map(|second| [first.clone(), second].concat());
+        }
         let is_repaired = findings
             .as_ref()
             .is_ok_and(|findings| findings.iter().all(|finding| !finding.is_open()));

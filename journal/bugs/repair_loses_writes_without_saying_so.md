@@ -1,0 +1,17 @@
+# `repair` gave up saved writes without saying so
+
+**How it showed.** In the script `repair_loses_writes_without_saying_so`. A repair that was interrupted had emptied a segment and printed nothing.
+And with the manifest lost too, the plan said "Lost: nothing", and `--accept-loss` then emptied a segment.
+
+**The cause.** The findings were printed only at the end. The plan stopped at a lost manifest or tide, and the repair went on behind it.
+
+**The fix.** Each loss is printed before it is applied, on stderr if stdout fails. The plan looks behind a lost manifest by assuming its copy, and names
+the segments that are at risk behind a lost tide. A loss that shows only after the tide is repaired is printed, and left for another run.
+The losses are not recorded in the bucket.
+
+**The tests** are `a_loss_is_announced_before_it_is_applied`, `the_plan_shows_the_losses_behind_a_lost_manifest_and_a_lost_tide` and
+`a_loss_that_the_plan_could_not_show_is_left_for_another_run`.
+
+**The cost.** With a lost manifest, the history is read once more. Not measured.
+
+**Changed tests.** The simulator's operator runs `repair` a second time if the first run has left such a loss. The second must leave nothing open.
