@@ -173,13 +173,16 @@ fn from_neighbours(
     if !is_continuous && writes.iter().any(|(_, write)| write.is_proposal()) {
         return None;
     }
-    // The tidemark, the floors and the drain stay as they were. Too low is always safe.
+    // The tidemark, the floors and the finished drains stay as they were, since too low is safe.
     let mut header = match walk.term() {
         term if term == walk.head.term => TideHeader::clone(&walk.head),
         term => walk.head.succeeded_by(term, next.gatherer.clone()),
     };
     (header.tide, header.acknowledged) = (tide, tide - 1);
     header.clock_is_current = false;
+    // A strong read waits for this drain once a tide has its request. The request is an empty
+    // segment, which may really have been in the next tide.
+    header.drain_asked = next.drain_asked;
     header.max_timestamp =
         writes.iter().map(|(_, write)| write.timestamp).fold(header.max_timestamp, u64::max);
     for (&log, owner) in next.owners.range(header.vector.next_log..) {

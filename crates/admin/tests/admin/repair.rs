@@ -132,6 +132,25 @@ async fn a_tide_whose_header_is_lost_is_deduced_from_the_next() {
     assert_eq!(db.problems().await, []);
 }
 
+#[tokio::test]
+async fn a_rebuilt_tide_makes_a_strong_read_wait_for_a_drain_that_began_after_its_request() {
+    for is_in_lost_tide in [true, false] {
+        let mut db = TestDb::in_use().await;
+        let asked = db.header.tide + if is_in_lost_tide { 1 } else { 2 };
+        let mut tides = Vec::new();
+        for _ in 0..2 {
+            if db.header.tide + 1 == asked {
+                db.header.drain_asked = asked;
+            }
+            tides.push(db.tide().await);
+        }
+        db.lose(&tides[..1]).await;
+        assert_eq!(db.repaired().await, [Remedy::Rebuild]);
+        let (rebuilt, _) = Tide::decode_header(tides[0], &db.bytes(tides[0]).await).unwrap();
+        assert_eq!(rebuilt.drain_asked, asked);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_last_tide_is_not_guessed_at_if_its_header_is_lost() {
     let mut db = TestDb::in_use().await;
