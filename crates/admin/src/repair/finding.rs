@@ -35,8 +35,6 @@ pub enum Remedy {
         owner: JoinRequest,
         /// The slots of the segments.
         slots: RangeInclusive<Seq>,
-        /// Whether only its size suggests that the corrupt object was a segment, and not a seal.
-        may_have_been_seal: bool,
     },
     /// Rewrite segments of a lost history as if they had seen only the tides that still exist.
     Restamp {
@@ -135,10 +133,6 @@ impl Finding {
     }
 }
 
-const MAY_HAVE_BEEN_SEAL: &str = "only its size suggests that this was a segment. If it was the \
-                                  seal that ended the log, any later writes of the log were \
-                                  refused, and will now appear.";
-
 const EXPORT_ADVICE: &str = "save all that is left with `tidemark export --skip-corrupt`, and \
                              import that into a new database";
 
@@ -156,20 +150,12 @@ impl Finding {
             Remedy::Retire(lost) => {
                 write!(f, "{lost}{action}retire log {} after slot {}.", lost.log, lost.first - 1)
             }
-            Remedy::Skip {
-                log,
-                owner: JoinRequest { name, region, .. },
-                slots,
-                may_have_been_seal,
-            } => {
+            Remedy::Skip { log, owner: JoinRequest { name, region, .. }, slots } => {
                 let slots = Slots(slots);
                 writeln!(
                     f,
                     "  Lost: the unknown writes in {slots} of log {log}, from {name} in {region}."
                 )?;
-                if *may_have_been_seal {
-                    writeln!(f, "  Risk: {MAY_HAVE_BEEN_SEAL}")?;
-                }
                 write!(
                     f,
                     "{action}put empty segments there, so that the later writes are gathered."

@@ -43,7 +43,7 @@ pub(super) async fn rebuild(bucket: &Bucket, walk: &Walk, damaged: &[u8]) -> Res
 struct LogSegments {
     log: LogId,
     segments: Vec<Segment>,
-    /// False if the log was retired and its owner has deleted the seal. A refused write may then
+    /// False if the log was retired and its owner has deleted the seal. An unsaved write may then
     /// have landed late in the seal's place.
     end_is_certain: bool,
 }

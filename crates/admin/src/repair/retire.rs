@@ -4,8 +4,8 @@
 //!
 //! - The owner may only be paused. It never rereads a slot that it has filled, so it would resume
 //!   and go on acknowledging writes after the seal. The *end* of the log is therefore sealed too.
-//! - A gatherer may have read the segment while it was intact, and be about to put it in a tide. An
-//!   owner that saw our seal would then call a write refused that goes on to appear.
+//! - A gatherer may have read the segment while it was intact, and be about to put it in a tide. The
+//!   log would then go on beyond our seal.
 
 use std::time::Duration;
 

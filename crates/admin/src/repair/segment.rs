@@ -1,10 +1,9 @@
 //! Choosing a remedy for a segment that stops its log.
 //!
 //! A missing or corrupt segment becomes an empty one, so that the saved writes after it are
-//! gathered. The writes after a seal were refused, and must never appear (rules L4 and W5 in
-//! `docs/protocol.md`). So if no later segment attests a corrupt object, and it is no larger than a
-//! seal, the log ends there instead. A larger one is taken for a segment, and the plan says that
-//! this is a guess.
+//! gathered. The writes after a seal were never saved, and may depend on those that the seal kept out.
+//! So if no later object attests a corrupt one, and it is no larger than a seal, the log ends there
+//! instead. A wrong guess shows no refused write, since a seal refuses none (rule W5).
 //!
 //! A segment from a lost history says that its writes have seen tides whose numbers now mean other
 //! tides. Unchanged, such a write could bring back a row that was deleted in one of those. Its
@@ -46,9 +45,9 @@ impl Round<'_> {
         let is_attested = slot.seq <= self.history.last_stored_segment(log, slot.seq - 1);
         let outcome = match (damage, self.last_common_tide(log)) {
             // A longer gap is left by an old copy of the bucket, which was put back to undo writes.
-            (Damage::Missing, _) if alike.len() < MAX_MISSING => self.skip(&run, false).await?,
+            (Damage::Missing, _) if alike.len() < MAX_MISSING => self.skip(&run).await?,
             (Damage::Corrupt(_), _) if is_attested || self.is_larger_than_seal(slot).await? => {
-                return self.skip(&[slot], !is_attested).await;
+                return self.skip(&[slot]).await;
             }
             (Damage::Foreign, Some(common)) => self.restamp(&run, common).await?,
             _ => {
@@ -69,15 +68,11 @@ impl Round<'_> {
     }
 
     /// Puts empty segments in the missing or corrupt `slots`, unless their owner writes them again.
-    async fn skip(&self, slots: &[Position], may_have_been_seal: bool) -> Result<Outcome> {
+    async fn skip(&self, slots: &[Position]) -> Result<Outcome> {
         let (bucket, head, first) = (self.bucket, &self.history.walk.head, slots[0]);
         let (owner, last) = (&head.owners[&first.log], slots[slots.len() - 1]);
-        let remedy = Remedy::Skip {
-            log: first.log,
-            owner: owner.join.clone(),
-            slots: first.seq..=last.seq,
-            may_have_been_seal,
-        };
+        let remedy =
+            Remedy::Skip { log: first.log, owner: owner.join.clone(), slots: first.seq..=last.seq };
         if !self.may_give_up(ObjectKey::Segment(first)) {
             return Ok((remedy, false));
         }

@@ -27,7 +27,7 @@ async fn a_log_is_retired_at_what_may_have_been_a_seal_and_its_paused_owner_can_
     let mut db = TestDb::in_use().await;
     db.push(2, vec![incr("kept", 1)]).await;
     let bad = db.push(2, vec![incr("unknown", 1)]).await;
-    // If a seal won the slot before this segment, the writes in it were refused.
+    // If a seal won the slot before this segment, the writes in it were never saved.
     db.pipelined = true;
     db.push(2, vec![incr("a", 1), delete("b")]).await;
     db.truncate(bad, Seal::SIZE as usize).await;
@@ -50,7 +50,7 @@ async fn a_log_is_retired_at_what_may_have_been_a_seal_and_its_paused_owner_can_
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_plan_warns_if_only_its_size_tells_a_corrupt_segment_from_a_seal() {
+async fn a_corrupt_object_that_is_larger_than_a_seal_is_taken_for_a_segment() {
     for is_attested in [true, false] {
         let mut db = TestDb::in_use().await;
         let bad = db.push(2, vec![incr("unknown", 1)]).await;
@@ -60,7 +60,7 @@ async fn the_plan_warns_if_only_its_size_tells_a_corrupt_segment_from_a_seal() {
 
         let done = repair_one(&db, bad).await;
         assert!(matches!(done.remedy, Remedy::Skip { .. }), "{done}");
-        assert_eq!(done.to_string().contains("were refused"), !is_attested, "{done}");
+        assert!(db.export().await.unwrap().contains("later"));
     }
 }
 

@@ -34,7 +34,7 @@ pub use self::copies::{
 pub use self::evidence::{Witness, last_stored};
 pub use self::holes::{FreeSegmentSlot, FreeSlot, examine_free_slot, examine_segment_slot};
 pub use self::rollback::check_reachable;
-pub use self::seal::{delete_seals, is_exactly_seal, is_true_seal, may_be_seal, seal_term};
+pub use self::seal::{delete_seals, is_exactly_seal, may_be_seal, seal_term};
 pub use self::tail::{Found, Log, Tail, read_slot};
 pub use self::tide_reader::{CatchUp, Progress, Step, TideReader};
 pub use self::trouble::{Trouble, TroubleReport};

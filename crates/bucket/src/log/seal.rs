@@ -10,7 +10,7 @@
 //!   and report a write as saved that nobody will read. See [`delete_seals`].
 //! - A paused *sealer* can resume and put a *false seal* in a slot that was gathered and swept. So
 //!   a seal is trusted only once it is *shown to be true*: a manifest that was read after the seal
-//!   does not cover its slot (rule L6). See [`is_true_seal`] and [`seal_term`].
+//!   does not cover its slot (rule L6). See [`seal_term`].
 //!
 //! The bucket may also lose or replace a seal. [`check_not_fenced`] and [`check_seal_unchanged`]
 //! detect that.
@@ -39,18 +39,6 @@ pub fn may_be_seal(size: u64) -> bool {
 /// Whether `size` is the size of an intact seal. Every intact entry is larger.
 pub fn is_exactly_seal(size: u64) -> bool {
     size == Seal::SIZE
-}
-
-/// Whether the seal that was found at `at`, in a replica's log, is the true end of that log.
-///
-/// Only the log's owner may ask, and only before it calls [`delete_seals`].
-pub async fn is_true_seal(bucket: &Bucket, at: Position) -> Result<bool> {
-    let manifest = bucket.manifest().await?.value;
-    if !manifest.header.vector.is_retired(at.log) {
-        return Ok(!manifest.header.vector.includes(at));
-    }
-    // Nobody seals beyond the true seal, and only the owner deletes the true seal.
-    Ok(seals_of(bucket, at.log).await?.into_iter().max() == Some(ObjectKey::Segment(at)))
 }
 
 /// The keys in a replica's log whose objects may be seals.

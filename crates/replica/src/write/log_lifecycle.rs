@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::stream::{BoxStream, FuturesUnordered};
 use futures::{Stream, StreamExt, stream};
 use tidemark_bucket::format::{JoinRequest, Seal};
-use tidemark_bucket::log::{PutOutcome, delete_seals, is_true_seal, put_slot};
+use tidemark_bucket::log::{PutOutcome, delete_seals, put_slot};
 use tidemark_bucket::timing::{JOIN_RESEND_INTERVAL, MAX_AGE_FOR_WRITES};
 use tidemark_bucket::{Backoff, Nonce, ObjectKey};
 use tidemark_crdt::Position;
@@ -112,14 +112,14 @@ pub(super) fn close_sealed_log<'a>(
 ) -> Option<EndedLog<'a>> {
     let mut own = shared.lock().close_log()?;
     tracing::warn!(log = own.id(), "this replica's log was sealed");
-    own.refuse_from(own.next_position().seq);
+    own.refuse_unsent();
     Some(EndedLog { own, stored: stored.boxed() })
 }
 
 /// Completes an ended log's writes, repairs its segments until the log is retired, and then deletes
 /// its seals (rule L5). The next log does not wait for this.
 async fn clean_up(shared: &Shared, ended: EndedLog<'_>) {
-    let (last_saved, uncovered) = complete_writes(shared, ended).await;
+    let (last_saved, uncovered) = complete_writes(ended).await;
     let first_uncovered = || {
         let header = shared.lock().header().clone();
         uncovered.iter().find(|segment| !header.vector.includes(segment.position)).cloned()
@@ -135,24 +135,18 @@ async fn clean_up(shared: &Shared, ended: EndedLog<'_>) {
     delete_seals(&shared.bucket, last_saved, end).await;
 }
 
-/// Answers each waiting write as saved or refused, where that can be shown. Returns the last
+/// Answers each waiting write as saved, where that can be shown. Returns the last
 /// segment that was saved, and the saved segments that the gatherer may still need.
-async fn complete_writes(shared: &Shared, ended: EndedLog<'_>) -> (Position, Vec<SavedSegment>) {
+async fn complete_writes(ended: EndedLog<'_>) -> (Position, Vec<SavedSegment>) {
     let EndedLog { mut own, mut stored } = ended;
     let complete = async {
         while let Some((position, put_outcome)) = stored.next().await {
-            if put_outcome == PutOutcome::Ours || own.has_saved(position) {
-                own.acknowledge(position.seq);
-                continue;
+            // Even behind a seal, a segment that was sent can count: the seal may be false, or the
+            // bucket may lose it. Dropping `own` reports these writes as unknown (rule W5).
+            if put_outcome != PutOutcome::Ours && !own.has_saved(position) {
+                break;
             }
-            // A write at or after a true seal never counts. In every other case the outcome stays
-            // unknown, which is what dropping `own` reports (rule W5).
-            if put_outcome != PutOutcome::Other
-                && is_true_seal(&shared.bucket, position).await.unwrap_or(false)
-            {
-                own.refuse_from(position.seq);
-            }
-            break;
+            own.acknowledge(position.seq);
         }
     };
     timeout(COMPLETION_TIMEOUT, complete).await.ok();

@@ -112,7 +112,7 @@ impl Oracle {
             self.check_new_use(earlier, (write, at), &arrivals)?;
             self.tally.reused_keys += 1;
         }
-        let may_appear = refused < arrivals.len() || self.is_behind_lost_seal(at);
+        let may_appear = refused < arrivals.len();
         ensure!(
             may_appear,
             Refused,
@@ -204,9 +204,7 @@ impl Oracle {
         let attempts = self.attempts(id);
         attempts.refused += usize::from(is_refused);
         let all_are_refused = attempts.refused == attempts.arrivals.len();
-        let is_allowed = |it: &Counted| {
-            self.is_behind_lost_seal(it.dot.position) || self.forfeited.contains(it.id)
-        };
+        let is_allowed = |it: &Counted| self.forfeited.contains(it.id);
         let is_true = !all_are_refused || counted.iter().all(is_allowed);
         ensure!(is_true, Refused, "write {id} counts, and its last attempt was told: {error}");
         Ok(None)

@@ -8,7 +8,7 @@
 //! | The manifest | Every process stops until `repair` has put it back. No write is lost. |
 //! | A snapshot file | Reads of its rows fail until it is put back. |
 //! | A segment that no tide includes | Strong reads may miss the writes from there on while it is missing. `repair` may put an empty segment there, which loses its own writes. Or its log may end there, and lose them all. |
-//! | A log's seal | The writes that its owner stores from there on may be lost although they were reported saved, or appear although they were refused. |
+//! | A log's seal | The writes that its owner stores from there on may be lost although they were reported saved. |
 //!
 //! The writes that a log loses in either way are *forfeited*. Each one that was reported saved
 //! must be in a report of `repair`, which may not give up a segment whose owner could write it
@@ -289,12 +289,6 @@ impl Oracle {
             hole.log == write.dot.position.log && *hole <= write.dot.position
         };
         self.writes_where(|write| holes.clone().any(|(hole, _)| hides(write, hole)))
-    }
-
-    /// Whether a write that was refused may appear at `at`, because the seal before it was lost.
-    pub(super) fn is_behind_lost_seal(&self, at: Position) -> bool {
-        let replaced = self.logs.get(&at.log).and_then(|log| log.replaced);
-        replaced.is_some_and(|slot| slot.seq <= at.seq)
     }
 
     /// Records that `repair` has given up the `slots` of `log`.

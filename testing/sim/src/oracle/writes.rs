@@ -182,7 +182,7 @@ impl Oracle {
         };
         let sent = &self.sent[id];
         ensure!(sent.counted.is_none(), Saved, "write {id} is stored again, at {position:?}");
-        let may_appear = sent.told != Some(Told::Refused) || self.is_behind_lost_seal(position);
+        let may_appear = sent.told != Some(Told::Refused);
         ensure!(may_appear, Refused, "write {id} is at {position:?}");
 
         let past = Arc::new(self.check_stamp(id, dot, &write)?);
@@ -322,8 +322,7 @@ impl Oracle {
                 return Ok(Some(self.told_saved(id)));
             }
             Err(WriteError { outcome: Outcome::Refused, error }) => {
-                let is_allowed = at.is_none_or(|at| self.is_behind_lost_seal(at));
-                ensure!(is_allowed, Refused, "write {id} is at {at:?}, and was told: {error}");
+                ensure!(at.is_none(), Refused, "write {id} is at {at:?}, and was told: {error}");
                 self.sent[id].told = Some(Told::Refused);
                 self.tally.refused += 1;
                 self.check_refusal(id, error)?;

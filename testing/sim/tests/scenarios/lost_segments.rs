@@ -3,7 +3,7 @@
 use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::Settings;
 use tidemark_crdt::Position;
-use tidemark_replica::Pull;
+use tidemark_replica::{Outcome, Pull};
 use tidemark_sim::{Node, Plan, Request, Violation, World};
 use tokio::time::sleep;
 
@@ -120,6 +120,19 @@ fn an_owner_whose_last_segment_was_lost_while_it_was_paused_raises_an_alarm() {
         world.quiesce().await?;
         assert_eq!(world.tally().forfeited, 1);
         world.nothing_was_lost_silently()
+    });
+}
+
+#[test]
+fn a_write_that_met_a_seal_is_not_refused_since_the_seal_may_be_lost() {
+    run_scenario(short_timers(), async |world| {
+        let [us_east, ..] = regions(world);
+        all_ready(world).await?;
+        let last = world.client().write(us_east, set("before", "booked")).await.unwrap().position;
+        world.seal(last.log);
+        let failure = world.client().write(us_east, set("sent", "booked")).await.unwrap_err();
+        assert_eq!(failure.outcome, Outcome::Unknown);
+        world.quiesce().await
     });
 }
 

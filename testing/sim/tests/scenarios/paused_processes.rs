@@ -59,7 +59,7 @@ fn an_owner_that_resumes_with_an_unsent_segment_is_stopped_by_the_true_seal() {
             };
             let ((), outcome) =
                 futures::join!(pause, write_with_long_timeout(world, sydney, secs(0), "S1"));
-            assert_eq!(outcome, Some(Outcome::Refused));
+            assert_eq!(outcome, Some(Outcome::Unknown));
             world.quiesce().await
         });
     }

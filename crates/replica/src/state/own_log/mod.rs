@@ -410,11 +410,9 @@ impl OwnLog {
         certain.last().map(|op| op.position)
     }
 
-    /// Tells the writers of segment `first` and all after it that their writes will never appear.
-    pub fn refuse_from(&mut self, first: Seq) {
-        let skipped = first.saturating_sub(self.oldest) as usize;
-        let unsent = self.full.iter_mut().map(|(full, _)| full).chain([&mut self.open]);
-        for segment in self.segments.iter_mut().skip(skipped).chain(unsent) {
+    /// Tells the writers of the segments that were never sent that their writes will never appear.
+    pub fn refuse_unsent(&mut self) {
+        for segment in self.full.iter_mut().map(|(full, _)| full).chain([&mut self.open]) {
             segment.complete(|| WriteOutcome::Refused);
         }
     }
@@ -424,7 +422,7 @@ impl OwnLog {
 /// waiting writes is unknown (rule W5 in `docs/protocol.md`).
 impl Drop for OwnLog {
     fn drop(&mut self) {
-        self.refuse_from(self.next_position().seq);
+        self.refuse_unsent();
     }
 }
 
