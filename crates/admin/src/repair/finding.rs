@@ -46,6 +46,8 @@ pub enum Remedy {
         writes: usize,
         /// The last tide that both histories are known to have.
         tide: TideNo,
+        /// The rows that may change.
+        rows: BTreeSet<RowKey>,
     },
     /// Put the manifest's newest copy back.
     RestoreManifest {
@@ -62,6 +64,8 @@ pub enum Remedy {
         last: TideNo,
         /// The proposals that those tides may have accepted. They are not gathered again.
         proposals: usize,
+        /// The rows that may change.
+        rows: BTreeSet<RowKey>,
     },
     /// Delete what is left of a lost history.
     Discard {
@@ -69,6 +73,8 @@ pub enum Remedy {
         objects: usize,
         /// The writes in those objects, all from logs that this history never admitted.
         writes: usize,
+        /// The rows that are written in those objects.
+        rows: BTreeSet<RowKey>,
     },
     /// Make the tide again from the segments.
     Rebuild,
@@ -161,33 +167,38 @@ impl Finding {
                     "{action}put empty segments there, so that the later writes are gathered."
                 )
             }
-            Remedy::Restamp { log, slots, writes, tide } => write!(
+            Remedy::Restamp { log, slots, writes, tide, rows } => write!(
                 f,
                 "  Lost: the order between the {writes} writes in {} of log {log} and the writes of \
                  other logs after tide {tide}. A delete among either now wins over the other.\n\
-                 {action}rewrite those segments as if they had seen only tide {tide}, and seal the log.",
-                Slots(slots)
+                 {}{action}rewrite those segments as if they had seen only tide {tide}, and seal the log.",
+                Slots(slots),
+                Rows(rows)
             ),
             Remedy::RestoreManifest { generation } => write!(
                 f,
                 "  Lost: nothing.\n{action}put back the manifest's copy, of generation {generation}."
             ),
             Remedy::RestoreTide => write!(f, "  Lost: nothing.\n{action}put its copy back."),
-            Remedy::Truncate { after, last, proposals } => write!(
+            Remedy::Truncate { after, last, proposals, rows } => write!(
                 f,
                 "  Lost: tides {} to {last}. Their writes are gathered again where the segments \
                  still exist, but lose their order across logs. Up to {proposals} keyed writes that \
-                 were saved in log 0 are lost; it is safe to send them again.\n  \
+                 were saved in log 0 are lost; it is safe to send them again.\n{}  \
                  Every replica and compactor must be stopped first, and none may be only paused.\n\
                  {action}begin a new term after tide {after}, and delete the later tides.",
-                after + 1
+                after + 1,
+                Rows(rows)
             ),
-            Remedy::Discard { objects, writes } => {
-                match writes {
-                    0 => writeln!(f, "  Lost: nothing.")?,
-                    _ => {
-                        writeln!(f, "  Lost: {writes} writes, of logs that only it had admitted.")?
-                    }
+            Remedy::Discard { objects, writes, rows } => {
+                match (writes, rows.len()) {
+                    (0, 0) => writeln!(f, "  Lost: nothing.")?,
+                    _ => write!(
+                        f,
+                        "  Lost: the writes that only that history has, among them {writes} of \
+                         logs that only it had admitted.\n{}",
+                        Rows(rows)
+                    )?,
                 }
                 write!(f, "{action}delete the objects of that history, {objects} in all.")
             }
@@ -242,6 +253,18 @@ impl fmt::Display for LostWrites {
             writeln!(f, "        Readable: {writes} writes, which change these rows:")?;
         }
         rows.iter().try_for_each(|row| writeln!(f, "          {row:?}"))
+    }
+}
+
+/// Whole lines, or nothing.
+struct Rows<'a>(&'a BTreeSet<RowKey>);
+
+impl fmt::Display for Rows<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if !self.0.is_empty() {
+            writeln!(f, "        These rows may differ from what was saved:")?;
+        }
+        self.0.iter().try_for_each(|row| writeln!(f, "          {row:?}"))
     }
 }
 

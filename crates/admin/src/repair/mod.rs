@@ -27,6 +27,7 @@ mod owners;
 mod rebuild;
 mod reseal;
 mod retire;
+mod rows;
 mod segment;
 mod tide;
 mod truncate;
@@ -233,8 +234,9 @@ impl<'a> Round<'a> {
             Some(Content::Segment { writes, .. }) => *writes,
             _ => 0,
         };
-        let remedy =
-            Remedy::Discard { objects: keys.len(), writes: keys.iter().map(writes_of).sum() };
+        let (writes, rows) =
+            (keys.iter().map(writes_of).sum(), rows::rows_in(self.bucket, keys.clone()).await?);
+        let remedy = Remedy::Discard { objects: keys.len(), writes, rows };
         let act = self.may_give_up(first);
         if act {
             self.announce(first, &remedy);

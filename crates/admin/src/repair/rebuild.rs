@@ -132,7 +132,7 @@ async fn next_tide(bucket: &Bucket, walk: &Walk) -> Result<Option<Tide>> {
     Ok(copy.map(|(_, bytes)| Tide::decode(id.key(), bytes)).transpose()?)
 }
 
-fn decode_rows(tide: &Tide) -> Result<BTreeMap<RowKey, Row>> {
+pub(super) fn decode_rows(tide: &Tide) -> Result<BTreeMap<RowKey, Row>, BucketError> {
     let corrupt =
         |why| BucketError::corrupt(ObjectKey::Tide(tide.header.term, tide.header.tide), why);
     let mut rows = BTreeMap::new();

@@ -19,6 +19,7 @@ use tidemark_bucket::log::may_be_seal;
 use tidemark_bucket::{Bucket, ObjectKey};
 use tidemark_crdt::{LogId, Position, Seq, TideNo};
 
+use super::rows::rows_in;
 use super::{Outcome, Remedy, Round, replace};
 use crate::Result;
 use crate::verify::{Content, Damage, MAX_MISSING};
@@ -113,7 +114,10 @@ impl Round<'_> {
         };
         let (first, last) = (slots[0], slots[slots.len() - 1]);
         let (log, writes) = (first.log, slots.iter().map(writes_in).sum());
-        let remedy = Remedy::Restamp { log, slots: first.seq..=last.seq, writes, tide: common };
+        let rows =
+            rows_in(self.bucket, slots.iter().copied().map(ObjectKey::Segment).collect()).await?;
+        let remedy =
+            Remedy::Restamp { log, slots: first.seq..=last.seq, writes, tide: common, rows };
         if !self.may_give_up(ObjectKey::Segment(first)) {
             return Ok((remedy, false));
         }

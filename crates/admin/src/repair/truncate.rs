@@ -18,7 +18,9 @@ use tidemark_bucket::format::{
     GathererInfo, JoinRequest, Owner, Role, Seal, SendTiming, Tide, TideHeader, invariants,
 };
 use tidemark_bucket::{Nonce, ObjectKey, Prefix, Versioned};
+use tidemark_crdt::RowKey;
 
+use super::rows::rows_in;
 use super::{Outcome, Remedy, Round, replace};
 use crate::Result;
 use crate::verify::Content;
@@ -41,7 +43,8 @@ impl Round<'_> {
             }
             _ => 0,
         });
-        let remedy = Remedy::Truncate { after: walk.head.tide, last, proposals: ungathered.sum() };
+        let (proposals, rows) = (ungathered.sum(), self.rows_after(&walk.head).await?);
+        let remedy = Remedy::Truncate { after: walk.head.tide, last, proposals, rows };
         if !self.may_give_up(walk.end()) {
             return Ok((remedy, false));
         }
@@ -78,6 +81,19 @@ impl Round<'_> {
             .delete(&Vec::from_iter(leftovers.into_iter().filter(|key| !leads_to_new_term(key))))
             .await?;
         Ok((remedy, true))
+    }
+
+    /// The rows that are written after the tide `kept`, in a tide or in a segment.
+    async fn rows_after(&self, kept: &TideHeader) -> Result<BTreeSet<RowKey>> {
+        let history = self.history;
+        let objects =
+            history.segments.keys().chain(history.tides.keys()).chain(history.copies.keys());
+        let later = objects.copied().filter(|key| match *key {
+            ObjectKey::Segment(slot) => !kept.vector.includes(slot),
+            ObjectKey::Tide(_, tide) | ObjectKey::TideCopy(tide, _) => tide > kept.tide,
+            _ => false,
+        });
+        rows_in(self.bucket, later.collect()).await
     }
 
     /// The objects of the tide log, and the copies, that lie beyond the last tide of the walk.

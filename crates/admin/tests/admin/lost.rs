@@ -14,7 +14,7 @@ use tidemark_bucket::{Bucket, Env, FileName, InitError, Nonce, ObjectKey};
 use tidemark_crdt::Position;
 use tokio::time::sleep;
 
-use crate::test_db::{TestDb, delete, incr};
+use crate::test_db::{TestDb, delete, incr, row};
 
 #[tokio::test(start_paused = true)]
 async fn a_lost_segment_costs_only_its_own_writes() {
@@ -223,7 +223,8 @@ async fn the_writes_of_tides_that_cannot_be_rebuilt_are_gathered_again() {
     assert_eq!(db.named().await, lost);
 
     let remedies = db.repaired().await;
-    assert_eq!(remedies[0], Remedy::Truncate { after, last: after + 4, proposals: 0 });
+    let rows = [row("a")].into();
+    assert_eq!(remedies[0], Remedy::Truncate { after, last: after + 4, proposals: 0, rows });
     let is_lowered = |it: &Remedy| matches!(it, Remedy::Restamp { tide, .. } if *tide == after);
     assert!(remedies.len() == 4 && remedies[1..].iter().all(is_lowered), "{remedies:?}");
     assert!(db.export().await.unwrap() == db.expected());
@@ -275,7 +276,8 @@ async fn a_segment_from_another_chain_cannot_bring_a_deleted_row_back() {
     let problems = db.problems().await;
     assert!(matches!(&problems[..], [it] if it.key == foreign && it.damage == Damage::Foreign));
     assert!(db.export().await.is_err());
-    let restamp = Remedy::Restamp { log: 2, slots: 2..=2, writes: 1, tide: common };
+    let rows = [row("k0007"), row("kept")].into();
+    let restamp = Remedy::Restamp { log: 2, slots: 2..=2, writes: 1, tide: common, rows };
     assert_eq!(db.repaired().await, [restamp]);
     let text = db.export().await.unwrap();
     assert!(text.contains("kept") && !text.contains("k0007"));
@@ -293,7 +295,22 @@ async fn tides_and_logs_of_another_chain_are_named_and_deleted() {
     db.take_over().await;
     db.tide().await;
     assert_eq!(db.named().await, foreign);
-    assert_eq!(db.repaired().await, [Remedy::Discard { objects: 3, writes: 1 }]);
+    let rows = [row("a")].into();
+    assert_eq!(db.repaired().await, [Remedy::Discard { objects: 3, writes: 1, rows }]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_rows_of_a_tide_of_another_chain_are_named_before_it_is_deleted() {
+    let mut db = TestDb::in_use().await;
+    let mut other = db.clone();
+    let mut lost = vec![other.tide().await, other.take_over().await];
+    lost.push(other.push(1, vec![incr("only-there", 1)]).await);
+    other.tide().await;
+    other.lose(&lost).await;
+    db.take_over().await;
+    db.tide().await;
+    let plan = repair(&db.bucket, false, Arc::new(())).await.unwrap().remove(0).to_string();
+    assert!(plan.contains("only-there") && !plan.contains("Lost: nothing"), "{plan}");
 }
 
 #[tokio::test(start_paused = true)]
