@@ -196,6 +196,22 @@ impl History {
         self.problems.extend(problems);
     }
 
+    /// Whether the database does not depend on the object of `problem`, even as a seal.
+    pub async fn is_harmless(&self, bucket: &Bucket, problem: &Problem) -> Result<bool> {
+        let Problem { key, damage, needed, .. } = problem;
+        if *needed || *damage == Damage::Foreign || self.old_seals().any(|(seal, _)| seal == *key) {
+            return Ok(false);
+        }
+        let covered = &self.walk.manifest.header;
+        let may_fence = match *key {
+            _ if *damage == Damage::Missing => false,
+            ObjectKey::Segment(slot) => covered.vector.is_retired(slot.log),
+            ObjectKey::Tide(_, tide) => tide <= covered.tide,
+            _ => false,
+        };
+        Ok(!may_fence || !bucket.head(*key).await?.is_some_and(may_be_seal))
+    }
+
     fn is_needed(&self, key: ObjectKey) -> bool {
         let head = &self.walk.head;
         match key {

@@ -45,6 +45,8 @@ pub struct Report {
     pub segments: usize,
     /// The bad objects. The database is intact if there are none.
     pub problems: Vec<Problem>,
+    /// Whether all the bad objects only wait for the sweeper, so that `repair` has nothing to do.
+    pub is_harmless: bool,
     /// What earlier databases have left under the same prefix. It does no harm.
     pub other_databases: Vec<OtherDatabase>,
 }
@@ -68,16 +70,32 @@ pub async fn verify(bucket: &Bucket, progress: Arc<dyn Progress>) -> Result<Repo
     if let Some(problem) = check_manifest(bucket).await? {
         return Ok(Report { problems: vec![problem], ..Report::default() });
     }
-    let History { walk, tides, segments, mut problems, .. } =
-        History::check(bucket, &*progress).await?;
+    let history = History::check(bucket, &*progress).await?;
+    let mut is_harmless = true;
+    for problem in &history.problems {
+        is_harmless = is_harmless && history.is_harmless(bucket, problem).await?;
+    }
+    let History { walk, tides, segments, mut problems, .. } = history;
     let Snapshot { files, rows, receipts, bytes, damage } =
         Snapshot::check(bucket, &*progress).await?;
+    is_harmless &= damage.is_empty();
     problems.extend(damage.into_iter().map(|(problem, _)| problem));
     let database = walk.manifest.database;
     problems.iter_mut().for_each(|problem| problem.database = Some(database));
     let other_databases = other_databases(bucket, database).await?;
     let (tide, tides, segments) = (walk.head.tide, count_found(&tides), count_found(&segments));
-    Ok(Report { tide, files, rows, receipts, bytes, tides, segments, problems, other_databases })
+    Ok(Report {
+        tide,
+        files,
+        rows,
+        receipts,
+        bytes,
+        tides,
+        segments,
+        problems,
+        is_harmless,
+        other_databases,
+    })
 }
 
 fn count_found(objects: &BTreeMap<ObjectKey, Content>) -> usize {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_admin::repair::{Finding, Remedy, repair};
+use tidemark_admin::verify::verify;
 use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::{Entry, Seal, Tide};
 use tidemark_bucket::log::{PutOutcome, put_slot};
@@ -92,6 +93,12 @@ async fn a_bad_segment_that_a_tide_includes_costs_nothing() {
     db.tide().await;
     db.flip(segment, |size| size / 2).await;
     assert_eq!(repair_one(&db, segment).await.remedy, Remedy::Unneeded);
+    let report = verify(&db.bucket, Arc::new(())).await.unwrap();
+    assert!(report.is_harmless && report.problems.len() == 1, "{report:?}");
+
+    let needed = db.push(1, vec![incr("a", 1)]).await;
+    db.flip(needed, |size| size / 2).await;
+    assert!(!verify(&db.bucket, Arc::new(())).await.unwrap().is_harmless);
 }
 
 /// Two tides that each hold writes of both logs to the same rows. Returns the first.

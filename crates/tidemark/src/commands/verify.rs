@@ -49,6 +49,10 @@ impl Args {
                     say!("The database is intact.");
                     return Ok(());
                 }
+                _ if report.is_harmless => {
+                    say!("The database needs none of these objects, and needs no repair.");
+                    return Ok(());
+                }
                 [only] => format!("{} is", only.name()),
                 [first, more @ ..] => format!("{} and {} more are", first.name(), more.len()),
             };
