@@ -4,10 +4,17 @@
 
 **The cause.** `repair` gave up every later tide too, and with them their keyed writes and the order of their writes. Its plan had only a count.
 
-**The fix.** Each remedy that gives up tides, or the order of writes, names every row that is written in what it gives up. Some of those rows do not change.
+**The fix.** `repair` stores the writes of the lost tides as one tide, and keeps the intact later tides. It does so in a new term, so that a process which
+holds one of the lost tides stops. Nothing records which proposals the lost tides had accepted, so those are still lost, except in the last of them.
+If no later tide can be reached, or the logs do not explain it, the later tides are given up as before.
 
-**The tests** are `the_writes_of_tides_that_cannot_be_rebuilt_are_gathered_again` and `the_rows_of_a_tide_of_another_chain_are_named_before_it_is_deleted`.
+Each remedy that gives up tides, or the order of writes, names every row that is written in what it gives up. Some of those rows do not change.
+
+**The tests** are `the_tides_after_lost_ones_are_kept_with_the_order_of_their_writes`,
+`the_writes_of_tides_that_cannot_be_rebuilt_are_gathered_again` and `the_rows_of_a_tide_of_another_chain_are_named_before_it_is_deleted`.
 
 **The cost.** The plan reads those objects once more, and can be long. Not measured.
 
 **Changed tests.** Three tests that compare a remedy now also compare its rows.
+`the_writes_of_tides_that_cannot_be_rebuilt_are_gathered_again` also loses the seal before
+the later tides, which would otherwise be kept.

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::RangeInclusive;
 
-use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::JoinRequest;
+use tidemark_bucket::{Nonce, ObjectKey};
 use tidemark_crdt::{LogId, RowKey, Seq, TideNo};
 
 use crate::LostRange;
@@ -67,6 +67,17 @@ pub enum Remedy {
         /// The rows that may change.
         rows: BTreeSet<RowKey>,
     },
+    /// Store the writes of some lost tides as one tide, and the later tides as they are, in a new term.
+    Replay {
+        /// The lost tides.
+        lost: RangeInclusive<TideNo>,
+        /// The last tide that is kept.
+        kept: TideNo,
+        /// The terms in which all those tides were.
+        terms: Vec<Nonce>,
+        /// The rows that may change.
+        rows: BTreeSet<RowKey>,
+    },
     /// Delete what is left of a lost history.
     Discard {
         /// How many objects.
@@ -118,8 +129,16 @@ pub struct LostWrites {
 impl Remedy {
     /// Whether to apply the remedy gives up writes, or their order.
     pub fn loses_anything(&self) -> bool {
-        use Remedy::{Discard, Restamp, Retire, Skip, Truncate};
-        matches!(self, Retire(_) | Skip { .. } | Restamp { .. } | Truncate { .. } | Discard { .. })
+        use Remedy::{Discard, Replay, Restamp, Retire, Skip, Truncate};
+        matches!(
+            self,
+            Retire(_)
+                | Skip { .. }
+                | Restamp { .. }
+                | Truncate { .. }
+                | Replay { .. }
+                | Discard { .. }
+        )
     }
 }
 
@@ -188,6 +207,17 @@ impl Finding {
                  Every replica and compactor must be stopped first, and none may be only paused.\n\
                  {action}begin a new term after tide {after}, and delete the later tides.",
                 after + 1,
+                Rows(rows)
+            ),
+            Remedy::Replay { lost, kept, rows, .. } => write!(
+                f,
+                "  Lost: the order across logs of the writes in tides {} to {} and after tide {kept}, \
+                 and any keyed writes that were saved in log 0 there; it is safe to send those again.\n{}  \
+                 Every replica and compactor must be stopped first, and none may be only paused.\n\
+                 {action}begin a new term with the writes of the lost tides, and keep the later tides \
+                 up to {kept} in it.",
+                lost.start(),
+                lost.end(),
                 Rows(rows)
             ),
             Remedy::Discard { objects, writes, rows } => {

@@ -5,6 +5,7 @@
 //! | The manifest | `manifest`: put its newest copy back | Nothing |
 //! | A tide that the snapshot lacks | `tide`: put its copy back, or `rebuild` it | Nothing |
 //! | A seal among those tides | `reseal`: find its successor again | Nothing |
+//! | Lost tides before intact ones | `replay` them as one tide, in a new term | Their own causal order |
 //! | Tides that cannot be recovered | `truncate` the chain, and gather the segments again | Some causal order |
 //! | A missing or corrupt segment that no tide includes | `segment`: put an empty one in its place | Its own writes |
 //! | A corrupt slot that may have held a seal | `retire` its log at the slot before | The writes from there on |
@@ -25,6 +26,7 @@ mod finding;
 mod manifest;
 mod owners;
 mod rebuild;
+mod replay;
 mod reseal;
 mod retire;
 mod rows;
@@ -37,7 +39,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidemark_bucket::format::Manifest;
-use tidemark_bucket::{Bucket, ObjectKey, Versioned};
+use tidemark_bucket::{Bucket, Nonce, ObjectKey, Versioned};
 use tidemark_crdt::TideNo;
 use tokio::sync::OnceCell;
 
@@ -140,6 +142,8 @@ struct Round<'a> {
     progress: &'a dyn Progress,
     /// The tide after which an earlier round has truncated the chain.
     truncated_at: Option<TideNo>,
+    /// The last tide that an earlier round has replayed, and the terms that it has replayed.
+    replayed: Option<(TideNo, Vec<Nonce>)>,
     /// The result of [`Self::flushed`].
     flushed: OnceCell<Walk>,
     /// What [`Self::wait_for_owner`] has found, for all logs at once.
@@ -156,10 +160,25 @@ impl<'a> Round<'a> {
     ) -> Self {
         let truncated_at = earlier.iter().find_map(|finding| match finding.remedy {
             Remedy::Truncate { after, .. } => Some(after),
+            Remedy::Replay { ref lost, .. } => Some(lost.start() - 1),
+            _ => None,
+        });
+        let replayed = earlier.iter().find_map(|finding| match &finding.remedy {
+            Remedy::Replay { kept, terms, .. } => Some((*kept, terms.clone())),
             _ => None,
         });
         let (flushed, waited) = (OnceCell::new(), OnceCell::new());
-        Self { bucket, history, act, shown: None, progress, truncated_at, flushed, waited }
+        Self {
+            bucket,
+            history,
+            act,
+            shown: None,
+            progress,
+            truncated_at,
+            replayed,
+            flushed,
+            waited,
+        }
     }
 
     /// Whether to apply a remedy that loses something, for the problem at `key`.

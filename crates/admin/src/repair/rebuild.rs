@@ -16,7 +16,7 @@ use tidemark_bucket::format::{
     invariants,
 };
 use tidemark_bucket::log::{read_slot, read_tide_copy};
-use tidemark_bucket::{Bucket, Error as BucketError, ObjectKey};
+use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey};
 use tidemark_crdt::{Dot, ElementRange, LogId, Position, Row, RowKey, TideNo, Write, gather};
 
 use crate::Result;
@@ -40,7 +40,7 @@ pub(super) async fn rebuild(bucket: &Bucket, walk: &Walk, damaged: &[u8]) -> Res
 }
 
 /// The segments of one log between two tides, without the proposals that are known to be dropped.
-struct LogSegments {
+pub(super) struct LogSegments {
     log: LogId,
     segments: Vec<Segment>,
     /// False if the log was retired and its owner has deleted the seal. An unsaved write may then
@@ -48,7 +48,7 @@ struct LogSegments {
     end_is_certain: bool,
 }
 
-async fn read_between(
+pub(super) async fn read_between(
     bucket: &Bucket,
     from: &TideHeader,
     to: &TideHeader,
@@ -153,8 +153,25 @@ fn from_neighbours(
     rows: &BTreeMap<RowKey, Row>,
     logs: &[LogSegments],
 ) -> Option<Bytes> {
+    let (header, writes) = deduce(&walk.head, walk.term(), next, rows, logs)?;
+    // The lost tide's receipts get the expiry of the next tide's, which must not be earlier.
+    let is_continuous = next.term == walk.term() && next.keys.remember >= walk.head.keys.remember;
+    if !is_continuous && writes.iter().any(|(_, write)| write.is_proposal()) {
+        return None;
+    }
+    Some(Tide::encode(&header, SendTiming::default(), gather(header.tide, writes)))
+}
+
+/// The header and the writes of one tide in `term` that leads from `before` to just before `next`.
+pub(super) fn deduce<'a>(
+    before: &TideHeader,
+    term: Nonce,
+    next: &TideHeader,
+    rows: &BTreeMap<RowKey, Row>,
+    logs: &'a [LogSegments],
+) -> Option<(TideHeader, Vec<(LogId, &'a Write)>)> {
     let tide = next.tide - 1;
-    let is_known = |log| walk.head.owners.contains_key(log) || next.owners.contains_key(log);
+    let is_known = |log| before.owners.contains_key(log) || next.owners.contains_key(log);
     if !logs.iter().all(|range| range.end_is_certain && is_known(&range.log)) {
         return None;
     }
@@ -168,15 +185,10 @@ fn from_neighbours(
 
     let earlier = || logs.iter().zip(&cuts).map(|(it, &cut)| (it.log, &it.segments[..cut]));
     let writes = orders(earlier()).next().unwrap_or_default();
-    // The lost tide's receipts get the expiry of the next tide's, which must not be earlier.
-    let is_continuous = next.term == walk.term() && next.keys.remember >= walk.head.keys.remember;
-    if !is_continuous && writes.iter().any(|(_, write)| write.is_proposal()) {
-        return None;
-    }
     // The tidemark, the floors and the finished drains stay as they were, since too low is safe.
-    let mut header = match walk.term() {
-        term if term == walk.head.term => TideHeader::clone(&walk.head),
-        term => walk.head.succeeded_by(term, next.gatherer.clone()),
+    let mut header = match term == before.term {
+        true => before.clone(),
+        false => before.succeeded_by(term, next.gatherer.clone()),
     };
     (header.tide, header.acknowledged) = (tide, tide - 1);
     header.clock_is_current = false;
@@ -196,8 +208,8 @@ fn from_neighbours(
     for (log, segments) in earlier() {
         header.vector.logs.entry(log).and_modify(|seq| *seq += segments.len() as u64);
     }
-    invariants::check_succession(&walk.head, &header).ok()?;
-    Some(Tide::encode(&header, SendTiming::default(), gather(tide, writes)))
+    invariants::check_succession(before, &header).ok()?;
+    Some((header, writes))
 }
 
 /// How many of a log's segments may have gone into `tide`, if the rest made the next one's `rows`.

@@ -98,6 +98,10 @@ impl Round<'_> {
             let Content::Segment { applied, floor: its_floor, .. } = content else { continue };
             if walk.ancestry_of(*applied) == Ancestry::Shared {
                 floor = floor.max(*its_floor);
+            } else if let Some((kept, terms)) = &self.replayed
+                && terms.contains(&applied.term)
+            {
+                fork = Some(*kept);
             } else if let Some(end) = walk.head.lineage.iter().find(|end| end.term == applied.term)
             {
                 fork = Some(end.tide.min(applied.tide));

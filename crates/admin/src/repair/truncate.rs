@@ -1,13 +1,14 @@
 //! Ending the chain of tides before a tide that cannot be recovered.
 //!
-//! A tide counts only on top of the one before, so all later tides are given up too. Their writes
-//! are still in the logs, because a segment is swept only once the snapshot has it, and the next
-//! gatherer takes them from there. The exception is a bucket that was put back to an old copy.
+//! A tide counts only on top of the one before, so all later tides are given up too, unless
+//! `replay` can keep them. Their writes are still in the logs, because a segment is swept only once
+//! the snapshot has it, and the next gatherer takes them from there. The exception is a bucket that
+//! was put back to an old copy.
 //!
 //! Proposals are lost, since the next gatherer drops all that are older than its term. So are their
 //! receipts, which makes it safe to send those writes again.
 //!
-//! The repair writes the first tide of the new term itself. That tide admits the logs that the lost
+//! The repair writes a tide of the new term itself. That tide admits the logs that the lost
 //! tides had admitted, so that their writes are gathered and their ids are not given out again.
 
 use std::collections::BTreeSet;
@@ -20,6 +21,7 @@ use tidemark_bucket::format::{
 use tidemark_bucket::{Nonce, ObjectKey, Prefix, Versioned};
 use tidemark_crdt::RowKey;
 
+use super::replay::{Replay, store_tide};
 use super::rows::rows_in;
 use super::{Outcome, Remedy, Round, replace};
 use crate::Result;
@@ -43,8 +45,19 @@ impl Round<'_> {
             }
             _ => 0,
         });
-        let (proposals, rows) = (ungathered.sum(), self.rows_after(&walk.head).await?);
-        let remedy = Remedy::Truncate { after: walk.head.tide, last, proposals, rows };
+        let gatherer = GathererInfo::new(Role::Compactor, "repair");
+        let first = walk.head.succeeded_by(Nonce(bucket.env().random()), gatherer);
+        let replay = Replay::plan(bucket, history, &first).await?;
+        let kept = replay.as_ref().map_or(&*walk.head, |replay| &replay.last);
+        let mut rows = self.rows_after(kept).await?;
+        let remedy = match &replay {
+            Some(replay) => {
+                rows.extend(replay.rows.iter().cloned());
+                let (lost, terms) = (replay.lost.clone(), replay.terms.clone());
+                Remedy::Replay { lost, kept: kept.tide, terms, rows }
+            }
+            None => Remedy::Truncate { after: kept.tide, last, proposals: ungathered.sum(), rows },
+        };
         if !self.may_give_up(walk.end()) {
             return Ok((remedy, false));
         }
@@ -61,21 +74,30 @@ impl Round<'_> {
         }
 
         self.announce(walk.end(), &remedy);
-        // In this order a crash leaves only one more later tide, which the next repair deletes.
-        let header = self.first_header();
-        invariants::check_succession(&walk.head, &header)?;
+        // In this order a crash leaves only more later tides, which the next repair deletes.
+        let header = self.admit_lost_logs(match replay {
+            Some(_) => TideHeader { tide: kept.tide + 1, acknowledged: kept.tide, ..kept.clone() },
+            None => first.clone(),
+        });
+        invariants::check_succession(kept, &header)?;
         let tide = Tide::encode(&header, SendTiming::default(), std::iter::empty());
-        bucket.put(header.id().key(), tide).await?;
-        let (key, seal) = (walk.end(), Seal { successor: header.term });
+        store_tide(bucket, header.id(), tide).await?;
+        if let Some(replay) = &replay {
+            replay.store(bucket).await?;
+        }
+        let (key, seal) = (walk.end(), Seal { successor: first.term });
         let sealed = replace(bucket, key, old, seal.encode(key)).await?;
-        // If a snapshot has passed the slot, the seal is false and the later tides count.
-        if !sealed || bucket.manifest().await?.value.header.tide >= header.tide {
-            bucket.delete(&[header.id().key()]).await?;
+        // If a snapshot of the old tides has passed the slot, the seal is false and those count.
+        let snapshot = bucket.manifest().await?.value.header.clone();
+        if !sealed || (snapshot.tide >= first.tide && !snapshot.descends_from(first.id())) {
+            let keys =
+                |tide| [ObjectKey::Tide(first.term, tide), ObjectKey::TideCopy(tide, first.term)];
+            bucket.delete(&Vec::from_iter((first.tide..=header.tide).flat_map(keys))).await?;
             return Ok((Remedy::Blocked("another process has got past it meanwhile"), false));
         }
         // The seals that lead to the new term lie at the same number as its first tide.
         let leads_to_new_term = |key: &ObjectKey| {
-            walk.terms.iter().any(|&term| *key == ObjectKey::Tide(term, header.tide))
+            walk.terms.iter().any(|&term| *key == ObjectKey::Tide(term, first.tide))
         };
         bucket
             .delete(&Vec::from_iter(leftovers.into_iter().filter(|key| !leads_to_new_term(key))))
@@ -110,15 +132,16 @@ impl Round<'_> {
         Ok(tides.iter().chain(&copies).map(|object| object.key).filter(is_later).collect())
     }
 
-    fn first_header(&self) -> TideHeader {
+    /// Adds to `header` the logs that only the tides which are given up had admitted.
+    fn admit_lost_logs(&self, mut header: TideHeader) -> TideHeader {
         let (history, head) = (self.history, &self.history.walk.head);
         let nonce = || Nonce(self.bucket.env().random());
-        let mut header = head.succeeded_by(nonce(), GathererInfo::new(Role::Compactor, "repair"));
+        let next_log = header.vector.next_log;
         let given_out = history.later_headers().map(|later| later.vector.next_log);
-        header.vector.next_log = given_out.fold(head.vector.next_log, Ord::max);
+        header.vector.next_log = given_out.fold(next_log, Ord::max);
         for key in history.segments.keys() {
             if let ObjectKey::Segment(slot) = key
-                && slot.log >= head.vector.next_log
+                && slot.log >= next_log
                 && header.vector.logs.insert(slot.log, 0).is_none()
             {
                 // The floor to which the segments of the log will be lowered.

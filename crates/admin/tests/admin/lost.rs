@@ -214,12 +214,13 @@ async fn the_writes_of_tides_that_cannot_be_rebuilt_are_gathered_again() {
     let mut lost = vec![db.tide().await];
     db.push(joined, vec![incr("a", 2)]).await;
     lost.push(db.tide().await);
-    db.take_over().await;
+    let seal = db.take_over().await;
     db.push(2, vec![incr("a", 4)]).await;
     db.tide().await;
     db.push(1, vec![incr("a", 8)]).await;
     db.tide().await;
     db.lose(&lost).await;
+    db.lose(&[seal]).await;
     assert_eq!(db.named().await, lost);
 
     let remedies = db.repaired().await;
@@ -228,6 +229,36 @@ async fn the_writes_of_tides_that_cannot_be_rebuilt_are_gathered_again() {
     let is_lowered = |it: &Remedy| matches!(it, Remedy::Restamp { tide, .. } if *tide == after);
     assert!(remedies.len() == 4 && remedies[1..].iter().all(is_lowered), "{remedies:?}");
     assert!(db.export().await.unwrap() == db.expected());
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_tides_after_lost_ones_are_kept_with_the_order_of_their_writes() {
+    for has_takeover in [false, true] {
+        let mut db = TestDb::in_use().await;
+        db.push(1, vec![incr("a", 1), delete("k0005")]).await;
+        let joined = db.admit("london-3");
+        let mut lost = vec![db.tide().await];
+        db.push(joined, vec![incr("a", 2)]).await;
+        lost.push(db.tide().await);
+        if has_takeover {
+            db.take_over().await;
+        }
+        db.push(1, vec![delete("k0007"), delete("k0008")]).await;
+        db.tide().await;
+        db.push(2, vec![incr("k0005", 4), incr("k0007", 4)]).await;
+        db.tide().await;
+        db.push(2, vec![incr("k0008", 8)]).await;
+        let ungathered = db.tide().await;
+        db.lose(&lost).await;
+        db.lose(&[ungathered]).await;
+
+        let remedies = db.repaired().await;
+        let [Remedy::Replay { rows, .. }, Remedy::Restamp { .. }] = &remedies[..] else {
+            panic!("{remedies:?}")
+        };
+        assert_eq!(*rows, [row("a"), row("k0005"), row("k0008")].into());
+        assert!(db.export().await.unwrap() == db.expected());
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -124,7 +124,10 @@ impl World {
         let plans = self.plan_repair().await.unwrap_or_default();
         for key in self.needed_losses() {
             let remedy = plans.iter().find(|it| it.problem.key == key).map(|it| &it.remedy);
-            let gives_up = matches!(remedy, Some(Remedy::Truncate { .. } | Remedy::Blocked(_)));
+            let gives_up = matches!(
+                remedy,
+                Some(Remedy::Truncate { .. } | Remedy::Replay { .. } | Remedy::Blocked(_))
+            );
             match key {
                 ObjectKey::File(_) => self.context.network.put_back(key),
                 ObjectKey::Tide(..) if gives_up && !self.is_attested(key) => {

@@ -1,0 +1,161 @@
+//! Keeping the intact tides that follow a run of lost ones.
+//!
+//! The logs show which writes the lost tides held together, but not which tide held which. So they
+//! all go into the last of those tides, and the others are empty. No write then counts as having
+//! seen a delete that it had not seen. The later tides keep their numbers and their rows.
+//!
+//! A process may still hold one of the lost tides, and must not join the new ones onto it. So all
+//! are stored in a new term, which `truncate` begins.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::pin::pin;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use tidemark_bucket::format::{
+    Announcements, SendTiming, Slot, Tide, TideHeader, TideId, invariants,
+};
+use tidemark_bucket::log::slots_from;
+use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey};
+use tidemark_crdt::{RowKey, TideNo, gather};
+
+use super::rebuild::{decode_rows, deduce, read_between};
+use crate::Result;
+use crate::verify::{Content, History};
+
+const MAX_CONCURRENT_WRITES: usize = 16;
+
+/// The tides to store in the new term.
+pub(super) struct Replay {
+    /// The lost tides.
+    pub lost: RangeInclusive<TideNo>,
+    /// The rows that the lost tides may have changed.
+    pub rows: BTreeSet<RowKey>,
+    /// The terms of the lost tides and of those that are kept.
+    pub terms: Vec<Nonce>,
+    /// The last tide that is kept, as it will be in the new term.
+    pub last: TideHeader,
+    /// The header of the new term's first tide, while that is empty.
+    first: TideHeader,
+    /// The tide that stands for all the lost ones.
+    merged: Bytes,
+    /// The slot after the lost tides, in their term.
+    next: TideId,
+}
+
+impl Replay {
+    /// The replay into the term of `first`, if an intact tide follows the lost ones and the logs
+    /// explain it.
+    pub async fn plan(
+        bucket: &Bucket,
+        history: &History,
+        first: &TideHeader,
+    ) -> Result<Option<Self>> {
+        let (walk, term) = (&history.walk, history.walk.term());
+        let mut later = history.tides.range(walk.end()..=ObjectKey::Tide(term, TideNo::MAX));
+        let Some((&ObjectKey::Tide(_, tide), _)) =
+            later.find(|(_, content)| !matches!(content, Content::Damaged(_)))
+        else {
+            return Ok(None);
+        };
+        // If one of the lost slots held a seal, the tides behind it never counted.
+        if history.last_stored_tide() < tide - 1 {
+            return Ok(None);
+        }
+        let (next, mut terms) = (TideId { term, tide }, vec![term]);
+        let mut slots = pin!(slots_from(bucket, next, walk.terms.clone()));
+        let (mut after_lost, mut last) = (None, walk.head.clone());
+        while let Some(slot) = slots.next().await {
+            match slot {
+                Ok(Slot::Sealed(seal)) => terms.push(seal.successor),
+                Ok(Slot::Filled(tide))
+                    if invariants::check_succession(&last, &tide.header).is_ok() =>
+                {
+                    last = tide.header.clone();
+                    after_lost.get_or_insert(tide);
+                }
+                Ok(Slot::Filled(_)) | Err(BucketError::Corrupt { .. }) => break,
+                Err(error) => return Err(error.into()),
+            }
+        }
+        let Some(after_lost @ Tide { header, announcements, .. }) = &after_lost else {
+            return Ok(None);
+        };
+        let Some(logs) = read_between(bucket, &walk.head, header, &announcements.dropped).await?
+        else {
+            return Ok(None);
+        };
+        let deduced = deduce(&walk.head, first.term, header, &decode_rows(after_lost)?, &logs);
+        let Some((merged, mut writes)) = deduced else { return Ok(None) };
+        let rows =
+            writes.iter().flat_map(|(_, write)| &write.ops).map(|op| op.row.clone()).collect();
+        // Nothing says any more which proposals were accepted, except in the last lost tide.
+        let is_continuous = header.term == term && header.keys.remember >= walk.head.keys.remember;
+        writes.retain(|(_, it)| !it.is_proposal() || (is_continuous && it.seen + 1 == merged.tide));
+        let header = in_term_of(first, &merged);
+        Ok(Some(Self {
+            lost: first.tide..=merged.tide,
+            rows,
+            terms,
+            last: in_term_of(first, &last),
+            first: first.clone(),
+            merged: Tide::encode(&header, SendTiming::default(), gather(merged.tide, writes)),
+            next,
+        }))
+    }
+
+    /// Stores the tides, and the first one last: without it, nothing can lead to the term.
+    pub async fn store(&self, bucket: &Bucket) -> Result<()> {
+        let id = |tide| TideId { tide, ..self.first.id() };
+        let kept = slots_from(bucket, self.next, vec![self.next.term])
+            .try_filter_map(async |slot| {
+                Ok(if let Slot::Filled(tide) = slot { Some(tide) } else { None })
+            })
+            .take((self.last.tide - self.lost.end()) as usize);
+        let stores = kept.map(|tide| self.store_kept(bucket, tide));
+        let stored: Vec<_> = stores.buffered(MAX_CONCURRENT_WRITES).try_collect().await?;
+        if stored.last() != Some(&self.last.tide) {
+            return Err(BucketError::lost(self.next.key()).into());
+        }
+        let lost = stream::iter(self.lost.clone().rev()).map(Ok);
+        lost.try_for_each(|tide| {
+            let header = TideHeader { tide, acknowledged: tide - 1, ..self.first.clone() };
+            let bytes = match tide == *self.lost.end() {
+                true => self.merged.clone(),
+                false => Tide::encode(&header, SendTiming::default(), std::iter::empty()),
+            };
+            store_tide(bucket, id(tide), bytes)
+        })
+        .await
+    }
+
+    async fn store_kept(&self, bucket: &Bucket, tide: Result<Tide, BucketError>) -> Result<TideNo> {
+        let tide = tide?;
+        let (header, rows) = (in_term_of(&self.first, &tide.header), decode_rows(&tide)?);
+        let dropped = tide.announcements.dropped;
+        let announcements = Announcements { dropped, ..SendTiming::default().into() };
+        let bytes =
+            Tide::encode(&header, announcements, rows.iter().map(|(key, row)| (key, row.clone())));
+        store_tide(bucket, header.id(), bytes).await.map(|()| header.tide)
+    }
+}
+
+/// Stores a tide and its copy.
+pub(super) async fn store_tide(bucket: &Bucket, id: TideId, bytes: Bytes) -> Result<()> {
+    bucket.put(id.key(), bytes.clone()).await?;
+    bucket.put(ObjectKey::TideCopy(id.tide, id.term), bytes).await?;
+    Ok(())
+}
+
+/// `header` in the term that begins with `first`. The floors and the tidemark stay below that term,
+/// since the segments that are not gathered yet may be lowered to the tide before it.
+fn in_term_of(first: &TideHeader, header: &TideHeader) -> TideHeader {
+    let TideHeader { term, gatherer, lineage, tidemark, .. } = first.clone();
+    let acknowledged = header.tide - 1;
+    let mut header =
+        TideHeader { term, gatherer, lineage, tidemark, acknowledged, ..header.clone() };
+    header.clock_is_current = false;
+    header.owners.values_mut().for_each(|owner| owner.floor = owner.floor.min(first.tide - 1));
+    header
+}
