@@ -8,8 +8,11 @@
 The size of keys and values no longer matters.
 
 That record has a limit too, since a log that waits for `repair` holds the tidemark back for any time. It is a tenth of `--memory` and at least 32 MiB, or 600,000 operations.
-Beyond that the oldest are forgotten, with a warning that names them. The alternative was to refuse writes for the sake of a log line.
+Beyond that the oldest go into a Bloom filter (`own_log/summary.rs`), which never misses a write. Its log line names a range of segments, and says `at_most`.
+It can count too many: a write just before the delete's `seen`, a write that two deletes overrule, or, beyond about four million summarized operations, a row that was not written.
+An exact count in bounded memory would mean refusing writes, so one lost segment would in time stop every busy replica.
 
-**The test** is the scenario `an_overruled_write_is_counted_although_its_replica_has_been_busy_since`.
+**The tests** are the scenario `an_overruled_write_is_counted_although_its_replica_has_been_busy_since`,
+and `overruled_writes_are_reported_although_more_have_come_since_than_memory_holds` of the own log.
 
-**The cost.** One more insertion into a tree for each operation, and up to 32 MiB in place of 8. Neither was measured.
+**The cost.** One more insertion into a tree for each operation, and up to 32 MiB in place of 8, and half as much again for the filter. Neither was measured.

@@ -8,6 +8,7 @@
 
 mod ended;
 mod overruled;
+mod summary;
 #[cfg(test)]
 mod tests;
 
@@ -27,6 +28,7 @@ use tokio::time::Instant;
 
 pub(crate) use self::ended::EndedSegments;
 use self::overruled::{RowHash, WrittenRows};
+use self::summary::Summary;
 use super::overlay::{Overlay, OwnOp};
 
 /// The memory that an operation takes here, besides its text.
@@ -128,6 +130,8 @@ pub(crate) struct OwnLog {
     last_with_writes: Seq,
     overlay: Overlay,
     written: WrittenRows,
+    /// The writes before `oldest` that a delete may still overrule.
+    summary: Summary,
     uncovered_memory: usize,
     /// How many operations the covered segments in `segments` had.
     covered_ops: usize,
@@ -151,6 +155,7 @@ impl OwnLog {
             last_with_writes: 0,
             overlay: Overlay::default(),
             written: WrittenRows::default(),
+            summary: Summary::default(),
             uncovered_memory: 0,
             covered_ops: 0,
             min_push_gap: Duration::ZERO,
@@ -365,15 +370,17 @@ impl OwnLog {
             .and_then(|it| it.included_in)
             .is_some_and(|at| at <= header.tidemark)
         {
-            self.forget_oldest();
+            self.forget_oldest(|_| ());
         }
+        self.summary.forget_upto(header.tidemark);
         assert!(self.oldest <= self.covered + 1, "a segment that no tide covers was forgotten");
     }
 
-    /// Forgets the oldest segment, which a tide must have covered.
-    fn forget_oldest(&mut self) {
+    /// Forgets the oldest segment, which a tide must have covered. Calls `on_write` with the row of
+    /// each write in it that a delete could overrule.
+    fn forget_oldest(&mut self, on_write: impl FnMut(RowHash)) {
         let segment = self.segments.pop_front().expect("a covered segment is remembered");
-        self.written.forget(&segment.rows, self.oldest);
+        self.written.forget(&segment, self.oldest, on_write);
         self.covered_ops -= segment.rows.len();
         self.oldest += 1;
     }

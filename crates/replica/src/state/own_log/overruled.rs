@@ -4,14 +4,15 @@
 //! The log and the metric that come from here are for operators, and affect no data.
 //!
 //! That can happen until the tidemark has passed the write, which takes a minute if a replica has
-//! died. So the log keeps a few bytes for each operation, and not the operation itself.
+//! died. So the log keeps a few bytes for each operation, and not the operation itself. If even that
+//! is too much, the oldest go into a [summary](super::summary).
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_crdt::{Change, Dot, GATHERER_LOG, RowKey, Seq, Tombstone, Write};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::OwnLog;
+use super::{OwnLog, OwnSegment};
 
 /// About the memory that an operation takes in [`WrittenRows`] and in its segment's list of rows.
 const WRITTEN_OP_MEMORY: usize = 56;
@@ -57,11 +58,16 @@ impl WrittenRows {
         }
     }
 
-    /// Forgets the segment `seq`, whose rows [`Self::add`] has listed in `rows`.
-    pub fn forget(&mut self, rows: &[RowHash], seq: Seq) {
-        for &row in rows {
-            let first = self.0.range(Written::first(row, seq)..).next().copied();
-            self.0.remove(&first.expect("each listed row has an entry"));
+    /// Forgets `segment`, which is number `seq`. Calls `on_write` for each entry that is neither a
+    /// delete nor reported already.
+    pub fn forget(&mut self, segment: &OwnSegment, seq: Seq, mut on_write: impl FnMut(RowHash)) {
+        for &row in &segment.rows {
+            let first = self.0.range(Written::first(row, seq)..).next();
+            let first = *first.expect("each listed row has an entry");
+            self.0.remove(&first);
+            if !first.is_delete && !segment.overruled.contains(&first.index) {
+                on_write(row);
+            }
         }
     }
 
@@ -74,24 +80,22 @@ impl WrittenRows {
 impl OwnLog {
     /// Whether [`Self::report_overruled`] may have something to report for `key`.
     pub fn has_written(&self, key: &[u8]) -> bool {
-        self.written.of(key).next().is_some()
+        !self.summary.is_empty() || self.written.of(key).next().is_some()
     }
 
-    /// Forgets the oldest covered segments while their record takes more than `budget` bytes. A log
-    /// that waits for `repair` can hold the tidemark back for any time.
+    /// Summarizes the oldest covered segments once their record takes more than `budget` bytes. The
+    /// summary takes half as much again. A log that waits for `repair` can hold the tidemark back
+    /// for any time.
     pub fn limit_remembered(&mut self, budget: usize) {
         if self.covered_ops * WRITTEN_OP_MEMORY <= budget {
             return;
         }
+        let (first, mut included_in, mut rows) = (self.oldest, 0, Vec::new());
         while self.covered_ops * WRITTEN_OP_MEMORY > budget / 16 * 15 {
-            self.forget_oldest();
+            included_in = self.segments[0].included_in.expect("the oldest segments are covered");
+            self.forget_oldest(|row| rows.push(row));
         }
-        let (log, before_seq) = (self.id, self.oldest);
-        tracing::warn!(
-            log,
-            before_seq,
-            "a delete that overrules these writes will not be reported"
-        );
+        self.summary.add(first..=self.oldest - 1, included_in, rows, budget / 2);
     }
 
     /// Logs each write to `key` that a new tide's `tombstone` overrules, and counts them.
@@ -125,7 +129,21 @@ impl OwnLog {
             let (row, log) = (RowKey::from_bytes(key).ok(), self.id);
             tracing::info!(?row, log, seq, writes, "a concurrent delete overruled a write");
         }
-        by_segment.values().sum()
+        let mut count = by_segment.values().sum();
+        // An ordinary delete of this log comes after all its summarized writes.
+        let summarized = self.summary.writes_after(xxh3_64(key), tombstone.min_seen);
+        for (seqs, writes) in summarized.filter(|_| has_other_deletes) {
+            let (row, log) = (RowKey::from_bytes(key).ok(), self.id);
+            tracing::info!(
+                ?row,
+                log,
+                ?seqs,
+                at_most = writes,
+                "a concurrent delete overruled a write"
+            );
+            count += writes;
+        }
+        count
     }
 
     /// The last write of this log that is among the deletes of `key` in a new tide's `tombstone`. A

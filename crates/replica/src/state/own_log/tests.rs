@@ -77,6 +77,41 @@ fn each_of_many_overruled_writes_is_reported_once() {
     assert_eq!(log.report_overruled(row().as_bytes(), Tombstone { tide: 3, ..delete }), 0);
 }
 
+#[test]
+fn overruled_writes_are_reported_although_more_have_come_since_than_memory_holds() {
+    const BUDGET: usize = 1 << 20;
+    let incr = |row| Op { row, change: Change::Incr { field: "n".into(), by: 1 } };
+    let other = |tide, n| RowKey::new("t", &format!("{tide}-{n}")).unwrap();
+    let (mut log, mut next) = (OwnLog::new(1), TideHeader::clone(&header(1)));
+    for tide in 2..100 {
+        let applied = header(tide - 1);
+        if tide < 5 {
+            log.append(vec![incr(row())], ordinary, &applied, 0);
+        }
+        log.append((0..1000).map(|n| incr(other(tide, n))).collect(), ordinary, &applied, 0);
+        next.tide = tide;
+        next.vector.logs.insert(1, cut(&mut log, tide - 1).0);
+        log.on_tide_applied(&next);
+        log.limit_remembered(BUDGET);
+    }
+    assert!(log.oldest > 70, "most segments have been summarized");
+
+    let delete = Tombstone { tide: 100, log: 2, other_tide: 0, min_seen: 1 };
+    let mut report = |row: RowKey, delete| match log.has_written(row.as_bytes()) {
+        true => log.report_overruled(row.as_bytes(), delete),
+        false => 0,
+    };
+    assert_eq!(report(row(), Tombstone { min_seen: 20, ..delete }), 0, "it had seen them");
+    assert_eq!(report(row(), Tombstone { log: 1, ..delete }), 0, "it follows them in this log");
+    assert_eq!(report(row(), delete), 3);
+    assert!((2..100).all(|tide| report(other(tide, 7), delete) == 1));
+    assert!((2..100).all(|tide| report(other(tide, 1000), delete) == 0));
+
+    next.tidemark = next.tide;
+    log.on_tide_applied(&next);
+    assert!(log.summary.is_empty());
+}
+
 /// Applying all the row's operations for each of these calls would take minutes.
 #[test]
 fn a_row_that_is_read_after_each_of_many_writes() {
