@@ -9,13 +9,18 @@ nine tenths of them is counted, and a jump is ignored. When that would not keep 
 
 Taking the age from 404s alone would be simpler, but every replica would need about two more requests a second, even from a store that throttles.
 
-A 404 is still trusted for 2.5 s without a look at the manifest (rule R2). With a `keep` shorter than that, the slot may have been swept, and the age can be wrong by that much.
+A 404 is still trusted for 2.5 s without a look at the manifest (rule R2). With a short `keep` the slot could have been swept by then. So a 404 is also
+checked if the reader's age has reached the time for which tides are kept, which is 2 s at least.
 
-**The test** is `a_reader_knows_its_age_after_tides_were_slow_to_store_for_a_while`, of the tide reader.
+**The tests** are `a_reader_knows_its_age_after_tides_were_slow_to_store_for_a_while`, `a_slot_that_was_swept_during_a_short_pause_does_not_make_a_reader_current`
+and `a_healthy_reader_is_never_stale_whatever_the_gap_and_the_distance`, of the tide reader.
 
 **The cost.** `age_ms` is now an upper bound. In one small fleet its median rose from 173 to 289 ms in US-East, and from 418 to 519 ms in Sydney, and it stayed under 700 ms.
 A replica sends up to 3.5 more HEADs a second, if it is far from the bucket and the gaps are stretched.
 The number on a healthy fleet was not measured.
 
-**Changed tests.** The simulator's oracle allowed an age to be wrong by 3 s. It now allows 100 ms, unless the next tide has been swept.
+**Changed tests.** The simulator's oracle allowed an age to be wrong by 3 s. It now allows 100 ms.
 The two unit tests of `cut_time.rs` expect nine tenths of the elapsed time, which is the more cautious bound.
+
+An independent review found both at least as strict as before. The oracle rejects every answer that it rejected, and more. The unit tests make the same
+calls and still compare for equality, and the `now` that they pass is too late to hide a bound that moves into the future.

@@ -56,6 +56,10 @@ pub const CUT_OFF_TIMEOUT: Duration = Duration::from_millis(1500);
 pub const VERIFY_404_AFTER: Duration = Duration::from_millis(1300);
 /// After this long without a tide or such a check, a 404 no longer shows that a reader is current.
 pub const TRUST_404_FOR: Duration = Duration::from_millis(2500);
+/// Tides are kept this long even if `keep` is shorter. A distant reader that starts from a manifest
+/// needs a few round trips to reach the newest tide, and would resync for ever if the tides on its
+/// way were deleted sooner.
+pub const MIN_TIDE_RETENTION: Duration = Duration::from_secs(2);
 
 // Failure detection and takeover. A *silence* is a time in which probes find the next slot free.
 

@@ -169,6 +169,11 @@ impl Schedule {
         self.end_wanted_at = now;
     }
 
+    /// When the probe that found the last delivered entry was sent.
+    pub fn last_found(&self) -> Ms {
+        self.last_found
+    }
+
     /// A HEAD of the first slot that should be free `now`. Each such probe that has hit since the
     /// last miss adds one slot, because the reader is further behind than it estimates.
     pub fn probe_ahead(&mut self, now: Ms) -> Option<Probe> {

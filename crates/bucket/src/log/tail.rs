@@ -132,6 +132,12 @@ impl<T: Entry> Tail<T> {
         self.schedule.head()
     }
 
+    /// When the probe that found the last entry was sent. A [`Found::Nothing`] may be older, since
+    /// several slots are probed at once.
+    pub(super) fn last_found_at(&self) -> Option<Instant> {
+        self.instant(self.schedule.last_found())
+    }
+
     /// Requests a [`Found::Nothing`], which the tail of a steady log would otherwise never return.
     /// Its time will be at least the one returned here.
     pub fn find_end(&mut self) -> Instant {

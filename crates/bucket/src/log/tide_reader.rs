@@ -28,7 +28,9 @@ use super::holes::{check_same_chain, examine_damaged_slot};
 use super::seal::{check_not_fenced, check_seal_unchanged};
 use super::{Found, FreeSlot, Log, Tail, examine_free_slot, read_slot};
 use crate::format::{Manifest, Seal, SendTiming, Tide, TideHeader, TideId, invariants};
-use crate::timing::{MAX_FRESH_AGE, MAX_PROBE_INTERVAL, TRUST_404_FOR, VERIFY_404_AFTER};
+use crate::timing::{
+    MAX_FRESH_AGE, MAX_PROBE_INTERVAL, MIN_TIDE_RETENTION, TRUST_404_FOR, VERIFY_404_AFTER,
+};
 use crate::{Bucket, Error, Nonce, ObjectKey, Result, Task};
 
 /// The range of the limit on the tides that are fetched at once. Each needs a connection of its
@@ -237,6 +239,13 @@ impl TideReader {
         self.progress.borrow().current_at.is_none_or(|at| at.elapsed() > TRUST_404_FOR)
     }
 
+    /// Whether there has been time for the next tide to be stored, folded and swept.
+    fn may_next_be_swept(&self) -> bool {
+        let keep = self.bucket.known_manifest().map(|(manifest, _)| manifest.settings.keep);
+        let retention = keep.unwrap_or_default().max(MIN_TIDE_RETENTION);
+        self.progress.borrow().current_at.is_none_or(|at| at.elapsed() >= retention)
+    }
+
     /// How many tides a successor can have stored between its seal and this reader's next request.
     fn tides_in_round_trip(&self) -> u64 {
         let Progress { send_timing, header, .. } = &*self.progress.borrow();
@@ -303,7 +312,8 @@ impl TideReader {
             }
             Found::Nothing(sent_at) if Some(sent_at) <= self.suspended_at => None,
             Found::Nothing(sent_at) => {
-                let unverified_for = self.verified_at.map_or(Duration::MAX, |at| sent_at - at);
+                let unverified_for = (self.verified_at.filter(|_| !self.may_next_be_swept()))
+                    .map_or(Duration::MAX, |at| sent_at - at);
                 if unverified_for > VERIFY_404_AFTER {
                     let Progress { header, term, .. } = self.progress.borrow().clone();
                     self.start_fence_check();
@@ -325,8 +335,11 @@ impl TideReader {
                     let max_interval = MAX_PROBE_INTERVAL + latency;
                     let unbroken =
                         progress.silence.filter(|&(_, last)| sent_at - last <= max_interval);
-                    progress.silence =
-                        Some((unbroken.map_or(sent_at, |(first, _)| first), sent_at));
+                    // A probe that ran ahead of the last tide says nothing about the gatherer.
+                    let began = self.tail.last_found_at().map_or(sent_at, |at| at.max(sent_at));
+                    progress.silence = Some(
+                        unbroken.map_or((began, began), |(first, last)| (first, last.max(sent_at))),
+                    );
                     progress.current_at = progress.current_at.max(trusted.then_some(sent_at));
                 });
                 trusted.then_some(Step::Current)

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_bucket::format::{File, Manifest, Retained, Retention};
+use tidemark_bucket::timing::MIN_TIDE_RETENTION;
 use tidemark_bucket::{FileName, ObjectKey};
 use tidemark_crdt::TideNo;
 use tokio::time::Instant;
@@ -16,10 +17,6 @@ use tokio::time::Instant;
 /// is many times its size. Beyond this share of the snapshot, the oldest are deleted before `keep`.
 const REPLACED_SHARE: f64 = 0.4;
 const REPLACED_ALWAYS_KEPT: u64 = 32 << 20;
-/// Tides are kept this long even if `keep` is shorter. A distant reader that starts from a manifest
-/// needs a few round trips to reach the newest tide, and would resync for ever if the tides on its
-/// way were deleted sooner.
-const MIN_TIDE_RETENTION: Duration = Duration::from_secs(2);
 /// Replaced files are kept this long even if `keep` is shorter. A distant read can take seconds,
 /// and restarts if one of its files is deleted. This is the default timeout of a read.
 const MIN_FILE_RETENTION: Duration = Duration::from_secs(5);

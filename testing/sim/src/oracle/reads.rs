@@ -12,9 +12,6 @@ use super::{Oracle, Violation, WriteSet, bail, ensure};
 
 /// How much staler a read may be than it says. A tide's send time is that of its tick.
 const MAX_AGE_ERROR: Duration = Duration::from_millis(100);
-/// The same once the next tide has been swept. A replica trusts a 404 for a while before it
-/// verifies that 404.
-const MAX_AGE_ERROR_IF_SWEPT: Duration = Duration::from_secs(3);
 
 /// A client's call, and what was known when it was sent.
 #[derive(Clone)]
@@ -87,9 +84,7 @@ impl Oracle {
         // A lost tide that is put back looks like one that has just been stored.
         if let Some(next) = self.tide(tide + 1).filter(|_| self.tally.lost_objects == 0) {
             let (behind, age) = (asked.at.saturating_duration_since(next.stored), answer.age);
-            let is_swept = self.swept.contains(&next.header.id().key());
-            let error = if is_swept { MAX_AGE_ERROR_IF_SWEPT } else { MAX_AGE_ERROR };
-            let is_true = behind <= age + error;
+            let is_true = behind <= age + MAX_AGE_ERROR;
             ensure!(is_true, Age, "a read at tide {tide} is {behind:?} behind, and says {age:?}");
         }
         let (got, expected) = (&answer.value, expect(self, &shown));

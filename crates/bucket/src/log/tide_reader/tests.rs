@@ -129,3 +129,91 @@ async fn a_reader_knows_its_age_after_tides_were_slow_to_store_for_a_while() {
         assert!(error.is_zero(), "tide {} was not the newest, by {error:?}", header.tide);
     }
 }
+
+/// Reads until `duration` has passed.
+async fn read_for(reader: &mut TideReader, duration: Duration) {
+    let end = Instant::now() + duration;
+    while tokio::time::timeout_at(end, reader.next()).await.is_ok() {}
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slot_that_was_swept_during_a_short_pause_does_not_make_a_reader_current() {
+    let bucket = Bucket::new(Arc::new(InMemory::new()), Env::system(1));
+    crate::init(&bucket, Settings { keep: Duration::ZERO, ..Settings::default() }).await.unwrap();
+    let manifest = bucket.manifest().await.unwrap();
+    let first = manifest.value.header.clone();
+    let mut reader = TideReader::new(bucket.clone(), first.clone());
+    assert!(matches!(reader.next().await, Step::Current));
+
+    // While the reader is paused, the next tide is stored, folded and swept.
+    let stored_at = Instant::now();
+    let header = TideHeader { tide: 2, ..TideHeader::clone(&first) };
+    let mut next = Manifest { header: header.into(), ..Manifest::clone(&manifest.value) };
+    next.runs[0].span.upto = 2;
+    bucket.swap_manifest(&manifest, next).await.unwrap().unwrap();
+    sleep(MIN_TIDE_RETENTION).await;
+    while !matches!(reader.next().await, Step::Resync(_)) {
+        assert!(reader.progress.borrow().current_at <= Some(stored_at));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_healthy_reader_is_never_stale_whatever_the_gap_and_the_distance() {
+    let gaps = [10, 50, 70, 133, 200, 289, 291, 320, 400, 500];
+    for (gap_ms, distance_ms) in gaps.into_iter().flat_map(|gap| [2, 90, 220].map(|it| (gap, it))) {
+        let (store, env) = (InMemory::new(), Env::system(1));
+        let near = Bucket::new(Arc::new(store.clone()), env.clone());
+        crate::init(&near, Settings::default()).await.unwrap();
+        let first = near.manifest().await.unwrap().value.header.clone();
+        let wait_get_per_call = Duration::from_millis(distance_ms);
+        let config = ThrottleConfig { wait_get_per_call, ..Default::default() };
+        let far = Bucket::new(Arc::new(ThrottledStore::new(store, config)), env.clone());
+        let mut reader = TideReader::new(far, first.clone()).keeping_fresh();
+        let _gathering = env.spawn(async move {
+            for tide in 2.. {
+                let header = TideHeader { tide, acknowledged: tide - 1, ..(*first).clone() };
+                let at_ms = tide * u64::from(gap_ms);
+                let timing = SendTiming { at_ms, gap_ms, steady: true, ..Default::default() };
+                let bytes = Tide::encode(&header, timing, [].into_iter());
+                near.put(header.id().key(), bytes).await.unwrap();
+                sleep(Duration::from_millis(gap_ms.into())).await;
+            }
+        });
+        read_for(&mut reader, Duration::from_secs(5)).await;
+        for _ in 0..3000 {
+            read_for(&mut reader, Duration::from_millis(10)).await;
+            let age = reader.progress.borrow().current_at.unwrap().elapsed();
+            assert!(age <= MAX_FRESH_AGE, "{age:?} at a gap of {gap_ms} ms, {distance_ms} ms away");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silence_does_not_begin_before_the_last_tide_was_stored() {
+    let (store, env) = (InMemory::new(), Env::system(1));
+    let near = Bucket::new(Arc::new(store.clone()), env.clone());
+    crate::init(&near, Settings::default()).await.unwrap();
+    let first = near.manifest().await.unwrap().value.header.clone();
+    let store_tide = async |tide| {
+        let header = TideHeader { tide, ..TideHeader::clone(&first) };
+        let at_ms = tide * u64::from(GAP_MS);
+        let timing = SendTiming { at_ms, gap_ms: GAP_MS, steady: true, ..Default::default() };
+        near.put(header.id().key(), Tide::encode(&header, timing, [].into_iter())).await.unwrap();
+    };
+    // A reader that is catching up probes many slots beyond the end of the log.
+    for tide in 2..10 {
+        store_tide(tide).await;
+    }
+    let wait_get_per_call = Duration::from_millis(80);
+    let far =
+        ThrottledStore::new(store, ThrottleConfig { wait_get_per_call, ..Default::default() });
+    let mut reader = TideReader::new(Bucket::new(Arc::new(far), env), first.clone());
+    for tide in 10..16 {
+        read_for(&mut reader, Duration::from_millis(GAP_MS.into())).await;
+        store_tide(tide).await;
+    }
+    let stored_at = Instant::now();
+    read_for(&mut reader, Duration::from_secs(1)).await;
+    let (began, _) = reader.progress.borrow().silence.unwrap();
+    assert!(began + wait_get_per_call >= stored_at, "{:?} early", stored_at - began);
+}
