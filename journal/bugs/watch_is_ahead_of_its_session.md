@@ -17,3 +17,5 @@ An event can still be older than a read that came before it, since it may have w
 **The cost.** About 45 bytes in each event. A call may wait until its replica has caught up with the watch's. Neither was measured.
 
 **Changed tests.** `without_rows_a_change_has_only_its_key_and_version` expects the new field.
+
+An independent review found it as strict as before: it still compares the whole event, and the listener checks every `session` against the event's `id`.

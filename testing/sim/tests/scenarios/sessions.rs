@@ -7,8 +7,8 @@ use tidemark_sim::{Cut, Level, Node, Plan, Request, World, simulate};
 use tokio::time::sleep;
 
 use crate::{
-    all_ready, check_each, delete, key, millis, regions, run_scenario, secs, set, short_timers,
-    shows,
+    all_ready, check_each, delete, expect, key, millis, regions, run_scenario, secs, set,
+    short_timers, shows,
 };
 
 #[test]
@@ -170,5 +170,44 @@ fn a_write_in_a_new_log_has_seen_the_delete_that_the_sealed_log_showed() {
         world.converge().await?;
         assert!(shows(world, us_east, "S1").await);
         Ok(())
+    });
+}
+
+#[test]
+fn a_replica_that_shows_a_sealed_log_saves_again_although_the_bucket_lost_its_segment() {
+    for has_compactors in [true, false] {
+        run_scenario(Plan::default(), async |world| {
+            let [us_east, ..] = regions(world);
+            all_ready(world).await?;
+            world.compactors.iter().for_each(Node::kill);
+            sleep(millis(200)).await;
+            let lost = world.client().write(us_east, set("lost", "booked")).await.unwrap().position;
+            sleep(millis(200)).await;
+            world.seal(lost.log);
+            world.lose(ObjectKey::Segment(lost));
+            world.client().write(us_east, set("refused", "booked")).await.unwrap_err();
+            world.compactors.iter().filter(|_| has_compactors).for_each(Node::start);
+            expect(world, secs(10), "it has a new log", || us_east.home().is_some()).await?;
+            assert!(shows(world, us_east, "lost").await);
+            world.quiesce().await
+        });
+    }
+}
+
+#[test]
+fn a_replica_stops_showing_a_sealed_log_when_it_resyncs_past_it() {
+    run_scenario(short_timers(), async |world| {
+        let [us_east, london, _] = regions(world);
+        all_ready(world).await?;
+        us_east.lose_requests(|it| matches!(it, Request::Get { key: ObjectKey::Tide(..), .. }));
+        let mut client = world.client();
+        world.seal(client.write(us_east, set("S1", "booked")).await.unwrap().position.log);
+        world.client().write(us_east, set("refused", "booked")).await.unwrap_err();
+        client.write(london, delete("S1")).await.unwrap();
+        sleep(secs(20)).await;
+        us_east.reconnect();
+        expect(world, secs(10), "it has a new log", || us_east.home().is_some()).await?;
+        assert!(!shows(world, us_east, "S1").await);
+        world.quiesce().await
     });
 }
