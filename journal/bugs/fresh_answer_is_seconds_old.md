@@ -6,6 +6,9 @@
 
 **The fix.** The age now comes only from 404s, carried forward by the send times of later tides (`log/cut_time.rs`). Those are another machine's, so only
 nine tenths of them is counted, and a jump is ignored. When that would not keep the replica fresh until the next tide, it sends one HEAD for a slot that should be free.
+If the gap is 200 ms or more it also probes the slot before, and it fetches at once the tides that these HEADs find. Otherwise a far replica that had just started could call itself stale.
+It still does, by up to 0.15 s, in 4 of 600 seeds of `a_replica_that_starts_while_the_tides_stall_stays_up_to_date`, while its estimate of the delay is poor.
+Choosing the two slots by the round trip instead was tried, and was worse: 15 of 600.
 
 Taking the age from 404s alone would be simpler, but every replica would need about two more requests a second, even from a store that throttles.
 
@@ -16,7 +19,7 @@ checked if the reader's age has reached the time for which tides are kept, which
 and `a_healthy_reader_is_never_stale_whatever_the_gap_and_the_distance`, of the tide reader.
 
 **The cost.** `age_ms` is now an upper bound. In one small fleet its median rose from 173 to 289 ms in US-East, and from 418 to 519 ms in Sydney, and it stayed under 700 ms.
-A replica sends up to 3.5 more HEADs a second, if it is far from the bucket and the gaps are stretched.
+A replica sends up to 7 more HEADs a second, if it is far from the bucket and the gaps are stretched.
 The number on a healthy fleet was not measured.
 
 **Changed tests.** The simulator's oracle allowed an age to be wrong by 3 s. It now allows 100 ms.

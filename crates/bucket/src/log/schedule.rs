@@ -33,6 +33,8 @@ const READER_JITTER: Ms = 6.0;
 const MAX_PROBES_IN_FLIGHT: usize = 6;
 const MIN_CONGESTION_WINDOW: f64 = 2.0;
 const SLOTS_PER_CALIBRATION: u64 = 8;
+/// From this gap on, one more gap of age can make a far reader stale.
+const LONG_GAP: Ms = 200.0;
 /// After this many calibration probes in a row have hit, the next is a *lag check*. It is sent so
 /// early that it must miss, unless the reader has fallen behind without noticing.
 const HITS_BEFORE_LAG_CHECK: u32 = 3;
@@ -50,6 +52,16 @@ pub(super) enum Probe {
     Calibrate(u64),
     /// A HEAD of this slot that should miss, and so show how new the entries before it are.
     Ahead(u64),
+    /// A HEAD of the slot before one of [`Probe::Ahead`], which shows the same sooner if it misses.
+    Nearer(u64),
+}
+
+impl Probe {
+    pub fn slot(self) -> u64 {
+        let (Self::Fetch(slot) | Self::Calibrate(slot) | Self::Ahead(slot) | Self::Nearer(slot)) =
+            self;
+        slot
+    }
 }
 
 /// The probes of one slot. All times are those at which probes were sent.
@@ -85,6 +97,8 @@ pub(super) struct Schedule {
     has_calibration_miss: bool,
     /// How many of [`Probe::Ahead`] in a row have hit.
     hits_ahead: u64,
+    /// The last slot in which one of those, or of [`Probe::Nearer`], has found an entry.
+    filled_ahead: Option<u64>,
     slots: BTreeMap<u64, SlotProbes>,
     /// How many slots, from `head` on, may be probed.
     window: u64,
@@ -118,6 +132,7 @@ impl Schedule {
             calibration_hits: 0,
             has_calibration_miss: false,
             hits_ahead: 0,
+            filled_ahead: None,
             slots: BTreeMap::new(),
             window: 1,
             max_window,
@@ -176,13 +191,27 @@ impl Schedule {
 
     /// A HEAD of the first slot that should be free `now`. Each such probe that has hit since the
     /// last miss adds one slot, because the reader is further behind than it estimates.
-    pub fn probe_ahead(&mut self, now: Ms) -> Option<Probe> {
-        let expected = self.expected_send(self.head)? + self.delay.fetch_delay()?;
-        let overdue = ((now + 2.0 * self.jitter() - expected) / self.gap()).ceil() as u64;
+    ///
+    /// That errs towards a later slot, whose miss helps only a gap later. So if the gap is long, the
+    /// slot before it is probed too.
+    pub fn probe_ahead(&mut self, now: Ms) -> Vec<Probe> {
+        let Some((sent, delay)) = self.expected_send(self.head).zip(self.delay.fetch_delay())
+        else {
+            return Vec::new();
+        };
+        let overdue = ((now + 2.0 * self.jitter() - sent - delay) / self.gap()).ceil() as u64;
         let ahead = overdue.saturating_add(self.hits_ahead);
-        let slot = (ahead < self.max_window).then(|| self.head + ahead)?;
-        self.slots.entry(slot).or_default();
-        Some(Probe::Ahead(slot))
+        let mut probes = Vec::new();
+        if ahead < self.max_window {
+            probes.push(Probe::Ahead(self.head + ahead));
+            if ahead > 0 && self.gap() >= LONG_GAP {
+                probes.push(Probe::Nearer(self.head + ahead - 1));
+            }
+        }
+        for probe in &probes {
+            self.slots.entry(probe.slot()).or_default();
+        }
+        probes
     }
 
     /// Calls `send` for each probe that is due, and returns when the next one will be.
@@ -300,6 +329,10 @@ impl Schedule {
         if probes.is_fetched || probes.in_flight >= max_in_flight {
             return None;
         }
+        // An entry that is known to be there does not wait for the estimate.
+        if Some(slot) <= self.filled_ahead && probes.sent[0].is_none() {
+            return Some(Ms::NEG_INFINITY);
+        }
         let due = self.due(slot).unwrap_or(Ms::NEG_INFINITY);
         // To see the end of the log, ask for every slot that may exist, and for one more.
         if self.end_seen_at < self.end_wanted_at && probes.sent[0] < Some(self.end_wanted_at) {
@@ -346,9 +379,12 @@ impl Schedule {
     /// Records the answer to `probe`, which was sent at `sent`. For a hit, the caller should move
     /// `sent` later by any time that the request may have spent waiting for a connection.
     pub fn on_answer(&mut self, probe: Probe, sent: Ms, is_present: bool) {
-        let (Probe::Fetch(slot) | Probe::Calibrate(slot) | Probe::Ahead(slot)) = probe;
+        let slot = probe.slot();
         if probe == Probe::Ahead(slot) {
             self.hits_ahead = if is_present { self.hits_ahead + 1 } else { 0 };
+        }
+        if is_present && matches!(probe, Probe::Ahead(_) | Probe::Nearer(_)) {
+            self.filled_ahead = self.filled_ahead.max(Some(slot));
         }
         if probe == Probe::Calibrate(slot) {
             self.calibration_hits = if is_present { self.calibration_hits + 1 } else { 0 };

@@ -146,11 +146,11 @@ impl<T: Entry> Tail<T> {
         self.instant(now).unwrap_or(self.origin)
     }
 
-    /// Sends one HEAD for the first slot that should still be free. If it is, a [`Found::Nothing`]
+    /// Sends a HEAD for the first slot that should still be free. If it is, a [`Found::Nothing`]
     /// follows the entries before it. Unlike [`Self::find_end`], this fetches no entry twice.
     pub(super) fn probe_ahead(&mut self) {
         let now = self.now();
-        if let Some(probe) = self.schedule.probe_ahead(now) {
+        for probe in self.schedule.probe_ahead(now) {
             self.requests.push(request(&self.bucket, self.log, &self.permits, probe, now));
         }
     }
@@ -344,7 +344,7 @@ fn request<T: Entry>(
             Probe::Fetch(slot) => {
                 Answer::Fetched { slot, result: read_slot(&bucket, log.slot(slot)).await }
             }
-            Probe::Calibrate(slot) | Probe::Ahead(slot) => {
+            Probe::Calibrate(slot) | Probe::Ahead(slot) | Probe::Nearer(slot) => {
                 Answer::Checked { probe, result: bucket.head(log.slot(slot)).await }
             }
         };

@@ -102,7 +102,7 @@ impl Run {
             while let Some((sent, probe)) =
                 in_flight.pop_front_if(|(sent, _)| *sent + 2 * one_way <= now)
             {
-                let (Probe::Fetch(slot) | Probe::Calibrate(slot) | Probe::Ahead(slot)) = probe;
+                let slot = Probe::slot(probe);
                 let entry = entries.get(slot as usize);
                 let is_present = entry.is_some_and(|entry| entry.0 <= sent + one_way);
                 schedule.on_answer(probe, sent as Ms, is_present);
