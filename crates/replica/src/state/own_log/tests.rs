@@ -86,9 +86,9 @@ fn overruled_writes_are_reported_although_more_have_come_since_than_memory_holds
     for tide in 2..100 {
         let applied = header(tide - 1);
         if tide < 5 {
-            log.append(vec![incr(row())], ordinary, &applied, 0);
+            log.append(vec![incr(row())], ordinary, &applied, 0, 0);
         }
-        log.append((0..1000).map(|n| incr(other(tide, n))).collect(), ordinary, &applied, 0);
+        log.append((0..1000).map(|n| incr(other(tide, n))).collect(), ordinary, &applied, 0, 0);
         next.tide = tide;
         next.vector.logs.insert(1, cut(&mut log, tide - 1).0);
         log.on_tide_applied(&next);
@@ -96,7 +96,7 @@ fn overruled_writes_are_reported_although_more_have_come_since_than_memory_holds
     }
     assert!(log.oldest > 70, "most segments have been summarized");
 
-    let delete = Tombstone { tide: 100, log: 2, other_tide: 0, min_seen: 1 };
+    let delete = Tombstone { tide: 100, log: 2, other_tide: 0, min_seen: 1, timestamp: 0 };
     let mut report = |row: RowKey, delete| match log.has_written(row.as_bytes()) {
         true => log.report_overruled(row.as_bytes(), delete),
         false => 0,
