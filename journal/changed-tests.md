@@ -605,3 +605,12 @@ The items in the table were read in full. The restored test and the two recipes 
 | The recipe `cache_survives_gap` | Weaker. It had come to keep the cached empty ranges as well as the rows, which is a larger bug. **It keeps only the rows again,** and 9 of 150 random runs catch it. |
 | The recipe `no_takeover_check` | Unchanged, but it always left out the seal's copy too, so 8 unrelated scenarios failed. **It now skips only the check,** and exactly the scenario for that fails. |
 | The other 139 recipes | They plant the same bugs. Only three were run: `ack_any_order`, `no_receipt_check` and `look_then_stamp`, which 38, 124 and 74 of 150 random runs catch. |
+
+## The lab's checkers: the order in a log is not the order of arrival
+
+| Test | Change | Reason |
+|---|---|---|
+| The checkers of torture and of the benchmark | A write was taken to have seen every earlier segment of its log. Now that is certain only if an answer had shown that segment saved before the write was sent, or its token covers it. Otherwise either result passes, provided that all reads agree. | The old rule demanded [a bug](bugs/waiting_plain_write_revives_row.md): that a write which waited sees what arrived after it. The promise is that a write has seen what its replica showed *when it arrived*. |
+
+For two writes that were in flight at one replica together, these checkers now demand less, since the order of their arrival cannot be seen from
+outside. The simulator's oracle knows that order, and checks those cases. The audit and the check of the promises never used the order in a log.

@@ -4,6 +4,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::row::{Change, Row};
+use crate::bench::clock::Micros;
 use crate::check::Truth;
 
 /// A tide number later than any real one.
@@ -61,6 +62,9 @@ pub struct Write {
     pub tide: Bounds,
     /// The last tide that the replica had applied when it stamped the write.
     pub seen: Bounds,
+    /// The write arrived after `sent_at`, and was saved by `answered_at`.
+    pub sent_at: Micros,
+    pub answered_at: Micros,
     pub changes: Vec<Change>,
 }
 
@@ -68,7 +72,15 @@ impl Write {
     /// A preloaded row is a write that every version includes and every other write has seen.
     pub fn preloaded(row: Row) -> Write {
         let origin = Bounds::default();
-        Write { replica: None, dot: None, tide: origin, seen: origin, changes: row.into_changes() }
+        Write {
+            replica: None,
+            dot: None,
+            tide: origin,
+            seen: origin,
+            sent_at: 0,
+            answered_at: 0,
+            changes: row.into_changes(),
+        }
     }
 
     /// Whether a client was told that this write is saved. A write that is saved in a tide has no
@@ -99,13 +111,19 @@ impl Write {
         }
     }
 
-    /// Whether `other` is in this write's causal past: the tides it had seen, and its own log.
+    /// Whether `other` is in this write's causal past: the tides it had seen, and what its own log
+    /// had when it arrived.
     pub fn saw(&self, other: &Write) -> Truth {
         if let (Some(mine), Some(theirs)) = (self.dot, other.dot)
             && mine.log == theirs.log
         {
-            // The order within one segment is not reported.
-            return if mine.seq == theirs.seq { Truth::Maybe } else { mine.covers(theirs).into() };
+            if theirs.seq > mine.seq {
+                return Truth::No;
+            }
+            // A write that waits is stamped after others that arrived later (rule W8).
+            let was_there =
+                other.answered_at <= self.sent_at || other.tide.latest <= self.seen.earliest;
+            return if was_there && theirs.seq < mine.seq { Truth::Yes } else { Truth::Maybe };
         }
         let may_share_a_log =
             self.may_be_from(other.replica) && (self.dot.is_none() || other.dot.is_none());

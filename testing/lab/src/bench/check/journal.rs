@@ -39,6 +39,8 @@ pub struct WriteRecord {
     /// When the write was answered, on the clock that timed the answers of `replica`.
     /// [`Micros::MAX`] if that is another machine's.
     pub answered_at: Micros,
+    /// A time before the first attempt, on the same clock. 0 if that is another machine's.
+    pub sent_at: Micros,
     /// Set for one of the write's rows, so that a write to several is counted once.
     pub first_row: bool,
 }

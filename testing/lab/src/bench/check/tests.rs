@@ -16,6 +16,8 @@ fn saved(log: u64, seen: u64, tide: u64, changes: &[Change]) -> Write {
         dot: Some(Dot { log, seq: tide }),
         tide: Bounds { earliest: tide, latest: tide },
         seen: Bounds { earliest: seen, latest: seen },
+        sent_at: tide,
+        answered_at: tide,
         changes: changes.to_vec(),
     }
 }

@@ -212,7 +212,8 @@ impl Attempts {
         let first_row = rows.keys().next()?.clone();
         let replica = self.stamped_by(saved);
         let is_on_this_machine = replica.is_some_and(|replica| share.has(replica));
-        let answered_at = if is_on_this_machine { call.answered } else { Micros::MAX };
+        let (sent_at, answered_at) =
+            if is_on_this_machine { (call.start, call.answered) } else { (0, Micros::MAX) };
         let replica_tide = self.candidates.iter().map(|it| it.replica_tide).min();
         for (id, changes) in rows {
             let entry = replica_tide.map_or(Entry::Refused, |replica_tide| {
@@ -222,6 +223,7 @@ impl Attempts {
                     after: Version { tide: tide.max(replica_tide), plus },
                     saved,
                     answered_at,
+                    sent_at,
                     first_row: id == first_row,
                 };
                 Entry::Wrote(record, changes)

@@ -169,6 +169,8 @@ impl RowVerifier {
             dot: record.saved.filter(|dot| !dot.is_tide()),
             tide,
             seen,
+            sent_at: record.sent_at,
+            answered_at: record.answered_at,
             changes,
         }
     }

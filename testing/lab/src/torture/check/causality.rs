@@ -8,6 +8,7 @@ use super::record::{ReadCall, Record};
 use super::vector::Vector;
 use crate::check::Truth;
 use crate::torture::api::{Outcome, Slot};
+use crate::torture::history::Micros;
 
 /// Where the marks of a write of unknown outcome were and were not found. Inclusion is monotonic,
 /// so only the lowest versions with it and the highest without it are kept.
@@ -48,6 +49,8 @@ pub struct Causality<'a> {
     unknown: HashMap<WriteId, Bounds<'a>>,
     /// By log and seq, the read of lowest tide whose version reaches that far.
     first_to_reach: HashMap<u64, BTreeMap<u64, &'a ReadCall<'a>>>,
+    /// By log and seq, the time of the first answer to a write or a read that reaches that far.
+    first_answers: HashMap<u64, BTreeMap<u64, Micros>>,
 }
 
 impl<'a> Causality<'a> {
@@ -56,6 +59,7 @@ impl<'a> Causality<'a> {
             record,
             unknown: bound_unknown_writes(record),
             first_to_reach: first_to_reach(record),
+            first_answers: first_answers(record),
         }
     }
 
@@ -87,13 +91,17 @@ impl<'a> Causality<'a> {
         if self.includes(&this.token, other) == Truth::Yes {
             return Truth::Yes;
         }
-        let has_own_slot = !this.is_saved_in_tide();
+        let (has_own_slot, sent) = (!this.is_saved_in_tide(), this.call.sent);
         if let (Some(this), Some(that)) = (this.slot(), that.slot())
             && this.log == that.log
             && has_own_slot
             && this.seq != that.seq
         {
-            return (that.seq < this.seq).into();
+            // A write that waits is stamped after others that arrived later (rule W8).
+            return match that.seq < this.seq {
+                true if !self.was_saved_before(that, sent) => Truth::Maybe,
+                is_earlier => is_earlier.into(),
+            };
         }
         if this.slot().is_some() && this.call.answered < that.call.sent {
             return Truth::No;
@@ -101,6 +109,12 @@ impl<'a> Causality<'a> {
         // A version holds the causal past of all that it holds.
         let shown_without = |read: &ReadCall| self.read_includes(read, other) == Truth::No;
         if self.earliest_reads(write).any(shown_without) { Truth::No } else { Truth::Maybe }
+    }
+
+    /// Whether some answer had shown, by `time`, that the log had reached `slot`.
+    fn was_saved_before(&self, slot: Slot, time: Micros) -> bool {
+        let answers = self.first_answers.get(&slot.log);
+        answers.and_then(|it| it.range(slot.seq..).next()).is_some_and(|(_, &at)| at <= time)
     }
 
     /// Reads whose versions include `write`, and little else.
@@ -150,6 +164,23 @@ fn first_to_reach<'a>(record: &'a Record<'a>) -> HashMap<u64, BTreeMap<u64, &'a 
             if reached.last_key_value().is_none_or(|(&furthest, _)| furthest < seq) {
                 reached.insert(seq, read);
             }
+        }
+    }
+    first
+}
+
+fn first_answers(record: &Record) -> HashMap<u64, BTreeMap<u64, Micros>> {
+    let writes = record.writes.iter().filter_map(|it| Some((it.call.answered, it.slot()?)));
+    let reads = record.reads.iter();
+    let reads = reads.flat_map(|it| it.vector.slots().map(|slot| (it.call.answered, slot)));
+    let mut answers: Vec<_> = writes.chain(reads).collect();
+    answers.sort_by_key(|&(at, _)| at);
+
+    let mut first: HashMap<u64, BTreeMap<u64, Micros>> = HashMap::new();
+    for (at, Slot { log, seq }) in answers {
+        let reached = first.entry(log).or_default();
+        if reached.last_key_value().is_none_or(|(&furthest, _)| furthest < seq) {
+            reached.insert(seq, at);
         }
     }
     first

@@ -147,6 +147,21 @@ fn a_register_keeps_a_value_that_a_later_write_had_seen() {
 }
 
 #[test]
+fn a_write_need_not_see_a_delete_in_its_log_unless_that_was_saved_before_it_was_sent() {
+    let history = |is_concurrent: bool| {
+        let mut script = Script::default();
+        script.write(1, [the_row().delete()], saved(1, 1)).write(2, [mark(0)], saved(1, 2));
+        if is_concurrent {
+            script.history.calls[1].sent = 0;
+        }
+        script.get(3, [0, 2], Value::Null);
+        script
+    };
+    history(true).is_fine();
+    history(false).breaks(Promise::Saved);
+}
+
+#[test]
 fn concurrent_register_writes_take_turns_winning() {
     let mut script = Script::default();
     script.write(1, [the_row().set("status", "booked")], saved(0, 1));
