@@ -11,21 +11,17 @@
 
 use std::time::Duration;
 
-use tidemark_bucket::Bucket;
 use tidemark_bucket::format::TideHeader;
 use tidemark_bucket::timing::{MAX_SMALL_CLOCK_STEP, MAX_TIMER_DRIFT};
+use tidemark_bucket::{Bucket, allowed_step_ms};
 use tidemark_crdt::TideNo;
 use tokio::time::Instant;
 
 const MAX_SMALL_STEP_MS: u64 = MAX_SMALL_CLOCK_STEP.as_millis() as u64;
-/// A wall clock is ignored if it is further behind the database's clock. This is more than a small
-/// step, so that a wrong small step does not disqualify the correct machines.
-const MAX_CREDIBLE_LAG_MS: u64 = 2 * MAX_SMALL_STEP_MS;
 /// A large step waits this long for the logs that have not reported. An idle replica reports twice
 /// in that time.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(20);
-/// The same for the first step after an outage. Replicas then report without delay, and those that
-/// are behind stamp too low until the step is made.
+/// The same for the first step after an outage. Replicas then report without delay.
 const REPORT_TIMEOUT_AFTER_OUTAGE: Duration = Duration::from_secs(5);
 /// The most time that a [`Stopwatch`] keeps from the timer until the store confirms it. It covers
 /// the whole seconds of the store's dates.
@@ -169,6 +165,8 @@ impl DatabaseClock {
         self.is_current |= now.store_latest_ms <= header.clock_ms + MAX_SMALL_STEP_MS
             || now.wall_ms.abs_diff(header.clock_ms) <= MAX_SMALL_STEP_MS;
         header.clock_is_current = self.is_current;
+        let expected = self.pending.as_ref().filter(|_| !self.is_current);
+        header.clock_step_ms = expected.map_or(0, |it| it.size_ms);
     }
 
     /// Adds the time since the last tide. That keeps the clock going while it cannot step, because
@@ -198,13 +196,4 @@ impl DatabaseClock {
     fn ms(&self) -> u64 {
         self.time.as_millis() as u64
     }
-}
-
-/// How much of a step from `clock_ms` is left once a machine has shown `wall_ms`. If the step would
-/// leave a credible wall clock far behind, it ends at that wall clock.
-fn allowed_step_ms(step_ms: u64, clock_ms: u64, wall_ms: u64) -> u64 {
-    let is_credible = clock_ms.saturating_sub(wall_ms) <= MAX_CREDIBLE_LAG_MS;
-    let lead_ms = wall_ms.saturating_sub(clock_ms);
-    let objects = is_credible && step_ms.saturating_sub(lead_ms) > MAX_SMALL_STEP_MS;
-    if objects { lead_ms } else { step_ms }
 }

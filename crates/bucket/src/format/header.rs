@@ -48,6 +48,8 @@ pub struct TideHeader {
     /// Whether the clock is known to have made up the last outage. If so, a wall clock that is far
     /// ahead of it is wrong.
     pub clock_is_current: bool,
+    /// If it is not, the step by which it is about to make that up, unless a replica objects.
+    pub clock_step_ms: u64,
     /// Which idempotency keys the database knows about.
     pub keys: KeyWindow,
     /// The segments included in the tides so far.
@@ -124,6 +126,7 @@ impl TideHeader {
             next_may_be_large: false,
             clock_ms: 0,
             clock_is_current: false,
+            clock_step_ms: 0,
             keys: KeyWindow::new(KeyWindow::DEFAULT_REMEMBER),
             vector: VersionVector::default(),
             owners: Owners::default(),

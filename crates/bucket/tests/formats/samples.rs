@@ -73,6 +73,7 @@ fn header(tide: u64) -> TideHeader {
         next_may_be_large: true,
         clock_ms: 1_800_000_000_077,
         clock_is_current: true,
+        clock_step_ms: 0,
         keys: KeyWindow {
             remember: Duration::from_secs(90),
             uptime: Duration::from_millis(4_321),

@@ -2,9 +2,9 @@
 //!
 //! The reaper is a replica that the active compactor runs for this purpose alone. It repeats:
 //!
-//! 1. Note a tide and its clock, or the store's if that is earlier, and wait for the tidemark to
-//!    reach that tide. Every write that was stamped before that time is now gathered, so no timely
-//!    extension can be missed (rule E1 in `docs/protocol.md`).
+//! 1. Note a tide and its clock, or the store's or this machine's if that is earlier, and wait for
+//!    the tidemark to reach that tide. Every write that was stamped before that time is now
+//!    gathered, so no timely extension can be missed (rule E1 in `docs/protocol.md`).
 //! 2. `scan` a snapshot file that may have a deadline up to that time. This only finds candidates.
 //! 3. Read each candidate again and, in the same step, propose its delete (`purge`). The gatherer
 //!    drops the proposal if the row has changed since (rule E2 in `docs/protocol.md`).
@@ -152,6 +152,16 @@ struct Visit {
     not_before: Instant,
 }
 
+/// A time that the store's clock has reached, and this machine's too unless that is known to be
+/// behind. The store and another machine can carry the database's clock a few seconds ahead.
+fn witnessed_ms(bucket: &Bucket) -> u64 {
+    let store_ms = *bucket.store_time_ms().start();
+    match bucket.credible_wall_clock_ms() {
+        0 => store_ms,
+        wall_ms => wall_ms.min(store_ms),
+    }
+}
+
 /// Keeps `earliest_ms` at the earliest deadline that a row in the snapshot may still have.
 async fn run_reaper(shared: &Arc<Shared>, earliest_ms: &AtomicU64) {
     let (mut clock, mut next_visits) =
@@ -166,7 +176,7 @@ async fn run_reaper(shared: &Arc<Shared>, earliest_ms: &AtomicU64) {
     }
     loop {
         let (due_by_ms, snapshot) = {
-            let (store_ms, state) = (*shared.bucket.store_time_ms().start(), shared.lock());
+            let (store_ms, state) = (witnessed_ms(&shared.bucket), shared.lock());
             (clock.update(state.header(), store_ms), state.layers().snapshot().clone())
         };
         // A file never changes, so a visit tells when the next is needed.

@@ -11,7 +11,7 @@ use tidemark_bucket::format::TideHeader;
 use tidemark_bucket::timing::{
     HEARTBEAT_TIDE_INTERVAL, MAX_AGE_FOR_WRITES, MAX_SMALL_CLOCK_STEP, MAX_TIMER_DRIFT,
 };
-use tidemark_bucket::{Bucket, Env};
+use tidemark_bucket::{Bucket, Env, allowed_step_ms};
 use tidemark_crdt::{HybridClock, LogId, Position, Timestamp};
 use tokio::time::Instant;
 
@@ -21,11 +21,15 @@ const MAX_SKEW_MS: u64 = 1000;
 /// writes has had a recent answer, so wider bounds mean that its timer has jumped.
 const MAX_STORE_UNCERTAINTY_MS: u64 = 5000;
 
+/// A time that is further ahead of a current clock of the database is wrong.
+const MAX_LEAD: Duration = MAX_SMALL_CLOCK_STEP.saturating_mul(2);
+
 /// How often an idle replica reports its wall clock while the database's may have to step.
 const REPORT_INTERVAL: Duration = Duration::from_millis(1500);
 
 /// The clocks at the moment of a stamp.
-#[derive(Clone, Copy)]
+/// The default shows no time, so that only the last tide counts.
+#[derive(Clone, Copy, Default)]
 pub(crate) struct ClockReadings {
     /// This machine's wall clock.
     wall_ms: u64,
@@ -54,6 +58,11 @@ pub(super) struct StampClock {
     tide_clock_ms: u64,
     tide_applied_at: Instant,
     tide_applied_at_wall_ms: u64,
+    /// The step that this tide announces, as far as this machine's wall clock allows it.
+    step_ms: u64,
+    /// The clock of the tide that gives the latest time by this timer, and when it was applied. It
+    /// bridges the time that the database's clock has lost in an outage.
+    leading_tide: (u64, Instant),
     /// The last tide applied was cut after this, if it has admitted a log of this replica.
     tide_cut_after: Instant,
     /// An own segment that no tide has included yet, and when it was made.
@@ -68,17 +77,25 @@ impl StampClock {
             tide_clock_ms: header.clock_ms,
             tide_applied_at: env.timer(),
             tide_applied_at_wall_ms: env.wall_clock_ms(),
+            step_ms: 0,
+            leading_tide: (header.clock_ms, env.timer()),
             tide_cut_after: env.timer(),
             awaited_segment: None,
             env,
         }
     }
 
-    /// Records the clock of a tide. The estimate may fall, so that replicas which saw different
-    /// tides before agree from now on.
+    /// Records the clock of a tide.
     pub fn observe(&mut self, header: &TideHeader) {
         (self.tide_clock_ms, self.tide_applied_at) = (header.clock_ms, self.env.timer());
         self.tide_applied_at_wall_ms = self.env.wall_clock_ms();
+        self.step_ms =
+            allowed_step_ms(header.clock_step_ms, header.clock_ms, self.tide_applied_at_wall_ms);
+        let lead = Duration::from_millis(self.by_leading_tide_ms().saturating_sub(header.clock_ms));
+        // A current clock is not that far behind, so such a lead comes from a wrong timer.
+        if lead.is_zero() || header.clock_is_current && lead > MAX_LEAD {
+            self.leading_tide = (header.clock_ms, self.tide_applied_at);
+        }
         if let Some((Position { log, seq }, made_at)) = self.awaited_segment {
             match header.vector.logs.get(&log) {
                 Some(&included) if included < seq => return,
@@ -106,12 +123,21 @@ impl StampClock {
     fn is_far_ahead_of_database(&self, wall_ms: u64, header: &TideHeader) -> bool {
         let max_age = (self.env.timer() - self.tide_cut_after).div_f64(1.0 - MAX_TIMER_DRIFT);
         let lead = Duration::from_millis(wall_ms.saturating_sub(header.clock_ms));
-        header.clock_is_current && lead > max_age + 2 * MAX_SMALL_CLOCK_STEP
+        // If timestamps are that far ahead already, those by the database's clock would all tie.
+        let used_lead = Duration::from_millis(header.max_timestamp.saturating_sub(header.clock_ms));
+        header.clock_is_current && lead > max_age + MAX_LEAD && used_lead <= MAX_LEAD
+    }
+
+    fn by_leading_tide_ms(&self) -> u64 {
+        let (clock_ms, applied_at) = self.leading_tide;
+        let elapsed = (self.env.timer() - applied_at).mul_f64(1.0 - MAX_TIMER_DRIFT);
+        clock_ms.saturating_add(elapsed.as_millis() as u64)
     }
 
     /// The database's clock: the last tide's, plus the time since that tide was applied. The timer
     /// counts as far as the store confirms it. While answers are late, the wall clock may confirm a
-    /// few seconds: even a wrong one shows how much time has passed.
+    /// few seconds: even a wrong one shows how much time has passed. After an outage, it includes
+    /// the step that is about to be made.
     pub fn database_ms(&self, clocks: ClockReadings) -> u64 {
         let since = |now_ms: u64, then_ms| Duration::from_millis(now_ms.saturating_sub(then_ms));
         let by_timer = (self.env.timer() - self.tide_applied_at).mul_f64(1.0 - MAX_TIMER_DRIFT);
@@ -126,7 +152,8 @@ impl StampClock {
             wall_ms => since(wall_ms, self.tide_applied_at_wall_ms).min(limit),
         };
         let elapsed = by_timer.min(by_store.max(by_wall));
-        self.tide_clock_ms.saturating_add(elapsed.as_millis() as u64)
+        let now_ms = self.tide_clock_ms.saturating_add(elapsed.as_millis() as u64);
+        now_ms.saturating_add(self.step_ms).min(clocks.store_earliest_ms).max(now_ms)
     }
 
     /// The timestamp of a write that would have had `on_arrival`, had it not waited. The result is
@@ -152,7 +179,8 @@ impl StampClock {
         let is_far_ahead = wall_ms.saturating_sub(store_latest_ms) > MAX_SKEW_MS;
         let own_ms = if is_far_ahead { store_earliest_ms } else { wall_ms.min(store_latest_ms) };
         let trusted_ms = if self.is_far_ahead_of_database(own_ms, header) { 0 } else { own_ms };
-        let now_ms = trusted_ms.max(self.database_ms(clocks));
+        let bridged_ms = self.by_leading_tide_ms().min(store_earliest_ms);
+        let now_ms = trusted_ms.max(self.database_ms(clocks).max(bridged_ms));
         self.hybrid.stamp(now_ms, header.tide, header.max_timestamp)
     }
 }

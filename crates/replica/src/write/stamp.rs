@@ -173,8 +173,9 @@ pub(crate) fn stamp(
     }
     let stamped = match &request.arrival.past {
         Some(past) => state.stamp_write(ops, commit_mode, past),
-        // The reaper's delete arrives only now.
-        None => (state.note_arrival(ClockReadings::now(&shared.bucket)))
+        // The reaper's delete arrives only now. It needs no time, so a wrong clock on that machine
+        // must not raise later timestamps.
+        None => (state.note_arrival(ClockReadings::default()))
             .and_then(|past| state.stamp_write(ops, commit_mode, &past)),
     };
     stamped.ok_or(Error::NotReady)

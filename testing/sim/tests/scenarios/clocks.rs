@@ -369,3 +369,85 @@ fn a_replica_that_is_years_ahead_together_with_the_store_does_not_spoil_the_orde
         });
     }
 }
+
+/// Waits for the first tide that has the logs of all replicas, after an outage.
+async fn first_tide_after_outage(world: &World) -> Result<(), Violation> {
+    let last = world.newest_tide().tide;
+    expect(world, secs(10), "a new tide", || world.newest_tide().tide > last + 1).await?;
+    all_ready(world).await
+}
+
+#[test]
+fn a_slow_replica_that_starts_after_an_outage_writes_in_order_at_once() {
+    run_scenario(Plan::default(), async |world| {
+        let [us_east, london, _] = regions(world);
+        london.skew_clock(-TEN_YEARS_MS);
+        all_ready(world).await?;
+        world.nodes().for_each(Node::kill);
+        sleep(secs(600)).await;
+        world.heal();
+        first_tide_after_outage(world).await?;
+        assert_in_order(world, us_east, london).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_slow_replica_writes_in_order_just_after_a_slow_machine_has_taken_over() {
+    run_scenario(Plan::default(), async |world| {
+        let [us_east, london, sydney] = regions(world);
+        let slow = world.compactors.iter().chain([london, sydney]);
+        slow.for_each(|node| node.skew_clock(-TEN_YEARS_MS));
+        all_ready(world).await?;
+        sleep(secs(3)).await;
+        us_east.pause();
+        gatherer(world).kill();
+        sleep(secs(6)).await;
+        us_east.resume();
+        sleep(millis(500)).await;
+        assert_in_order(world, us_east, london).await;
+        Ok(())
+    });
+}
+
+/// Restarts all machines after an hour, and `slow` with a clock that is ten minutes behind.
+async fn restart_with_slow_clock(world: &World, slow: &Node) -> Result<(), Violation> {
+    all_ready(world).await?;
+    world.nodes().for_each(Node::kill);
+    sleep(secs(3_600)).await;
+    slow.skew_clock(-600_000);
+    world.heal();
+    first_tide_after_outage(world).await
+}
+
+#[test]
+fn a_gatherer_that_holds_the_clock_back_does_not_spoil_the_order_at_correct_replicas() {
+    run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
+        let [us_east, london, _] = regions(world);
+        restart_with_slow_clock(world, &world.compactors[0]).await?;
+        for _ in 0..5 {
+            assert_in_order(world, us_east, london).await;
+            assert_in_order(world, london, us_east).await;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_home_takes_keys_with_the_true_time_although_the_clock_has_not_made_up_an_outage() {
+    run_scenario(Plan::default(), async |world| {
+        let [us_east, london, _] = regions(world);
+        restart_with_slow_clock(world, london).await?;
+        for _ in 0..30 {
+            let lag_ms = world.true_time_ms() - world.newest_tide().clock_ms;
+            let key = world.new_key(-(lag_ms as i64) / 1000, us_east.home());
+            let write = world.keyed_write(&world.client(), key, set("other", "booked"), false);
+            world.client().send(us_east, &write).await.result.unwrap();
+            sleep(secs(1)).await;
+        }
+        london.skew_clock(0);
+        sleep(secs(45)).await;
+        assert_clock_is_right(world).await;
+        Ok(())
+    });
+}

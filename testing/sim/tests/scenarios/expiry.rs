@@ -3,7 +3,7 @@
 use tidemark_bucket::{ObjectKey, Task};
 use tidemark_crdt::{Change, DEADLINE_FIELD, Json, Op};
 use tidemark_replica::Pull;
-use tidemark_sim::{Client, Damage, Failure, Node, Plan, Request, RequestKind, World};
+use tidemark_sim::{Client, Damage, Failure, Node, Plan, Request, RequestKind, Workload, World};
 use tokio::time::sleep;
 
 use crate::{TEN_YEARS_MS, all_ready, expect, key, regions, run_scenario, secs, set, shows};
@@ -309,4 +309,42 @@ fn a_compactor_that_gets_its_job_back_expires_rows_while_delete_fails() {
             Ok(())
         });
     }
+}
+
+#[test]
+fn no_row_expires_early_although_the_store_and_a_replica_are_a_few_seconds_ahead() {
+    run_scenario(expiring(), async |world| {
+        all_ready(world).await?;
+        let [us_east, london, _] = regions(world);
+        london.skew_clock(11_000);
+        world.skew_store_clock(11_000);
+        // Frequent writes keep the tidemark close to the newest tide.
+        let _clients = Workload::default().start(world);
+        let deadline_ms = (world.true_time_ms() / 1000 + 75) * 1000;
+        world.client().write(us_east, expires_at("due", deadline_ms / 1000)).await.unwrap();
+        while world.true_time_ms() < deadline_ms - 1_000 {
+            assert!(shows(world, us_east, "due").await);
+            sleep(secs(1) / 4).await;
+        }
+        sleep(secs(60)).await;
+        assert!(!shows(world, us_east, "due").await);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_reaper_that_starts_years_ahead_together_with_the_store_raises_no_timestamp() {
+    run_scenario(Plan { compactors: 1, ..expiring() }, async |world| {
+        all_ready(world).await?;
+        let [us_east, ..] = regions(world);
+        world.client().write(us_east, expires_in(world, "S1", 20)).await.unwrap();
+        world.client().write(us_east, expires_in(world, "S2", 1_000)).await.unwrap();
+        world.compactors[0].skew_clock(TEN_YEARS_MS);
+        world.skew_store_clock(TEN_YEARS_MS);
+        world.compactors[0].restart();
+        sleep(secs(120)).await;
+        assert!(!shows(world, us_east, "S1").await && shows(world, us_east, "S2").await);
+        assert!(world.newest_tide().max_timestamp <= world.true_time_ms());
+        Ok(())
+    });
 }

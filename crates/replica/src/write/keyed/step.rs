@@ -61,7 +61,7 @@ impl KeyedAttempt<'_> {
             if let Some((position, receipt)) = state.recent_keys().in_own_log(key) {
                 return Ok(Step::InOwnLog(position, receipt));
             }
-            if key.fast_until_ms() - header.clock_ms > MAX_FAST_PATH_AHEAD_MS {
+            if key.fast_until_ms().saturating_sub(self.now_ms(&header)) > MAX_FAST_PATH_AHEAD_MS {
                 return Err(Error::NotReady);
             }
         } else {
@@ -146,11 +146,11 @@ impl KeyedAttempt<'_> {
     }
 
     /// The database's clock. After a long outage the last tide's can be behind, but it will step to
-    /// a time that both the store and this machine have reached.
+    /// a time that both the store and some machine have reached.
     fn now_ms(&self, header: &TideHeader) -> u64 {
         let bucket = &self.shared.bucket;
         let witnessed_ms = bucket.env().wall_clock_ms().min(*bucket.store_time_ms().start());
-        header.clock_ms.max(witnessed_ms)
+        header.clock_ms.saturating_add(header.clock_step_ms).max(witnessed_ms)
     }
 
     /// Whether every attempt that the key's home will ever store by the fast path is in the tides.
