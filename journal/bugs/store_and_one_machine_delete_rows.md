@@ -25,17 +25,42 @@ now fails a large wrong step by a gatherer whose own clock is right.
 
 **Cost.** None of it was measured on real processes.
 
-- The header has one more byte, `clock_is_current`. The fixtures of format 3 were written again.
+- The header has two more fields, `clock_is_current` and `clock_step_ms`. The fixtures of format 3 were written again.
 - After an outage of the whole database of over 12 s, the clock is behind for up to 5 s more. Idle replicas push every 1.5 s
-  meanwhile, so that the wait can be that short. Writes at a machine that is behind may then lose to earlier concurrent ones. If the clock
-  is over 30 s behind, a key with a home and the true time gets `not_ready` from that home meanwhile.
-- After an outage, a newly started machine that is behind by less than the outage and 24 s looks exactly like the one correct machine among wrong ones. If it
-  is over 12 s behind, the clock keeps its time until it is corrected or stopped. We chose late expiry over lost rows.
+  meanwhile, so that the wait can be that short.
+- Rows expire up to 12 s later if the active compactor's machine is that far behind.
 
-**What is left.** The store and one machine can still carry the clock up to 12 s ahead, or further by drifting together. They can
-put a lead of about 35 s into a timestamp, and any lead if a wrong machine begins to gather while the store is wrong.
-The random run `clocks` 3117 fails: after an outage of 30 s, a replica that is a year behind loses a write to an earlier one, 7 s into the term.
-Most likely the clock had not yet stepped, since the gatherer was behind too and first needed a report.
+## What a review found
+
+Each is fixed, and has a scenario in `clocks.rs` or `expiry.rs`.
+
+| Found | Fix | Scenario |
+|---|---|---|
+| A new gatherer starts from the last tide's clock, so a slow replica's timestamps fell back after a takeover (random run `clocks` 3117). | A replica goes on from its earlier tides, as far as its timer and the store both confirm. | `a_slow_replica_writes_in_order_just_after_a_slow_machine_has_taken_over` |
+| Until the step after an outage, a slow replica stamped too low, and `clock` in answers was behind by the whole outage. A key dated by it expired with the step. | The header announces the step. A replica adds it, unless its own wall clock objects. | `a_slow_replica_that_starts_after_an_outage_writes_in_order_at_once` |
+| While the clock was behind, a home refused keys with the true time. | The limit counts from the time that the store and a machine have reached. | `a_home_takes_keys_with_the_true_time_although_the_clock_has_not_made_up_an_outage` |
+| With a slow gatherer, correct replicas first stamped by their own clocks and then by the lagging one, so their timestamps tied. | Once timestamps are far ahead of the clock, wall clocks stay in use. | `a_gatherer_that_holds_the_clock_back_does_not_spoil_the_order_at_correct_replicas` |
+| A lead of up to 12 s expired rows that much early. | The reaper also waits for its own wall clock, unless that is known to be behind. | `no_row_expires_early_although_the_store_and_a_replica_are_a_few_seconds_ahead` |
+| A wrong compactor that started while the store was wrong put its time into the reaper's timestamps. | The reaper stamps by the last tide alone. | `a_reaper_that_starts_years_ahead_together_with_the_store_raises_no_timestamp` |
+
+## What no rule can do
+
+**A slow machine that starts after an outage.** Take two histories in which all processes start anew. In one, the outage lasted an hour, and
+machine M is 59 minutes behind. In the other it lasted a minute, M is right, and the store and all other machines are 59 minutes ahead. Every
+stored byte, date, wall clock and timer is the same in both. A step deletes rows early in the second, and no step makes them late in the first.
+The clock waits, because late rows can be put right. This is weaker than before the fix, when one slow machine changed nothing.
+A vote would not be safe, since it counts processes: one wrong machine may run a compactor, its reaper and several replicas.
+
+**A slow drift.** If the store and one machine gain less than a timer may be off, that looks the same as the other machines losing that much,
+which machines without NTP do. Those must not hold the clock back, so it follows the store.
+
+## What is left
+
+The store and one machine can carry the clock any distance by repeated steps of under 12 s. After two, the correct machines count as behind,
+and no longer object. A budget for small steps would stop the faster cases. It was not built, because it must not let
+one gatherer with a slow timer hold the clock back.
+
+Together with the store, a wrong replica can put a lead of about 35 s into a timestamp, and any lead while the clock is not current.
 
 ## Changed tests
 
@@ -44,3 +69,9 @@ Most likely the clock had not yet stepped, since the gatherer was behind too and
 - `the_timestamp_of_a_write_that_was_never_stored_is_forgotten_with_its_log` needs a wrong timestamp. An error of ten years no longer gives
   one, so it uses 24 s, and sets the store ahead 5 s earlier. Its checks are the same.
 - A simulated database begins with the true time, as one from `init` does.
+- Three scenarios wrote in the instant in which a wall clock jumped. A replica now takes such a jump for a suspension, and refuses writes
+  for a moment. They send the write again every 20 ms, for at most 3 s (`save_after_jump`). Their checks are the same.
+
+The first three were checked by someone who did not write them, and are as strict as before. The expiry scenarios reach the same
+state by another fault, and now assert it. With 24 s, the timestamp is still far enough ahead to spoil the order that the scenario checks.
+A database still begins at 0 in a test that builds its manifest by hand, but no longer in use.

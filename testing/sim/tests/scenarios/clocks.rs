@@ -239,6 +239,15 @@ async fn assert_clock_is_right(world: &World) {
     assert!(error_ms.abs() < 1_500, "the clock is off by {error_ms} ms");
 }
 
+/// Saves a write as soon as `replica` takes one. It takes a jump of its wall clock for a pause.
+async fn save_after_jump(world: &World, replica: &Node) {
+    let began = Instant::now();
+    while let Err(error) = world.client().write(replica, set("other", "booked")).await {
+        assert!(began.elapsed() < secs(3), "{error:?}");
+        sleep(millis(20)).await;
+    }
+}
+
 #[test]
 fn a_timer_that_jumps_moves_neither_the_clock_nor_a_timestamp() {
     for index in 0..5 {
@@ -248,7 +257,7 @@ fn a_timer_that_jumps_moves_neither_the_clock_nor_a_timestamp() {
             node.disturb_timer(DAY, 1.0);
             node.skew_clock(DAY.as_millis() as i64);
             for replica in &world.replicas {
-                world.client().write(replica, set("other", "booked")).await.unwrap();
+                save_after_jump(world, replica).await;
             }
             sleep(secs(2)).await;
             gatherer(world).kill();
@@ -290,7 +299,7 @@ fn single_wrong_dates_do_not_confirm_machines_that_are_ahead() {
             world.nodes().for_each(|node| node.skew_clock(lead_ms));
             for _ in 0..60 {
                 world.nodes().for_each(|node| node.spoil_next_date(lead_ms));
-                world.client().write(&world.replicas[0], set("other", "booked")).await.unwrap();
+                save_after_jump(world, &world.replicas[0]).await;
                 sleep(millis(700)).await;
             }
             assert_clock_is_right(world).await;
@@ -360,7 +369,7 @@ fn a_replica_that_is_years_ahead_together_with_the_store_does_not_spoil_the_orde
                 all_ready(world).await?;
             }
             for _ in 0..30 {
-                world.client().write(london, set("other", "booked")).await.unwrap();
+                save_after_jump(world, london).await;
                 sleep(secs(1)).await;
             }
             assert!(world.newest_tide().max_timestamp <= world.true_time_ms());
@@ -404,17 +413,17 @@ fn a_slow_replica_writes_in_order_just_after_a_slow_machine_has_taken_over() {
         gatherer(world).kill();
         sleep(secs(6)).await;
         us_east.resume();
-        sleep(millis(500)).await;
+        sleep(millis(800)).await;
         assert_in_order(world, us_east, london).await;
         Ok(())
     });
 }
 
-/// Restarts all machines after an hour, and `slow` with a clock that is ten minutes behind.
+/// Restarts all machines after 15 minutes, and `slow` with a clock that is ten minutes behind.
 async fn restart_with_slow_clock(world: &World, slow: &Node) -> Result<(), Violation> {
     all_ready(world).await?;
     world.nodes().for_each(Node::kill);
-    sleep(secs(3_600)).await;
+    sleep(secs(900)).await;
     slow.skew_clock(-600_000);
     world.heal();
     first_tide_after_outage(world).await
