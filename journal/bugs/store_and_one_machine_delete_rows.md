@@ -36,7 +36,7 @@ Each is fixed, and has a scenario in `clocks.rs` or `expiry.rs`.
 
 | Found | Fix | Scenario |
 |---|---|---|
-| A new gatherer starts from the last tide's clock, so a slow replica's timestamps fell back after a takeover (random run `clocks` 3117). | A replica goes on from its earlier tides, as far as its timer and the store both confirm. | `a_slow_replica_writes_in_order_just_after_a_slow_machine_has_taken_over` |
+| A new gatherer starts from the last tide's clock, so a slow replica's timestamps fell back after a takeover (random run `clocks` 3117). | A replica goes on from its earlier tides, as far as its timer and the store both confirm. | `the_timestamps_of_a_slow_replica_do_not_fall_back_when_a_slow_machine_takes_over` |
 | Until the step after an outage, a slow replica stamped too low, and `clock` in answers was behind by the whole outage. A key dated by it expired with the step. | The header announces the step. A replica adds it, unless its own wall clock objects. | `a_slow_replica_that_starts_after_an_outage_writes_in_order_at_once` |
 | While the clock was behind, a home refused keys with the true time. | The limit counts from the time that the store and a machine have reached. | `a_home_takes_keys_with_the_true_time_although_the_clock_has_not_made_up_an_outage` |
 | With a slow gatherer, correct replicas first stamped by their own clocks and then by the lagging one, so their timestamps tied. | Once timestamps are far ahead of the clock, wall clocks stay in use. | `a_gatherer_that_holds_the_clock_back_does_not_spoil_the_order_at_correct_replicas` |

@@ -402,7 +402,7 @@ fn a_slow_replica_that_starts_after_an_outage_writes_in_order_at_once() {
 }
 
 #[test]
-fn a_slow_replica_writes_in_order_just_after_a_slow_machine_has_taken_over() {
+fn the_timestamps_of_a_slow_replica_do_not_fall_back_when_a_slow_machine_takes_over() {
     run_scenario(Plan::default(), async |world| {
         let [us_east, london, sydney] = regions(world);
         let slow = world.compactors.iter().chain([london, sydney]);
@@ -412,9 +412,11 @@ fn a_slow_replica_writes_in_order_just_after_a_slow_machine_has_taken_over() {
         us_east.pause();
         gatherer(world).kill();
         sleep(secs(6)).await;
-        us_east.resume();
-        sleep(millis(800)).await;
-        assert_in_order(world, us_east, london).await;
+        let sent_ms = world.true_time_ms();
+        world.client().write(london, set("other", "booked")).await.unwrap();
+        sleep(secs(1)).await;
+        let lag_ms = sent_ms.saturating_sub(world.newest_tide().max_timestamp);
+        assert!(lag_ms < 1_000, "{lag_ms} ms");
         Ok(())
     });
 }
@@ -425,6 +427,9 @@ async fn restart_with_slow_clock(world: &World, slow: &Node) -> Result<(), Viola
     world.nodes().for_each(Node::kill);
     sleep(secs(900)).await;
     slow.skew_clock(-600_000);
+    let last = world.newest_tide().tide;
+    world.compactors[0].start();
+    expect(world, secs(10), "it gathers", || world.newest_tide().tide > last).await?;
     world.heal();
     first_tide_after_outage(world).await
 }
@@ -438,6 +443,7 @@ fn a_gatherer_that_holds_the_clock_back_does_not_spoil_the_order_at_correct_repl
             assert_in_order(world, us_east, london).await;
             assert_in_order(world, london, us_east).await;
         }
+        assert!(world.newest_tide().clock_ms < world.true_time_ms() - 500_000);
         Ok(())
     });
 }
