@@ -138,6 +138,8 @@ impl DatabaseClock {
         } else if self.pending.is_none() {
             let is_after_outage = !self.is_current && !self.has_tried_step;
             self.has_tried_step = true;
+            // If this machine's clock has jumped too, all machines may have been suspended.
+            self.is_current &= now.wall_ms <= clock_ms + MAX_SMALL_STEP_MS;
             let timeout =
                 if is_after_outage { REPORT_TIMEOUT_AFTER_OUTAGE } else { REPORT_TIMEOUT };
             let deadline = header.keys.uptime + timeout;

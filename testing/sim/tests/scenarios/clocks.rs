@@ -466,3 +466,21 @@ fn a_home_takes_keys_with_the_true_time_although_the_clock_has_not_made_up_an_ou
         Ok(())
     });
 }
+
+#[test]
+fn timestamps_soon_follow_a_suspension_of_all_machines() {
+    run_scenario(Plan::default(), async |world| {
+        let [us_east, _, sydney] = regions(world);
+        all_ready(world).await?;
+        // The step waits for this log.
+        sydney.kill();
+        // Timers stand still in a suspension, so it looks like a jump of every clock.
+        world.nodes().for_each(|node| node.skew_clock(600_000));
+        world.skew_store_clock(600_000);
+        sleep(secs(6)).await;
+        world.client().write(us_east, set("other", "booked")).await.unwrap();
+        sleep(secs(1)).await;
+        assert!(world.newest_tide().max_timestamp > world.true_time_ms() + 590_000);
+        Ok(())
+    });
+}
