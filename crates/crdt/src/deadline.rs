@@ -27,6 +27,12 @@ impl Change {
         Ok(Self::Set { field: DEADLINE_FIELD.into(), value: Json::of(&[after_s])? })
     }
 
+    /// Whether this is an `expire` that is not stamped yet.
+    pub fn is_expire(&self) -> bool {
+        matches!(self, Self::Set { field, value }
+            if field == DEADLINE_FIELD && value.as_str().starts_with('['))
+    }
+
     /// If this is an `expire`, turns its duration into a deadline that counts from `timestamp`.
     pub(crate) fn resolve_deadline(&mut self, timestamp: Timestamp) {
         if let Self::Set { field, value } = self

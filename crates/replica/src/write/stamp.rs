@@ -4,6 +4,7 @@
 //! and W3 in `docs/protocol.md`).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::{Entry, Segment};
@@ -172,6 +173,9 @@ pub(crate) fn stamp(
         return Err(Error::Timeout);
     }
     let stamped = match &request.arrival.past {
+        Some(past) if may_expire_early(shared, state, &request.arrival, past.timestamp, &ops) => {
+            None
+        }
         Some(past) => state.stamp_write(ops, commit_mode, past),
         // The reaper's delete arrives only now. It needs no time, so a wrong clock on that machine
         // must not raise later timestamps.
@@ -179,4 +183,23 @@ pub(crate) fn stamp(
             .and_then(|past| state.stamp_write(ops, commit_mode, &past)),
     };
     stamped.ok_or(Error::NotReady)
+}
+
+/// Whether `ops` has an `expire` that would count from before a suspension of all machines. For a
+/// few seconds after that, only the wall clock shows the new time, and timestamps are behind.
+fn may_expire_early(
+    shared: &Shared,
+    state: &State,
+    arrival: &Arrival,
+    timestamp: Timestamp,
+    ops: &[Op],
+) -> bool {
+    /// Time for the gatherer to believe the store's new dates, and for its tide to arrive.
+    const SETTLING_TIME: Duration = Duration::from_secs(7);
+    const MAX_LAG: Duration = Duration::from_secs(2);
+    let lag =
+        || Duration::from_millis(shared.bucket.env().wall_clock_ms().saturating_sub(timestamp));
+    state.suspended_at().is_some_and(|at| arrival.at < at + SETTLING_TIME)
+        && lag() > arrival.at.elapsed() + MAX_LAG
+        && ops.iter().any(|op| op.change.is_expire())
 }
