@@ -135,7 +135,12 @@ impl DatabaseClock {
         let step_ms = allowed_step_ms(step_ms, clock_ms, now.wall_ms);
         if step_ms <= MAX_SMALL_STEP_MS {
             self.step_to(clock_ms + step_ms);
-        } else if self.pending.is_none() {
+        } else if let Some(pending) = &mut self.pending {
+            // The report that began the step may have been old. A newer one adds a small step.
+            if step_ms.saturating_sub(pending.size_ms) <= MAX_SMALL_STEP_MS {
+                pending.size_ms = pending.size_ms.max(step_ms);
+            }
+        } else {
             let is_after_outage = !self.is_current && !self.has_tried_step;
             self.has_tried_step = true;
             // If this machine's clock has jumped too, all machines may have been suspended.
