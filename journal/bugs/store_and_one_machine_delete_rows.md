@@ -32,14 +32,14 @@ now fails a large wrong step by a gatherer whose own clock is right.
 
 ## What a review found
 
-Each is fixed, and has a scenario in `clocks.rs` or `expiry.rs`.
+Each is fixed, and has a scenario in `clocks.rs` or `expiry.rs`. Besides, newer reports now add to a pending step that an old report began (random run `clocks` 3392).
 
 | Found | Fix | Scenario |
 |---|---|---|
 | A new gatherer starts from the last tide's clock, so a slow replica's timestamps fell back after a takeover (random run `clocks` 3117). | A replica goes on from its earlier tides, as far as its timer and the store both confirm. | `the_timestamps_of_a_slow_replica_do_not_fall_back_when_a_slow_machine_takes_over` |
 | Until the step after an outage, a slow replica stamped too low, and `clock` in answers was behind by the whole outage. A key dated by it expired with the step. | The header announces the step. A replica adds it, unless its own wall clock objects. | `a_slow_replica_that_starts_after_an_outage_writes_in_order_at_once` |
 | While the clock was behind, a home refused keys with the true time. | The limit counts from the time that the store and a machine have reached. | `a_home_takes_keys_with_the_true_time_although_the_clock_has_not_made_up_an_outage` |
-| With a slow gatherer, correct replicas first stamped by their own clocks and then by the lagging one, so their timestamps tied. | Once timestamps are far ahead of the clock, wall clocks stay in use. | `a_gatherer_that_holds_the_clock_back_does_not_spoil_the_order_at_correct_replicas` |
+| With a slow gatherer, the clock counted as current, so correct replicas stamped by it (random run `restore` 22). | The gatherer's wall clock makes it current only while no machine sides with the store. | `a_gatherer_that_holds_the_clock_back_does_not_spoil_the_order_at_correct_replicas` |
 | A lead of up to 12 s expired rows that much early. | The reaper also waits for its own wall clock, unless that is known to be behind. | `no_row_expires_early_although_the_store_and_a_replica_are_a_few_seconds_ahead` |
 | A wrong compactor that started while the store was wrong put its time into the reaper's timestamps. | The reaper stamps by the last tide alone. | `a_reaper_that_starts_years_ahead_together_with_the_store_raises_no_timestamp` |
 | After all machines were suspended, the clock still counted as current. For up to 20 s timestamps were behind, so relative deadlines came early. | The clock is not current once the gatherer's wall clock asks for a large step. Until timestamps have followed, for at most 7 s after a wall clock has jumped, an `expire` gets `not_ready`. | `timestamps_soon_follow_a_suspension_of_all_machines` |
@@ -62,6 +62,8 @@ and no longer object. A budget for small steps would stop the faster cases. It w
 one gatherer with a slow timer hold the clock back.
 
 If `init` runs on a machine that is ahead together with the store, the clock begins ahead. If that machine is behind, the database begins as after an outage.
+
+The random run `clocks` 3958 failed: a replica whose wall clock stands at 0 stamps too low while the store's answers to it are late.
 
 Together with the store, a wrong replica can put a lead of about 35 s into a timestamp, and any lead while the clock is not current.
 

@@ -102,8 +102,10 @@ pub(crate) struct DatabaseClock {
     /// The reports since the last tide.
     reports: Vec<Report>,
     pending: Option<PendingStep>,
-    /// Whether the store or this machine has agreed with the clock since it last lost time.
+    /// Whether the store has agreed with the clock since it last lost time.
     is_current: bool,
+    /// The latest time that both the store and some machine have shown.
+    witnessed_ms: u64,
     /// Whether a large step has been tried since then.
     has_tried_step: bool,
 }
@@ -117,6 +119,7 @@ impl DatabaseClock {
             reports: Vec::new(),
             pending: None,
             is_current: false,
+            witnessed_ms: 0,
             has_tried_step: false,
         }
     }
@@ -131,6 +134,7 @@ impl DatabaseClock {
         self.run(now);
         let (clock_ms, reports) = (self.ms(), std::mem::take(&mut self.reports));
         let machine_ms = reports.iter().map(|it| it.wall_ms).fold(now.wall_ms, u64::max);
+        self.witnessed_ms = self.witnessed_ms.max(now.store_ms.min(machine_ms));
         let step_ms = machine_ms.min(now.store_ms).saturating_sub(clock_ms);
         let step_ms = allowed_step_ms(step_ms, clock_ms, now.wall_ms);
         if step_ms <= MAX_SMALL_STEP_MS {
@@ -169,10 +173,12 @@ impl DatabaseClock {
         }
 
         header.clock_ms = self.ms();
-        self.is_current |= now.store_latest_ms <= header.clock_ms + MAX_SMALL_STEP_MS
-            || now.wall_ms.abs_diff(header.clock_ms) <= MAX_SMALL_STEP_MS;
-        header.clock_is_current = self.is_current;
-        let expected = self.pending.as_ref().filter(|_| !self.is_current);
+        self.is_current |= now.store_latest_ms <= header.clock_ms + MAX_SMALL_STEP_MS;
+        // This machine may be behind by the length of an outage, so it outweighs only the store alone.
+        let is_store_alone = now.wall_ms.abs_diff(header.clock_ms) <= MAX_SMALL_STEP_MS
+            && self.witnessed_ms <= header.clock_ms + MAX_SMALL_STEP_MS;
+        header.clock_is_current = self.is_current || is_store_alone;
+        let expected = self.pending.as_ref().filter(|_| !header.clock_is_current);
         header.clock_step_ms = expected.map_or(0, |it| it.size_ms);
     }
 

@@ -123,9 +123,7 @@ impl StampClock {
     fn is_far_ahead_of_database(&self, wall_ms: u64, header: &TideHeader) -> bool {
         let max_age = (self.env.timer() - self.tide_cut_after).div_f64(1.0 - MAX_TIMER_DRIFT);
         let lead = Duration::from_millis(wall_ms.saturating_sub(header.clock_ms));
-        // If timestamps are that far ahead already, those by the database's clock would all tie.
-        let used_lead = Duration::from_millis(header.max_timestamp.saturating_sub(header.clock_ms));
-        header.clock_is_current && lead > max_age + MAX_LEAD && used_lead <= MAX_LEAD
+        header.clock_is_current && lead > max_age + MAX_LEAD
     }
 
     fn by_leading_tide_ms(&self) -> u64 {
