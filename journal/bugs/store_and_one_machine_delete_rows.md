@@ -42,7 +42,7 @@ Each is fixed, and has a scenario in `clocks.rs` or `expiry.rs`. Besides, newer 
 | With a slow gatherer, the clock counted as current, so correct replicas stamped by it (random run `restore` 22). | The gatherer's wall clock makes it current only while no machine sides with the store. | `a_gatherer_that_holds_the_clock_back_does_not_spoil_the_order_at_correct_replicas` |
 | A lead of up to 12 s expired rows that much early. | The reaper also waits for its own wall clock, unless that is known to be behind. | `no_row_expires_early_although_the_store_and_a_replica_are_a_few_seconds_ahead` |
 | A wrong compactor that started while the store was wrong put its time into the reaper's timestamps. | The reaper stamps by the last tide alone. | `a_reaper_that_starts_years_ahead_together_with_the_store_raises_no_timestamp` |
-| After all machines were suspended, the clock still counted as current. For up to 20 s timestamps were behind, so relative deadlines came early. | The clock is not current once the gatherer's wall clock asks for a large step. Until timestamps have followed, for at most 7 s after a wall clock has jumped, an `expire` gets `not_ready`. | `timestamps_soon_follow_a_suspension_of_all_machines` |
+| After all machines were suspended, the clock still counted as current. For up to 20 s timestamps were behind, so relative deadlines came early. | The clock is not current once the gatherer's wall clock asks for a large step. Until timestamps have followed, for at most 7 s after a wall clock has jumped, an `expire` gets `not_ready`; the simulator sends none, so only the script `suspended_fleet_dates_deadline_early` shows that. | `timestamps_soon_follow_a_suspension_of_all_machines` |
 
 ## What no rule can do
 

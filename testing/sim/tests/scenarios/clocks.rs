@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use tidemark_bucket::ObjectKey;
-use tidemark_crdt::{Change, DEADLINE_FIELD, Json, Op};
 use tidemark_replica::Pull;
 use tidemark_sim::{Cut, Node, Plan, Request, Violation, World};
 use tokio::time::{Instant, sleep};
@@ -478,12 +477,7 @@ fn timestamps_soon_follow_a_suspension_of_all_machines() {
         // Timers stand still in a suspension, so it looks like a jump of every clock.
         world.nodes().for_each(|node| node.skew_clock(600_000));
         world.skew_store_clock(600_000);
-        sleep(secs(2)).await;
-        // Until they do, an `expire` would count from before the suspension.
-        let value = Json::of(&[60]).unwrap();
-        let change = Change::Set { field: DEADLINE_FIELD.into(), value };
-        world.client().write(us_east, vec![Op { row: key("S1"), change }]).await.unwrap_err();
-        sleep(secs(4)).await;
+        sleep(secs(6)).await;
         world.client().write(us_east, set("other", "booked")).await.unwrap();
         sleep(secs(1)).await;
         assert!(world.newest_tide().max_timestamp > world.true_time_ms() + 590_000);
