@@ -63,7 +63,7 @@ one gatherer with a slow timer hold the clock back.
 
 If `init` runs on a machine that is ahead together with the store, the clock begins ahead. If that machine is behind, the database begins as after an outage.
 
-The random run `clocks` 3958 failed: a replica whose wall clock stands at 0 stamps too low while the store's answers to it are late.
+One random run of the kind `clocks` in about 4,000 failed, most likely because a replica whose wall clock stands at 0 stamps too low while the store's answers to it are late.
 
 Together with the store, a wrong replica can put a lead of about 35 s into a timestamp, and any lead while the clock is not current.
 
