@@ -9,6 +9,8 @@ An entry describes the code at the commits that it names. For the system as it i
 
 To understand the design, start with [the sealed log](sealed-log.md), [gathering](gathering.md) and [the causal context](causal-context.md).
 
+[The bugs](bugs/README.md) have a file each: how it showed, its cause, the fix, the test and the cost.
+
 ## The protocol
 
 | Entry | Kind | Subject |
