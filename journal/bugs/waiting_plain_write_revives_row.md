@@ -18,8 +18,8 @@ An operation is left out only if the write certainly did not have to see the oth
 | In any other log | Nothing more, unless the write is strong |
 
 A strong write must see what was saved before it began. From Sydney, a delete in US-East just before that moment and one just
-after it differ only in their timestamps. Leaving operations out by those would let a wrong clock drop a saved write. So the write is
-refused, with the new code `row_deleted`, and the clients do not send it again. It is not refused for a register's later value, since
+after it differ only in their timestamps. Leaving operations out by those would let a wrong clock drop a saved write. So a write without a key is
+refused, with 422 and the new code `row_deleted`. It is not refused for a register's later value, since
 strong writes to a busy register would then never succeed. [The promises](../../docs/promises.md#a-write-that-waits) list the limits.
 
 Stamping with the older tide would be simpler. But the log's floor would stand still meanwhile, and two replicas that wait for each
@@ -29,8 +29,35 @@ other's keys would each wait for the other's floor. The write would also still s
 sent after it arrived, and that each operation left out is overruled by a write that it did not have to see.
 
 **Cost.** A tombstone has a timestamp, which takes up to 6 more bytes before compression; four fixtures changed. A strong write that races with a delete
-may be refused: 115 of about 10,700 writes were, in one run of the promise check's mix `keyed-takeover`, which has few rows and many deletes. A write takes the lock once more, and one that waits across a tide looks its rows up in those tides. Waiting writes may
+may be refused, if it has no key. A write takes the lock once more, and one that waits across a tide looks its rows up in those tides. Waiting writes may
 keep 16 MiB of tides beyond the budget. Past that, or after a resync, they are refused with `not_ready`. No speed was measured.
 
 **Changed tests.** The oracle required a stored write to have exactly the operations sent. It now accepts fewer, under the check above.
-The audit and the lab accept `row_deleted` as a documented answer.
+
+## Review
+
+**The refusal.** It first had status 503, for keyed writes too. That tells a proxy to repeat the request, which brings the row back, and a healthy
+fleet gave it (L6). 409 would be misread: programs take it to mean `no_such_row`, which is final for a key and needs `if_exists`. So it is 422, which a write without a key
+gets for no other reason. It moves the session, since it shows a delete.
+
+A keyed write is no longer refused. The refusal left no receipt, so another attempt could be saved after the client had been told
+that none would (K2, C2). And every final status of a keyed write already has a meaning that programs rely on.
+
+**Two deletes in one tide** share a timestamp. If one was in the own log or the token's, a write that was not strong was refused. Now the
+timestamp is judged as that of each log that it may belong to (`a_write_that_waits_for_its_session_is_overruled_by_two_later_deletes`).
+
+**No saved operation was found dropped** that had to see the other write. Each such decision rests on tide numbers, the order of arrival, or timestamps of one log.
+`no_clock_makes_a_strong_write_lose_to_a_delete_that_was_saved_before_it` tries wrong clocks.
+
+**Still open.**
+
+- *A keyed strong write starts a new row after a delete that its pull has brought*, even if that was sent after the write had arrived. Take two runs. In one, a delete in US-East is answered just
+  before the write reaches Sydney. In the other it is sent just after. No message crosses in that time, so only the clocks differ, and a clock that is wrong by 100 ms makes the runs
+  the same. The first must apply the write (D6), and the second must not. So a write can be refused, or trust the clocks, or see the delete. It sees it, which loses no data.
+  A fix needs a new final answer that is kept in the receipt, or deletes that are answered only after the longest round trip. The same goes for a register's value.
+- *A `remove` that waits takes out a later add* (D11). It could be left out if that add had seen all the others. Adds have no timestamp, so that would not help a strong write.
+- *A later value of a register can lose* if it is still on its way at the stamp (D9). The write's timestamp must exceed all in the tides that it has seen, and it does not read the row.
+
+**Verdict on the changed tests.** The oracle is as strict as before about lost operations: it accepts one only if its own model finds a write that overrules it, and that
+neither the replica, the token nor a strong pull made it see. Its new demand, that no later delete is undone, now spares keyed writes that drain. The audit and the lab
+had accepted `row_deleted`, though they send no strong write. That is undone.

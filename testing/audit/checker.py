@@ -12,7 +12,7 @@ CODES = {
     410: ["key_expired"],
     422: ["key_reused"],
     429: ["overloaded"],
-    503: ["bucket_unreachable", "not_ready", "behind_session", "unavailable", "row_deleted"],
+    503: ["bucket_unreachable", "not_ready", "behind_session", "unavailable"],
     504: ["timeout"],
 }
 # A busy machine can fail these by itself. They fail the audit too, but are reported as deadlines.

@@ -39,7 +39,7 @@ pub enum Code {
     NotReady,
     /// The replica has not yet seen all that the session has.
     BehindSession,
-    /// A row was deleted while the write waited. Sent again, the write would start a new row.
+    /// A row was deleted while a write without a key waited. Sent again, it would start a new row.
     RowDeleted,
     /// The replica neither holds the row nor can fetch it.
     Unavailable,
@@ -64,13 +64,13 @@ impl Code {
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Self::NoSuchRow => StatusCode::CONFLICT,
             Self::KeyExpired => StatusCode::GONE,
-            Self::KeyReused => StatusCode::UNPROCESSABLE_ENTITY,
+            // Not 409, which programs take to mean that the row is missing and the answer final.
+            Self::KeyReused | Self::RowDeleted => StatusCode::UNPROCESSABLE_ENTITY,
             Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::Overloaded => StatusCode::TOO_MANY_REQUESTS,
             Self::BucketUnreachable
             | Self::NotReady
             | Self::BehindSession
-            | Self::RowDeleted
             | Self::Unavailable
             | Self::Corrupt
             | Self::Other => StatusCode::SERVICE_UNAVAILABLE,

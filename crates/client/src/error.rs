@@ -79,8 +79,7 @@ impl Error {
     /// Whether a retry could succeed, later or at another replica.
     pub fn is_transient(&self) -> bool {
         use Code::{
-            Forbidden, Invalid, KeyExpired, KeyReused, NoSuchRow, RowDeleted, TooLarge,
-            Unauthenticated,
+            Forbidden, Invalid, KeyExpired, KeyReused, NoSuchRow, TooLarge, Unauthenticated,
         };
         match self {
             Self::Answered { code, .. } => !matches!(
@@ -90,7 +89,6 @@ impl Error {
                     | Unauthenticated
                     | Forbidden
                     | NoSuchRow
-                    | RowDeleted
                     | KeyExpired
                     | KeyReused
             ),

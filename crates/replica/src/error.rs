@@ -66,6 +66,7 @@ impl Error {
         matches!(
             self,
             Self::NoSuchRow(_)
+                | Self::RowDeleted(_)
                 | Self::KeyReused
                 | Self::KeyExpired
                 | Self::TooLarge

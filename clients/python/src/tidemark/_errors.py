@@ -5,8 +5,6 @@ from ._model import RowId
 # A receipt gives these answers, and they hold for every attempt at the write.
 FROM_RECEIPT = {"no_such_row", "key_reused"}
 PERMANENT = {"invalid", "too_large", "unauthenticated", "forbidden", "key_expired", *FROM_RECEIPT}
-# Another attempt would bring the deleted row back.
-PERMANENT.add("row_deleted")
 
 
 class TidemarkError(Exception):

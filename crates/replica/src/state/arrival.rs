@@ -15,7 +15,8 @@ use std::sync::Arc;
 
 use tidemark_bucket::format::TideHeader;
 use tidemark_crdt::{
-    Change, ElementRange, LogId, Op, Position, RegisterWrite, Row, RowKey, Text, TideNo, Timestamp,
+    Change, ElementRange, GATHERER_LOG, LogId, Op, Position, RegisterWrite, Row, RowKey, Text,
+    TideNo, Timestamp,
 };
 use tokio::time::Instant;
 
@@ -168,12 +169,15 @@ impl Check<'_> {
             return Order::Unseen;
         }
         let orders = deltas.iter().filter_map(Row::tombstone).map(|it| {
-            // If several logs deleted the row in this tide, the timestamp may be another log's.
-            let is_by_timestamp = it.log == self.past.log || self.segment_in(it.log).is_some();
-            match self.order(it.tide, it.log, it.timestamp) {
-                Order::Unseen if is_by_timestamp && it.other_tide > 0 => Order::Doubtful,
-                order => order,
+            let mut logs = vec![it.log];
+            // If several logs deleted the row in this tide, the timestamp may be that of any. The
+            // gatherer's log stands for all those that no token names.
+            if it.other_tide > 0 && (it.log == self.past.log || self.segment_in(it.log).is_some()) {
+                let named = self.awaited.options.sessions().filter_map(|it| it.own_segment);
+                logs.extend(named.map(|at| at.log).chain([self.past.log, GATHERER_LOG]));
             }
+            let orders = logs.into_iter().map(|log| self.order(it.tide, log, it.timestamp));
+            orders.min().unwrap_or(Order::Seen)
         });
         orders.max().unwrap_or(Order::Seen)
     }

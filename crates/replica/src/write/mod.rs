@@ -119,7 +119,7 @@ async fn stamp_when_writable(
     let is_strong = request.options.pull == Pull::Strong;
     let drained_by =
         if is_strong { Some(drain_before_write(shared, request).await?) } else { None };
-    let (mut ops, mut check) = (batch.into_ops(), OvertakenCheck::default());
+    let (mut ops, mut check) = (batch.into_ops(), OvertakenCheck::without_key());
     loop {
         let finish = |state: &mut State, missing: Option<&RowKey>| {
             if let Some(key) = missing {

@@ -65,6 +65,8 @@ pub(super) fn arrive(shared: &Shared) -> Arrival {
 /// Checks a write against what has come since it arrived (rule W8).
 #[derive(Default)]
 pub(super) struct OvertakenCheck {
+    /// What happens if only the clocks put a delete later: the write is refused, or else sees it.
+    refuses_in_doubt: bool,
     /// The highest timestamp in each segment that has been fetched.
     segment_ends: BTreeMap<Position, Timestamp>,
     /// The segments that were asked for, whether or not they came.
@@ -73,6 +75,16 @@ pub(super) struct OvertakenCheck {
 }
 
 impl OvertakenCheck {
+    pub fn without_key() -> Self {
+        Self { refuses_in_doubt: true, ..Self::default() }
+    }
+
+    /// A keyed write is never refused here. That would bind only this attempt, and the next one
+    /// would see the delete anyway.
+    pub fn with_key() -> Self {
+        Self::default()
+    }
+
     /// Returns the operations to leave out, or `None` if [`Self::fetch_segments`] must come first.
     /// Call this under the same hold of the lock as the stamp.
     pub fn run<F>(
@@ -84,13 +96,13 @@ impl OvertakenCheck {
     ) -> Result<Option<Overtaken>, Error> {
         let past = request.arrival.past.as_ref().ok_or(Error::NotReady)?;
         let (options, segment_ends) = (request.options, &self.segment_ends);
-        let overtaken =
+        let mut overtaken =
             state.overtaken(past, Awaited { options, drained_by, segment_ends }, ops)?;
         self.wanted = overtaken.wanted_segments.difference(&self.asked).copied().collect();
         if !self.wanted.is_empty() {
             return Ok(None);
         }
-        if let Some(row) = overtaken.doubtful {
+        if let Some(row) = overtaken.doubtful.take().filter(|_| self.refuses_in_doubt) {
             return Err(Error::RowDeleted(row));
         }
         if let Some(row) = overtaken.deleted.first() {

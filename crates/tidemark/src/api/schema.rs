@@ -245,7 +245,7 @@ pub enum Failures {
     #[response(status = 429, content_type = "application/problem+json")]
     Overloaded(Problem),
     /// `bucket_unreachable`, `not_ready`, `behind_session`, `unavailable` or `corrupt`: try
-    /// another replica. `row_deleted`: a row was deleted while the write waited
+    /// another replica
     #[response(status = 503, content_type = "application/problem+json")]
     Unavailable(Problem),
     /// `timeout`

@@ -71,9 +71,11 @@ impl Oracle {
 
         // Only the clocks tell a strong write what was saved before it began. And a write with a
         // token takes an earlier timestamp in the token's log as covered.
-        let needs_clocks = call.session.is_some()
-            || call.pull == Pull::Strong
-            || sent.attempts.is_some() && sent.if_exists;
+        let needs_clocks = call.session.is_some() || call.pull == Pull::Strong;
+        // A keyed write is not refused in doubt, so it sees the deletes that its drain has brought.
+        if sent.attempts.is_some() && (call.pull == Pull::Strong || sent.if_exists) {
+            return Ok(());
+        }
         for op in write.ops.iter().filter(|op| op.change != Change::Delete) {
             for delete in self.events_of(&op.row, past).filter(|it| it.is_delete()) {
                 let is_later = self.sent[delete.id].asked.at > last + CLOCK_RESOLUTION;

@@ -130,6 +130,63 @@ fn a_strong_write_is_refused_if_its_row_is_deleted_elsewhere_while_it_waits() {
     });
 }
 
+/// Both deletes are in one tide, which has one timestamp for the two.
+#[test]
+fn a_write_that_waits_for_its_session_is_overruled_by_two_later_deletes() {
+    for deleters in [[0, 1], [1, 0], [0, 2], [2, 0], [1, 2], [2, 1]] {
+        run_scenario(Plan::default(), async |world| {
+            all_ready(world).await?;
+            let [us_east, _, sydney] = regions(world);
+            book(world, "deleted").await;
+            world.compactors.iter().for_each(Node::pause);
+            sleep(millis(200)).await;
+            let mut client = world.client();
+            client.write(us_east, delete("other")).await.unwrap();
+            let later = async {
+                for at in deleters {
+                    write_after(world, 100, &world.replicas[at], newer()).await;
+                }
+                world.compactors.iter().for_each(Node::resume);
+            };
+            futures::join!(client.write(sydney, older()), later).0.unwrap();
+
+            assert_newer_has_won(world).await;
+            Ok(())
+        });
+    }
+}
+
+/// By the clocks the delete comes after the write, although it was saved before the write began.
+#[test]
+fn no_clock_makes_a_strong_write_lose_to_a_delete_that_was_saved_before_it() {
+    for (skew_ms, is_keyed) in
+        [100, 800, 60_000].into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
+        run_scenario(Plan::default(), async |world| {
+            all_ready(world).await?;
+            let [us_east, _, sydney] = regions(world);
+            us_east.skew_clock(skew_ms);
+            sydney.skew_clock(-skew_ms);
+            sleep(secs(5)).await;
+            world.client().write(us_east, newer()).await.unwrap();
+            let mut client = world.client();
+            client.write_pull = Pull::Strong;
+            if is_keyed {
+                let key = world.new_key(0, sydney.home());
+                let write = world.keyed_write(&client, key, older(), false);
+                client.send(sydney, &write).await.result.unwrap();
+            } else if let Err(failure) = client.write(sydney, older()).await {
+                assert_eq!(failure.error, Error::RowDeleted(key("deleted")));
+                client.write(sydney, older()).await.unwrap();
+            }
+            for name in ["deleted", "changed"] {
+                assert_eq!(status(world, name).await.as_deref(), Some("older"));
+            }
+            Ok(())
+        });
+    }
+}
+
 #[test]
 fn writes_that_wait_together_keep_their_order() {
     run_scenario(Plan::default(), async |world| {

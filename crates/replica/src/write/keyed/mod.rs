@@ -87,7 +87,7 @@ impl Replica {
             looked_up: None,
             cutoff_tide: None,
             drained_by: None,
-            overtaken: OvertakenCheck::default(),
+            overtaken: OvertakenCheck::with_key(),
         };
         let answer = attempt.serve(&request).await;
         answer.unwrap_or_else(|failure| KeyedAnswer { result: Err(failure), replayed: false })

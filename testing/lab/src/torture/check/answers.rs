@@ -33,7 +33,7 @@ fn defect_in_failure(failure: &Failure) -> Option<String> {
         (409, "no_such_row")
             | (429, "overloaded")
             | (503, "bucket_unreachable" | "not_ready" | "behind_session")
-            | (503, "unavailable" | "corrupt" | "row_deleted")
+            | (503, "unavailable" | "corrupt")
             | (504, "timeout")
     );
     (!documented).then(|| format!("a valid request was answered with {failure}"))
