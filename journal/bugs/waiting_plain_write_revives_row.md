@@ -30,7 +30,7 @@ sent after it arrived, and that each operation left out is overruled by a write 
 
 **Cost.** A tombstone has a timestamp, which takes up to 6 more bytes before compression; four fixtures changed. A strong write that races with a delete
 may be refused, if it has no key. A write takes the lock once more, and one that waits across a tide looks its rows up in those tides. Waiting writes may
-keep 16 MiB of tides beyond the budget. Past that, or after a resync, they are refused with `not_ready`. No speed was measured.
+keep 16 MiB of tides beyond the budget. Past that they are refused with `overloaded`, and after a resync with `not_ready`. No speed was measured.
 
 **Changed tests.** The oracle required a stored write to have exactly the operations sent. It now accepts fewer, under the check above.
 
@@ -46,6 +46,12 @@ that none would (K2, C2). And every final status of a keyed write already has a 
 **Two deletes in one tide** share a timestamp. If one was in the own log or the token's, a write that was not strong was refused. Now the
 timestamp is judged as that of each log that it may belong to (`a_write_that_waits_for_its_session_is_overruled_by_two_later_deletes`).
 
+**A `remove` that waited took out a later add** (D11). It is now left out if an add that it did not have to see has seen all those that it did
+(`a_remove_that_waits_takes_out_the_adds_that_its_token_covers_and_no_later_add`). Whatever takes out that add takes out the others too.
+
+**A healthy replica said `not_ready`** when the tides during a wait outgrew their memory (L6). It says `overloaded`
+(`a_write_that_waits_for_more_tides_than_fit_in_memory_is_refused_as_overloaded`).
+
 **No saved operation was found dropped** that had to see the other write. Each such decision rests on tide numbers, the order of arrival, or timestamps of one log.
 `no_clock_makes_a_strong_write_lose_to_a_delete_that_was_saved_before_it` tries wrong clocks.
 
@@ -55,9 +61,10 @@ timestamp is judged as that of each log that it may belong to (`a_write_that_wai
   before the write reaches Sydney. In the other it is sent just after. No message crosses in that time, so only the clocks differ, and a clock that is wrong by 100 ms makes the runs
   the same. The first must apply the write (D6), and the second must not. So a write can be refused, or trust the clocks, or see the delete. It sees it, which loses no data.
   A fix needs a new final answer that is kept in the receipt, or deletes that are answered only after the longest round trip. The same goes for a register's value.
-- *A `remove` that waits takes out a later add* (D11). It could be left out if that add had seen all the others. Adds have no timestamp, so that would not help a strong write.
+- *A `remove` that waits still takes out some later adds* (D11): those of a strong pull, of the token's log, and at times of the own log, since a stored add has no timestamp. Also an add
+  that had not seen all the older ones, since a remove cannot take out only some.
 - *A later value of a register can lose* if it is still on its way at the stamp (D9). The write's timestamp must exceed all in the tides that it has seen, and it does not read the row.
 
 **Verdict on the changed tests.** The oracle is as strict as before about lost operations: it accepts one only if its own model finds a write that overrules it, and that
-neither the replica, the token nor a strong pull made it see. Its new demand, that no later delete is undone, now spares keyed writes that drain. The audit and the lab
+neither the replica, the token nor a strong pull made it see. It accepts a missing `remove` in the same way. Its new demand, that no later delete is undone, now spares keyed writes that drain. The audit and the lab
 had accepted `row_deleted`, though they send no strong write. That is undone.

@@ -23,6 +23,17 @@ pub(crate) enum Add {
     Proposed(Origin),
 }
 
+/// Where an add to a set came from.
+#[derive(Clone, Copy, Debug)]
+pub struct SetAdd {
+    /// The add's log. For a proposal this is the gatherer's log.
+    pub log: LogId,
+    /// The tide that has the add.
+    pub tide: TideNo,
+    /// The last tide that the add had seen.
+    pub seen: TideNo,
+}
+
 impl Add {
     fn origin(self) -> Option<Origin> {
         match self {
@@ -81,6 +92,15 @@ fn index_key(add: Add) -> (TideNo, Add) {
 impl Adds {
     pub fn of(add: Add) -> Self {
         Self { by_log: InlineList::One(add), by_tide: None }
+    }
+
+    /// Where each add came from. The layer must be one tide.
+    pub fn origins(&self) -> impl Iterator<Item = SetAdd> {
+        self.by_log.iter().filter_map(|&add| {
+            let Origin { log, seen, tide } = add.origin()?;
+            let log = if matches!(add, Add::Proposed(_)) { GATHERER_LOG } else { log };
+            Some(SetAdd { log, tide, seen: seen.unwrap_or(tide.saturating_sub(1)) })
+        })
     }
 
     pub fn consume(self, take: &mut impl FnMut(Add)) {

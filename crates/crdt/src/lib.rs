@@ -68,6 +68,7 @@ mod value;
 mod version;
 mod write_key;
 
+pub use adds::SetAdd;
 pub use causality::{Span, Tombstone};
 pub use cells::{Number, visit_cells};
 pub use clock::HybridClock;

@@ -9,7 +9,9 @@ use crate::fields::{Field, Fields};
 use crate::key_order::sorted_by_key;
 use crate::register::{Register, RegisterWrite};
 use crate::set::Set;
-use crate::{Change, GATHERER_LOG, LogId, RowKey, RowValue, Text, TideNo, Tombstone, Write};
+use crate::{
+    Change, GATHERER_LOG, LogId, RowKey, RowValue, SetAdd, Text, TideNo, Tombstone, Write,
+};
 
 /// The error for stored bytes that are not a valid encoding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -137,6 +139,12 @@ impl Row {
     /// The highest-ranking write to the register `field`, in the delta of one tide.
     pub fn newest_write(&self, field: &Text) -> Option<RegisterWrite> {
         self.registers.get(field)?.newest_write()
+    }
+
+    /// The adds of `member` to the set `field`, in the delta of one tide.
+    pub fn adds_of(&self, field: &Text, member: &Text) -> Vec<SetAdd> {
+        let adds = self.sets.get(field).and_then(|set| set.adds_of(member));
+        adds.map_or(Vec::new(), |adds| adds.origins().collect())
     }
 
     /// The delta's approximate memory, in bytes.

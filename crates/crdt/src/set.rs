@@ -74,6 +74,10 @@ impl Set {
         self.exists().then(|| self.members.iter().map(|(member, _)| member.clone()).collect())
     }
 
+    pub fn adds_of(&self, member: &Text) -> Option<&Adds> {
+        self.members.first_from(member).filter(|(found, _)| found == member).map(|(_, adds)| adds)
+    }
+
     /// Applies one remove.
     pub fn remove(&mut self, member: &Text, context: Option<CausalContext>, lower: LowerLayer) {
         if let Some((_, adds)) = self.members.get_mut(member) {

@@ -15,8 +15,8 @@ use std::sync::Arc;
 
 use tidemark_bucket::format::TideHeader;
 use tidemark_crdt::{
-    Change, ElementRange, GATHERER_LOG, LogId, Op, Position, RegisterWrite, Row, RowKey, Text,
-    TideNo, Timestamp,
+    Change, ElementRange, GATHERER_LOG, LogId, Op, Position, RegisterWrite, Row, RowKey, SetAdd,
+    Text, TideNo, Timestamp,
 };
 use tokio::time::Instant;
 
@@ -39,7 +39,7 @@ pub(crate) struct Past {
     log: LogId,
     /// The timestamp that the write would have had without waiting.
     pub timestamp: Timestamp,
-    _pin: Arc<TidePin>,
+    pin: Arc<TidePin>,
 }
 
 /// What a write has to see besides the state at its arrival.
@@ -60,6 +60,8 @@ pub(crate) struct Overtaken {
     pub deleted: BTreeSet<RowKey>,
     /// The registers that have a newer value.
     overwritten: BTreeSet<(RowKey, Text)>,
+    /// The removes whose member has been added again, by row, set and member.
+    added_again: BTreeSet<(RowKey, Text, Text)>,
     /// A row whose delete seems to have come later, but which the write may have to see.
     pub doubtful: Option<RowKey>,
     /// The segments whose highest timestamps would settle a doubt.
@@ -74,7 +76,13 @@ impl Overtaken {
                 !self.overwritten.is_empty()
                     && self.overwritten.contains(&(op.row.clone(), field.clone()))
             };
-            !self.deleted.contains(&op.row) && !register_of(op).is_some_and(is_overwritten)
+            let is_added_again = |(field, member): (&Text, &Text)| {
+                !self.added_again.is_empty()
+                    && self.added_again.contains(&(op.row.clone(), field.clone(), member.clone()))
+            };
+            !self.deleted.contains(&op.row)
+                && !register_of(op).is_some_and(is_overwritten)
+                && !removed_by(op).is_some_and(is_added_again)
         });
     }
 }
@@ -84,6 +92,30 @@ fn register_of(op: &Op) -> Option<&Text> {
         Change::Set { field, .. } | Change::Unset { field } => Some(field),
         _ => None,
     }
+}
+
+/// The set and the member, if `op` is a remove.
+fn removed_by(op: &Op) -> Option<(&Text, &Text)> {
+    match &op.change {
+        Change::Remove { field, member } => Some((field, member)),
+        _ => None,
+    }
+}
+
+/// The set and the member, if `op` is an add.
+fn added_by(op: &Op) -> Option<(&Text, &Text)> {
+    match &op.change {
+        Change::Add { field, member } => Some((field, member)),
+        _ => None,
+    }
+}
+
+/// What a write changes in one row, as far as a later change may overrule it.
+#[derive(Default)]
+struct Changes<'a> {
+    registers: BTreeSet<&'a Text>,
+    removed: BTreeSet<(&'a Text, &'a Text)>,
+    added: BTreeSet<(&'a Text, &'a Text)>,
 }
 
 /// How another write stands to the one that waited.
@@ -105,7 +137,7 @@ impl State {
             log,
             timestamp: self.clock.clone().stamp(log, clocks, &header),
             header,
-            _pin: self.layers.pin_for_arrival(),
+            pin: self.layers.pin_for_arrival(),
         })
     }
 
@@ -116,11 +148,14 @@ impl State {
         if self.header.tide == past.header.tide && self.last_stamped_arrival <= past.number {
             return Ok(check.found);
         }
-        let mut rows = BTreeMap::<&RowKey, BTreeSet<&Text>>::new();
+        let mut rows = BTreeMap::<&RowKey, Changes>::new();
         for op in ops.iter().filter(|op| op.change != Change::Delete) {
-            rows.entry(&op.row).or_default().extend(register_of(op));
+            let changes = rows.entry(&op.row).or_default();
+            changes.registers.extend(register_of(op));
+            changes.removed.extend(removed_by(op));
+            changes.added.extend(added_by(op));
         }
-        rows.into_iter().try_for_each(|(key, registers)| check.row(key, registers))?;
+        rows.into_iter().try_for_each(|(key, changes)| check.row(key, changes))?;
         Ok(check.found)
     }
 }
@@ -134,12 +169,19 @@ struct Check<'a> {
 }
 
 impl Check<'_> {
-    fn row(&mut self, key: &RowKey, registers: BTreeSet<&Text>) -> Result<(), Error> {
+    fn row(&mut self, key: &RowKey, changes: Changes) -> Result<(), Error> {
+        let Changes { registers, removed, added } = changes;
         let (layers, from) = (self.state.layers(), self.past.header.tide);
         // Decoding a large change would hold the lock for too long.
-        let is_whole = !registers.is_empty() && !layers.has_split_delta(key, from);
+        let is_whole =
+            !(registers.is_empty() && removed.is_empty()) && !layers.has_split_delta(key, from);
         let range = if is_whole { ElementRange::ALL } else { ElementRange::EMPTY };
-        let deltas = layers.deltas_after(key, &range, from).ok_or(Error::NotReady)?;
+        let deltas = layers.deltas_after(key, &range, from);
+        // Only a resync ends a pin. Otherwise the tides have outgrown the memory for waiting writes.
+        let deltas = deltas.ok_or_else(|| match layers.has_arrival_pin(&self.past.pin) {
+            true => Error::Overloaded,
+            false => Error::NotReady,
+        })?;
         let own = self.state.own_log().ok_or(Error::NotReady)?;
         let own = Vec::from_iter(own.ops(key, 0));
 
@@ -150,6 +192,12 @@ impl Check<'_> {
                 for field in registers {
                     if self.is_overwritten(key, field, &deltas, &own) {
                         self.found.overwritten.insert((key.clone(), field.clone()));
+                    }
+                }
+                // No other add has seen an add of this same write.
+                for &(field, member) in removed.difference(&added) {
+                    if self.is_added_again((field, member), &deltas, &own) {
+                        self.found.added_again.insert((key.clone(), field.clone(), member.clone()));
                     }
                 }
             }
@@ -213,6 +261,32 @@ impl Check<'_> {
         let later = self.state.layers().deltas_after(key, &ElementRange::EMPTY, seen);
         later.is_some_and(|deltas| deltas.iter().all(|delta| delta.tombstone().is_none()))
             && own.iter().all(|op| *op.change() != Change::Delete)
+    }
+
+    /// Whether an unseen add of `member` has seen every add that the write must take out. Whatever
+    /// takes out that add takes out those too, so the remove would change no read.
+    fn is_added_again(&mut self, member: (&Text, &Text), deltas: &[Row], own: &[&OwnOp]) -> bool {
+        let (past, own_log) = (self.past, self.state.own_log().map(|own| own.id()));
+        let gathered = deltas.iter().flat_map(|delta| delta.adds_of(member.0, member.1));
+        // An add has no timestamp, so none is given, and every doubt counts as seen.
+        let (mut unseen, mut seen): (Vec<_>, Vec<_>) = gathered.partition(|add| {
+            add.log == past.log && add.seen > past.header.tide
+                || self.order(add.tide, add.log, 0) == Order::Unseen
+        });
+        for op in own.iter().filter(|op| added_by(op.op()) == Some(member)) {
+            let add = SetAdd { log: op.position.log, tide: TideNo::MAX, seen: op.write.seen };
+            match op.arrival > past.number {
+                _ if op.write.is_proposal() => {}
+                true => unseen.push(add),
+                false => seen.push(add),
+            }
+        }
+        unseen.iter().any(|later| {
+            let has_seen = |add: &SetAdd| {
+                add.tide <= later.seen || add.log == later.log && Some(add.log) == own_log
+            };
+            later.seen >= past.header.tide && seen.iter().all(has_seen)
+        })
     }
 
     /// The order of a write of `log` with `timestamp`, which is in `tide`.

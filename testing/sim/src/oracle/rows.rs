@@ -27,7 +27,7 @@ impl Event {
         *self.change() == Change::Delete
     }
 
-    fn saw(&self, other: &Self) -> bool {
+    pub fn saw(&self, other: &Self) -> bool {
         self.past.contains(other.id) || self.id == other.id && self.index > other.index
     }
 }

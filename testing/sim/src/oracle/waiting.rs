@@ -31,6 +31,27 @@ fn register_of(change: &Change) -> Option<&Text> {
 }
 
 impl Oracle {
+    /// Whether `op` is a remove, and an add among `past` that may overrule it has seen all the adds
+    /// that still count and that the remove had to see.
+    fn is_added_again(
+        &self,
+        op: &Op,
+        past: &WriteSet,
+        may_overrule: impl Fn(&Event) -> bool,
+    ) -> bool {
+        let Change::Remove { field, member } = op.change.clone() else { return false };
+        let add = Change::Add { field, member };
+        let events = self.events_of(&op.row, past);
+        let counting = self.counting_events(&op.row, past);
+        let is_present =
+            |add: &Event| !counting.iter().any(|it| *it.change() == op.change && it.saw(add));
+        let must_go: Vec<_> = (counting.iter())
+            .filter(|it| *it.change() == add && !may_overrule(it) && is_present(it))
+            .collect();
+        let mut later = events.filter(|it| *it.change() == add && may_overrule(it));
+        later.any(|later| must_go.iter().all(|it| later.saw(it)))
+    }
+
     /// Checks the operations of write `id`, which is stored as `write` at `at`, and has seen `past`.
     pub(super) fn check_waiting(
         &self,
@@ -64,7 +85,8 @@ impl Oracle {
             let rivals = self.counting_events(&op.row, past).into_iter().filter(is_register);
             let winner = rivals.max_by_key(|it| (it.write.timestamp, it.dot.position.log, it.dot));
             let is_overruled = op.change != Change::Delete && deletes.any(may_overrule)
-                || register_of(&op.change).and(winner).is_some_and(may_overrule);
+                || register_of(&op.change).and(winner).is_some_and(may_overrule)
+                || self.is_added_again(op, past, may_overrule);
             // A write that the bucket has lost may have overruled it.
             ensure!(is_overruled || self.damage_done, Saved, "write {id} has lost {op:?}");
         }

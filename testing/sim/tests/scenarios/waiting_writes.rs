@@ -1,7 +1,7 @@
 //! Writes that wait at a replica, while other clients delete or overwrite their rows.
 
 use tidemark_bucket::ObjectKey;
-use tidemark_crdt::Op;
+use tidemark_crdt::{Change, Op};
 use tidemark_replica::{Error, Outcome, Pull};
 use tidemark_sim::{Cut, Node, Plan, Request, World};
 use tokio::time::sleep;
@@ -130,6 +130,33 @@ fn a_strong_write_is_refused_if_its_row_is_deleted_elsewhere_while_it_waits() {
     });
 }
 
+#[test]
+fn a_remove_that_waits_takes_out_the_adds_that_its_token_covers_and_no_later_add() {
+    let op = |change| Op { row: key("S1"), change };
+    let add = |member: &str| op(Change::Add { field: "tags".into(), member: member.into() });
+    let remove = |member: &str| op(Change::Remove { field: "tags".into(), member: member.into() });
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [us_east, london, sydney] = regions(world);
+        world.client().write(us_east, vec![add("again"), add("old")]).await.unwrap();
+        sleep(secs(2)).await;
+        world.compactors.iter().for_each(Node::pause);
+        sleep(millis(500)).await;
+        let mut client = world.client();
+        client.write(us_east, vec![add("covered")]).await.unwrap();
+        let later = async {
+            write_after(world, 100, london, vec![add("again")]).await;
+            world.compactors.iter().for_each(Node::resume);
+        };
+        let removes = ["again", "old", "covered"].map(remove).into();
+        futures::join!(client.write(sydney, removes), later).0.unwrap();
+
+        let mut answer = client.read(us_east, vec![key("S1")], Pull::Strong).await.unwrap();
+        assert_eq!(answer.value.remove(0).expect("a member is left").sets["tags"], ["again"]);
+        Ok(())
+    });
+}
+
 /// Both deletes are in one tide, which has one timestamp for the two.
 #[test]
 fn a_write_that_waits_for_its_session_is_overruled_by_two_later_deletes() {
@@ -185,6 +212,38 @@ fn no_clock_makes_a_strong_write_lose_to_a_delete_that_was_saved_before_it() {
             Ok(())
         });
     }
+}
+
+#[test]
+fn a_write_that_waits_for_more_tides_than_fit_in_memory_is_refused_as_overloaded() {
+    let mut plan = Plan::default();
+    plan.replicas[1].memory = 2 << 20;
+    run_scenario(plan, async |world| {
+        all_ready(world).await?;
+        let [us_east, london, home] = regions(world);
+        let mut client = world.client();
+        client.timeout = secs(20);
+        let write = world.keyed_write(&client, world.new_key(0, home.home()), older(), false);
+        home.pause();
+        let mut noise = 1u64;
+        let mut digits = || {
+            noise = noise.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            format!("{:08x}", noise >> 32)
+        };
+        let mut large =
+            |row| set(&format!("S{row}"), &String::from_iter((0..8000).map(|_| digits())));
+        let mut writes = Vec::from_iter((0..16).map(|n| {
+            Vec::from_iter((0..50).flat_map(|row| large(n * 50 + row)).chain(set("other", "new")))
+        }));
+        let flood = async {
+            for ops in writes.drain(..) {
+                write_after(world, 0, us_east, ops).await;
+            }
+        };
+        let answer = futures::join!(client.send(london, &write), flood).0;
+        assert_eq!(answer.result.unwrap_err().error, Error::Overloaded);
+        Ok(())
+    });
 }
 
 #[test]

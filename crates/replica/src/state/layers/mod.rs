@@ -206,6 +206,11 @@ impl Layers {
         self.arrivals.add(self.empty.upto)
     }
 
+    /// Whether `pin` is from [`Self::pin_for_arrival`], with no resync since.
+    pub fn has_arrival_pin(&self, pin: &Arc<TidePin>) -> bool {
+        self.arrivals.0.iter().any(|(_, held)| std::ptr::eq(held.as_ptr(), Arc::as_ptr(pin)))
+    }
+
     /// Brings the tides' memory within `budget`: first by forgetting history, then by leaving the
     /// oldest tides that are still needed to be read from the bucket. Pinned tides stay.
     pub fn evict(&mut self, budget: usize, now: Instant) {
