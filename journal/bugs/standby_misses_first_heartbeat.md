@@ -13,6 +13,8 @@ term of a gatherer that had been sending heartbeats for 300 ms. That false takeo
 
 **Changed tests.** `a_damaged_segment_stops_only_its_own_log_until_its_owner_repairs_it` now waits 200 ms after it has paused the
 compactors. A GET that was already on its way could read the segment before the test damaged it, and then no alarm was due. Its checks are unchanged.
+A review found it as strict: the wait only makes sure that the damage comes before the first read, which its checks assume.
+Which request read the segment was not traced.
 
 **The other cause.** The standby stopped reading heartbeats at its deadline, but its preparation could end
 later, when its own link was busy. It then sealed the term on what it had read 300 ms before. Now a standby

@@ -66,5 +66,6 @@ timestamp is judged as that of each log that it may belong to (`a_write_that_wai
 - *A later value of a register can lose* if it is still on its way at the stamp (D9). The write's timestamp must exceed all in the tides that it has seen, and it does not read the row.
 
 **Verdict on the changed tests.** The oracle is as strict as before about lost operations: it accepts one only if its own model finds a write that overrules it, and that
-neither the replica, the token nor a strong pull made it see. It accepts a missing `remove` in the same way. Its new demand, that no later delete is undone, now spares keyed writes that drain. The audit and the lab
+neither the replica, the token nor a strong pull made it see. It accepts a missing `remove` in the same way. Its new demand, that no later delete is undone, now spares keyed writes that drain. It wrongly took a proposal as shown by its own replica once any replica had
+answered it (`keyed-mixed`, seed 7710460); a proposal is shown only by its tide, which the oracle demands separately. The audit and the lab
 had accepted `row_deleted`, though they send no strong write. That is undone.

@@ -75,7 +75,9 @@ impl Oracle {
             must_see = must_see.union(&self.saved_before(&sent.asked));
         }
         let may_overrule = |other: &Event| {
+            // Only a tide shows a proposal, and another replica may have answered it first.
             let was_shown = other.dot.position.log == log
+                && !other.write.is_proposal()
                 && matches!(self.sent[other.id].told, Some(Told::Saved(at)) if at < first.at);
             !was_shown && !must_see.contains(other.id)
         };
