@@ -173,8 +173,7 @@ impl Check<'_> {
         let Changes { registers, removed, added } = changes;
         let (layers, from) = (self.state.layers(), self.past.header.tide);
         // Decoding a large change would hold the lock for too long.
-        let is_whole =
-            !(registers.is_empty() && removed.is_empty()) && !layers.has_split_delta(key, from);
+        let is_whole = registers.len() + removed.len() > 0 && !layers.has_split_delta(key, from);
         let range = if is_whole { ElementRange::ALL } else { ElementRange::EMPTY };
         let deltas = layers.deltas_after(key, &range, from);
         // Only a resync ends a pin. Otherwise the tides have outgrown the memory for waiting writes.
