@@ -65,6 +65,7 @@ impl<'a> Input<'a> {
         params: &Params<'_>,
     ) -> Result<RequestOptions, Problem> {
         replica.admit(kind, self.arrived + params.timeout).await?;
+        self.peer.record_turn();
         let advice = "`Tidemark-Session` must be the `session` of an earlier answer, unchanged";
         let SessionHeader { first, others } = self.header(SESSION, advice)?.unwrap_or_default();
         let timeout = params.timeout.saturating_sub(self.arrived.elapsed());

@@ -304,6 +304,10 @@ impl Handler for Api {
         route.endpoint == Endpoint::Write && self.check_access(route, request.headers()).is_ok()
     }
 
+    fn unsent(&self) -> &Unsent {
+        &self.limits.unsent
+    }
+
     fn resumed_at(&self) -> Option<Instant> {
         let Node::Replica(replica) = self.node.get()? else { return None };
         replica.resumed_at()

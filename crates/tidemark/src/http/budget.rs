@@ -36,6 +36,11 @@ impl Budget {
         amount == 0 || amount <= self.limit.saturating_sub(self.used())
     }
 
+    /// How much may be taken in all.
+    pub fn limit(&self) -> usize {
+        self.limit
+    }
+
     /// How much is taken.
     pub fn used(&self) -> usize {
         self.used.load(Relaxed)

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicIsize, Ordering};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -26,7 +26,7 @@ use super::pings::Pings;
 use super::slots::Slot;
 use super::socket::Socket;
 use super::timeout_stream::{ConnectionPhase, HEADER_TIMEOUT, TimeoutStream};
-use super::unsent::UnsentOfConnection;
+use super::unsent::{Unsent, UnsentOfConnection};
 use super::{Budget, Handler, Permit, Problem, RequestBody, Response, Role, http2};
 
 /// The most that a connection buffers each way, and so the longest head.
@@ -35,6 +35,8 @@ pub(super) const BUFFER_SIZE: usize = 64 << 10;
 pub(super) const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
 /// The most that a provisional connection reads in one step.
 const BYTES_PER_STEP: usize = 4 << 10;
+/// A connection that may only read waits for a turn after this many requests that had none.
+const MAX_REQUESTS_WITHOUT_TURN: isize = 16;
 
 /// What the requests of one connection share.
 pub(super) struct Connection {
@@ -48,11 +50,23 @@ pub(super) struct Connection {
     deferred: AtomicBool,
     /// The whole server's budget of HTTP/2 streams.
     streams: Budget,
+    /// The whole server's budget for `stream_table`.
+    pub tables: Budget,
+    /// Whether it has shown a token that may write, or the server needs none.
+    may_write: AtomicBool,
+    /// The requests that have ended, less the turns that requests have had.
+    requests_without_turn: AtomicIsize,
     unsent: UnsentOfConnection,
 }
 
 impl Connection {
-    pub fn new(stream: TcpStream, slot: Slot, backlog: Backlog, streams: Budget) -> Self {
+    pub fn new(
+        stream: TcpStream,
+        slot: Slot,
+        backlog: Backlog,
+        streams: Budget,
+        tables: Budget,
+    ) -> Self {
         let (over_limit, has_been_anonymous, deferred, unsent) = Default::default();
         Self {
             socket: Socket::new(stream),
@@ -63,6 +77,9 @@ impl Connection {
             has_been_anonymous,
             deferred,
             streams,
+            tables,
+            may_write: AtomicBool::new(false),
+            requests_without_turn: AtomicIsize::new(0),
             unsent,
         }
     }
@@ -70,6 +87,35 @@ impl Connection {
     /// Whether a request on this connection has passed the check of its token.
     pub fn is_confirmed(&self) -> bool {
         self.slot.is_confirmed()
+    }
+
+    /// Whether the connection has shown valid tokens, and none of them may write.
+    pub fn is_read_only(&self) -> bool {
+        self.is_confirmed() && !self.may_write.load(Ordering::Relaxed)
+    }
+
+    /// Records that a request has been answered, refused or cancelled.
+    pub fn end_request(&self) {
+        self.requests_without_turn.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Whether the connection must wait for [`Handler::admit_anonymous`] before it goes on.
+    ///
+    /// A request that fails early or is cancelled never waits in the queue for the CPU. So many
+    /// connections that sent only those would all run between any two steps of a write.
+    pub fn owes_turn(&self) -> bool {
+        self.requests_without_turn.load(Ordering::Relaxed) >= MAX_REQUESTS_WITHOUT_TURN
+            && self.is_read_only()
+    }
+
+    /// Records that the connection has waited for such a turn.
+    pub fn settle_turn(&self) {
+        self.requests_without_turn.fetch_min(0, Ordering::Relaxed);
+    }
+
+    /// Counts a chunk of a streamed answer, as [`Unsent::add_chunk`] does.
+    pub fn add_unsent_chunk(&self, unsent: &Unsent, size: usize) -> Option<[Permit; 2]> {
+        unsent.add_chunk(&self.unsent, size)
     }
 
     /// Lets newer provisional connections go ahead of this one, from now on.
@@ -145,7 +191,15 @@ impl Peer<'_> {
     pub fn confirm(&self, role: Option<Role>) -> bool {
         let has_room = self.connection.slot.confirm(role);
         self.connection.over_limit.store(!has_room, Ordering::Relaxed);
+        if role != Some(Role::Read) {
+            self.connection.may_write.store(true, Ordering::Relaxed);
+        }
         has_room
+    }
+
+    /// Records that this request has had its turn in the queue for the CPU.
+    pub fn record_turn(&self) {
+        self.connection.requests_without_turn.fetch_sub(1, Ordering::Relaxed);
     }
 
     /// Whether a request on this connection has passed the check of its token.
@@ -240,6 +294,11 @@ async fn serve_http<S: AsyncRead + AsyncWrite + Unpin + Send>(
             // Boxed, so that an idle connection does not carry room for the state of a request.
             let mut response = Box::pin(handler.answer(request, peer)).await;
             connection.charge_answer(&mut response);
+            connection.end_request();
+            if connection.owes_turn() {
+                Box::pin(handler.admit_anonymous()).await;
+                connection.settle_turn();
+            }
             request_guard.set_answer_size(response.body().size());
             response.body_mut().request_guard = Some(request_guard);
             Ok::<_, Infallible>(response)

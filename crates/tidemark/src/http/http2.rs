@@ -28,8 +28,9 @@ use tokio::time::{Instant, sleep, timeout};
 use super::connection::{BUFFER_SIZE, Connection, LINGER_TIMEOUT, Peer, head_too_large};
 use super::gated_reader::{GatedReader, Passed, ReadGate};
 use super::pings::Pings;
+use super::stream_table::{MAX_RESETS, RESET_LIFETIME, StreamTable, Verdict};
 use super::timeout_stream::{BLOCKED_CHECK_INTERVAL, IDLE_TIMEOUT, is_too_slow};
-use super::{Body, Budget, Handler, Permit, Request, RequestBody, with_guard};
+use super::{Body, Budget, Handler, Permit, Request, RequestBody, Unsent, with_guard};
 
 /// The requests that one connection may have open. A client with more opens another, or waits.
 const MAX_STREAMS: u32 = 2048;
@@ -67,6 +68,8 @@ struct Accepted {
     /// `None` if it has too many headers.
     request: Option<Request>,
     reply: SendResponse<Bytes>,
+    /// Whether the client had sent all of it when it was accepted.
+    is_whole: bool,
 }
 
 /// Serves HTTP/2 on a `stream` from which `unread` has been taken already.
@@ -82,6 +85,8 @@ pub async fn serve<S: AsyncRead + AsyncWrite + Unpin + Send>(
     let incoming = GatedReader::new(incoming, unread, gate, passed, &is_confirmed);
     let handshake = Builder::new()
         .max_concurrent_streams(MAX_STREAMS)
+        .max_concurrent_reset_streams(MAX_RESETS)
+        .reset_stream_duration(RESET_LIFETIME)
         .max_header_list_size(BUFFER_SIZE as u32)
         .max_send_buffer_size(BUFFER_SIZE)
         .initial_window_size(STREAM_WINDOW)
@@ -109,9 +114,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
         let (mut idle, mut is_closing) = (pin!(sleep(IDLE_TIMEOUT)), false);
         let admissions = stream::repeat(()).then(|()| self.handler.admit_anonymous());
         let (mut admissions, mut provisional_streams) = (pin!(admissions), 0);
+        let mut table = StreamTable::new(self.connection.tables.clone(), MAX_STREAMS as usize);
         poll_fn(|context| {
             loop {
-                while let Poll::Ready(Some(_)) = requests.poll_next_unpin(context) {
+                while let Poll::Ready(Some(closed)) = requests.poll_next_unpin(context) {
+                    self.end_stream(&mut table, Option::is_none(&closed));
                     idle.as_mut().reset(Instant::now() + IDLE_TIMEOUT);
                 }
                 if requests.is_empty() && idle.poll_unpin(context).is_ready() {
@@ -124,7 +131,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
                 }
                 let earlier = self.postponed.lock().pop_front().map(|it| Poll::Ready(Some(Ok(it))));
                 match earlier.unwrap_or_else(|| self.poll_accept(context))? {
-                    Poll::Ready(Some(Accepted { request, mut reply })) => {
+                    Poll::Ready(Some(Accepted { request, mut reply, is_whole })) => {
                         let is_write =
                             || request.as_ref().is_some_and(|it| self.handler.is_allowed_write(it));
                         let extra_stream = || self.connection.extra_stream(is_write);
@@ -133,18 +140,28 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
                                 if request.is_some() {
                                     self.passed.lock().cost = 0;
                                 }
-                                requests.push(self.answer(request, reply, permit));
+                                requests.push(self.answer(request, reply, is_whole, permit));
                             }
-                            None => reply.send_reset(Reason::REFUSED_STREAM),
+                            None => {
+                                reply.send_reset(Reason::REFUSED_STREAM);
+                                self.end_stream(&mut table, true);
+                            }
                         }
                     }
                     Poll::Ready(None) => return Poll::Ready(Ok(())),
                     Poll::Pending if *self.gate.lock() == ReadGate::Paused => {
                         self.connection.has_waiting_frames.store(true, Relaxed);
+                        if self.connection.is_read_only()
+                            && !self.charge(&mut table, requests.len())
+                        {
+                            return Poll::Ready(Ok(()));
+                        }
                         if !self.connection.is_confirmed() {
                             ready!(self.poll_charge_streams(context, &mut provisional_streams));
-                        } else if self.passed.lock().cost > MAX_WASTE {
+                        } else if self.passed.lock().cost > MAX_WASTE || self.connection.owes_turn()
+                        {
                             ready!(admissions.poll_next_unpin(context));
+                            self.connection.settle_turn();
                             self.passed.lock().cost = 0;
                         }
                         self.gate.lock().resume();
@@ -164,8 +181,25 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
     fn poll_accept(&self, context: &mut Context<'_>) -> Poll<Option<Result<Accepted, h2::Error>>> {
         self.protocol.lock().poll_accept(context).map_ok(|(request, reply)| {
             let is_legal = request.headers().len() <= MAX_HEADERS;
-            Accepted { request: is_legal.then(|| with_host_header(request)), reply }
+            let is_whole = request.body().is_end_stream();
+            Accepted { request: is_legal.then(|| with_host_header(request)), reply, is_whole }
         })
+    }
+
+    fn end_stream(&self, table: &mut StreamTable, is_reset: bool) {
+        self.connection.end_request();
+        if self.connection.is_read_only() {
+            table.end_stream(is_reset);
+        }
+    }
+
+    /// Charges for `table`. Returns false if the connection must be closed at once.
+    fn charge(&self, table: &mut StreamTable, open: usize) -> bool {
+        let verdict = table.charge(open, !self.connection.socket.is_write_blocked());
+        if verdict == Verdict::AskToClose {
+            self.protocol.lock().graceful_shutdown();
+        }
+        verdict != Verdict::Close
     }
 
     /// Charges a provisional connection for the streams that it has just opened, and adds them to
@@ -189,13 +223,16 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
         Poll::Pending
     }
 
-    /// Answers one request. Returning early resets its stream, and no other.
+    /// Answers one request. Returning early resets its stream, and no other. Returns `None` if the
+    /// server may have reset it.
     async fn answer(
         &self,
         request: Option<Request>,
         reply: SendResponse<Bytes>,
+        is_whole: bool,
         permit: Permit,
     ) -> Option<()> {
+        let is_post = request.as_ref().is_some_and(|it| it.method() == Method::POST);
         let wants_body = request.as_ref().is_none_or(|it| it.method() != Method::HEAD);
         let reply = Mutex::new(reply);
         let is_cancelled = || self.is_cancelled(&reply);
@@ -208,7 +245,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
             Some(request) => tokio::select! {
                 biased;
                 response = self.handler.answer(request, &peer) => response,
-                _ = poll_fn(|context| reply.lock().poll_reset(context)) => return None,
+                _ = poll_fn(|context| reply.lock().poll_reset(context)) => return Some(()),
             },
             None => {
                 self.connection.defer();
@@ -218,6 +255,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
         self.connection.charge_answer(&mut response);
 
         let (mut head, body) = response.into_parts();
+        // `h2` resets a stream whose answer ends before its request does.
+        let has_whole_request = is_whole || is_post && head.status.is_success();
         if head.headers.remove(CONNECTION).is_some() {
             self.protocol.lock().graceful_shutdown();
         }
@@ -226,7 +265,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
         }
         let head = http::Response::from_parts(head, ());
         let stream = reply.lock().send_response(head, !wants_body).ok()?;
-        if wants_body { self.send_body(stream, body, permit).await } else { Some(()) }
+        if wants_body {
+            self.send_body(stream, body, permit).await?;
+        }
+        has_whole_request.then_some(())
     }
 
     /// Whether the client has reset this stream, as of this instant.
@@ -268,7 +310,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
         mut body: Body,
         permit: Permit,
     ) -> Option<()> {
-        let size = body.size();
+        let whole_size = body.size();
         loop {
             let frame = tokio::select! {
                 biased;
@@ -276,6 +318,16 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
                 _ = poll_fn(|context| stream.poll_reset(context)) => return None,
             };
             let chunk = frame.and_then(|frame| frame.ok()?.into_data().ok());
+            let size = whole_size.or_else(|| Unsent::size_of_chunk(chunk.as_ref()?.len()));
+            // A watch whose chunk finds no room ends before it, and its client resumes from there.
+            let chunk = chunk.and_then(|chunk| match whole_size {
+                Some(_) => Some(chunk),
+                None => {
+                    let permits =
+                        self.connection.add_unsent_chunk(self.handler.unsent(), chunk.len())?;
+                    Some(with_guard(chunk, permits))
+                }
+            });
             let is_last = chunk.is_none() || body.is_end_stream();
             let rest =
                 self.send_until_it_fits(&mut stream, chunk.unwrap_or_default(), size).await?;
@@ -288,7 +340,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
     }
 
     /// Sends the start of `chunk`, until the client's window has room for the rest, which it
-    /// returns. `size` is that of the whole answer.
+    /// returns. `size` is as for [`Handler::time_to_read`].
     async fn send_until_it_fits(
         &self,
         stream: &mut SendStream<Bytes>,

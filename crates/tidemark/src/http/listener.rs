@@ -16,6 +16,9 @@ use super::{Budget, Handler, Slots};
 
 /// When a replica fails, all of its clients come to the next one at once.
 const BACKLOG: u32 = 4096;
+/// `h2` may keep room for this many streams of clients that may only read, or for four times as many
+/// as may be open, if that is more.
+const MIN_TABLE_ENTRIES: usize = 64 << 10;
 
 /// A bound port.
 pub struct Listener {
@@ -59,6 +62,7 @@ impl Listener {
     ) {
         let threads = tokio::runtime::Handle::current().metrics().num_workers();
         let schedulers: Vec<_> = (0..threads).map(|_| Scheduler::start()).collect();
+        let tables = Budget::new(streams.limit().saturating_mul(4).max(MIN_TABLE_ENTRIES));
         for scheduler in schedulers.iter().cycle() {
             let (stream, client) = match self.socket.accept().await {
                 Ok(accepted) => accepted,
@@ -70,8 +74,9 @@ impl Listener {
                 }
             };
             let (slot, evicted) = connections.take();
-            let connection =
-                Arc::new(Connection::new(stream, slot, backlog.of_connection(), streams.clone()));
+            let (backlog, streams, tables) =
+                (backlog.of_connection(), streams.clone(), tables.clone());
+            let connection = Arc::new(Connection::new(stream, slot, backlog, streams, tables));
             let (served, tls, handler) = (connection.clone(), self.tls.clone(), handler.clone());
             let serving = async move { connection::serve(&served, tls, &*handler).await };
             scheduler.add(connection, client.ip(), evicted, Box::pin(serving));

@@ -8,6 +8,7 @@
 //!   and `socket` can tell at any moment whether the client is still there.
 //! - `http2` takes over a connection that starts with its preface, and reads through
 //!   `gated_reader`. With `pings` it waits for cancellations that are still on their way.
+//!   `stream_table` bounds what `h2` keeps for clients that may only read.
 //! - `pauses` tells which connections may still hold requests from a pause of the process.
 //! - `tokens` knows who may do what, and `budget` bounds the requests and bytes in flight.
 //!   `unsent` bounds the answers that clients have not read.
@@ -29,6 +30,7 @@ mod problem;
 mod provisional;
 mod slots;
 mod socket;
+mod stream_table;
 mod timeout_stream;
 mod tls;
 mod tokens;
@@ -66,6 +68,9 @@ pub trait Handler: Send + Sync + 'static {
 
     /// How long a client may take to read an answer of `size` bytes, if memory is short.
     fn time_to_read(&self, size: Option<usize>) -> Option<Duration>;
+
+    /// The answers that the server's clients have not read.
+    fn unsent(&self) -> &Unsent;
 
     /// When the process last resumed after a pause.
     fn resumed_at(&self) -> Option<tokio::time::Instant>;

@@ -32,6 +32,7 @@ struct State {
     /// During [`Socket::with_read_limit`], how many more bytes may be read.
     read_limit: Option<usize>,
     has_read: bool,
+    is_write_blocked: bool,
     reads: u64,
     /// How often the socket was found nearly full.
     times_full: u64,
@@ -46,6 +47,7 @@ impl Socket {
             arrived: None,
             read_limit: None,
             has_read: false,
+            is_write_blocked: false,
             reads: 0,
             times_full: 0,
         })))
@@ -70,6 +72,11 @@ impl Socket {
     /// Whether [`Self::with_read_limit`] has read any bytes.
     pub fn has_read(&self) -> bool {
         self.0.lock().has_read
+    }
+
+    /// Whether the last write found no room.
+    pub fn is_write_blocked(&self) -> bool {
+        self.0.lock().is_write_blocked
     }
 
     /// How often the socket has been read, or `None` while bytes are waiting in it.
@@ -167,7 +174,7 @@ impl AsyncWrite for Socket {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.0.lock().stream).poll_write(context, bytes)
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
     }
 
     fn poll_write_vectored(
@@ -175,7 +182,10 @@ impl AsyncWrite for Socket {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.0.lock().stream).poll_write_vectored(context, slices)
+        let mut state = self.0.lock();
+        let written = Pin::new(&mut state.stream).poll_write_vectored(context, slices);
+        state.is_write_blocked = written.is_pending();
+        written
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -87,6 +87,22 @@ impl Unsent {
         Some([held.take(size)?, total.take(if size <= SMALL_SIZE { size } else { 0 })?])
     }
 
+    /// Counts a chunk of a watch until the permits are dropped. Returns `None` if tiny answers are
+    /// piling up, and this connection has more than one's worth of them.
+    pub fn add_chunk(&self, connection: &UnsentOfConnection, size: usize) -> Option<[Permit; 2]> {
+        let size = Self::size_of_chunk(size).unwrap_or(0);
+        if size > 0 && self.has_too_many_tiny() && connection.small.used() > TINY_SIZE {
+            return None;
+        }
+        Some([connection.small.take(size)?, self.tiny.take(size)?])
+    }
+
+    /// What a chunk of a watch counts as, unless it is so large that the replica has counted it.
+    /// Short ones count too, because one stream can have many of them waiting.
+    pub fn size_of_chunk(size: usize) -> Option<usize> {
+        (size <= TINY_SIZE).then_some(size.max(MIN_COUNTED_SIZE))
+    }
+
     /// How long an answer may wait for its client, if memory is short. A stream has no `size`.
     pub fn time_to_read(&self, size: Option<usize>, memory: AnswerMemory) -> Option<Duration> {
         let holds_scarce_memory = match size.unwrap_or(usize::MAX) {

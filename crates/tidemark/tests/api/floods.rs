@@ -17,7 +17,10 @@ use crate::{FIRST, TEST_TIMEOUT, config, eventually, set, start};
 
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
 const HEADERS: u8 = 1;
+const RST_STREAM: u8 = 3;
 const PING: u8 = 6;
+const GOAWAY: u8 = 7;
+const END_HEADERS: u8 = 4;
 /// The flags of a request that has no body.
 const WHOLE: u8 = 5;
 /// `GET /`, compressed.
@@ -55,14 +58,22 @@ async fn connect(cluster: &Cluster, node: Node, count: usize) -> Vec<TcpStream> 
     sockets
 }
 
-/// Waits until the server has read all that was sent before, or has closed the connection.
-async fn ping(socket: &mut TcpStream) {
+/// A head with the token that may only read. `method` is compressed.
+fn head_with_token(method: u8, path: &str) -> Vec<u8> {
+    let start = [method, 0x86, 4, path.len() as u8];
+    [&start, path.as_bytes(), b"\x0f\x08\x0bBearer eyes"].concat()
+}
+
+/// Waits until the server has read all that was sent before, or has closed the connection. Returns
+/// what it has sent.
+async fn ping(socket: &mut TcpStream) -> Vec<u8> {
     let _ = socket.write_all(&frame(PING, 0, 0, b"the last")).await;
     let mut received = Vec::new();
     while !received.windows(8).any(|bytes| bytes == b"the last")
         && timeout(TEST_TIMEOUT, socket.read_buf(&mut received)).await.unwrap().unwrap_or(0) > 0
     {
     }
+    received
 }
 
 /// Makes 800 connections send `flood` and end, all at once, just ahead of a token holder's request.
@@ -213,4 +224,26 @@ async fn a_read_token_cannot_take_what_writes_need() {
             reader.post("/v1/read", names.to_string()).await.ok();
         }
     }
+}
+
+#[tokio::test]
+async fn connections_that_once_had_many_streams_are_closed_before_their_tables_fill_memory() {
+    let (cluster, _) = start_with_tokens(&[]).await;
+    // The bodies never come, so all of the streams are open at once.
+    let head = head_with_token(0x83, "/v1/read?timeout_ms=30000");
+    let streams = || (0..2000).map(|index| 1 + 2 * index);
+    let heads = streams().flat_map(|id| frame(HEADERS, END_HEADERS, id, &head));
+    let resets = streams().flat_map(|id| frame(RST_STREAM, 0, id, &[0, 0, 0, 8]));
+    let burst: Vec<_> = PREFACE.iter().copied().chain(heads).chain(resets).collect();
+    let (mut readers, mut outcomes) = (connect(&cluster, FIRST, 40).await, Vec::new());
+    for reader in &mut readers {
+        let _ = reader.write_all(&burst).await;
+        let received = ping(reader).await;
+        let has = |wanted: &[u8]| received.windows(wanted.len()).any(|bytes| bytes == wanted);
+        let is_asked_to_close = has(&frame(GOAWAY, 0, 0, &[0; 8])[..9]);
+        outcomes.push((has(b"the last"), is_asked_to_close));
+    }
+    outcomes.dedup();
+    assert_eq!(outcomes[..2], [(true, false), (true, true)]);
+    assert!(outcomes.last().is_some_and(|(is_open, _)| !is_open), "{outcomes:?}");
 }

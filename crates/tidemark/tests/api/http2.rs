@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use h2::client::{Builder, ResponseFuture, SendRequest};
 use h2::{Reason, SendStream};
 use http::Request;
@@ -340,4 +342,58 @@ async fn spaces_around_a_key_are_ignored_as_in_http_1() {
     let connection = Connection::open(&cluster, FIRST, 1 << 16).await;
     let again = connection.send(write_head().header("Idempotency-Key", key), write_body("k"));
     assert_eq!(again.answer().await.ok()["replayed"], true);
+}
+
+/// Health checks take turns too, so they tell how long the failing requests waited without a clock.
+#[tokio::test]
+async fn requests_of_a_read_token_that_fail_early_wait_for_turns() {
+    const FAILED: &str = r#"tidemark_http_requests_total{call="unknown",code="not_found"} "#;
+    for is_http2 in [false, true] {
+        let (cluster, nobody) = start_with_tokens(&[]).await;
+        let observer = Connection::open(&cluster, FIRST, WINDOW).await;
+        let status = with_token(Request::get("http://test/v1/status"), "hands");
+        observer.send(status, None).answer().await.ok();
+        let http2 = Connection::open(&cluster, FIRST, WINDOW).await;
+        let fail = || http2.send(with_token(Request::get("http://test/v1/none"), "eyes"), None);
+        fail().answer().await.problem(404, "not_found");
+        let mut http1 = nobody.connect().await;
+        let failing = nobody.with("Authorization", "Bearer eyes").request("GET", "/v1/none", "");
+        http1.send(&failing).await;
+        http1.answer().await.problem(404, "not_found");
+
+        cluster.pause(FIRST).unwrap();
+        let _checks: Vec<_> = (0..300).map(|_| observer.get("/healthz")).collect();
+        let metrics = observer.get("/metrics");
+        sleep(FLUSH).await;
+        let _failing: Vec<_> = (0..if is_http2 { 600 } else { 0 }).map(|_| fail()).collect();
+        http1.send(failing.repeat(if is_http2 { 0 } else { 600 })).await;
+        sleep(FLUSH).await;
+        cluster.resume(FIRST).unwrap();
+
+        let text = metrics.answer().await.body;
+        let failed = text.lines().find_map(|line| line.strip_prefix(FAILED)).unwrap();
+        assert!(failed.parse::<usize>().unwrap() < 400, "{failed} went ahead; HTTP/2: {is_http2}");
+    }
+}
+
+#[tokio::test]
+async fn watches_that_are_not_read_end_before_their_small_batches_fill_memory() {
+    let (cluster, client) = start(1, &["--max-bytes", "1MiB"]).await;
+    // The window has room for the first bookmark, and not for the row.
+    let connection = Connection::open(&cluster, FIRST, 4 << 10).await;
+    let ends = FuturesUnordered::new();
+    for _ in 0..300 {
+        let mut watch = connection.get("/v1/tables/t/watch").0.await.unwrap().into_body();
+        ends.push(async move {
+            let mut text = Vec::new();
+            while let Some(chunk) = watch.data().await {
+                text.extend(chunk.ok()?);
+            }
+            Some(text)
+        });
+    }
+    client.write(&[set("row", "v".repeat(20_000))]).await.ok();
+    // Those that hold a batch are reset in the end. The others end between two events.
+    let text = ends.filter_map(std::future::ready).next().await.expect("each held its batch");
+    assert!(text.ends_with(b"\n\n"));
 }
