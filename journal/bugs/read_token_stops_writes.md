@@ -13,5 +13,4 @@ it arrives, and a head beyond 8 KiB. HTTP/2 takes 100 headers, as HTTP/1.1 does.
 **The cost.** Reads get 429 at 6,144 requests instead of 8,192, and read tokens at 7,168 connections. A large body can now get 429 after part of it has been sent.
 Of 60 writes of 3.6 MB sent at once, as many were saved as before.
 
-**What is left.** Requests with a valid token that are cancelled, or fail before they queue for the CPU, wait for no turn. Beside 500 to 2,000 connections that sent only those, writes took up to 2.5 s.
-`h2` also keeps memory for the streams that it has refused: 500 connections that asked without pause made a replica take 700 to 900 MiB.
+Two more ways to the same end are in [`failed_reads_slow_writes`](failed_reads_slow_writes.md) and [`stream_tables_exhaust_memory`](stream_tables_exhaust_memory.md).

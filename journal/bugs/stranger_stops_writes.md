@@ -11,10 +11,14 @@ passes. Addresses take turns, and a new connection goes ahead of those that have
 
 A connection with a token waits for a turn too, once it has sent about 64 frames that made no request.
 
+When too many are open, an address that has most of them replaces its own oldest. Before, its silent connections also closed those of other addresses whose first
+request was on its way. The unit test is `a_flood_from_one_address_evicts_only_its_own_connections`, in `slots.rs`.
+
 **The test** is `a_token_holder_does_not_wait_for_the_first_requests_of_new_connections`, in `crates/tidemark/tests/api/floods.rs`.
 
 **The cost.** Measured on a busy machine, twice: a cached read over HTTP/2 takes about 9 µs of CPU instead of 8, and a read on a new connection as much as before.
 Not measured: a replica that is short of CPU takes on new connections with only a quarter of its time.
 
 **What is left.** A new connection looks like any other until its first request. Beside up to 10,000 hostile connections a second from their own address, up to a tenth of
-*new* connections with a token failed. Open connections do not pass through that queue.
+*new* connections with a token failed. Open connections do not pass through that queue. A new connection is also closed if, before its first request has arrived,
+256 more than `--max-connections` come from its own address, or from several others.

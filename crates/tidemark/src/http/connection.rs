@@ -149,12 +149,9 @@ impl Connection {
         self.is_confirmed().then(|| self.streams.for_reads().take(1).or_else(for_write))?
     }
 
-    /// Charges a provisional connection for an answer, and closes it if it has had enough of them.
-    pub fn charge_answer(&self, response: &mut Response) {
+    /// Charges a provisional connection for an answer.
+    pub fn charge_answer(&self, response: &Response) {
         self.slot.charge(response.body().whole_length());
-        if self.slot.should_close() {
-            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
-        }
     }
 }
 
@@ -293,7 +290,10 @@ async fn serve_http<S: AsyncRead + AsyncWrite + Unpin + Send>(
         async move {
             // Boxed, so that an idle connection does not carry room for the state of a request.
             let mut response = Box::pin(handler.answer(request, peer)).await;
-            connection.charge_answer(&mut response);
+            connection.charge_answer(&response);
+            if connection.slot.should_close() {
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
             connection.end_request();
             if connection.owes_turn() {
                 Box::pin(handler.admit_anonymous()).await;

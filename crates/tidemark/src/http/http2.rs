@@ -40,7 +40,7 @@ const RESERVED_STREAMS: usize = 8;
 /// The memory that `h2` keeps for a stream, even for some seconds after it has been refused.
 const STREAM_MEMORY: usize = 512;
 /// The streams that a connection may open, one after another, until it has shown a valid token. Its
-/// charge makes the server ask it to close after half of these.
+/// charge closes it after half of these if it is ever idle, and it is asked to after three quarters.
 const MAX_PROVISIONAL_STREAMS: usize = 1024;
 /// Frames cost CPU even if they never make a request. Once those since the last request have this
 /// [`Passed::cost`], the next read waits for admission.
@@ -167,8 +167,19 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
                         self.gate.lock().resume();
                     }
                     Poll::Pending => {
-                        self.connection.has_waiting_frames.store(false, Relaxed);
-                        return Poll::Pending;
+                        // `h2` stops reading while it cannot write an answer to a PING or SETTINGS.
+                        let has_read_all = *self.gate.lock() == ReadGate::Exhausted;
+                        self.connection.has_waiting_frames.store(!has_read_all, Relaxed);
+                        let is_due = self.connection.slot.should_close()
+                            && requests.is_empty()
+                            && reserved_streams.used() == 0
+                            && !self.connection.socket.is_write_blocked();
+                        if !is_due || std::mem::replace(&mut is_closing, true) {
+                            return Poll::Pending;
+                        }
+                        // Some clients fail on any frame that follows a GOAWAY, such as the PING of a
+                        // graceful shutdown. A request that is on its way may be sent again.
+                        self.protocol.lock().abrupt_shutdown(Reason::NO_ERROR);
                     }
                 }
                 // One busy connection must not keep the thread from the replica's other tasks.
@@ -216,7 +227,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
         self.connection.slot.charge(heads * STREAM_MEMORY);
         if *total >= MAX_PROVISIONAL_STREAMS {
             self.protocol.lock().abrupt_shutdown(Reason::ENHANCE_YOUR_CALM);
-        } else if self.connection.slot.should_close() {
+        } else if *total >= MAX_PROVISIONAL_STREAMS / 4 * 3 {
             self.protocol.lock().graceful_shutdown();
         }
         context.waker().wake_by_ref();
@@ -241,7 +252,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
             is_cancelled: &is_cancelled,
             pings: Some(&self.pings),
         };
-        let mut response = match request {
+        let response = match request {
             Some(request) => tokio::select! {
                 biased;
                 response = self.handler.answer(request, &peer) => response,
@@ -252,7 +263,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
                 head_too_large().with_outcome(Outcome::Refused).into_response()
             }
         };
-        self.connection.charge_answer(&mut response);
+        self.connection.charge_answer(&response);
 
         let (mut head, body) = response.into_parts();
         // `h2` resets a stream whose answer ends before its request does.

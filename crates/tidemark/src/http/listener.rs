@@ -10,7 +10,7 @@ use tokio_rustls::TlsAcceptor;
 
 use super::connection::{self, Connection};
 use super::pauses::Backlog;
-use super::provisional::Scheduler;
+use super::provisional::{Scheduler, network_of};
 use super::socket::is_readable;
 use super::{Budget, Handler, Slots};
 
@@ -73,13 +73,14 @@ impl Listener {
                     continue;
                 }
             };
-            let (slot, evicted) = connections.take();
+            let address = network_of(client.ip());
+            let (slot, evicted) = connections.take(address);
             let (backlog, streams, tables) =
                 (backlog.of_connection(), streams.clone(), tables.clone());
             let connection = Arc::new(Connection::new(stream, slot, backlog, streams, tables));
             let (served, tls, handler) = (connection.clone(), self.tls.clone(), handler.clone());
             let serving = async move { connection::serve(&served, tls, &*handler).await };
-            scheduler.add(connection, client.ip(), evicted, Box::pin(serving));
+            scheduler.add(connection, address, evicted, Box::pin(serving));
         }
     }
 }

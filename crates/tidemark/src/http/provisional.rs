@@ -87,7 +87,7 @@ impl Scheduler {
         Self(sender)
     }
 
-    /// Runs `serving` to its end, unless the connection is evicted.
+    /// Runs `serving` to its end, unless the connection is evicted. `address` is from [`network_of`].
     pub fn add(
         &self,
         connection: Arc<Connection>,
@@ -95,7 +95,7 @@ impl Scheduler {
         evicted: Evicted,
         serving: BoxFuture<'static, ()>,
     ) {
-        let (id, address) = (connection.slot.id, network_of(address));
+        let id = connection.slot.id;
         let waker = Arc::new(Wakeup(id, self.0.clone())).into();
         let entry = Entry { connection, serving, evicted, waker, address, steps: 0, queued: None };
         let _ = self.0.send(Event::Accepted(id, Box::new(entry)));
@@ -103,7 +103,7 @@ impl Scheduler {
 }
 
 /// One IPv6 host usually has a whole /64 to choose its addresses from.
-fn network_of(address: IpAddr) -> IpAddr {
+pub fn network_of(address: IpAddr) -> IpAddr {
     match address.to_canonical() {
         IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
         address => address,

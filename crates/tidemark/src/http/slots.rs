@@ -3,8 +3,8 @@
 //! Anyone who can reach the port can open connections and send nothing, or send slowly. A timeout
 //! does not help, since they can be opened again. So a connection is only *provisional* until a
 //! request on it has passed the check of its token, and the limit is applied at that moment. Every
-//! new connection is accepted. When too many are open, it evicts the oldest provisional one. A
-//! connection that has been confirmed is never evicted.
+//! new connection is accepted. When too many are open, it evicts the oldest provisional one: of
+//! its own address, if that has most of them. A connection that has been confirmed is never evicted.
 //!
 //! Provisional connections also share a fixed amount of memory. Each is charged for all that it has
 //! sent and been sent, which is the most that it can be holding. When they are charged too much,
@@ -12,7 +12,8 @@
 //!
 //! An eighth of the places are kept for clients that may write.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::net::IpAddr;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -47,7 +48,9 @@ struct State {
     limit: usize,
     confirmed: usize,
     /// In order of arrival. Dropping the sender tells the connection that it is evicted.
-    provisional: BTreeMap<u64, (Instant, oneshot::Sender<()>)>,
+    provisional: BTreeMap<u64, (Instant, IpAddr, oneshot::Sender<()>)>,
+    /// The keys of `provisional`, for each client address.
+    by_address: HashMap<IpAddr, BTreeSet<u64>>,
     /// The provisional connections that are charged more than [`FREE_MEMORY`], and by how much.
     costly: BTreeMap<u64, usize>,
     costly_total: usize,
@@ -57,7 +60,21 @@ struct State {
 impl State {
     fn remove_provisional(&mut self, id: u64) -> Option<oneshot::Sender<()>> {
         self.costly_total -= self.costly.remove(&id).unwrap_or(0);
-        self.provisional.remove(&id).map(|(_, sender)| sender)
+        let (_, address, sender) = self.provisional.remove(&id)?;
+        let ids = self.by_address.get_mut(&address).expect("each is listed under its address");
+        ids.remove(&id);
+        if ids.is_empty() {
+            self.by_address.remove(&address);
+        }
+        Some(sender)
+    }
+
+    /// The connection that must make room for a new one from `address`.
+    fn replaced_by(&self, address: IpAddr) -> Option<u64> {
+        match self.by_address.get(&address) {
+            Some(own) if own.len() > self.provisional.len() / 2 => own.first().copied(),
+            _ => self.provisional.keys().next().copied(),
+        }
     }
 
     fn evict(&mut self, id: u64) {
@@ -68,7 +85,7 @@ impl State {
     /// How many places are reserved for connections that arrived before `id`.
     fn reserved_before(&self, id: u64) -> usize {
         let newest = self.provisional.range(..id).rev().take(MAX_RESERVATIONS);
-        newest.filter(|(_, (arrived, _))| arrived.elapsed() < RESERVATION_TIMEOUT).count()
+        newest.filter(|(_, (arrived, ..))| arrived.elapsed() < RESERVATION_TIMEOUT).count()
     }
 }
 
@@ -88,7 +105,15 @@ impl Slots {
     /// Room for `limit` confirmed connections.
     pub fn new(limit: usize) -> Self {
         let (confirmed, provisional, costly, costly_total, next_id) = Default::default();
-        let state = State { limit, confirmed, provisional, costly, costly_total, next_id };
+        let state = State {
+            limit,
+            confirmed,
+            provisional,
+            by_address: HashMap::new(),
+            costly,
+            costly_total,
+            next_id,
+        };
         Self(Arc::new(Mutex::new(state)))
     }
 
@@ -98,17 +123,18 @@ impl Slots {
         state.confirmed + state.provisional.len()
     }
 
-    /// A provisional slot.
-    pub fn take(&self) -> (Slot, Evicted) {
+    /// A provisional slot, for a client at `address`.
+    pub fn take(&self, address: IpAddr) -> (Slot, Evicted) {
         let mut state = self.0.lock();
         if state.confirmed + state.provisional.len() >= state.limit + MAX_OVER_LIMIT
-            && let Some((&oldest, _)) = state.provisional.first_key_value()
+            && let Some(oldest) = state.replaced_by(address)
         {
             state.evict(oldest);
         }
         let (id, (sender, evicted)) = (state.next_id, oneshot::channel());
         state.next_id += 1;
-        state.provisional.insert(id, (Instant::now(), sender));
+        state.provisional.insert(id, (Instant::now(), address, sender));
+        state.by_address.entry(address).or_default().insert(id);
         let (charged, confirmed) = Default::default();
         (Slot { slots: self.clone(), id, charged, confirmed }, evicted)
     }
@@ -184,21 +210,34 @@ mod tests {
 
     use super::*;
 
+    const CLIENT: IpAddr = IpAddr::V4(std::net::Ipv4Addr::LOCALHOST);
+
+    #[tokio::test]
+    async fn a_flood_from_one_address_evicts_only_its_own_connections() {
+        let slots = Slots::new(16);
+        let clients: Vec<_> = (0..16).map(|_| slots.take(CLIENT)).collect();
+        let flood: Vec<_> = (0..1000).map(|_| slots.take([192, 0, 2, 1].into())).collect();
+        assert_eq!(slots.used(), 16 + MAX_OVER_LIMIT);
+        assert!(clients.iter().all(|(slot, _)| slot.confirm(Some(Role::Write))));
+        drop(flood);
+        assert!(slots.0.lock().by_address.is_empty());
+    }
+
     #[tokio::test(start_paused = true)]
     async fn only_the_oldest_provisional_connection_is_evicted() {
         let slots = Slots::new(2);
-        let (confirmed, mut confirmed_evicted) = slots.take();
+        let (confirmed, mut confirmed_evicted) = slots.take(CLIENT);
         assert!(confirmed.confirm(Some(Role::Write)));
-        let mut silent: Vec<_> = (0..=MAX_OVER_LIMIT).map(|_| slots.take()).collect();
+        let mut silent: Vec<_> = (0..=MAX_OVER_LIMIT).map(|_| slots.take(CLIENT)).collect();
         assert_eq!(silent[0].1.try_recv(), Err(TryRecvError::Empty));
 
-        let (newcomer, _) = slots.take();
+        let (newcomer, _) = slots.take(CLIENT);
         assert_eq!(silent[0].1.try_recv(), Err(TryRecvError::Closed));
         assert_eq!(silent[1].1.try_recv(), Err(TryRecvError::Empty));
         assert_eq!(confirmed_evicted.try_recv(), Err(TryRecvError::Empty));
         assert!(!silent[0].0.confirm(Some(Role::Write)) && newcomer.confirm(Some(Role::Write)));
 
-        assert!(!slots.take().0.confirm(Some(Role::Write)));
+        assert!(!slots.take(CLIENT).0.confirm(Some(Role::Write)));
         drop((confirmed, silent, newcomer));
         assert_eq!(slots.used(), 0);
     }
@@ -206,9 +245,9 @@ mod tests {
     #[tokio::test]
     async fn costly_connections_evict_the_oldest_of_their_own_kind() {
         let slots = Slots::new(8192);
-        let (cheap, mut cheap_evicted) = slots.take();
+        let (cheap, mut cheap_evicted) = slots.take(CLIENT);
         cheap.charge(FREE_MEMORY);
-        let mut costly: Vec<_> = (0..100).map(|_| slots.take()).collect();
+        let mut costly: Vec<_> = (0..100).map(|_| slots.take(CLIENT)).collect();
         costly.iter().for_each(|(slot, _)| slot.charge(FREE_MEMORY + SHARED_MEMORY / 64));
         assert_eq!(slots.used(), 1 + 64);
         assert_eq!(cheap_evicted.try_recv(), Err(TryRecvError::Empty));
@@ -221,7 +260,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn without_tokens_a_new_connection_keeps_its_place_for_a_second() {
         let slots = Slots::new(1);
-        let ((_silent, _), (client, _)) = (slots.take(), slots.take());
+        let ((_silent, _), (client, _)) = (slots.take(CLIENT), slots.take(CLIENT));
         assert!(!client.confirm(None));
         tokio::time::sleep(RESERVATION_TIMEOUT).await;
         assert!(client.confirm(None));
@@ -231,9 +270,9 @@ mod tests {
     async fn a_flood_of_new_connections_does_not_block_a_client() {
         for (limit, has_token) in [(1, true), (16, true), (100, true), (100, false)] {
             let slots = Slots::new(limit);
-            let _flood: Vec<_> = (0..1000).map(|_| slots.take()).collect();
-            let (client, _) = slots.take();
-            let _more: Vec<_> = (0..99).map(|_| slots.take()).collect();
+            let _flood: Vec<_> = (0..1000).map(|_| slots.take(CLIENT)).collect();
+            let (client, _) = slots.take(CLIENT);
+            let _more: Vec<_> = (0..99).map(|_| slots.take(CLIENT)).collect();
             assert!(client.confirm(has_token.then_some(Role::Write)));
             assert_eq!(slots.used(), limit + MAX_OVER_LIMIT);
         }

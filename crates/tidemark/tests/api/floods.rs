@@ -247,3 +247,30 @@ async fn connections_that_once_had_many_streams_are_closed_before_their_tables_f
     assert_eq!(outcomes[..2], [(true, false), (true, true)]);
     assert!(outcomes.last().is_some_and(|(is_open, _)| !is_open), "{outcomes:?}");
 }
+
+/// Some clients fail on any frame that follows a GOAWAY.
+#[tokio::test]
+async fn an_http_2_scraper_without_a_token_gets_nothing_after_it_is_told_to_reconnect() {
+    let (cluster, _) = start_with_tokens(&[]).await;
+    let scraper = &mut connect(&cluster, FIRST, 1).await[0];
+    let windows = [frame(4, 0, 0, &[0, 4, 1, 0, 0, 0]), frame(8, 0, 0, &[1, 0, 0, 0])];
+    scraper.write_all(&[PREFACE, &windows.concat()].concat()).await.unwrap();
+    for stream_id in (1..).step_by(2) {
+        let request = frame(HEADERS, WHOLE, stream_id, b"\x82\x86\x04\x08/metrics");
+        scraper.write_all(&request).await.unwrap();
+        loop {
+            let mut head = [0; 9];
+            timeout(TEST_TIMEOUT, scraper.read_exact(&mut head)).await.unwrap().unwrap();
+            let mut payload = vec![0; u32::from_be_bytes([0, head[0], head[1], head[2]]) as usize];
+            scraper.read_exact(&mut payload).await.unwrap();
+            if head[3] == GOAWAY {
+                // It names the last stream that was answered, and no error.
+                assert_eq!(payload, [(stream_id - 2).to_be_bytes(), [0; 4]].concat());
+                return assert_eq!(scraper.read(&mut head).await.unwrap(), 0);
+            } else if head[3..5] == [0, 1] {
+                // The DATA frame that ends the answer.
+                break;
+            }
+        }
+    }
+}

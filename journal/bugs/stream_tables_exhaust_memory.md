@@ -1,0 +1,15 @@
+# A read token made a replica take more memory than its limits allow
+
+**How it showed.** In a variant of the script `read_token_stops_writes`, 500 HTTP/2 connections that asked without pause made a replica take 400 to 900 MiB.
+
+**The cause.** `h2` has a table of streams for each connection. It remembers up to 4,096 refused streams for 5 s, and the table never shrinks. So the limit on open streams did not bound it,
+even if the connections took turns to open theirs.
+
+**The fix.** [`stream_table.rs`](../../crates/tidemark/src/http/stream_table.rs) charges a connection that has shown only `read` tokens for the largest size of its table, until it closes.
+Beyond 32 entries each, they share 65,536. A connection whose table grows is asked to close once three quarters are taken, and closed once all are.
+
+**The tests** are `connections_that_once_had_many_streams_are_closed_before_their_tables_fill_memory` in `crates/tidemark/tests/api/floods.rs`, and the unit test of that file.
+
+**The cost.** While others hold all of the room, such a connection is closed if it has more than 32 streams at once. One flood that took 388 MiB before took 166 MiB after.
+
+**What is left.** The tables of connections that may write are not counted. Each can reach a few MiB.
