@@ -11,7 +11,7 @@ passes. Addresses take turns, and a new connection goes ahead of those that have
 
 A connection with a token waits for a turn too, once it has sent about 64 frames that made no request.
 
-When too many are open, an address that has most of them replaces its own oldest. Before, its silent connections also closed those of other addresses whose first
+When too many are open, an address that has most of them loses its oldest. Before, its silent connections also closed those of other addresses whose first
 request was on its way. The unit test is `a_flood_from_one_address_evicts_only_its_own_connections`, in `slots.rs`.
 
 **The test** is `a_token_holder_does_not_wait_for_the_first_requests_of_new_connections`, in `crates/tidemark/tests/api/floods.rs`.

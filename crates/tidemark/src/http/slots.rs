@@ -4,7 +4,7 @@
 //! does not help, since they can be opened again. So a connection is only *provisional* until a
 //! request on it has passed the check of its token, and the limit is applied at that moment. Every
 //! new connection is accepted. When too many are open, it evicts the oldest provisional one: of
-//! its own address, if that has most of them. A connection that has been confirmed is never evicted.
+//! one address, if that has most of them. A connection that has been confirmed is never evicted.
 //!
 //! Provisional connections also share a fixed amount of memory. Each is charged for all that it has
 //! sent and been sent, which is the most that it can be holding. When they are charged too much,
@@ -51,6 +51,8 @@ struct State {
     provisional: BTreeMap<u64, (Instant, IpAddr, oneshot::Sender<()>)>,
     /// The keys of `provisional`, for each client address.
     by_address: HashMap<IpAddr, BTreeSet<u64>>,
+    /// The last address that was seen to have most of them.
+    crowded: Option<IpAddr>,
     /// The provisional connections that are charged more than [`FREE_MEMORY`], and by how much.
     costly: BTreeMap<u64, usize>,
     costly_total: usize,
@@ -70,11 +72,14 @@ impl State {
     }
 
     /// The connection that must make room for a new one from `address`.
-    fn replaced_by(&self, address: IpAddr) -> Option<u64> {
-        match self.by_address.get(&address) {
-            Some(own) if own.len() > self.provisional.len() / 2 => own.first().copied(),
-            _ => self.provisional.keys().next().copied(),
-        }
+    fn replaced_by(&mut self, address: IpAddr) -> Option<u64> {
+        let most = |address| {
+            let ids = self.by_address.get(&address)?;
+            (ids.len() > self.provisional.len() / 2).then_some((address, *ids.first()?))
+        };
+        let crowded = most(address).or_else(|| most(self.crowded?));
+        self.crowded = crowded.map(|(address, _)| address);
+        crowded.map(|(_, oldest)| oldest).or_else(|| self.provisional.keys().next().copied())
     }
 
     fn evict(&mut self, id: u64) {
@@ -110,6 +115,7 @@ impl Slots {
             confirmed,
             provisional,
             by_address: HashMap::new(),
+            crowded: None,
             costly,
             costly_total,
             next_id,
@@ -217,9 +223,10 @@ mod tests {
         let slots = Slots::new(16);
         let clients: Vec<_> = (0..16).map(|_| slots.take(CLIENT)).collect();
         let flood: Vec<_> = (0..1000).map(|_| slots.take([192, 0, 2, 1].into())).collect();
+        let later = slots.take(CLIENT);
         assert_eq!(slots.used(), 16 + MAX_OVER_LIMIT);
         assert!(clients.iter().all(|(slot, _)| slot.confirm(Some(Role::Write))));
-        drop(flood);
+        drop((flood, later));
         assert!(slots.0.lock().by_address.is_empty());
     }
 

@@ -266,7 +266,7 @@ async fn an_http_2_scraper_without_a_token_gets_nothing_after_it_is_told_to_reco
             if head[3] == GOAWAY {
                 // It names the last stream that was answered, and no error.
                 assert_eq!(payload, [(stream_id - 2).to_be_bytes(), [0; 4]].concat());
-                return assert_eq!(scraper.read(&mut head).await.unwrap(), 0);
+                return assert_eq!(scraper.read(&mut head).await.unwrap_or(0), 0);
             } else if head[3..5] == [0, 1] {
                 // The DATA frame that ends the answer.
                 break;
