@@ -108,6 +108,15 @@ async fn one_connection_carries_waiting_writes_a_watch_and_failures() {
 
 #[tokio::test]
 async fn writes_cancelled_during_a_pause_are_never_stamped_and_the_connection_stays_open() {
+    // So many fill the socket, and so they wait for a PING. Their resets come first.
+    cancel_writes_during_a_pause(300).await;
+    let abandoned = cancel_writes_during_a_pause(100).await;
+    // Otherwise the writes never got as far as the check, and this has tested nothing.
+    assert!(abandoned > Some(0.0));
+}
+
+/// Returns how many were found to be cancelled only just before they would have been stamped.
+async fn cancel_writes_during_a_pause(count: usize) -> Option<f64> {
     let (cluster, client) = start(1, &[]).await;
     let connection = Connection::open(&cluster, FIRST, WINDOW).await;
     connection.get("/v1/status").answer().await.ok();
@@ -116,7 +125,7 @@ async fn writes_cancelled_during_a_pause_are_never_stamped_and_the_connection_st
     // When the replica resumes, each reset is in its socket, far behind the write that it cancels.
     cluster.pause(FIRST).unwrap();
     sleep(FLUSH).await;
-    let mut cancelled: Vec<_> = (0..300).map(|_| connection.write("cancelled")).collect();
+    let mut cancelled: Vec<_> = (0..count).map(|_| connection.write("cancelled")).collect();
     let abandoned = closed.write("abandoned");
     sleep(FLUSH).await;
     cancelled.iter_mut().for_each(|write| write.1.send_reset(Reason::CANCEL));
@@ -127,8 +136,7 @@ async fn writes_cancelled_during_a_pause_are_never_stamped_and_the_connection_st
     let saved = async || connection.write("waited").answer().await.status == 200;
     eventually("a write is saved", saved).await;
     assert_eq!(client.keys().await, ["waited"]);
-    // Otherwise the writes never got as far as the check, and this has tested nothing.
-    assert!(client.metric("tidemark_abandoned_writes_total").await > Some(0.0));
+    client.metric("tidemark_abandoned_writes_total").await
 }
 
 /// A frame of HTTP/2.
