@@ -15,3 +15,5 @@ Writes that were not sent yet are still refused.
 
 - `an_owner_that_resumes_with_an_unsent_segment_is_stopped_by_the_true_seal` expects `unknown` in place of `refused`. The oracle still fails a run in which that write is reported saved.
 - The planted bugs `gone_is_refused`, `retired_not_covered` and `behind_is_refused` were in code that is gone. `seal_is_refused` now refuses every write in flight.
+
+A review found the oracle stricter than before. The scenario follows the new rule W5, and still demands one exact outcome.

@@ -15,3 +15,5 @@ The losses are not recorded in the bucket.
 **The cost.** With a lost manifest, the history is read once more. Not measured.
 
 **Changed tests.** The simulator's operator runs `repair` a second time if the first run has left such a loss. The second must leave nothing open.
+A review found that almost as strict as before: every finding must still be closed by the end, and the oracle hears of all that either run gave up.
+The simulator does not check that the plan really could not show that loss. The tests in `crates/admin` demand one run wherever it could.

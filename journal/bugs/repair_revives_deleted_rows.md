@@ -18,3 +18,9 @@ Each remedy that gives up tides, or the order of writes, names every row that is
 **Changed tests.** Three tests that compare a remedy now also compare its rows.
 `the_writes_of_tides_that_cannot_be_rebuilt_are_gathered_again` also loses the seal before
 the later tides, which would otherwise be kept.
+
+**Review.** The changed tests are as strict as before. One fault was found. If `repair` was interrupted while it rewrote the segments after the kept tides,
+the next run retired their log and lost its saved writes: the rewritten segments had floors among the kept tides. Their floors now stay below
+those tides. They are rewritten one at a time, from the last, which takes two round trips for each. The test is
+`a_repair_that_is_interrupted_after_it_has_kept_later_tides_loses_no_segment`. The second run still gives up the order of the remaining segments with the kept
+tides, and names their rows. No random run keeps later tides.

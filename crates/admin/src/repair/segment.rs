@@ -128,8 +128,12 @@ impl Round<'_> {
         self.announce(ObjectKey::Segment(first), &remedy);
         // If the owner is only paused, it must not go on saving writes in the lost history.
         self.seal_end(&mut self.lost_from(last)).await?;
-        let lowered = futures::stream::iter(slots.to_vec()).map(|slot| self.lower(slot, common));
-        let lowered: Vec<_> = lowered.buffer_unordered(MAX_CONCURRENT_WRITES).try_collect().await?;
+        // After an interruption, the next repair does not know that tides were replayed, and lowers
+        // the rest further. Those must be the earlier segments, since `seen` never falls in a log.
+        let at_once = if self.replayed.is_some() { 1 } else { MAX_CONCURRENT_WRITES };
+        let last_first = futures::stream::iter(Vec::from_iter(slots.iter().rev().copied()));
+        let lowered = last_first.map(|slot| self.lower(slot, common));
+        let lowered: Vec<_> = lowered.buffer_unordered(at_once).try_collect().await?;
         Ok((remedy, lowered.into_iter().all(|done| done)))
     }
 
@@ -137,7 +141,9 @@ impl Round<'_> {
         let key = ObjectKey::Segment(slot);
         let Some(old) = self.bucket.get_versioned(key).await? else { return Ok(false) };
         let mut segment = Segment::decode(key, old.value.clone())?;
-        (segment.applied, segment.floor) = (self.history.walk.head.id(), segment.floor.min(common));
+        // With a floor among replayed tides, a later repair could not lower the other segments.
+        let floor = segment.floor.min(common).min(self.truncated_at.unwrap_or(common));
+        (segment.applied, segment.floor) = (self.history.walk.head.id(), floor);
         for write in &mut segment.writes {
             Arc::make_mut(write).seen = write.seen.min(common);
         }

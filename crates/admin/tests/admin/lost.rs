@@ -9,9 +9,9 @@ use parking_lot::Mutex;
 use tidemark_admin::Progress;
 use tidemark_admin::repair::{Remedy, repair};
 use tidemark_admin::verify::{Damage, verify};
-use tidemark_bucket::format::{Manifest, Seal};
+use tidemark_bucket::format::{Entry, Manifest, Seal, Segment};
 use tidemark_bucket::{Bucket, Env, FileName, InitError, Nonce, ObjectKey};
-use tidemark_crdt::Position;
+use tidemark_crdt::{CommitMode, Decision, Position, Receipt, Write, WriteKey};
 use tokio::time::sleep;
 
 use crate::test_db::{TestDb, delete, incr, row};
@@ -259,6 +259,82 @@ async fn the_tides_after_lost_ones_are_kept_with_the_order_of_their_writes() {
         assert_eq!(*rows, [row("a"), row("k0005"), row("k0008")].into());
         assert!(db.export().await.unwrap() == db.expected());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repair_that_is_interrupted_after_it_has_kept_later_tides_loses_no_segment() {
+    let mut db = TestDb::in_use().await;
+    let lost = [db.tide().await, db.tide().await];
+    db.tide().await;
+    let mut segments = Vec::new();
+    for by in [1, 2, 4] {
+        let key = db.push(2, vec![incr("a", by)]).await;
+        let ObjectKey::Segment(position) = key else { unreachable!() };
+        let segment = Segment::decode(key, db.bytes(key).await).unwrap();
+        let bytes = Segment { floor: db.header.tide, ..segment }.encode(position);
+        db.bucket.put(key, bytes.clone()).await.unwrap();
+        segments.push((key, bytes));
+    }
+    let ungathered = db.tide().await;
+    db.lose(&[lost[0], lost[1], ungathered]).await;
+    assert!(matches!(db.repaired().await[..], [Remedy::Replay { .. }, Remedy::Restamp { .. }]));
+
+    // As if the repair had ended before it had rewritten this segment.
+    let (key, bytes) = segments.remove(0);
+    db.bucket.put(key, bytes).await.unwrap();
+    let remedies = db.repaired().await;
+    assert!(matches!(remedies[..], [Remedy::Restamp { .. }]), "{remedies:?}");
+    assert!(db.export().await.unwrap() == db.expected());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repair_that_is_interrupted_around_its_seal_counts_each_kept_write_once() {
+    for has_sealed in [false, true] {
+        let mut db = TestDb::in_use().await;
+        let mut tides = Vec::new();
+        for by in [1, 2, 4, 8] {
+            db.push(1, vec![incr("a", by)]).await;
+            let key = db.tide().await;
+            tides.push((key, db.bytes(key).await));
+        }
+        let lost: Vec<_> = tides.drain(..2).map(|(key, _)| key).collect();
+        db.lose(&lost).await;
+        assert!(matches!(db.repaired().await[..], [Remedy::Replay { .. }]));
+
+        for (key, bytes) in tides {
+            db.bucket.put(key, bytes).await.unwrap();
+        }
+        if !has_sealed {
+            db.lose(&lost[..1]).await;
+        }
+        db.repaired().await;
+        assert!(db.export().await.unwrap() == db.expected());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_that_was_proposed_in_each_of_two_lost_tides_counts_once() {
+    let mut db = TestDb::in_use().await;
+    let row = WriteKey::from_bytes(b"once").unwrap().receipt_row().clone();
+    let decision = Decision::SavedInTide(0);
+    let receipt = Some((row, Receipt { decision, checksum: 0, proposal: None, until: None }));
+    let commit_mode = CommitMode { is_proposal: true, receipt };
+    let mut lost = Vec::new();
+    // The first tide dropped its proposal, and the second accepted its own.
+    for (log, counted) in [(1, vec![]), (2, vec![incr("a", 1)])] {
+        let key = db.push(log, counted).await;
+        let ObjectKey::Segment(position) = key else { unreachable!() };
+        let write = Write::new(db.header.tide, 1, vec![incr("a", 1)]);
+        let write = Write { commit_mode: commit_mode.clone(), ..write };
+        let segment = Segment::decode(key, db.bytes(key).await).unwrap();
+        let segment = Segment { writes: vec![Arc::new(write)], ..segment };
+        db.bucket.put(key, segment.encode(position)).await.unwrap();
+        lost.push(db.tide().await);
+    }
+    db.tide().await;
+    db.lose(&lost).await;
+    assert!(matches!(db.repaired().await[..], [Remedy::Replay { .. }]));
+    assert!(db.export().await.unwrap() == db.expected());
 }
 
 #[tokio::test(start_paused = true)]
