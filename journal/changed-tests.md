@@ -610,7 +610,8 @@ The items in the table were read in full. The restored test and the two recipes 
 
 | Test | Change | Reason |
 |---|---|---|
-| The checkers of torture and of the benchmark | A write was taken to have seen every earlier segment of its log. Now that is certain only if an answer had shown that segment saved before the write was sent, or its token covers it. Otherwise either result passes, provided that all reads agree. | The old rule demanded [a bug](bugs/waiting_plain_write_revives_row.md): that a write which waited sees what arrived after it. The promise is that a write has seen what its replica showed *when it arrived*. |
+| The checkers of torture and of the benchmark | A write was taken to have seen every earlier segment of its log. Now that is certain only if an answer had shown that segment saved before the write was sent, or its token covers it. The benchmark does not use reads for this, and uses tokens only through their tides. Otherwise either result passes, provided that all reads agree. | The old rule demanded [a bug](bugs/waiting_plain_write_revives_row.md): that a write which waited sees what arrived after it. The promise is that a write has seen what its replica showed *when it arrived*. |
 
 For two writes that were in flight at one replica together, these checkers now demand less, since the order of their arrival cannot be seen from
 outside. The simulator's oracle knows that order, and checks those cases. The audit and the check of the promises never used the order in a log.
+A second reader found the old rule wrong and the new one sound, and that of torture about as strict as an outside checker can be.
