@@ -95,10 +95,11 @@ pub(super) struct Schedule {
     /// estimate may be based on entries that were read or stored late, so every slot gets a lag
     /// check.
     has_calibration_miss: bool,
-    /// How many of [`Probe::Ahead`] in a row have hit.
+    /// How many of [`Probe::Ahead`] in a row have hit since the estimate was last reset.
     hits_ahead: u64,
-    /// The last slot in which one of those, or of [`Probe::Nearer`], has found an entry.
-    filled_ahead: Option<u64>,
+    /// The last slot in which one of those, or of [`Probe::Nearer`], has found an entry, and when
+    /// that probe was sent.
+    filled_ahead: Option<(u64, Ms)>,
     slots: BTreeMap<u64, SlotProbes>,
     /// How many slots, from `head` on, may be probed.
     window: u64,
@@ -329,8 +330,9 @@ impl Schedule {
         if probes.is_fetched || probes.in_flight >= max_in_flight {
             return None;
         }
-        // An entry that is known to be there does not wait for the estimate.
-        if Some(slot) <= self.filled_ahead && probes.sent[0].is_none() {
+        // An entry that is known to be there does not wait for the estimate. A GET from before that
+        // was known may have been readahead.
+        if self.filled_ahead.is_some_and(|(last, at)| slot <= last && probes.sent[0] < Some(at)) {
             return Some(Ms::NEG_INFINITY);
         }
         let due = self.due(slot).unwrap_or(Ms::NEG_INFINITY);
@@ -383,8 +385,9 @@ impl Schedule {
         if probe == Probe::Ahead(slot) {
             self.hits_ahead = if is_present { self.hits_ahead + 1 } else { 0 };
         }
-        if is_present && matches!(probe, Probe::Ahead(_) | Probe::Nearer(_)) {
-            self.filled_ahead = self.filled_ahead.max(Some(slot));
+        let is_ahead = matches!(probe, Probe::Ahead(_) | Probe::Nearer(_));
+        if is_present && is_ahead && self.filled_ahead.is_none_or(|(last, _)| last < slot) {
+            self.filled_ahead = Some((slot, sent));
         }
         if probe == Probe::Calibrate(slot) {
             self.calibration_hits = if is_present { self.calibration_hits + 1 } else { 0 };
@@ -435,7 +438,9 @@ impl Schedule {
         let earliest =
             self.delay.median().map(|median| median.start() - self.lag_check_lead() / 2.0);
         let usual_hits = if self.has_calibration_miss { HITS_BEFORE_LAG_CHECK } else { 0 };
-        if self.calibration_hits > usual_hits && Some(found - sent) < earliest {
+        let is_doubted = self.calibration_hits > usual_hits || self.hits_ahead > 0;
+        if is_doubted && Some(found - sent) < earliest {
+            self.hits_ahead = 0;
             (self.delay, self.calibration_hits, self.has_calibration_miss) = Default::default();
         }
         let missed = probes.last_miss.or_else(|| self.implied_miss());

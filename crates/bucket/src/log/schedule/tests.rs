@@ -334,3 +334,40 @@ fn free_slots_behind_a_seal_do_not_make_a_reader_believe_that_it_is_current() {
         assert_eq!(schedule.head_absent_until().is_some(), is_current);
     }
 }
+
+const STRETCHED_GAP: u16 = 320;
+
+fn stretched_timing(slot: u64) -> SendTiming {
+    let at_ms = slot * u64::from(STRETCHED_GAP);
+    SendTiming { at_ms, gap_ms: STRETCHED_GAP, steady: true, ..SendTiming::default() }
+}
+
+/// A reader that read ahead in vain, and whose only entry was stored 2 s late. At 2,000 ms it has
+/// probed ahead and found slot 2, which it does not expect until 2,640 ms.
+fn reader_that_overestimates_the_delay() -> Schedule {
+    let mut schedule = Schedule::new(0, 8).with_window(8);
+    schedule.poll(1_990.0, drop);
+    (0..8).for_each(|slot| schedule.on_answer(Probe::Fetch(slot), 1_990.0, false));
+    schedule.on_answer(Probe::Calibrate(0), 2_000.0, true);
+    schedule.advance(stretched_timing(0));
+    schedule.on_answer(Probe::Ahead(2), 2_000.0, true);
+    schedule
+}
+
+#[test]
+fn entries_that_a_probe_ahead_has_found_are_fetched_at_once_even_after_readahead() {
+    let (mut schedule, mut probes) = (reader_that_overestimates_the_delay(), Vec::new());
+    for now in [2_100.0, 2_101.0] {
+        schedule.poll(now, |probe| probes.push(probe));
+    }
+    probes.retain(|probe| matches!(probe, Probe::Fetch(_)));
+    assert_eq!(probes, [1, 2].map(Probe::Fetch));
+}
+
+#[test]
+fn an_estimate_that_a_probe_ahead_has_disproved_is_dropped() {
+    let mut schedule = reader_that_overestimates_the_delay();
+    schedule.on_answer(Probe::Nearer(1), 2_000.0, true);
+    schedule.advance(stretched_timing(1));
+    assert_eq!((schedule.delay.fetch_delay(), schedule.hits_ahead), (Some(1_680.0), 0));
+}
