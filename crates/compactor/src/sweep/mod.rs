@@ -43,8 +43,11 @@ const LOGS_PER_EXTRA_DELETE: usize = 25;
 /// The segments that a manifest covers go in about this many batches, unless they would be tiny.
 const PACED_BATCHES: usize = 40;
 const MIN_PACED_BATCH: usize = 64;
-/// The time between two deletes while the store throttles.
+/// The time between two full batches while the store throttles.
 const THROTTLED_DELETE_INTERVAL: Duration = Duration::from_millis(200);
+/// Keys are then deleted this many times as fast as segments and tides can be stored. The surplus is
+/// for the other objects, and for a backlog.
+const THROTTLED_DELETE_SURPLUS: f64 = 1.2;
 const BACKOFF: Backoff = Backoff::from_millis(1000);
 
 /// The sweeping tasks of one epoch. Dropping the sweeper stops them.
@@ -274,7 +277,7 @@ impl SweepTask {
         let mut rest = &keys[..];
         while !rest.is_empty() {
             let batch;
-            (batch, rest) = rest.split_at(self.wait_for_turn().await.min(rest.len()));
+            (batch, rest) = rest.split_at(self.wait_for_turn(rest.len()).await);
             self.check_manifest().await.inspect_err(|error| report_failure("manifest", error))?;
             self.bucket.delete(batch).await.inspect_err(|error| report_failure("delete", error))?;
             self.status.count_swept(batch);
@@ -282,21 +285,22 @@ impl SweepTask {
         Ok(())
     }
 
-    /// Waits until a batch may be deleted, and returns how many keys it may have.
+    /// Waits until a batch may be deleted, and returns how many of `keys` it may have.
     ///
     /// A store counts each key as a write. At its limit, one large batch would shut out all tides
-    /// and segments for seconds. So the batches are then small and evenly spaced, and only just
-    /// keep up with a fleet whose gaps are stretched.
-    async fn wait_for_turn(&self) -> usize {
+    /// and segments for seconds. So the batches are then small and evenly spaced, and only a little
+    /// faster than a fleet whose gaps are stretched.
+    async fn wait_for_turn(&self, keys: usize) -> usize {
         if !self.bucket.is_fleet_throttled() {
-            return usize::MAX;
+            return keys;
         }
         let _turn = self.delete_turn.lock().await;
-        sleep(THROTTLED_DELETE_INTERVAL).await;
         // In each gap, every log stores a segment, and the gatherer a tide and its copy.
         let per_gap = self.manifest().header.vector.logs.len() + 2;
-        let gaps = THROTTLED_DELETE_INTERVAL.div_duration_f64(MAX_STRETCHED_GAP);
-        (per_gap as f64 * gaps) as usize + 1
+        let per_key = MAX_STRETCHED_GAP.div_f64(THROTTLED_DELETE_SURPLUS * per_gap as f64);
+        let batch = keys.min(THROTTLED_DELETE_INTERVAL.div_duration_f64(per_key).ceil() as usize);
+        sleep(per_key * batch as u32).await;
+        batch
     }
 
     /// Returns `Ok` once the bucket's manifest is known to be this epoch's own.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tidemark_bucket::ObjectKey;
+use tidemark_bucket::format::Settings;
 use tidemark_lsm::CompactionOptions;
 use tidemark_replica::{Error, Hold, Pull};
 use tidemark_sim::{
@@ -354,5 +355,37 @@ fn a_fleet_that_restarts_together_on_a_small_store_recovers() {
         world.replicas.iter().for_each(Node::restart);
         let (recovered, ready) = tokio::join!(recovers(world), all_ready(world));
         recovered.and(ready)
+    });
+}
+
+#[test]
+fn the_sweeper_keeps_up_with_a_busy_fleet_whose_gaps_stay_stretched() {
+    let settings = Settings { keep: secs(0), snapshot_every: secs(2), ..Settings::DEFAULT };
+    run_scenario(Plan { settings, ..seven_replicas() }, async |world| {
+        all_ready(world).await?;
+        world.replicas.iter().for_each(|replica| replica.refuse_requests(0.3));
+        let write = async |replica: &Node| {
+            loop {
+                let (mut client, pause) = (world.client(), sleep(millis(250)));
+                let _ = tokio::join!(client.write(replica, set(replica.name(), "sailing")), pause);
+            }
+        };
+        let most_objects = async |seconds| {
+            let mut most = 0;
+            for _ in 0..seconds {
+                sleep(secs(1)).await;
+                most = most.max(world.objects().len());
+            }
+            most
+        };
+        let watch = async {
+            let (early, late) = (most_objects(30).await, most_objects(60).await);
+            assert!(late < early * 3 / 2, "{early} objects have become {late}");
+            assert!(count_tides(world).await < 10, "the gaps are not stretched");
+        };
+        let writes = join_all(world.replicas.iter().map(write));
+        tokio::select! { biased; () = watch => {}, _ = writes => {} }
+        world.heal();
+        world.converge().await
     });
 }
