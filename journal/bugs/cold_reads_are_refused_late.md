@@ -15,3 +15,6 @@ throttled fetch is retried once, after 500 ms.
 
 **What is left.** 1 of the 900 seeds still fails, with 63 late refusals where 59 are allowed. The likely cause is that reads
 which queue for an index just before a limit begins are still refused late.
+
+With the freshness probes merged, 3 of the seeds 100 to 459 fail. Seeds 381 and 408 have 92 and 80 late refusals. In seed 100 the far
+replica really is 3 s behind, 4 s after the throttling began, and so refuses a write. None gives a wrong answer.

@@ -13,4 +13,5 @@ any number with the pool, where it had allowed 16.
 **Cost.** One more adaptive rule. A store that stays slow serves fewer cold reads a second. When the rule was removed, 42% of
 the reads were served with it and 44% without. That was not measured again.
 
-**Changed tests.** Both tests demand 16 again, with the pool and without.
+**Changed tests.** Both tests demand 16 again, with the pool and without. A reader who did not write the change compared
+them with the tests from before they were weakened. They have the same load, latencies, seconds and limits, and now run twice, so they are as strict.

@@ -12,7 +12,8 @@ slot with 9 to 75 requests, again and again. The few requests of the takeover ha
 waiting costs less than normal work.
 
 - The checks that every process repeats [take turns](../../crates/bucket/src/client/patience.rs): one read every
-  400 ms while a tenth of the reads are rejected. No check is weakened. A slot that has been filled needs only the manifest.
+  400 ms while a tenth of the reads are rejected. A slot that has been filled needs only
+  [the manifest and one probe](throttled_reader_trusts_restored_tide.md).
 - A slot has one GET in flight, and quiet logs are probed more rarely.
 - A replica pushes every 320 ms, and has one segment in flight while a tenth of its writes are rejected.
 - A gatherer that has a quarter of its requests rejected for over a second stretches the gaps without a vote.
@@ -34,5 +35,5 @@ cores. Each fault was run twice, the first time before the last changes. No run 
 
 - A replica whose check is slow calls itself stale, and may refuse writes, until the takeover is done.
 - The first write to a quiet log shows up to 1 s later, or 2 s on an overloaded store.
-- While the gaps are stretched, the sweeper only just keeps up with the fleet, so a backlog of garbage stays until then.
+- While the gaps are stretched, the sweeper is [only a little faster](throttled_sweeper_falls_behind.md) than the fleet, so a backlog of garbage goes slowly.
 - A gatherer that alone gets that many 503s stretches the gaps of the whole fleet.

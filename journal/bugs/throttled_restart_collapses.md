@@ -14,7 +14,10 @@ throttled requests, and a join request that was rejected is sent again.
 
 **Cost.** As for that rule.
 
-**What is left.** The script took 5 to 9 s in four runs on a busy machine. Each replica must read every tide since the
+The freshness probes go on while a process limits its reads. The scenario passes 24 seeds with them and without, and a replica
+that cannot show its age refuses writes.
+
+**What is left.** The script took 5 to 10 s in five runs on a busy machine. Each replica must read every tide since the
 snapshot, so a restart just before the next snapshot needs most of what this store serves in 10 s. In the simulator, 2 of 12
 restarts at different moments took up to 11 s until all replicas took writes. That store has about half of the reads that a new
 S3 bucket has for each of 300 replicas. Skipping to a newer snapshot was tried. It saved little, and cost the local snapshot.

@@ -50,6 +50,8 @@ const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const FRESHNESS_MARGIN: Duration = Duration::from_millis(150);
 /// It does that at most this often.
 const MIN_PROBE_AHEAD_INTERVAL: Duration = Duration::from_millis(290);
+/// A throttled store may take this many tides at once, which have waited for it.
+const LATE_TIDES: u64 = 4;
 /// While no tide comes, the search for a lost seal starts again this often.
 const FENCE_CHECK_INTERVAL: Duration = Duration::from_secs(4);
 
@@ -264,8 +266,15 @@ impl TideReader {
     }
 
     fn on_found(&mut self, found: Found<Tide>) -> Option<Step> {
-        if let Found::Entry(..) | Found::Seal(_) = found {
-            self.cut_examination_short();
+        match &found {
+            Found::Entry(tide, _) => {
+                self.cut_examination_short(tide.header.term, tide.announcements.send_timing);
+            }
+            Found::Seal(seal) => {
+                let send_timing = self.progress.borrow().send_timing;
+                self.cut_examination_short(seal.successor, send_timing);
+            }
+            _ => {}
         }
         match found {
             Found::Entry(tide, newest_until) => {
@@ -315,9 +324,10 @@ impl TideReader {
                 let unverified_for = (self.verified_at.filter(|_| !self.may_next_be_swept()))
                     .map_or(Duration::MAX, |at| sent_at - at);
                 if unverified_for > VERIFY_404_AFTER {
-                    let Progress { header, term, .. } = self.progress.borrow().clone();
+                    let progress = self.progress.borrow().clone();
+                    let term = progress.term;
                     self.start_fence_check();
-                    if self.start_check(explain_free(self.bucket.clone(), header, term, sent_at)) {
+                    if self.start_check(explain_free(self.bucket.clone(), progress, sent_at)) {
                         self.examined = Some((TideId { term, tide: self.tail.head() }, sent_at));
                     }
                 }
@@ -430,11 +440,12 @@ impl TideReader {
     }
 
     /// On a throttled store, the examination of a free slot is slow. Once the slot has been filled,
-    /// only the manifest is still needed, to show whether the slot had been swept.
-    fn cut_examination_short(&mut self) {
+    /// a shorter check is enough. The tides from that slot on are of `term`.
+    fn cut_examination_short(&mut self, term: Nonce, send_timing: SendTiming) {
         if let Some((slot, free_at)) = self.examined.take_if(|_| self.bucket.limits_reads()) {
             (self.check, self.next_check) = (None, Instant::now());
-            self.start_check(explain_filled(self.bucket.clone(), slot, free_at));
+            let gap_ms = send_timing.gap_ms;
+            self.start_check(explain_filled(self.bucket.clone(), slot, free_at, term, gap_ms));
         }
     }
 
@@ -530,15 +541,14 @@ impl TideReader {
     }
 }
 
-/// Finds out why the slot after `last` in the log of `term` was free at `free_at`.
-async fn explain_free(
-    bucket: Bucket,
-    last: Arc<TideHeader>,
-    term: Nonce,
-    free_at: Instant,
-) -> Result<ManifestCheck> {
+/// Finds out why the next slot of a reader that is `at` some tide was free at `free_at`.
+async fn explain_free(bucket: Bucket, at: Progress, free_at: Instant) -> Result<ManifestCheck> {
+    let Progress { header: last, term, send_timing, .. } = at;
     let (tide, slot) = (last.tide + 1, ObjectKey::Tide(term, last.tide + 1));
     match examine_free_slot(&bucket.in_background(), &last, term).await? {
+        FreeSlot::Filled if bucket.limits_reads() => {
+            explain_filled(bucket, TideId { term, tide }, free_at, term, send_timing.gap_ms).await
+        }
         FreeSlot::End | FreeSlot::Filled | FreeSlot::Unconfirmed(_) => {
             Ok(ManifestCheck::NotYet(free_at))
         }
@@ -548,13 +558,27 @@ async fn explain_free(
     }
 }
 
-/// Finds out why `slot`, which has been filled since, was free at `free_at`.
-async fn explain_filled(bucket: Bucket, slot: TideId, free_at: Instant) -> Result<ManifestCheck> {
-    let manifest = bucket.persistent().manifest().await?.value;
-    if manifest.header.tide < slot.tide {
-        return Ok(ManifestCheck::NotYet(free_at));
+/// Finds out why `slot`, which has been filled since, was free at `free_at`. The tides from that slot
+/// on are of `term`, and come about every `gap_ms`.
+///
+/// The slot may have lost its tide or seal, and another process may have put it back. The log then
+/// reaches further than it can have grown since `free_at`.
+async fn explain_filled(
+    bucket: Bucket,
+    slot: TideId,
+    free_at: Instant,
+    term: Nonce,
+    gap_ms: u16,
+) -> Result<ManifestCheck> {
+    let elapsed_ms = (free_at.elapsed() + bucket.round_trip()).as_millis() as u64;
+    let grown = elapsed_ms.checked_div(gap_ms.into()).unwrap_or(0);
+    let beyond = ObjectKey::Tide(term, slot.tide + grown + LATE_TIDES);
+    let patient = bucket.persistent();
+    let (size_beyond, manifest) = futures::try_join!(patient.head(beyond), patient.manifest())?;
+    if manifest.value.header.tide >= slot.tide {
+        return explain_covered(&bucket, slot.key(), slot.tide, manifest.value).await;
     }
-    explain_covered(&bucket, slot.key(), slot.tide, manifest).await
+    Ok(size_beyond.map_or(ManifestCheck::NotYet(free_at), |_| ManifestCheck::Inconclusive))
 }
 
 /// Restores the damaged `slot` from its copy, or else resyncs if the snapshot covers the slot.

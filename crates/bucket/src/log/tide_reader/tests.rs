@@ -217,3 +217,18 @@ async fn a_silence_does_not_begin_before_the_last_tide_was_stored() {
     let (began, _) = reader.progress.borrow().silence.unwrap();
     assert!(began + wait_get_per_call >= stored_at, "{:?} early", stored_at - began);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_slot_that_is_filled_again_far_before_the_end_of_the_log_verifies_no_404() {
+    for (last, is_verified) in [(3, true), (100, false)] {
+        let bucket = Bucket::new(Arc::new(InMemory::new()), Env::system(1));
+        crate::init(&bucket, Settings::default()).await.unwrap();
+        let term = bucket.manifest().await.unwrap().value.header.term;
+        for tide in 2..=last {
+            bucket.put(ObjectKey::Tide(term, tide), "tide".into()).await.unwrap();
+        }
+        let slot = TideId { term, tide: 2 };
+        let check = explain_filled(bucket, slot, Instant::now(), term, GAP_MS).await.unwrap();
+        assert_eq!(matches!(check, ManifestCheck::NotYet(_)), is_verified);
+    }
+}
