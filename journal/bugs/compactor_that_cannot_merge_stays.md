@@ -9,5 +9,8 @@ A compactor that has given one up claims 2 s later than the others. So a healthy
 
 **The tests** are `a_compactor_that_cannot_merge_or_sweep_gives_way`, `the_only_compactor_goes_on_folding_although_it_cannot_merge`, and the random runs of the kind `partial`.
 
+**Found in review.** A DELETE of segments that hung was noticed only after 100 s, when a large batch had timed out four times (seed 1898 of `partial`). Now the small batches count too. The test is
+`a_compactor_whose_deletes_of_segments_hang_gives_way_within_a_minute`. Also, while DELETE failed for everyone, each change of epoch [delayed expiry](old_joins_lock_out_new_replicas.md).
+
 **The cost.** While merges or sweeps fail for every compactor, as with a corrupt file or an outage of LIST, the epoch changes now and then: after 30 s at first by default, and in the end every 16 minutes.
 Each change discards the subcompactions in progress, and may delay a fold by a few seconds. This was not measured.

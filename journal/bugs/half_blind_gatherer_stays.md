@@ -21,4 +21,22 @@ and then pause for one second in four. Each standby then sends 14 reads every 2 
 In the script, writes show 2.8 s after they stop. In the two runs of the promise check, the slowest write showed after 2.9 s and 6.9 s.
 
 **What remains.** A standby's check is 14 small reads. A process that fails only half of its reads may pass it, and is then replaced again. A gatherer whose PUTs
-all succeed, but up to 4 s late, keeps its place: writes then show in time, but strong reads can time out, so the random runs give those 10 s.
+all succeed, but up to 3 s late, keeps its place. In the simulator, strong reads near the bucket then take up to 3.8 s of their 5 s.
+
+## Found in review
+
+**A join request that nobody could read passed the role round for ever**, 17 times in 70 s, because a standby's check read no request. For an offer that names no log, it now also reads the
+mailboxes and the requests that they name, which is about 20 more reads. The test is `a_join_request_that_nobody_can_read_does_not_pass_the_role_round`.
+
+**Faults that hit everyone** were tried in the simulator for 70 s each, with 9 or 30 replicas. Healthy and far fleets made no offer. A throttled store caused up to 6 offers, each a pause of 1.3 to 1.7 s.
+Reads that were slow or lost for all caused up to 26. None of those offers led to a takeover.
+
+## Changed tests
+
+The random runs `partial` gave strong reads 10 s in place of 5 s, on account of a gatherer whose PUTs are late. **That hid two other bugs, and the limit is 5 s again.** With 5 s, a strong read
+timed out in 4 of 2,400 seeds, and in none because a late gatherer kept its place.
+
+- One was [a compactor that stopped every gathering replica](sick_compactors_shut_out_replicas.md), which is fixed.
+- **Still open:** a compactor whose PUTs are late or mostly fail checks only its reads before it asks a healthy replica to stop. It does so again after each time of staying out,
+  and the tides then stop for 4 s or more. It should first time a PUT of its own.
+- **Also open**, and not hidden by that limit: in one seed, a gatherer of whose requests 95% were denied made its first offer only after 8 s, and the replicas missed their 10 s.

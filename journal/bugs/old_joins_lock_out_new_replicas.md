@@ -10,4 +10,10 @@
 
 **The cost.** 17 more reads in each round of looking for requests, while the listing is full.
 
-**What remains.** The old requests are still admitted again after each retirement, until DELETE works. Hundreds of replicas that start together then share the 16 mailboxes, which was not tried.
+**A second bug, found in review.** While DELETE failed, a stopped replica's request got a new log after each retirement. Those logs held the tidemark back, so rows expired over a minute
+late. Each compactor that [gave up its epoch](compactor_that_cannot_merge_stays.md) added such a request, its reaper's. Now the replica and the gatherer
+[empty a request](../../crates/bucket/src/log/withdraw.rs) that they cannot delete, and an empty one counts as absent. That is a change of the format, and costs a PUT or two for each join while DELETE fails.
+The test is `rows_expire_in_time_while_no_join_request_can_be_deleted`.
+
+**What remains.** `compactor.json` alone allows no such PUT. Under that policy, the request of a replica that died before it learnt of its log is still admitted again, until DELETE works.
+While the listing is full, hundreds of replicas that start together share the 16 mailboxes, which was not tried.

@@ -12,4 +12,8 @@ minutes, and then until it can read the logs. It still takes over if nobody else
 
 **The cost.** A compactor that was cut off while it gathered stays out too. If the other compactor dies in that time, the takeover takes a replica's 3 to 5 s. In the script, the write shows after 5 s.
 
+**A second bug, found in review.** A compactor that could not read `copies/` could not confirm the end of the tide log, and so could not take over. Yet it asked each gathering replica to stop, and
+never stayed out, because it did not count a request that it made while it was not current. The tides stopped for 3 s in every 4. It now asks only while it is current. The test is
+`a_compactor_that_cannot_take_over_does_not_stop_one_replica_after_another`.
+
 **What remains.** If large PUTs hang and are not refused, each compactor first uses its allowance for a slow link, of 2 s for each megabyte and doubled for the next. With two such compactors that is more than 10 s.

@@ -113,6 +113,7 @@ async fn writers(bucket: &Bucket) -> Result<Vec<(Job, String, Features)>> {
     for object in bucket.list(Prefix::Joins, usize::MAX).await? {
         if let ObjectKey::Join(nonce) = object.key
             && let Some(bytes) = bucket.get(object.key).await?
+            && !bytes.is_empty()
         {
             joins.push((nonce, JoinRequest::decode(nonce, &bytes)?.0));
         }

@@ -22,6 +22,8 @@ use tidemark_bucket::{Bucket, Env, ObjectKey};
 use tidemark_crdt::{LogId, Position};
 use tokio::time::{Instant, timeout};
 
+use crate::joins::can_read_requests;
+
 /// An offer names at most this many logs.
 pub(crate) const MAX_OFFERED_LOGS: usize = 8;
 /// A standby's check reads this many slots of logs, so that it rarely passes by luck.
@@ -169,7 +171,10 @@ pub(crate) async fn can_read(bucket: &Bucket, header: &TideHeader, logs: &[LogId
         bucket.get(keys[0]),
         try_join_all(keys.iter().map(|&key| bucket.head(key))),
     );
-    matches!(timeout(SLOW_READ, reads).await, Ok(Ok(_))) && !bucket.has_read_trouble()
+    // An offer that names no log is about a join request, which perhaps nobody can read.
+    let requests = async { !logs.is_empty() || can_read_requests(bucket, header.term).await };
+    let checks = timeout(SLOW_READ, futures::future::join(reads, requests));
+    matches!(checks.await, Ok((Ok(_), true))) && !bucket.has_read_trouble()
 }
 
 /// For how long a process lets all others go first, after it has failed as a gatherer. No I/O.

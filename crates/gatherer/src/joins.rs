@@ -10,13 +10,13 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use tidemark_bucket::format::{JoinRequest, TideHeader};
-use tidemark_bucket::log::{Progress, TroubleReport};
+use tidemark_bucket::log::{Progress, TroubleReport, withdraw_joins};
 use tidemark_bucket::timing::JOIN_POLL_INTERVAL;
 use tidemark_bucket::{Bucket, Nonce, ObjectKey, Prefix, Result, Task};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-/// The wait for a listing or a deletion is limited to this, since neither is hedged.
+/// The wait for a listing is limited to this, since it is not hedged.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_LISTED: usize = 2000;
 
@@ -36,7 +36,7 @@ pub(crate) struct JoinWatcher {
     _task: Task<()>,
 }
 
-/// Lists `joins/` until the watcher is dropped, and deletes the join requests that a tide has
+/// Lists `joins/` until the watcher is dropped, and withdraws the join requests that a tide has
 /// admitted.
 pub(crate) fn watch_joins(
     bucket: &Bucket,
@@ -67,7 +67,8 @@ pub(crate) fn watch_joins(
             let listed = listed.ok().and_then(Result::ok);
             // While DELETE fails, old requests can fill the listing.
             let is_complete = listed.as_ref().is_some_and(|listed| listed.len() < MAX_LISTED);
-            let mut found: BTreeSet<_> = listed.iter().flatten().map(|it| it.key).collect();
+            let not_withdrawn = listed.iter().flatten().filter(|it| it.size > 0);
+            let mut found: BTreeSet<_> = not_withdrawn.map(|it| it.key).collect();
             known.retain(|&nonce, _| found.contains(&ObjectKey::Join(nonce)));
             let (began, mut has_failed) = (Instant::now(), false);
             if !is_complete {
@@ -75,7 +76,8 @@ pub(crate) fn watch_joins(
                 found.extend(successes(named, &mut has_failed));
             }
             let requests = report.watch(&bucket, read(&bucket, &found, &known)).await;
-            let waiting = successes(requests, &mut has_failed).collect();
+            let waiting: BTreeMap<_, _> = successes(requests, &mut has_failed).collect();
+            let admitted = admitted_among(waiting.keys(), &progress.borrow().header);
             let handover = found.contains(&ObjectKey::Handover(term));
             sender.send_replace(Requests { waiting, handover });
             if has_failed {
@@ -83,10 +85,8 @@ pub(crate) fn watch_joins(
             } else {
                 report.clear();
             }
-            // Left in the bucket, a dead replica's request would be admitted after each retirement.
-            let admitted = admitted_among(&found, &progress.borrow().header);
             if deletion.as_mut().is_none_or(|task| task.now_or_never().is_some()) {
-                deletion = Some(delete_in_background(&bucket, admitted));
+                deletion = Some(withdraw_in_background(&bucket, admitted));
             }
             // A slow listing is out of date when it comes, so the next one follows at once.
             if !wait.is_zero() || slow_listing.is_some() {
@@ -97,9 +97,9 @@ pub(crate) fn watch_joins(
     JoinWatcher { latest, trouble, _task: task }
 }
 
-fn delete_in_background(bucket: &Bucket, joins: Vec<ObjectKey>) -> Task<()> {
+fn withdraw_in_background(bucket: &Bucket, joins: Vec<ObjectKey>) -> Task<()> {
     let (env, bucket) = (bucket.env(), bucket.clone());
-    env.spawn(async move { drop(timeout(REQUEST_TIMEOUT, bucket.delete(&joins)).await) })
+    env.spawn(async move { withdraw_joins(&bucket, &joins).await })
 }
 
 /// What `reads` have found. Sets `has_failed` if any of them has failed.
@@ -109,6 +109,13 @@ fn successes<T>(
 ) -> impl Iterator<Item = T> + use<T> {
     *has_failed |= reads.iter().any(Result::is_err);
     reads.into_iter().flatten().flatten()
+}
+
+/// Whether the mailboxes, and the requests that they name, can all be read.
+pub(crate) async fn can_read_requests(bucket: &Bucket, term: Nonce) -> bool {
+    let mut has_failed = false;
+    let found = successes(find_without_listing(bucket, term).await, &mut has_failed).collect();
+    !has_failed && read(bucket, &found, &BTreeMap::new()).await.iter().all(Result::is_ok)
 }
 
 /// The join requests that the mailboxes name, and the request for a handover if there is one.
@@ -125,10 +132,13 @@ async fn find_without_listing(bucket: &Bucket, term: Nonce) -> Vec<Result<Option
     found
 }
 
-fn admitted_among(found: &BTreeSet<ObjectKey>, header: &TideHeader) -> Vec<ObjectKey> {
+fn admitted_among<'a>(
+    nonces: impl Iterator<Item = &'a Nonce>,
+    header: &TideHeader,
+) -> Vec<ObjectKey> {
     let live: BTreeSet<_> =
         header.owners.values().map(|owner| ObjectKey::Join(owner.nonce)).collect();
-    found.iter().copied().filter(|key| live.contains(key)).collect()
+    nonces.copied().map(ObjectKey::Join).filter(|key| live.contains(key)).collect()
 }
 
 /// Reads the join requests among `found` that are not `known`.
@@ -144,7 +154,7 @@ async fn read(
         }
         // Safety does not depend on a request's contents, so a damaged one still admits its
         // replica.
-        let bytes = bucket.get(key).await?;
+        let bytes = bucket.get(key).await?.filter(|bytes| !bytes.is_empty());
         Ok(bytes.map(|bytes| (nonce, JoinRequest::decode(nonce, &bytes).unwrap_or_default())))
     };
     let reads: Vec<_> = found.iter().map(|&key| read(key)).collect();

@@ -218,14 +218,14 @@ impl Standby {
                     self.stay_out.end();
                 }
             }
-            if self.wants_handover(&at) && Instant::now() >= next_request {
+            // A reader that is behind, or cannot confirm the end of the log, could not take over.
+            let is_current = at.current_at.is_some_and(|it| it.elapsed() < MAX_FRESH_AGE);
+            if self.wants_handover(&at) && is_current && Instant::now() >= next_request {
                 next_request = Instant::now() + HANDOVER_REQUEST_INTERVAL;
                 // A replica that does its work does not give way to a compactor that could not.
                 if watch.offers.is_some() || self.can_read_some_logs(&at).await {
                     // A seal rarely wins a slot in a busy log, so the log's owner is asked to stop.
-                    // A reader that is catching up passes terms that ended long ago.
-                    let is_current = at.current_at.is_some_and(|it| it.elapsed() < MAX_FRESH_AGE);
-                    watch.asked = is_current.then_some(at.term);
+                    watch.asked = Some(at.term);
                     self.bucket.put(ObjectKey::Handover(at.term), "step down".into()).await.ok();
                 }
             }

@@ -112,7 +112,10 @@ fn decode(key: ObjectKey, bytes: Bytes) -> Result<Option<Content>, BucketError> 
             of_seal(Seal::decode(ObjectKey::Tide(term, tide), &bytes)?)
         }
         ObjectKey::ManifestCopy(_) => Content::Manifest(Arc::new(Manifest::decode(&bytes)?)),
-        ObjectKey::Join(nonce) => return JoinRequest::decode(nonce, &bytes).map(|_| None),
+        // An empty request has been withdrawn.
+        ObjectKey::Join(nonce) if !bytes.is_empty() => {
+            return JoinRequest::decode(nonce, &bytes).map(|_| None);
+        }
         _ => return Ok(None),
     }))
 }

@@ -169,6 +169,10 @@ impl SweepTask {
             let concurrency = DELETE_CONCURRENCY + new.logs.len() / LOGS_PER_EXTRA_DELETE;
             let deleted = batches.try_for_each_concurrent(concurrency, |it| self.delete(it)).await;
             swept.send_replace(manifest.clone());
+            // The listing's batches are large, and take over a minute to fail if DELETE hangs.
+            if deleted.is_err() {
+                self.failures.set(Prefix::Logs, true);
+            }
             // Only a listing tells where a retired log's seal lies.
             let mut logs = old.logs.keys().copied().chain(old.next_log..new.next_log);
             if deleted.is_err() || logs.any(|log| new.is_retired(log)) {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::stream::{BoxStream, FuturesUnordered};
 use futures::{Stream, StreamExt, stream};
 use tidemark_bucket::format::{JoinRequest, Seal};
-use tidemark_bucket::log::{PutOutcome, delete_seals, put_slot};
+use tidemark_bucket::log::{PutOutcome, delete_seals, put_slot, withdraw_joins};
 use tidemark_bucket::timing::{JOIN_RESEND_INTERVAL, MAX_AGE_FOR_WRITES};
 use tidemark_bucket::{Backoff, Nonce, ObjectKey};
 use tidemark_crdt::Position;
@@ -33,7 +33,8 @@ pub(crate) async fn run_logs(shared: Arc<Shared>) {
             // A join request that stayed in the bucket could be admitted a second time. The
             // gatherer deletes it too, so the log does not wait for this DELETE.
             let bucket = shared.bucket.clone();
-            let delete_join = async move { bucket.delete(&[ObjectKey::Join(nonce)]).await };
+            let delete_join =
+                async move { withdraw_joins(&bucket, &[ObjectKey::Join(nonce)]).await };
             let _deleting = shared.bucket.env().spawn(delete_join);
             Pusher::new(&shared).run().await
         };
@@ -93,7 +94,7 @@ async fn request_log(shared: &Shared) -> Option<Nonce> {
     };
     match log {
         Some(log) => tracing::info!(log, "joined"),
-        None => shared.bucket.delete(&[ObjectKey::Join(nonce)]).await.unwrap_or(()),
+        None => withdraw_joins(&shared.bucket, &[ObjectKey::Join(nonce)]).await,
     }
     log.map(|_| nonce)
 }

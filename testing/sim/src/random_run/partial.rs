@@ -47,11 +47,8 @@ pub(super) async fn scenario(world: &World) -> Result<(), Violation> {
         ensure!(replica.is_ready(), Convergence, "{} takes no writes", replica.name());
     }
     try_join_all(world.replicas.iter().map(|it| world.shows_everything(it, Pull::None))).await?;
-    // A strong read takes two tides, and a gatherer that is only seconds late may keep its place.
     for replica in &world.replicas {
-        let mut client = world.client();
-        client.timeout = super::RECOVERS_IN;
-        let failure = client.read(replica, Vec::new(), Pull::Strong).await.err();
+        let failure = world.client().read(replica, Vec::new(), Pull::Strong).await.err();
         ensure!(failure.is_none(), Convergence, "a strong read fails: {failure:?}");
     }
     healthy.start();

@@ -348,3 +348,27 @@ fn a_reaper_that_starts_years_ahead_together_with_the_store_raises_no_timestamp(
         Ok(())
     });
 }
+
+/// A join request that stayed in the bucket got a new log after each retirement, and that log held
+/// the tidemark back. A compactor that gives up its epoch leaves its reaper's request behind too.
+#[test]
+fn rows_expire_in_time_while_no_join_request_can_be_deleted() {
+    use RequestKind::{Delete, List};
+    for (kinds, failure) in [(&[Delete][..], Failure::Error), (&[Delete, List], Failure::Hang)] {
+        run_scenario(expiring(), async |world| {
+            kinds.iter().for_each(|&kind| world.fail_requests(kind, failure));
+            all_ready(world).await?;
+            let [us_east, london, _] = regions(world);
+            london.shut_down().await;
+            for _ in 0..4 {
+                let ops = [set("S1", "held"), expires_in(world, "S1", 2)].concat();
+                world.client().write(us_east, ops).await.unwrap();
+                sleep(secs(2 + 60)).await;
+                assert!(!shows(world, us_east, "S1").await);
+                let owners = &world.newest_tide().owners;
+                assert!(owners.values().all(|it| it.join.name.to_string() != london.name()));
+            }
+            Ok(())
+        });
+    }
+}

@@ -97,6 +97,39 @@ fn a_gatherer_that_cannot_read_the_join_requests_gives_way() {
 }
 
 #[test]
+fn a_join_request_that_nobody_can_read_does_not_pass_the_role_round() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let terms = world.tally().terms;
+        for node in world.nodes() {
+            node.lose_requests(|it| matches!(it, Request::Get { key: ObjectKey::Join(_), .. }));
+        }
+        world.replicas[2].restart();
+        sleep(secs(60)).await;
+        assert_eq!(world.tally().terms, terms);
+
+        world.nodes().for_each(Node::reconnect);
+        all_ready(world).await
+    });
+}
+
+#[test]
+fn a_compactor_that_cannot_take_over_does_not_stop_one_replica_after_another() {
+    run_scenario(short_timers(), async |world| {
+        all_ready(world).await?;
+        let fault =
+            PartialFault { kind: None, ..PartialFault::denying(RequestKind::Get, "copies/") };
+        world.compactors.iter().for_each(|node| node.impair(fault));
+        gatherer(world).kill();
+        sleep(secs(10)).await;
+        let terms = world.tally().terms;
+        sleep(secs(60)).await;
+        assert!(world.tally().terms <= terms + 3, "{} terms", world.tally().terms - terms);
+        Ok(())
+    });
+}
+
+#[test]
 fn a_gatherer_keeps_its_place_while_nobody_reads_better() {
     for fault in [read_faults()[0], read_faults()[4]] {
         run_scenario(Plan::default(), async |world| {
@@ -229,6 +262,19 @@ fn a_compactor_that_cannot_merge_or_sweep_gives_way() {
             world.sweep().await
         });
     }
+}
+
+#[test]
+fn a_compactor_whose_deletes_of_segments_hang_gives_way_within_a_minute() {
+    run_scenario(short_timers(), async |world| {
+        let _clients = Workload::default().start(world);
+        all_ready(world).await?;
+        let (sick, denied) =
+            (compacting(world), PartialFault::denying(RequestKind::Delete, "logs/"));
+        sick.impair(PartialFault { effect: Effect::Lost, ..denied });
+        let has_given_way = || world.manifest().compactor != sick.name();
+        expect(world, secs(45), "it has given up its epoch", has_given_way).await
+    });
 }
 
 #[test]

@@ -1,0 +1,26 @@
+//! Withdrawing join requests (rule W1 in `docs/protocol.md`).
+//!
+//! A dead replica's request that stayed in the bucket would get a new log after each retirement,
+//! and each such log holds the tidemark back. So a request that cannot be deleted is emptied, and
+//! an empty one counts as absent. As after a delete, a replica that still waits stores it again.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use tokio::time::timeout;
+
+use crate::{Bucket, ObjectKey};
+
+/// A DELETE is not hedged, so the wait for it is limited.
+const DELETE_TIMEOUT: Duration = Duration::from_secs(1);
+/// One call empties no more requests than this, since the DELETE may have failed for throttling.
+const MAX_EMPTIED: usize = 16;
+
+/// Tries to delete the join requests `keys`, or else to empty the first few of them.
+pub async fn withdraw_joins(bucket: &Bucket, keys: &[ObjectKey]) {
+    if !matches!(timeout(DELETE_TIMEOUT, bucket.delete(keys)).await, Ok(Ok(()))) {
+        let keys = &keys[..keys.len().min(MAX_EMPTIED)];
+        join_all(keys.iter().map(|&key| bucket.put(key, Bytes::new()))).await;
+    }
+}
