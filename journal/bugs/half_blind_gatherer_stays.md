@@ -28,6 +28,8 @@ all succeed, but up to 3 s late, keeps its place. In the simulator, strong reads
 **A join request that nobody could read passed the role round for ever**, 17 times in 70 s, because a standby's check read no request. For an offer that names no log, it now also reads the
 mailboxes and the requests that they name, which is about 20 more reads. The test is `a_join_request_that_nobody_can_read_does_not_pass_the_role_round`.
 
+**One slow read of a mailbox caused an offer**, which `a_store_that_is_only_slow_refuses_nothing_and_stretches_no_gap` showed. The gatherer now judges the speed of one further read, and not the slowest of 17.
+
 **Faults that hit everyone** were tried in the simulator for 70 s each, with 9 or 30 replicas. Healthy and far fleets made no offer. A throttled store caused up to 6 offers, each a pause of 1.3 to 1.7 s.
 Reads that were slow or lost for all caused up to 26. None of those offers led to a takeover.
 

@@ -72,7 +72,9 @@ pub(crate) fn watch_joins(
             known.retain(|&nonce, _| found.contains(&ObjectKey::Join(nonce)));
             let (began, mut has_failed) = (Instant::now(), false);
             if !is_complete {
-                let named = report.watch(&bucket, find_without_listing(&bucket, term)).await;
+                // One of so many reads is often slow, so the speed of a single one is judged.
+                let sample = report.watch(&bucket, bucket.head(ObjectKey::Mailbox(0)));
+                let (named, _) = futures::join!(find_without_listing(&bucket, term), sample);
                 found.extend(successes(named, &mut has_failed));
             }
             let requests = report.watch(&bucket, read(&bucket, &found, &known)).await;

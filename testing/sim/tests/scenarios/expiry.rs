@@ -366,7 +366,8 @@ fn rows_expire_in_time_while_no_join_request_can_be_deleted() {
                 sleep(secs(2 + 60)).await;
                 assert!(!shows(world, us_east, "S1").await);
                 let owners = &world.newest_tide().owners;
-                assert!(owners.values().all(|it| it.join.name.to_string() != london.name()));
+                let names = Vec::from_iter(owners.values().map(|it| it.join.name.to_string()));
+                assert!(names.iter().all(|name| name != london.name()));
             }
             Ok(())
         });
