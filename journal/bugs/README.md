@@ -19,6 +19,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [export_misses_lost_last_tide](export_misses_lost_last_tide.md) | An export lacked a saved write if the newest tide was lost |
 | [export_trusts_error_as_listing](export_trusts_error_as_listing.md) | An export succeeded with half of the rows |
 | [failed_export_replaces_good_backup](failed_export_replaces_good_backup.md) | A failed export replaced the last good backup |
+| [failed_reads_slow_writes](failed_reads_slow_writes.md) | A read token slowed writes to seconds, with requests that failed |
 | [fast_clock_counts_twice_after_restore](fast_clock_counts_twice_after_restore.md) | A write whose key was dated ahead counted twice after a restore |
 | [fast_timer_counts_plain_key_twice](fast_timer_counts_plain_key_twice.md) | One machine's timer ran fast, and a write with a plain key counted twice |
 | [fresh_answer_is_seconds_old](fresh_answer_is_seconds_old.md) | An answer said `stale: false`, and lacked a tide that was nearly 2 s old |
@@ -45,6 +46,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [one_timer_jump_turns_keys_away](one_timer_jump_turns_keys_away.md) | One machine's timer jumped by a day, and every new dated key was rejected |
 | [other_write_is_told_saved](other_write_is_told_saved.md) | A different write under a used key was told "saved" |
 | [overruled_write_is_not_reported](overruled_write_is_not_reported.md) | A write that a delete overruled was not reported, if its replica had been busy |
+| [paused_replica_counts_plain_key_twice](paused_replica_counts_plain_key_twice.md) | An attempt with a plain key counted again after its replica had been paused |
 | [pauses_then_death_stall_fleet](pauses_then_death_stall_fleet.md) | After some pauses of gatherers, one death stopped all writes from spreading for half a minute |
 | [read_token_stops_writes](read_token_stops_writes.md) | A token that may only read stopped all writes |
 | [rebuilt_tide_ends_strong_read_early](rebuilt_tide_ends_strong_read_early.md) | After `repair` had rebuilt a tide, a strong read missed a saved write |
@@ -77,11 +79,15 @@ script that first showed them on real processes. Such a script gives way to a re
 | [stranger_exhausts_memory](stranger_exhausts_memory.md) | Someone with no token made a replica take gigabytes |
 | [stranger_floods_the_log](stranger_floods_the_log.md) | Someone with no token could fill a replica's log |
 | [stranger_stops_writes](stranger_stops_writes.md) | Someone with no token made most writes fail |
+| [stream_tables_exhaust_memory](stream_tables_exhaust_memory.md) | A read token made a replica take more memory than its limits allow |
 | [suspended_replica_keeps_expired_token](suspended_replica_keeps_expired_token.md) | After a suspend, a replica kept its expired token for up to 55 minutes |
 | [suspended_replica_says_fresh](suspended_replica_says_fresh.md) | After its machine was suspended, a replica called old data fresh |
 | [takeover_refuses_keyed_write](takeover_refuses_keyed_write.md) | During a takeover, a healthy replica refused keyed writes with `not_ready` |
 | [throttled_fleet_never_recovers](throttled_fleet_never_recovers.md) | After one outage, a fleet on a throttling bucket never spread a write again |
+| [throttled_fleet_swings](throttled_fleet_swings.md) | Under a lasting limit of the store, writes failed in bouts |
+| [throttled_reader_trusts_restored_tide](throttled_reader_trusts_restored_tide.md) | A throttled replica took a tide that was put back for the newest |
 | [throttled_restart_collapses](throttled_restart_collapses.md) | Replicas that restarted together on a throttling bucket took half a minute to answer |
+| [throttled_sweeper_falls_behind](throttled_sweeper_falls_behind.md) | While the store throttled, the bucket grew without bound |
 | [tls_hellos_stop_writes](tls_hellos_stop_writes.md) | Repeating a TLS hello stopped a replica's writes |
 | [unprefixed_key_counts_twice](unprefixed_key_counts_twice.md) | A UUIDv7 or a `BORN.NAME` key counted twice when it was sent again late |
 | [unread_answers_stop_reads](unread_answers_stop_reads.md) | A client that read nothing got other clients' scans refused |
