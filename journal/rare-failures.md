@@ -158,3 +158,15 @@ and **neither is fixed**. On the code before the redesign these two seeds pass, 
 |---|---|
 | `restore` 132002232 | **A saved write is lost.** The bucket was rolled back under a paused gatherer, which resumed and continued its own chain. A restarted replica sealed the older end of the log, and began a second chain. Both chains gave out log 5, so a write was saved in a slot that the first chain had swept. `verify` found nothing. |
 | `keyed` 132000638 | A keyed write with `if_exists` timed out three times in a row after the faults had ended. 68 writes were sent again at once, to a lone replica with 2,000 bytes of memory that was also the gatherer. No answer was wrong. It was not traced further. |
+
+## After the fixes to clocks, waiting writes and takeovers
+
+At `7464f69`, 1,000 new runs of each of the eight kinds, from seed 500000000, had three failures. None is fixed.
+
+| Run | What the trace shows |
+|---|---|
+| `keyed-mixed` 500000623 | With no fault, a keyed write waited for 1.1 s, and then saw a delete that was sent after it had arrived. Probably the segment that its token names had been swept. That leaves the order in doubt, and a keyed write then goes on, as in the known issue `keyed_strong_write_revives_row`. |
+| `keyed-mixed` 500000184 | After the store and most machines had been years ahead, a register write lost to an earlier one. Not traced. |
+| `clocks` 500000579 | With three wrong timers and two wrong dates, a write was stamped 1.3 s ahead. Not traced. |
+
+Earlier commits had two more failures of `clocks`, 3873 and 3958, and about 0.2% of the runs of `partial` failed. Their seeds now take another course, which is no fix.

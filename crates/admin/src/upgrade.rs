@@ -7,6 +7,7 @@
 use std::fmt;
 
 use tidemark_bucket::format::{Features, JoinRequest, Manifest};
+use tidemark_bucket::log::WITHDRAWN_JOIN;
 use tidemark_bucket::{Bucket, Error as BucketError, ObjectKey, Prefix};
 use tidemark_crdt::LogId;
 
@@ -113,7 +114,7 @@ async fn writers(bucket: &Bucket) -> Result<Vec<(Job, String, Features)>> {
     for object in bucket.list(Prefix::Joins, usize::MAX).await? {
         if let ObjectKey::Join(nonce) = object.key
             && let Some(bytes) = bucket.get(object.key).await?
-            && !bytes.is_empty()
+            && bytes != WITHDRAWN_JOIN
         {
             joins.push((nonce, JoinRequest::decode(nonce, &bytes)?.0));
         }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use tidemark_bucket::format::{JoinRequest, TideHeader};
-use tidemark_bucket::log::{Progress, TroubleReport, withdraw_joins};
+use tidemark_bucket::log::{Progress, TroubleReport, WITHDRAWN_JOIN, withdraw_joins};
 use tidemark_bucket::timing::JOIN_POLL_INTERVAL;
 use tidemark_bucket::{Bucket, Nonce, ObjectKey, Prefix, Result, Task};
 use tokio::sync::watch;
@@ -67,7 +67,8 @@ pub(crate) fn watch_joins(
             let listed = listed.ok().and_then(Result::ok);
             // While DELETE fails, old requests can fill the listing.
             let is_complete = listed.as_ref().is_some_and(|listed| listed.len() < MAX_LISTED);
-            let not_withdrawn = listed.iter().flatten().filter(|it| it.size > 0);
+            let not_withdrawn =
+                listed.iter().flatten().filter(|it| it.size > WITHDRAWN_JOIN.len() as u64);
             let mut found: BTreeSet<_> = not_withdrawn.map(|it| it.key).collect();
             known.retain(|&nonce, _| found.contains(&ObjectKey::Join(nonce)));
             let (began, mut has_failed) = (Instant::now(), false);
@@ -156,7 +157,7 @@ async fn read(
         }
         // Safety does not depend on a request's contents, so a damaged one still admits its
         // replica.
-        let bytes = bucket.get(key).await?.filter(|bytes| !bytes.is_empty());
+        let bytes = bucket.get(key).await?.filter(|bytes| bytes != WITHDRAWN_JOIN);
         Ok(bytes.map(|bytes| (nonce, JoinRequest::decode(nonce, &bytes).unwrap_or_default())))
     };
     let reads: Vec<_> = found.iter().map(|&key| read(key)).collect();

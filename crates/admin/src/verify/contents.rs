@@ -9,6 +9,7 @@ use futures::StreamExt;
 use tidemark_bucket::format::{
     Entry, JoinRequest, Manifest, Seal, Segment, Slot, Tide, TideHeader, TideId,
 };
+use tidemark_bucket::log::WITHDRAWN_JOIN;
 use tidemark_bucket::log::read_confirmed;
 use tidemark_bucket::{Bucket, Error as BucketError, Listed, Nonce, ObjectKey};
 use tidemark_crdt::{Seq, TideNo, VersionVector};
@@ -112,8 +113,7 @@ fn decode(key: ObjectKey, bytes: Bytes) -> Result<Option<Content>, BucketError> 
             of_seal(Seal::decode(ObjectKey::Tide(term, tide), &bytes)?)
         }
         ObjectKey::ManifestCopy(_) => Content::Manifest(Arc::new(Manifest::decode(&bytes)?)),
-        // An empty request has been withdrawn.
-        ObjectKey::Join(nonce) if !bytes.is_empty() => {
+        ObjectKey::Join(nonce) if bytes != WITHDRAWN_JOIN => {
             return JoinRequest::decode(nonce, &bytes).map(|_| None);
         }
         _ => return Ok(None),

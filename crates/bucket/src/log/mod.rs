@@ -39,7 +39,7 @@ pub use self::seal::{delete_seals, is_exactly_seal, may_be_seal, seal_term};
 pub use self::tail::{Found, Log, Tail, read_slot};
 pub use self::tide_reader::{CatchUp, Progress, Step, TideReader};
 pub use self::trouble::{Trouble, TroubleReport};
-pub use self::withdraw::withdraw_joins;
+pub use self::withdraw::{WITHDRAWN_JOIN, withdraw_joins};
 use crate::format::Seal;
 use crate::{Backoff, Bucket, ObjectKey};
 
