@@ -28,3 +28,5 @@ The two unit tests of `cut_time.rs` expect nine tenths of the elapsed time, whic
 
 An independent review found both at least as strict as before. The oracle rejects every answer that it rejected, and more. The unit tests make the same
 calls and still compare for equality, and the `now` that they pass is too late to hide a bound that moves into the future.
+
+A further reader agrees about the oracle: only the constant changed, and the one exemption, for runs that have lost an object, was there before.

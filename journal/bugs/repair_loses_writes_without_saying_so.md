@@ -17,3 +17,7 @@ The losses are not recorded in the bucket.
 **Changed tests.** The simulator's operator runs `repair` a second time if the first run has left such a loss. The second must leave nothing open.
 A review found that almost as strict as before: every finding must still be closed by the end, and the oracle hears of all that either run gave up.
 The simulator does not check that the plan really could not show that loss. The tests in `crates/admin` demand one run wherever it could.
+
+**A second reader** agrees: it is as strict about the data, and less strict about the number of runs. Any open finding that loses something earns the second run, whether or not it lay behind a lost tide.
+The first run's other open findings are then dropped, and count only if the second finds them again. A third run is not allowed, and each saved write that is lost must still have been reported.
+The operator also puts back an unattested tide whose remedy is `Replay`, as it does for `Truncate`. So no random run applies `Replay` to such a tide, and only the tests in `crates/admin` do.

@@ -25,3 +25,6 @@ Not measured: a replica that is short of CPU takes on new connections with only 
 
 **Changed tests.** `writes_cancelled_during_a_pause_are_never_stamped_and_the_connection_stays_open` failed now and then in its last check, that some write got as far as being stamped.
 Its 300 writes fill the socket, so they wait for a PING, and their resets drop them sooner. It still runs those with all its other checks, and now makes that check on a second run with 100.
+
+**A second reader** finds it as strict about the result: both runs demand that no cancelled write appears and that the connection stays open. The last check is about the test itself, and the run with 100
+keeps it. The run with 300 no longer proves that its writes reached the replica's handlers. `after_its_socket_was_full_a_connection_is_pinged_before_a_write_is_stamped` covers that path.
