@@ -615,3 +615,11 @@ The items in the table were read in full. The restored test and the two recipes 
 For two writes that were in flight at one replica together, these checkers now demand less, since the order of their arrival cannot be seen from
 outside. The simulator's oracle knows that order, and checks those cases. The audit and the check of the promises never used the order in a log.
 A second reader found the old rule wrong and the new one sound, and that of torture about as strict as an outside checker can be.
+
+## The scripts of the open bugs
+
+| Test | Change | Reason |
+|---|---|---|
+| `held_copy_fails_when_cut_off` | While it sets up its case, it sends a write again that got 429. | One set-up in six met the limit on writes in progress, before these fixes and after. The script then gave no result. |
+| `rollback_loses_later_writes` | Its variant `MODE=late` is the default. | That is the one which still shows the bug. |
+| All of them | Running out of time exits with 2, and not with 1. | It must not count as the expected failure. |

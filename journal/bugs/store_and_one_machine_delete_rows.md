@@ -84,4 +84,4 @@ A database still begins at 0 in a test that builds its manifest by hand, but no 
 **A second reader** finds `save_after_jump` as strict about clocks and timestamps, but less strict about availability. The oracle still checks
 every stamp, and 20 ms is soon enough to catch the first one after a jump. But the three scenarios demanded that each write is saved at once. Now every one of them may fail for 3 s,
 with any error and even as `unknown`, although only the first after a jump has a reason to be refused. So a replica that refused writes after each wrong `Date` would pass.
-To be as strict, the helper should be used only for that first write, and accept only a refusal.
+So it is now used only for that first write, and accepts only a refusal.

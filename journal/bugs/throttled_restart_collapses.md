@@ -21,3 +21,5 @@ that cannot show its age refuses writes.
 snapshot, so a restart just before the next snapshot needs most of what this store serves in 10 s. In the simulator, 2 of 12
 restarts at different moments took up to 11 s until all replicas took writes. That store has about half of the reads that a new
 S3 bucket has for each of 300 replicas. Skipping to a newer snapshot was tried. It saved little, and cost the local snapshot.
+
+**What is left.** On the merged code and a busy machine, one run took just over 10 s. So the script stays, as [a known issue](../../README.md#known-issues).

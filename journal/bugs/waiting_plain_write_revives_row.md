@@ -72,5 +72,5 @@ had accepted `row_deleted`, though they send no strong write. That is undone.
 
 **A second reader** finds `oracle/rows.rs` unchanged in effect: the same filter has moved into two functions. `oracle/waiting.rs` is **less strict than before in one respect**.
 It accepts any missing operation once `damage_done` is set, which any garbled answer, damaged object or lost object does for the rest of a run. The old oracle demanded every operation in those runs
-too. The reason given, that a lost write may have overruled it, holds only if a write was forfeited, so the exemption should be limited to that. In other runs the verdict above stands. The exemptions
+too. The reason given, that a lost write may have overruled it, holds only if a write was forfeited, and the exemption is now limited to that. In other runs the verdict above stands. The exemptions
 from "no later delete is undone" (keyed writes that drain, the reaper's deletes, wrong clocks) narrow only a new demand. The first of them hides an open bug, which has a test of its own.

@@ -90,7 +90,8 @@ impl Oracle {
                 || register_of(&op.change).and(winner).is_some_and(may_overrule)
                 || self.is_added_again(op, past, may_overrule);
             // A write that the bucket has lost may have overruled it.
-            ensure!(is_overruled || self.damage_done, Saved, "write {id} has lost {op:?}");
+            let is_any_forfeited = self.tally.forfeited > 0;
+            ensure!(is_overruled || is_any_forfeited, Saved, "write {id} has lost {op:?}");
         }
 
         // Only the clocks tell a strong write what was saved before it began. And a write with a

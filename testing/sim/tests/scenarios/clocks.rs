@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidemark_bucket::ObjectKey;
-use tidemark_replica::Pull;
+use tidemark_replica::{Outcome, Pull};
 use tidemark_sim::{Cut, Node, Plan, Request, Violation, World};
 use tokio::time::{Instant, sleep};
 
@@ -243,7 +243,7 @@ async fn assert_clock_is_right(world: &World) {
 async fn save_after_jump(world: &World, replica: &Node) {
     let began = Instant::now();
     while let Err(error) = world.client().write(replica, set("other", "booked")).await {
-        assert!(began.elapsed() < secs(3), "{error:?}");
+        assert!(error.outcome == Outcome::Refused && began.elapsed() < secs(3), "{error:?}");
         sleep(millis(20)).await;
     }
 }
@@ -297,9 +297,12 @@ fn single_wrong_dates_do_not_confirm_machines_that_are_ahead() {
         run_scenario(Plan::default(), async |world| {
             all_ready(world).await?;
             world.nodes().for_each(|node| node.skew_clock(lead_ms));
-            for _ in 0..60 {
+            for round in 0..60 {
                 world.nodes().for_each(|node| node.spoil_next_date(lead_ms));
-                save_after_jump(world, &world.replicas[0]).await;
+                if round == 0 {
+                    save_after_jump(world, &world.replicas[0]).await;
+                }
+                world.client().write(&world.replicas[0], set("other", "booked")).await.unwrap();
                 sleep(millis(700)).await;
             }
             assert_clock_is_right(world).await;
@@ -368,8 +371,9 @@ fn a_replica_that_is_years_ahead_together_with_the_store_does_not_spoil_the_orde
                 london.restart();
                 all_ready(world).await?;
             }
+            save_after_jump(world, london).await;
             for _ in 0..30 {
-                save_after_jump(world, london).await;
+                world.client().write(london, set("other", "booked")).await.unwrap();
                 sleep(secs(1)).await;
             }
             assert!(world.newest_tide().max_timestamp <= world.true_time_ms());
