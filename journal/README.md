@@ -10,6 +10,7 @@ An entry describes the code at the commits that it names. For the system as it i
 To understand the design, start with [the sealed log](sealed-log.md), [gathering](gathering.md) and [the causal context](causal-context.md).
 
 [The bugs](bugs/README.md) have a file each: how it showed, its cause, the fix, the test and the cost.
+[What their fixes cost together](cost-of-fixes.md) was measured with 300 replicas.
 
 ## The protocol
 

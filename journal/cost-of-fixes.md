@@ -1,0 +1,33 @@
+# What the fixes since format 3 cost
+
+This compares `2e354f3`, the first commit of format 3, with `7464f69`, which has nearly all [the fixes](bugs/README.md). Both were built without link-time
+optimisation, and ran in turn on one 32-core machine. The runs have few rows and a short warm-up, and kept about 28 cores busy, so they cannot be compared
+with those in [the performance page](../docs/performance.md). No run had a wrong answer or lost a write.
+
+## The peak
+
+`ROWS=4000000 scripts/scenarios peak --latency cloud --warm-up 25s --seconds 35 --allow-failures`. Times are in ms. No write failed.
+
+| Commit | Visible p50 / p99 | Saved p99: us-east / London / Sydney | Failed reads, of 2.1 million | $ a million | A replica's cores | Its MiB | Its download a second |
+|---|---|---|--:|--:|--:|--:|--:|
+| Before | 905 / 1,614 | 518 / 676 / 717 | 2,053 | 0.803 | 0.068 | 101 | 877 KiB |
+| After | 868 / 1,647 | 477 / 578 / 713 | 765 | 0.852 | 0.069 | 112 | 1.1 MiB |
+| Before | 795 / 1,327 | 453 / 549 / 639 | 246 | 0.807 | 0.067 | 101 | 875 KiB |
+| After | 1,147 / 2,327 | 659 / 795 / 897 | 4,841 | 0.717 | 0.066 | 110 | 1.0 MiB |
+| Before | 803 / 1,384 | 428 / 487 / 631 | 112 | 0.860 | 0.065 | 102 | 885 KiB |
+| After | 827 / 1,286 | 457 / 545 / 655 | 1,216 | 0.905 | 0.068 | 112 | 1.1 MiB |
+
+A replica takes about a tenth more memory, and downloads 20 to 30% more. The medians of visible p99 (1,384 and 1,647) and of failed reads (246 and 1,216)
+are worse, but the ranges overlap, so three runs neither show nor rule out a slowdown.
+
+## Faults on a store with the limits of a new S3 bucket
+
+`ROWS=100000 scripts/scenarios partition --rate 600 --reads 0 --warm-up 20s --seconds 70`, one run each, after the fixes. Every saved write showed on every replica.
+
+| Fault | Slowest save | Slowest to show | Notes |
+|---|--:|--:|---|
+| `cut:bucket@5s+20s` | 24.4 s | 2.7 s | At `cd17eb4` the fleet never recovered. |
+| The same, and `wipe:replica:0-99@5s+20s` | 32.4 s | 3.0 s | The wiped replicas were ready 7.4 s after the outage. The slowest write was saved at least 12.4 s after it, which **misses the 10 s**. |
+| Both compactors killed for 40 s | 6.3 s | 6.7 s | It was 18.7 s at `cd17eb4`. |
+
+In the first two rows, the time to show leaves out the writes that were due in the outage and the 10 s after it.
