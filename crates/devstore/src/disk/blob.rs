@@ -26,7 +26,8 @@ const SYNC_INTERVAL_BYTES: u64 = 2 << 20;
 /// The directory of blobs.
 pub struct Blobs {
     dir: PathBuf,
-    /// How many more blobs may stay open. Connections need most of the descriptors.
+    /// How many more blobs may stay open. Connections take up to 14/16 of the descriptors, and the
+    /// log needs some too.
     descriptors: Arc<Semaphore>,
     closer: FileCloser,
 }
@@ -43,7 +44,7 @@ pub struct Blob {
 impl Blobs {
     pub fn new(dir: PathBuf, closer: FileCloser) -> Self {
         let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 20);
-        Self { dir, descriptors: Arc::new(Semaphore::new(limit as usize / 8)), closer }
+        Self { dir, descriptors: Arc::new(Semaphore::new(limit as usize / 16)), closer }
     }
 
     /// Every blob in the directory, by id. All start as referenced, so a failed start removes none.

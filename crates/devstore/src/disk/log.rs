@@ -103,6 +103,9 @@ impl LogFiles {
 pub struct Log {
     files: Arc<LogFiles>,
     newest: Arc<LogFile>,
+    /// Set while a file after `newest` may exist. A torn frame in `newest` would then look like
+    /// damage, so it takes no more.
+    has_ended: bool,
     /// Set when it is no longer known what the disk holds. Only a restart finds out.
     broken: bool,
 }
@@ -120,7 +123,7 @@ impl Log {
 
         let newest = opened.back().expect("there is at least one file").clone();
         *files.oldest_first.lock() = opened;
-        Ok(Self { files: Arc::new(files), newest, broken: false })
+        Ok(Self { files: Arc::new(files), newest, has_ended: false, broken: false })
     }
 
     pub fn files(&self) -> Arc<LogFiles> {
@@ -132,20 +135,21 @@ impl Log {
         if self.broken {
             return Err(io::Error::other("an earlier write failed; restart the store"));
         }
-        if self.newest.size() >= MAX_FILE_SIZE {
+        if self.has_ended || self.newest.size() >= MAX_FILE_SIZE {
             self.start_file()?;
         }
         Ok((Frame::new(self.newest.number, self.newest.size()), self.newest.clone()))
     }
 
-    /// Ends the newest file, and starts an empty one.
+    /// Ends the newest file, and starts an empty one. If that fails for lack of descriptors, the
+    /// next frame tries again.
     pub fn start_file(&mut self) -> io::Result<()> {
+        let dir = File::open(&self.files.dir)?;
+        self.has_ended = true;
         let next = self.files.open(self.newest.number + 1)?;
-        // The old file must not be appended to again: a torn frame in it would now look like
-        // damage.
-        file::sync_dir(&self.files.dir).inspect_err(|_| self.broken = true)?;
+        dir.sync_all().inspect_err(|_| self.broken = true)?;
         self.files.oldest_first.lock().push_back(next.clone());
-        self.newest = next;
+        (self.newest, self.has_ended) = (next, false);
         Ok(())
     }
 
