@@ -51,7 +51,9 @@ impl Bucket {
                  gs://name/prefix or az://container/prefix"
                 ))
             })?;
-        let shared = Shared { store, env, sender, clock: Some(clock), lacks_pool, is_http: true };
+        let (clock, sharing_replicas) = (Some(clock), 1.into());
+        let shared =
+            Shared { store, env, sender, clock, lacks_pool, is_http: true, sharing_replicas };
         Ok(Self { shared: Arc::new(shared), database: Arc::default(), patience: Patience::Usual })
     }
 }

@@ -32,7 +32,7 @@ mod upload;
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -54,6 +54,8 @@ use crate::{Env, Error, ObjectKey, Result};
 
 /// S3's limit on keys in one listing page, and in one bulk delete.
 const PAGE_SIZE: usize = 1000;
+/// The connections that replicas may use to catch up, when they all do so at once.
+const FLEET_CATCH_UP_CONNECTIONS: usize = 8192;
 /// The round trip from which a bucket counts as far.
 const FAR_RTT: Duration = Duration::from_millis(180);
 
@@ -96,6 +98,7 @@ struct Shared {
     /// Set once a request has been sent by the standard HTTP client, in place of the pool.
     lacks_pool: Arc<AtomicBool>,
     is_http: bool,
+    sharing_replicas: AtomicUsize,
 }
 
 impl Bucket {
@@ -131,8 +134,9 @@ impl Bucket {
         is_local: bool,
     ) -> Self {
         let sender = Sender::new(env.clone(), is_local);
+        let (lacks_pool, sharing_replicas) = (Arc::default(), AtomicUsize::new(1));
         let shared =
-            Shared { store, env, sender, clock, lacks_pool: Arc::default(), is_http: false };
+            Shared { store, env, sender, clock, lacks_pool, is_http: false, sharing_replicas };
         Self { shared: Arc::new(shared), database: Arc::default(), patience: Patience::Usual }
     }
 
@@ -189,6 +193,24 @@ impl Bucket {
     /// The minimum round-trip time, which measures the distance to the bucket whatever its load.
     pub fn min_rtt(&self) -> Duration {
         self.shared.sender.monitor().min_rtt().unwrap_or_default()
+    }
+
+    /// Notes that this many `replicas` may be starting or catching up together with this process.
+    pub fn share_among(&self, replicas: usize) {
+        self.shared.sharing_replicas.store(replicas.max(1), Ordering::Relaxed);
+    }
+
+    /// The number that was last given to [`Self::share_among`].
+    pub fn sharing_replicas(&self) -> usize {
+        self.shared.sharing_replicas.load(Ordering::Relaxed)
+    }
+
+    /// This process's share of the connections with which the fleet catches up on tides.
+    pub(crate) fn catch_up_connections(&self) -> usize {
+        match self.shared.is_http {
+            true => FLEET_CATCH_UP_CONNECTIONS / self.sharing_replicas(),
+            false => usize::MAX,
+        }
     }
 
     /// Whether the connection pool is in use, and so limits new connections. It is not used behind

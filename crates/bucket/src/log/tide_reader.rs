@@ -262,6 +262,7 @@ impl TideReader {
         let to_keep_up =
             WINDOW_MS.checked_div(last.announcements.send_timing.gap_ms.into()).unwrap_or(0);
         let to_catch_up = if self.is_behind() { REPLAY_WINDOW_BYTES / size } else { 0 };
+        let to_catch_up = to_catch_up.min(self.bucket.catch_up_connections() as u64);
         to_keep_up.max(to_catch_up).clamp(*WINDOW_LIMITS.start(), *WINDOW_LIMITS.end())
     }
 

@@ -55,11 +55,9 @@ pub(crate) async fn run_pull(shared: Arc<Shared>, mut tide_reader: TideReader) {
             Step::Current => {}
         }
         {
-            let Progress { header, send_timing, .. } = &*progress.borrow();
-            shared
-                .caches
-                .limiter
-                .share_among(startup.sharing_replicas(&header.vector, *send_timing));
+            let Progress { header, send_timing, current_at, .. } = &*progress.borrow();
+            startup.note_progress(*current_at, &header.vector);
+            shared.bucket.share_among(startup.sharing_replicas(&header.vector, *send_timing));
         }
         {
             let mut state = shared.lock();

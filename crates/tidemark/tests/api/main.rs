@@ -4,6 +4,7 @@
 mod client;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod clock;
+mod cut_off;
 mod dev;
 mod floods;
 mod folder;

@@ -3,8 +3,11 @@
 //! A slow store makes requests overlap, and each request in flight needs a connection. Opening them
 //! all would add load at the worst moment. Yet a takeover, or a sudden rise in cold reads, really
 //! needs thousands of connections at once. The difference is whether the store is answering well.
+//! One that answers nothing gets only enough connections to find out when it is back.
 
 use std::time::Duration;
+
+use super::estimates::StoreEstimates;
 
 /// A token bucket whose owner adds the tokens.
 pub struct TokenBucket {
@@ -40,10 +43,15 @@ const BASE_PER_ANSWER: f64 = 0.02;
 /// gatherer limits its probes in flight by the number of logs.
 const BURST_CAPACITY: f64 = 6144.0;
 const BURST_PER_SECOND: f64 = 512.0;
+/// A request that gets no answer holds its connection for seconds, and a whole region may be cut off.
+const PROBE_CAPACITY: f64 = 2.0;
+const PROBES_PER_SECOND: f64 = 2.0;
 
 /// How many connections one class may open.
 pub struct ConnectionBudget {
-    /// Always available.
+    /// All that is available while answers are overdue.
+    probes: TokenBucket,
+    /// Available at any other time.
     base: TokenBucket,
     /// Available only while the store is healthy.
     burst: TokenBucket,
@@ -51,10 +59,13 @@ pub struct ConnectionBudget {
 
 impl ConnectionBudget {
     pub fn new() -> Self {
-        Self { base: TokenBucket::full(BASE_CAPACITY), burst: TokenBucket::full(BURST_CAPACITY) }
+        let [probes, base, burst] =
+            [PROBE_CAPACITY, BASE_CAPACITY, BURST_CAPACITY].map(TokenBucket::full);
+        Self { probes, base, burst }
     }
 
     pub fn time_passed(&mut self, time: Duration, store_is_healthy: bool) {
+        self.probes.add(PROBES_PER_SECOND * time.as_secs_f64());
         self.base.add(BASE_PER_SECOND * time.as_secs_f64());
         if store_is_healthy {
             self.burst.add(BURST_PER_SECOND * time.as_secs_f64());
@@ -65,7 +76,12 @@ impl ConnectionBudget {
         self.base.add(BASE_PER_ANSWER);
     }
 
-    pub fn take(&mut self, store_is_healthy: bool) -> bool {
-        (store_is_healthy && self.burst.take()) || self.base.take()
+    pub fn take(&mut self, store: &StoreEstimates) -> bool {
+        if store.is_overdue() {
+            // If the store turns out to be slow, no tokens have been saved up for it.
+            self.base.tokens = 0.0;
+            return self.probes.take();
+        }
+        (store.is_healthy() && self.burst.take()) || self.base.take()
     }
 }

@@ -18,6 +18,9 @@ const THROTTLED_SHARE: f64 = 0.05;
 /// The store is silent after this many ticks without an answer. Ticks are counted, and not time, so
 /// that a pause of this process does not look like silence.
 const SILENT_TICKS: u32 = 6;
+/// Answers are overdue after this many such ticks, and one more for each whole tick in a round trip.
+const OVERDUE_TICKS: u32 = 2;
+pub const TICK_INTERVAL: Duration = Duration::from_millis(250);
 /// The quickest recent read is that of the last one or two periods of this many ticks.
 const RECENT_TICKS: u32 = 16;
 /// If even the quickest recent read took longer than this, the cause is not distance.
@@ -70,6 +73,14 @@ impl StoreEstimates {
             && self.refused_share < THROTTLED_SHARE
             && self.latency < self.slow_latency()
             && self.unanswered_ticks.is_none_or(|ticks| ticks < SILENT_TICKS)
+    }
+
+    /// Whether nothing at all has been answered for longer than a round trip. More connections are
+    /// then of no use. The next answer ends this.
+    pub fn is_overdue(&self) -> bool {
+        let in_round_trip = self.min_latency.map(|it| it.div_duration_f64(TICK_INTERVAL) as u32);
+        let limit = in_round_trip.map_or(SILENT_TICKS, |it| SILENT_TICKS.min(OVERDUE_TICKS + it));
+        self.unanswered_ticks.is_some_and(|ticks| ticks >= limit)
     }
 
     /// A path that has become longer stops counting as slow within seconds.

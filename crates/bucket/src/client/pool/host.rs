@@ -4,7 +4,6 @@
 use std::error::Error;
 use std::iter::successors;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use metrics::{Counter, counter};
 use object_store::client::{HttpError, HttpErrorKind};
@@ -17,14 +16,12 @@ use super::class::PoolClass;
 use super::connection_state::ConnectionState;
 use super::descriptors::{self, Descriptor};
 use super::dial::{Connection, DialError, Dialer};
-use super::estimates::StoreEstimates;
+use super::estimates::{StoreEstimates, TICK_INTERVAL};
 use super::exchange;
 use super::failures::Failures;
 use super::group::{Group, Need, Taken, Ticket};
 use super::warm_up::WarmUp;
 use crate::while_clock_is_valid;
-
-const TICK_INTERVAL: Duration = Duration::from_millis(250);
 
 type Reply = oneshot::Sender<Result<Lease, HttpError>>;
 

@@ -6,7 +6,7 @@
 //! are *overdue*: far later than jitter or a new connection can explain.
 //!
 //! Hundreds of replicas at the full limit would need tens of thousands of connections. So replicas
-//! that start together divide one rate among them.
+//! that start or return together divide one rate among them.
 //!
 //! The queue is FIFO until its oldest fetch has waited for [`MAX_FIFO_WAIT`], and then LIFO.
 //! Otherwise every permit would go to a fetch that is about to time out. A watch may have thousands

@@ -12,8 +12,6 @@ mod concurrency;
 #[cfg(test)]
 mod tests;
 
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -38,7 +36,6 @@ const MAX_DEBT: Duration = Duration::from_secs(1);
 pub(crate) struct FetchLimiter {
     bucket: Bucket,
     concurrency: ConcurrencyLimit,
-    sharing_replicas: AtomicUsize,
     /// The token bucket, stored as the time at which its balance is zero. A time in the future
     /// means debt.
     next_token_at: Mutex<Instant>,
@@ -55,7 +52,6 @@ impl FetchLimiter {
         Self {
             bucket,
             concurrency: ConcurrencyLimit::default(),
-            sharing_replicas: AtomicUsize::new(1),
             next_token_at: Mutex::new(Instant::now()),
             waiting_reads: [Semaphore::new(1), Semaphore::new(1)],
             background: Semaphore::new(MAX_BACKGROUND_FETCHES),
@@ -66,11 +62,6 @@ impl FetchLimiter {
     /// The fetches allowed each second, if the store has made a limit necessary.
     pub fn rate_limit(&self) -> Option<f64> {
         self.bucket.fetch_interval().map(|interval| interval.as_secs_f64().recip())
-    }
-
-    /// Limits the fetches in flight to an even share among `replicas`.
-    pub fn share_among(&self, replicas: usize) {
-        self.sharing_replicas.store(replicas.max(1), Relaxed);
     }
 
     /// Runs `fetch`, which gets `bytes`, within the limits. Only a read can be refused: see
@@ -88,7 +79,7 @@ impl FetchLimiter {
             let burst_start = now.checked_sub(BURST).unwrap_or(now);
             *next_token_at = (next_token_at.max(burst_start) + interval).min(now + MAX_DEBT);
         }
-        let replicas = self.sharing_replicas.load(Relaxed);
+        let replicas = self.bucket.sharing_replicas();
         let limit = limit_for(self.bucket.min_rtt(), self.bucket.has_pool(), replicas);
         let overdue_after = overdue_after(self.bucket.min_rtt(), bytes);
         let _permit =

@@ -271,7 +271,7 @@ impl<C, W> Group<C, W> {
     fn start_dials(&mut self, wanted: usize, store: &StoreEstimates) -> usize {
         let open = self.dialing + self.idle.len() + self.busy_demand;
         let wanted = wanted.min(self.descriptors.max(MIN_CONNECTIONS.saturating_sub(open)));
-        let allowed = (0..wanted).take_while(|_| self.budget.take(store.is_healthy())).count();
+        let allowed = (0..wanted).take_while(|_| self.budget.take(store)).count();
         self.dialing += allowed;
         allowed
     }

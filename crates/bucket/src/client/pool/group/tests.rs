@@ -104,12 +104,12 @@ fn only_a_healthy_store_gets_a_burst_of_connections() {
         |store| store.timed_read(8 * TICK, true),
         |store| (store.sent(), store.tick()).0,
     ];
-    for fault in faults {
+    for (fault, dials) in faults.into_iter().zip([32, 32, 2]) {
         let mut model = Model::new(100);
         fault(&mut model.store);
         assert!(model.store.is_healthy(), "one incident is normal");
         (0..10).for_each(|_| fault(&mut model.store));
-        assert_eq!(model.queue(1000), 32);
+        assert_eq!(model.queue(1000), dials);
     }
 }
 
