@@ -55,7 +55,7 @@ use tidemark_crdt::LogId;
 use tidemark_folder::FolderLock;
 use tidemark_gatherer::Gatherer;
 
-pub use self::admission::cpu::RequestKind;
+pub use self::admission::cpu::{RequestKind, Requester};
 pub use self::admission::memory::{AnswerBudget, Reservation};
 pub use self::config::{Config, Hold};
 pub use self::error::{Error, Outcome, WriteError};

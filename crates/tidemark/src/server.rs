@@ -130,13 +130,15 @@ impl ServerFlags {
         /// Descriptors for the bucket, the disk, and connections that get 429.
         const RESERVED_FILES: usize = 2048;
         let files = process::open_file_limit();
-        let connections = self.max_connections.min(files - RESERVED_FILES.min(files / 2));
+        let for_clients = files - RESERVED_FILES.min(files / 2);
+        let connections = self.max_connections.min(for_clients);
         if connections < self.max_connections {
             tracing::warn!(connections, "`ulimit -n` is too low for --max-connections");
         }
         let max_bytes = usize::try_from(self.max_bytes).unwrap_or(usize::MAX);
         Limits {
-            connections: Slots::new(connections),
+            // The other half is left for bursts of connections to the bucket.
+            connections: Slots::new(connections, (for_clients - connections) / 2),
             requests: Budget::new(self.max_requests),
             bytes: Budget::new(max_bytes),
             unsent: Unsent::new(max_bytes),

@@ -11,7 +11,7 @@ use serde::de::value::MapAccessDeserializer;
 use serde::de::{DeserializeOwned, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use tidemark_crdt::WriteKey;
-use tidemark_replica::{Replica, RequestKind, RequestOptions, Session};
+use tidemark_replica::{Replica, RequestKind, RequestOptions, Requester, Session};
 use tokio::time::Instant;
 
 use super::params::Params;
@@ -48,6 +48,8 @@ pub struct Input<'a> {
     pub bytes: &'a Budget,
     pub peer: &'a Peer<'a>,
     pub arrived: Instant,
+    /// The index of the request's token, or 0.
+    pub token: usize,
 }
 
 impl<'a> Input<'a> {
@@ -64,7 +66,8 @@ impl<'a> Input<'a> {
         kind: RequestKind,
         params: &Params<'_>,
     ) -> Result<RequestOptions, Problem> {
-        replica.admit(kind, self.arrived + params.timeout).await?;
+        let from = Requester { token: self.token as u64, connection: self.peer.id() };
+        replica.admit(kind, from, self.arrived + params.timeout).await?;
         self.peer.record_turn();
         let advice = "`Tidemark-Session` must be the `session` of an earlier answer, unchanged";
         let SessionHeader { first, others } = self.header(SESSION, advice)?.unwrap_or_default();

@@ -45,8 +45,8 @@ use self::http_metrics::HttpMetrics;
 use self::input::Input;
 use self::route::{Endpoint, Route};
 use crate::http::{
-    AnswerMemory, Budget, Handler, Peer, Permit, Problem, Request, Response, Role, Slots, Tokens,
-    Unsent,
+    AnswerMemory, Budget, Grant, Handler, Peer, Permit, Problem, ReadShares, Request, Response,
+    Role, Slots, Tokens, Unsent,
 };
 use crate::telemetry::Telemetry;
 
@@ -91,6 +91,7 @@ pub struct Api {
     origins: OriginPolicy,
     tokens: Option<Tokens>,
     limits: Limits,
+    reads: ReadShares,
     telemetry: Telemetry,
     http_metrics: HttpMetrics,
     closing: AtomicBool,
@@ -105,7 +106,9 @@ impl Api {
         telemetry: Telemetry,
     ) -> Self {
         let (node, http_metrics, closing) = Default::default();
-        Self { node, origins, tokens, limits, telemetry, http_metrics, closing }
+        let reads =
+            ReadShares::new(limits.requests.for_reads(), tokens.as_ref().map_or(1, Tokens::count));
+        Self { node, origins, tokens, limits, reads, telemetry, http_metrics, closing }
     }
 
     /// Starts answering from `node`.
@@ -142,7 +145,7 @@ impl Api {
         }
     }
 
-    async fn handle(&self, route: Route<'_>, input: Input<'_>) -> Result<Response, Problem> {
+    async fn handle(&self, route: Route<'_>, mut input: Input<'_>) -> Result<Response, Problem> {
         let access = self.check_access(route, &input.head.headers);
         let peer = input.peer;
         if access.is_err() || route.role.is_none() {
@@ -153,7 +156,9 @@ impl Api {
                 false => peer.admit_provisional(is_large_page).await,
             }
         }
-        let role = access?;
+        let grant = access?;
+        let role = grant.map(|it| it.role);
+        input.token = grant.map_or(0, |it| it.index);
         route.check_method(&input.head.method)?;
         // A server that is overloaded must still be able to say that it is alive, and how busy.
         let _permits = route.role.map(|_| self.admit(route, role, &input)).transpose()?;
@@ -167,8 +172,12 @@ impl Api {
         self.count_unsent(response, peer)
     }
 
-    /// Returns the role of the request's token, if it needs one.
-    fn check_access(&self, route: Route<'_>, headers: &HeaderMap) -> Result<Option<Role>, Problem> {
+    /// Returns the request's token, if it needs one.
+    fn check_access(
+        &self,
+        route: Route<'_>,
+        headers: &HeaderMap,
+    ) -> Result<Option<Grant>, Problem> {
         // Other sites may link to the console and to the other pages, which change nothing.
         let allowed = match route.role {
             Some(_) => self.origins.check(headers),
@@ -204,11 +213,14 @@ impl Api {
         route: Route<'_>,
         role: Option<Role>,
         input: &Input<'_>,
-    ) -> Result<[Option<Permit>; 2], Problem> {
+    ) -> Result<([Option<Permit>; 3], Option<Permit>), Problem> {
         if !input.peer.confirm(role) {
             return Err(Problem::too_many("connections are open"));
         }
-        let request = share_of(&self.limits.requests, route).take(1);
+        let request = match route.endpoint {
+            Endpoint::Write => self.limits.requests.take(1).map(|it| [Some(it), None, None]),
+            _ => self.reads.take(input.token, input.peer.first_reads()),
+        };
         let request = request.ok_or_else(|| Problem::too_many("requests are in flight"))?;
         let head = match memory_of(input.head).saturating_sub(SMALL_HEAD_SIZE) {
             0 => None,
@@ -216,7 +228,7 @@ impl Api {
                 input.bytes.take(more).ok_or_else(|| Problem::too_many("bytes are in flight"))?,
             ),
         };
-        Ok([Some(request), head])
+        Ok((request, head))
     }
 
     /// Counts an answer until its client has read it, or refuses it if too many others wait.
@@ -268,6 +280,7 @@ impl Handler for Api {
             bytes: &share_of(&self.limits.bytes, route),
             peer,
             arrived,
+            token: 0,
         };
 
         // Below the default log level, so it normally costs one check. It names no row or token.
@@ -282,11 +295,7 @@ impl Handler for Api {
         let is_mid_body = !body_read && head.version != Version::HTTP_2;
         // The client's next connection has no backlog, so its writes are taken again.
         let has_backlog = peer.may_predate(self.resumed_at());
-        if is_mid_body
-            || has_backlog
-            || peer.is_over_limit()
-            || self.closing.load(Ordering::Relaxed)
-        {
+        if is_mid_body || has_backlog || peer.is_over_limit() || self.is_closing() {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         response
@@ -306,6 +315,10 @@ impl Handler for Api {
 
     fn unsent(&self) -> &Unsent {
         &self.limits.unsent
+    }
+
+    fn is_closing(&self) -> bool {
+        self.closing.load(Ordering::Relaxed)
     }
 
     fn resumed_at(&self) -> Option<Instant> {

@@ -27,7 +27,11 @@ impl Budget {
 
     /// The same budget, for all but writes. It always leaves them a quarter.
     pub fn for_reads(&self) -> Self {
-        let reserved = self.limit.div_ceil(4).min(self.limit.saturating_sub(1));
+        self.leaving(self.limit.div_ceil(4).min(self.limit.saturating_sub(1)))
+    }
+
+    /// The same budget, without the last `reserved` units.
+    pub fn leaving(&self, reserved: usize) -> Self {
         Self { used: self.used.clone(), limit: self.limit - reserved }
     }
 
@@ -59,6 +63,11 @@ impl Budget {
 }
 
 impl Permit {
+    /// Whether this is a part of `budget`.
+    pub fn is_of(&self, budget: &Budget) -> bool {
+        Arc::ptr_eq(&self.budget.used, &budget.used)
+    }
+
     /// Takes `more`, if that much is left.
     #[must_use]
     pub fn grow(&mut self, more: usize) -> bool {

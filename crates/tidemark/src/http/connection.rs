@@ -23,6 +23,7 @@ use tokio_rustls::TlsAcceptor;
 
 use super::pauses::Backlog;
 use super::pings::Pings;
+use super::read_shares::FEW_PER_CONNECTION;
 use super::slots::Slot;
 use super::socket::Socket;
 use super::timeout_stream::{ConnectionPhase, HEADER_TIMEOUT, TimeoutStream};
@@ -50,8 +51,9 @@ pub(super) struct Connection {
     deferred: AtomicBool,
     /// The whole server's budget of HTTP/2 streams.
     streams: Budget,
-    /// The whole server's budget for `stream_table`.
-    pub tables: Budget,
+    /// The whole server's budgets for `stream_table`: of those that may only read, and of the others.
+    tables: [Budget; 2],
+    first_reads: Budget,
     /// Whether it has shown a token that may write, or the server needs none.
     may_write: AtomicBool,
     /// The requests that have ended, less the turns that requests have had.
@@ -65,7 +67,7 @@ impl Connection {
         slot: Slot,
         backlog: Backlog,
         streams: Budget,
-        tables: Budget,
+        tables: [Budget; 2],
     ) -> Self {
         let (over_limit, has_been_anonymous, deferred, unsent) = Default::default();
         Self {
@@ -78,6 +80,7 @@ impl Connection {
             deferred,
             streams,
             tables,
+            first_reads: Budget::new(FEW_PER_CONNECTION),
             may_write: AtomicBool::new(false),
             requests_without_turn: AtomicIsize::new(0),
             unsent,
@@ -92,6 +95,11 @@ impl Connection {
     /// Whether the connection has shown valid tokens, and none of them may write.
     pub fn is_read_only(&self) -> bool {
         self.is_confirmed() && !self.may_write.load(Ordering::Relaxed)
+    }
+
+    /// The budget that pays for this connection's table of streams.
+    pub fn table_budget(&self) -> &Budget {
+        &self.tables[usize::from(!self.is_read_only())]
     }
 
     /// Records that a request has been answered, refused or cancelled.
@@ -225,6 +233,16 @@ impl Peer<'_> {
             Poll::Pending
         })
         .await;
+    }
+
+    /// Tells the connection from the server's others.
+    pub fn id(&self) -> u64 {
+        self.connection.slot.id
+    }
+
+    /// Counts the connection's first few reads in flight, for [`ReadShares`](super::ReadShares).
+    pub fn first_reads(&self) -> &Budget {
+        &self.connection.first_reads
     }
 
     /// The connection's answers that the client has not read yet.

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::pin;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Waker, ready};
 
@@ -59,6 +60,8 @@ struct Http2Connection<'a, S, T> {
     passed: &'a Mutex<Passed>,
     /// The requests that were found while looking for a reset.
     postponed: Mutex<VecDeque<Accepted>>,
+    /// Whether to close the connection as soon as all its answers have left.
+    closes_when_idle: AtomicBool,
     connection: &'a Connection,
     handler: &'a T,
 }
@@ -100,6 +103,7 @@ pub async fn serve<S: AsyncRead + AsyncWrite + Unpin + Send>(
         gate,
         passed,
         postponed: Mutex::default(),
+        closes_when_idle: AtomicBool::new(false),
         connection,
         handler,
     }
@@ -114,7 +118,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
         let (mut idle, mut is_closing) = (pin!(sleep(IDLE_TIMEOUT)), false);
         let admissions = stream::repeat(()).then(|()| self.handler.admit_anonymous());
         let (mut admissions, mut provisional_streams) = (pin!(admissions), 0);
-        let mut table = StreamTable::new(self.connection.tables.clone(), MAX_STREAMS as usize);
+        let mut table =
+            StreamTable::new(self.connection.table_budget().clone(), MAX_STREAMS as usize);
         poll_fn(|context| {
             loop {
                 while let Poll::Ready(Some(closed)) = requests.poll_next_unpin(context) {
@@ -151,7 +156,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
                     Poll::Ready(None) => return Poll::Ready(Ok(())),
                     Poll::Pending if *self.gate.lock() == ReadGate::Paused => {
                         self.connection.has_waiting_frames.store(true, Relaxed);
-                        if self.connection.is_read_only()
+                        if self.connection.is_confirmed()
                             && !self.charge(&mut table, requests.len())
                         {
                             return Poll::Ready(Ok(()));
@@ -170,7 +175,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
                         // `h2` stops reading while it cannot write an answer to a PING or SETTINGS.
                         let has_read_all = *self.gate.lock() == ReadGate::Exhausted;
                         self.connection.has_waiting_frames.store(!has_read_all, Relaxed);
-                        let is_due = self.connection.slot.should_close()
+                        let is_due = (self.connection.slot.should_close()
+                            || self.closes_when_idle.load(Relaxed))
                             && requests.is_empty()
                             && reserved_streams.used() == 0
                             && !self.connection.socket.is_write_blocked();
@@ -199,13 +205,14 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
 
     fn end_stream(&self, table: &mut StreamTable, is_reset: bool) {
         self.connection.end_request();
-        if self.connection.is_read_only() {
+        if self.connection.is_confirmed() {
             table.end_stream(is_reset);
         }
     }
 
     /// Charges for `table`. Returns false if the connection must be closed at once.
     fn charge(&self, table: &mut StreamTable, open: usize) -> bool {
+        table.move_to(self.connection.table_budget());
         let verdict = table.charge(open, !self.connection.socket.is_write_blocked());
         if verdict == Verdict::AskToClose {
             self.protocol.lock().graceful_shutdown();
@@ -268,8 +275,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
         let (mut head, body) = response.into_parts();
         // `h2` resets a stream whose answer ends before its request does.
         let has_whole_request = is_whole || is_post && head.status.is_success();
-        if head.headers.remove(CONNECTION).is_some() {
-            self.protocol.lock().graceful_shutdown();
+        match head.headers.remove(CONNECTION) {
+            // Some clients drop the answers that follow a GOAWAY, and these may tell of saved writes.
+            Some(_) if self.handler.is_closing() => self.closes_when_idle.store(true, Relaxed),
+            Some(_) => self.protocol.lock().graceful_shutdown(),
+            None => {}
         }
         if let Some(length) = body.size_hint().exact() {
             head.headers.insert(CONTENT_LENGTH, length.into());

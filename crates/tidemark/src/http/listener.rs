@@ -17,7 +17,7 @@ use super::{Budget, Handler, Slots};
 /// When a replica fails, all of its clients come to the next one at once.
 const BACKLOG: u32 = 4096;
 /// `h2` may keep room for this many streams of clients that may only read, or for four times as many
-/// as may be open, if that is more.
+/// as may be open, if that is more. Clients that may write have as much again.
 const MIN_TABLE_ENTRIES: usize = 64 << 10;
 
 /// A bound port.
@@ -62,7 +62,8 @@ impl Listener {
     ) {
         let threads = tokio::runtime::Handle::current().metrics().num_workers();
         let schedulers: Vec<_> = (0..threads).map(|_| Scheduler::start()).collect();
-        let tables = Budget::new(streams.limit().saturating_mul(4).max(MIN_TABLE_ENTRIES));
+        let entries = streams.limit().saturating_mul(4).max(MIN_TABLE_ENTRIES);
+        let tables = [entries; 2].map(Budget::new);
         for scheduler in schedulers.iter().cycle() {
             let (stream, client) = match self.socket.accept().await {
                 Ok(accepted) => accepted,

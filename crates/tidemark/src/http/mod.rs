@@ -8,10 +8,10 @@
 //!   and `socket` can tell at any moment whether the client is still there.
 //! - `http2` takes over a connection that starts with its preface, and reads through
 //!   `gated_reader`. With `pings` it waits for cancellations that are still on their way.
-//!   `stream_table` bounds what `h2` keeps for clients that may only read.
+//!   `stream_table` bounds what `h2` keeps for each connection.
 //! - `pauses` tells which connections may still hold requests from a pause of the process.
 //! - `tokens` knows who may do what, and `budget` bounds the requests and bytes in flight.
-//!   `unsent` bounds the answers that clients have not read.
+//!   `read_shares` divides the reads among clients, and `unsent` bounds the answers that clients have not read.
 //! - `body` reads requests and carries answers, and `problem` is the one form of every error.
 //!
 //! What requests *mean* is decided by a [`Handler`]. There is no router or middleware stack in
@@ -28,6 +28,7 @@ mod pauses;
 mod pings;
 mod problem;
 mod provisional;
+mod read_shares;
 mod slots;
 mod socket;
 mod stream_table;
@@ -43,9 +44,10 @@ pub use budget::{Budget, Permit};
 pub use connection::Peer;
 pub use listener::Listener;
 pub use problem::{KeyedFields, Problem};
+pub use read_shares::ReadShares;
 pub use slots::Slots;
 pub use tls::acceptor;
-pub use tokens::{Role, Tokens};
+pub use tokens::{Grant, Role, Tokens};
 pub use unsent::{AnswerMemory, Unsent};
 
 /// A request whose body may still be on its way.
@@ -71,6 +73,9 @@ pub trait Handler: Send + Sync + 'static {
 
     /// The answers that the server's clients have not read.
     fn unsent(&self) -> &Unsent;
+
+    /// Whether the process is shutting down.
+    fn is_closing(&self) -> bool;
 
     /// When the process last resumed after a pause.
     fn resumed_at(&self) -> Option<tokio::time::Instant>;

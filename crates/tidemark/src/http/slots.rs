@@ -26,6 +26,9 @@ use super::Role;
 
 /// Connections that may be open beyond the limit, so that a full server can still answer 429.
 const MAX_OVER_LIMIT: usize = 256;
+/// A new connection is safe until this many more have come, if there are descriptors for them. That
+/// does not depend on the limit, or on how much of it is in use.
+const MAX_PROVISIONAL: usize = 8192;
 /// A server without tokens cannot tell clients from attackers, and admits them in order of arrival.
 /// It reserves a place for a new connection for this long, and for this many at a time.
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -46,6 +49,8 @@ pub struct Slots(Arc<Mutex<State>>);
 
 struct State {
     limit: usize,
+    /// No connection is evicted for its place while fewer than this are provisional.
+    provisional_room: usize,
     confirmed: usize,
     /// In order of arrival. Dropping the sender tells the connection that it is evicted.
     provisional: BTreeMap<u64, (Instant, IpAddr, oneshot::Sender<()>)>,
@@ -107,11 +112,12 @@ pub struct Slot {
 pub type Evicted = oneshot::Receiver<()>;
 
 impl Slots {
-    /// Room for `limit` confirmed connections.
-    pub fn new(limit: usize) -> Self {
+    /// Room for `limit` confirmed connections. Provisional ones may also take `spare_files`.
+    pub fn new(limit: usize, spare_files: usize) -> Self {
         let (confirmed, provisional, costly, costly_total, next_id) = Default::default();
         let state = State {
             limit,
+            provisional_room: spare_files.min(MAX_PROVISIONAL),
             confirmed,
             provisional,
             by_address: HashMap::new(),
@@ -133,6 +139,7 @@ impl Slots {
     pub fn take(&self, address: IpAddr) -> (Slot, Evicted) {
         let mut state = self.0.lock();
         if state.confirmed + state.provisional.len() >= state.limit + MAX_OVER_LIMIT
+            && state.provisional.len() >= state.provisional_room
             && let Some(oldest) = state.replaced_by(address)
         {
             state.evict(oldest);
@@ -220,7 +227,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_flood_from_one_address_evicts_only_its_own_connections() {
-        let slots = Slots::new(16);
+        let slots = Slots::new(16, 0);
         let clients: Vec<_> = (0..16).map(|_| slots.take(CLIENT)).collect();
         let flood: Vec<_> = (0..1000).map(|_| slots.take([192, 0, 2, 1].into())).collect();
         let later = slots.take(CLIENT);
@@ -230,9 +237,21 @@ mod tests {
         assert!(slots.0.lock().by_address.is_empty());
     }
 
+    #[tokio::test]
+    async fn new_connections_have_the_same_room_however_low_or_full_the_limit() {
+        let slots = Slots::new(16, usize::MAX);
+        let confirmed: Vec<_> = (0..15).map(|_| slots.take(CLIENT).0).collect();
+        assert!(confirmed.iter().all(|slot| slot.confirm(Some(Role::Write))));
+        let (client, _) = slots.take(CLIENT);
+        let _flood: Vec<_> = (1..MAX_PROVISIONAL).map(|_| slots.take(CLIENT)).collect();
+        assert!(client.confirm(Some(Role::Write)));
+        let _more: Vec<_> = (0..100).map(|_| slots.take(CLIENT)).collect();
+        assert_eq!(slots.used(), 16 + MAX_PROVISIONAL);
+    }
+
     #[tokio::test(start_paused = true)]
     async fn only_the_oldest_provisional_connection_is_evicted() {
-        let slots = Slots::new(2);
+        let slots = Slots::new(2, 0);
         let (confirmed, mut confirmed_evicted) = slots.take(CLIENT);
         assert!(confirmed.confirm(Some(Role::Write)));
         let mut silent: Vec<_> = (0..=MAX_OVER_LIMIT).map(|_| slots.take(CLIENT)).collect();
@@ -251,7 +270,7 @@ mod tests {
 
     #[tokio::test]
     async fn costly_connections_evict_the_oldest_of_their_own_kind() {
-        let slots = Slots::new(8192);
+        let slots = Slots::new(8192, 0);
         let (cheap, mut cheap_evicted) = slots.take(CLIENT);
         cheap.charge(FREE_MEMORY);
         let mut costly: Vec<_> = (0..100).map(|_| slots.take(CLIENT)).collect();
@@ -266,7 +285,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn without_tokens_a_new_connection_keeps_its_place_for_a_second() {
-        let slots = Slots::new(1);
+        let slots = Slots::new(1, 0);
         let ((_silent, _), (client, _)) = (slots.take(CLIENT), slots.take(CLIENT));
         assert!(!client.confirm(None));
         tokio::time::sleep(RESERVATION_TIMEOUT).await;
@@ -276,7 +295,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_flood_of_new_connections_does_not_block_a_client() {
         for (limit, has_token) in [(1, true), (16, true), (100, true), (100, false)] {
-            let slots = Slots::new(limit);
+            let slots = Slots::new(limit, 0);
             let _flood: Vec<_> = (0..1000).map(|_| slots.take(CLIENT)).collect();
             let (client, _) = slots.take(CLIENT);
             let _more: Vec<_> = (0..99).map(|_| slots.take(CLIENT)).collect();

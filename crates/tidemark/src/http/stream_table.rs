@@ -1,8 +1,9 @@
-//! The memory that `h2` keeps for the streams of connections whose tokens may only read.
+//! The memory that `h2` keeps for the streams of connections that have shown a token.
 //!
 //! `h2` has a table of streams for each connection. It holds the open ones, those whose last frames
 //! wait for the socket, and those that the server has reset lately. That table never shrinks, so a
-//! connection is charged for its largest size until it closes.
+//! connection is charged for its largest size until it closes. Connections that may write have a
+//! budget of their own, so that readers cannot get them closed.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -32,6 +33,8 @@ pub struct StreamTable {
     budget: Budget,
     permit: Permit,
     largest: usize,
+    /// The size that `permit` covers.
+    paid: usize,
     /// The streams that have ended since the socket last took all that `h2` had for it.
     unflushed: usize,
     resets: VecDeque<Instant>,
@@ -43,7 +46,15 @@ impl StreamTable {
     /// All connections share `budget`, which counts entries.
     pub fn new(budget: Budget, max_streams: usize) -> Self {
         let (permit, resets) = (budget.empty(), VecDeque::new());
-        Self { budget, permit, largest: FREE_ENTRIES, unflushed: 0, resets, max_streams }
+        let (largest, paid) = (FREE_ENTRIES, FREE_ENTRIES);
+        Self { budget, permit, largest, paid, unflushed: 0, resets, max_streams }
+    }
+
+    /// Makes `budget` pay for the whole table, from the next charge on.
+    pub fn move_to(&mut self, budget: &Budget) {
+        if !self.permit.is_of(budget) {
+            (self.budget, self.permit, self.paid) = (budget.clone(), budget.empty(), FREE_ENTRIES);
+        }
     }
 
     /// Records that the server is done with a stream.
@@ -66,12 +77,13 @@ impl StreamTable {
             self.resets.pop_front();
         }
         let size = (open + self.unflushed).min(self.max_streams) + self.resets.len();
-        if size <= self.largest {
+        self.largest = self.largest.max(size);
+        if self.largest <= self.paid {
             return Verdict::Keep;
-        } else if !self.permit.grow(size - self.largest) {
+        } else if !self.permit.grow(self.largest - self.paid) {
             return Verdict::Close;
         }
-        self.largest = size;
+        self.paid = self.largest;
         let is_running_out = self.budget.used() > self.budget.limit() / 4 * 3;
         if is_running_out { Verdict::AskToClose } else { Verdict::Keep }
     }

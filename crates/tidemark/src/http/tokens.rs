@@ -34,6 +34,14 @@ impl Role {
     }
 }
 
+/// A valid token.
+#[derive(Clone, Copy)]
+pub struct Grant {
+    pub role: Role,
+    /// Its place among the server's tokens, from 0.
+    pub index: usize,
+}
+
 /// The tokens that a server accepts.
 pub struct Tokens(Vec<(Digest, Role)>);
 
@@ -64,13 +72,19 @@ impl Tokens {
         Ok(Self(tokens))
     }
 
-    /// The role of the request's token. Fails unless that includes the role `needed`.
-    pub fn check(&self, headers: &HeaderMap, needed: Role) -> Result<Role, Problem> {
+    /// How many tokens there are.
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    /// The request's token. Fails unless its role includes the role `needed`.
+    pub fn check(&self, headers: &HeaderMap, needed: Role) -> Result<Grant, Problem> {
         let Some(token) = bearer(headers) else {
             let detail = "send a token, as the header `Authorization: Bearer TOKEN`";
             return Err(Problem::new(Code::Unauthenticated, detail));
         };
-        match self.rank(token) {
+        let (rank, index) = self.find(token);
+        match rank {
             0 => Err(Problem::new(
                 Code::Unauthenticated,
                 "this token is not in the server's token file; ask its operator for one that is",
@@ -79,15 +93,18 @@ impl Tokens {
                 Code::Forbidden,
                 format!("this call needs a token with the role `{}`", needed.name()),
             )),
-            rank => Ok(Role::ALL[usize::from(rank) - 1]),
+            rank => Ok(Grant { role: Role::ALL[usize::from(rank) - 1], index: index as usize }),
         }
     }
 
-    /// The number of the token's role, or 0. Runs in constant time: every entry is compared.
-    fn rank(&self, token: &[u8]) -> u8 {
+    /// The number of the token's role or 0, and the token's index. Runs in constant time: every
+    /// entry is compared.
+    fn find(&self, token: &[u8]) -> (u8, u32) {
         let offered = digest(&SHA256, token);
-        self.0.iter().fold(0, |rank, (known, role)| {
-            u8::conditional_select(&rank, &(*role as u8), known.as_ref().ct_eq(offered.as_ref()))
+        self.0.iter().zip(0..).fold((0, 0), |(rank, index), ((known, role), at)| {
+            let is_equal = known.as_ref().ct_eq(offered.as_ref());
+            let rank = u8::conditional_select(&rank, &(*role as u8), is_equal);
+            (rank, u32::conditional_select(&index, &at, is_equal))
         })
     }
 }

@@ -58,10 +58,10 @@ async fn connect(cluster: &Cluster, node: Node, count: usize) -> Vec<TcpStream> 
     sockets
 }
 
-/// A head with the token that may only read. `method` is compressed.
-fn head_with_token(method: u8, path: &str) -> Vec<u8> {
-    let start = [method, 0x86, 4, path.len() as u8];
-    [&start, path.as_bytes(), b"\x0f\x08\x0bBearer eyes"].concat()
+/// A head with this token. `method` is compressed.
+fn head_with_token(method: u8, path: &str, token: &str) -> Vec<u8> {
+    let (start, value) = ([method, 0x86, 4, path.len() as u8], format!("Bearer {token}"));
+    [&start, path.as_bytes(), &[0x0f, 0x08, value.len() as u8], value.as_bytes()].concat()
 }
 
 /// Waits until the server has read all that was sent before, or has closed the connection. Returns
@@ -229,13 +229,19 @@ async fn a_read_token_cannot_take_what_writes_need() {
 #[tokio::test]
 async fn connections_that_once_had_many_streams_are_closed_before_their_tables_fill_memory() {
     let (cluster, _) = start_with_tokens(&[]).await;
+    // The readers stay connected, and take nothing from the writers' room.
+    let _readers = fill_stream_tables(&cluster, "eyes").await;
+    fill_stream_tables(&cluster, "hands").await;
+}
+
+async fn fill_stream_tables(cluster: &Cluster, token: &str) -> Vec<TcpStream> {
     // The bodies never come, so all of the streams are open at once.
-    let head = head_with_token(0x83, "/v1/read?timeout_ms=30000");
+    let head = head_with_token(0x83, "/v1/read?timeout_ms=30000", token);
     let streams = || (0..2000).map(|index| 1 + 2 * index);
     let heads = streams().flat_map(|id| frame(HEADERS, END_HEADERS, id, &head));
     let resets = streams().flat_map(|id| frame(RST_STREAM, 0, id, &[0, 0, 0, 8]));
     let burst: Vec<_> = PREFACE.iter().copied().chain(heads).chain(resets).collect();
-    let (mut readers, mut outcomes) = (connect(&cluster, FIRST, 40).await, Vec::new());
+    let (mut readers, mut outcomes) = (connect(cluster, FIRST, 40).await, Vec::new());
     for reader in &mut readers {
         let _ = reader.write_all(&burst).await;
         let received = ping(reader).await;
@@ -244,8 +250,71 @@ async fn connections_that_once_had_many_streams_are_closed_before_their_tables_f
         outcomes.push((has(b"the last"), is_asked_to_close));
     }
     outcomes.dedup();
-    assert_eq!(outcomes[..2], [(true, false), (true, true)]);
-    assert!(outcomes.last().is_some_and(|(is_open, _)| !is_open), "{outcomes:?}");
+    assert!(outcomes.starts_with(&[(true, false), (true, true)]), "{token}: {outcomes:?}");
+    assert!(outcomes.last().is_some_and(|(is_open, _)| !is_open), "{token}: {outcomes:?}");
+    readers
+}
+
+#[tokio::test]
+async fn one_client_cannot_take_all_the_places_for_reads() {
+    // The flood's connections, the reads on each, and the other client's token.
+    for (connections, reads, token) in [(1, 100, "eyes"), (100, 1, "hands")] {
+        let (cluster, nobody) = start_with_tokens(&["--max-requests=64"]).await;
+        // The bodies never come.
+        let head = head_with_token(0x83, "/v1/read?timeout_ms=30000", "eyes");
+        let heads = (0..reads).flat_map(|index| frame(HEADERS, END_HEADERS, 1 + 2 * index, &head));
+        let flood: Vec<_> = PREFACE.iter().copied().chain(heads).collect();
+        let mut sockets = Vec::new();
+        for _ in 0..connections {
+            let mut socket = connect(&cluster, FIRST, 1).await.remove(0);
+            socket.write_all(&flood).await.unwrap();
+            ping(&mut socket).await;
+            sockets.push(socket);
+        }
+        let other = nobody.with("Authorization", &format!("Bearer {token}"));
+        other.get("/v1/tables/t/rows/k").await.ok();
+    }
+}
+
+#[tokio::test]
+async fn a_first_request_may_come_after_many_more_connections_than_the_limit() {
+    let (cluster, nobody) = start_with_tokens(&["--max-connections=16"]).await;
+    let reader = nobody.with("Authorization", "Bearer eyes");
+    // Paused, so that no connection times out on a slow machine. They are accepted in order.
+    cluster.pause(FIRST).unwrap();
+    let mut connection = reader.connect().await;
+    let _strangers = connect(&cluster, FIRST, 400).await;
+    cluster.resume(FIRST).unwrap();
+    nobody.get("/healthz").await;
+    connection.send(reader.request("GET", "/v1/status", "")).await;
+    connection.answer().await.ok();
+}
+
+/// Some clients fail on any frame that follows a GOAWAY.
+#[tokio::test]
+async fn at_a_shutdown_every_http_2_answer_comes_before_the_goaway() {
+    let (cluster, client) = start(1, &["--push-gap", "2s"]).await;
+    client.write(&[set("first", 1)]).await.ok();
+    let socket = &mut connect(&cluster, FIRST, 1).await[0];
+    let body = json!({"ops": [set("in hand", 1)]}).to_string();
+    let write = |id| {
+        let head = frame(HEADERS, END_HEADERS, id, b"\x83\x86\x04\x09/v1/write");
+        [head, frame(0, 1, id, body.as_bytes())].concat()
+    };
+    socket.write_all(&[PREFACE, &write(1), &write(3)].concat()).await.unwrap();
+    let mut received = ping(socket).await;
+    // The replica has one thread, so an answer to a later request shows that it has the writes.
+    client.get("/healthz").await;
+    assert!(cluster.terminate(FIRST).await.unwrap().success());
+    socket.read_to_end(&mut received).await.unwrap();
+
+    let find = |wanted: &[u8]| received.windows(wanted.len()).position(|bytes| bytes == wanted);
+    // There is none if a slow machine has let the writes be answered before the signal.
+    let goaway = find(&frame(GOAWAY, 0, 0, &[0; 8])[..9]);
+    assert!(
+        goaway.is_none_or(|at| received[at..] == frame(GOAWAY, 0, 0, &[0, 0, 0, 3, 0, 0, 0, 0]))
+    );
+    assert_eq!(received.windows(7).filter(|bytes| bytes == b"\"saved\"").count(), 2);
 }
 
 /// Some clients fail on any frame that follows a GOAWAY.

@@ -10,8 +10,9 @@
 //! replica has more requests than it can serve, which is also the only time when a refusal helps. A
 //! replica that is merely stalled empties its queues as soon as it runs again.
 //!
-//! `queues` has the rules, without I/O.
+//! `queues` has the rules, without I/O. Within one priority, `fair_queue` lets readers take turns.
 
+mod fair_queue;
 mod queues;
 #[cfg(test)]
 mod tests;
@@ -24,6 +25,7 @@ use tidemark_crdt::RowKey;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
+pub use self::fair_queue::Requester;
 use self::queues::{Entry, Queues};
 use crate::shared::Shared;
 use crate::{Error, Replica};
@@ -63,8 +65,13 @@ impl Replica {
     /// Waits until a request of `kind` may begin, or refuses it at once if the CPU is overloaded.
     ///
     /// A server should call this before each call that a client asks for.
-    pub async fn admit(&self, kind: RequestKind, deadline: Instant) -> Result<(), Error> {
-        self.shared.cpu.admit(kind, deadline).await
+    pub async fn admit(
+        &self,
+        kind: RequestKind,
+        from: Requester,
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        self.shared.cpu.admit_from(kind, from, deadline).await
     }
 
     /// Waits until the server may do a little work for a client that has shown no valid token.
@@ -114,7 +121,16 @@ impl CpuLoad {
     }
 
     pub async fn admit(&self, kind: RequestKind, deadline: Instant) -> Result<(), Error> {
-        let entry = self.queues.lock().enter(kind);
+        self.admit_from(kind, Requester::default(), deadline).await
+    }
+
+    async fn admit_from(
+        &self,
+        kind: RequestKind,
+        from: Requester,
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        let entry = self.queues.lock().enter(kind, from);
         match entry {
             Entry::Begin => Ok(()),
             Entry::Wait(turn) => {

@@ -1,13 +1,13 @@
 //! The rules of CPU admission: which requests begin, which are refused, and when to signal
 //! backpressure. No I/O.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use super::{Background, RequestKind};
+use super::fair_queue::FairQueue;
+use super::{Background, RequestKind, Requester};
 
 /// The requests that begin in one round, for each thread.
 const REQUESTS_PER_ROUND: usize = 16;
@@ -35,27 +35,9 @@ pub(super) struct Queues {
     turns_left: usize,
     /// The sum of all rounds. Time in a queue is measured by this clock.
     clock: Duration,
-    requests: [Queue; 3],
-    background: [Queue; 3],
+    requests: [FairQueue; 3],
+    background: [FairQueue; 3],
     pressure_until: Option<Instant>,
-}
-
-/// Waiters in order of arrival, each with the clock at its arrival.
-#[derive(Default)]
-struct Queue(VecDeque<(Duration, oneshot::Sender<()>)>);
-
-impl Queue {
-    fn push(&mut self, clock: Duration) -> oneshot::Receiver<()> {
-        let (sender, turn) = oneshot::channel();
-        self.0.push_back((clock, sender));
-        turn
-    }
-
-    /// Lets up to `count` waiters begin, and returns how many did. Cancelled ones take no turn.
-    fn release(&mut self, count: usize) -> usize {
-        let waiters = std::iter::from_fn(|| self.0.pop_front());
-        waiters.filter_map(|(_, sender)| sender.send(()).ok()).take(count).count()
-    }
 }
 
 impl Queues {
@@ -66,30 +48,36 @@ impl Queues {
     }
 
     /// A request is refused on arrival or never, so no client waits in the queue only to be
-    /// refused.
-    pub fn enter(&mut self, kind: RequestKind) -> Entry {
+    /// refused. A read is not refused for another client's backlog of reads, since it does not wait
+    /// behind that. Writes stay in order of arrival.
+    pub fn enter(&mut self, kind: RequestKind, from: Requester) -> Entry {
+        let from = |kind| if kind == RequestKind::Write { Requester::default() } else { from };
+        let is_overloaded = |&kind: &RequestKind| {
+            let oldest = self.requests[kind as usize].oldest_ahead_of(from(kind));
+            oldest.is_some_and(|since| self.clock - since >= MAX_DELAY)
+        };
         if self.turns_left > 0 {
             self.turns_left -= 1;
             Entry::Begin
-        } else if self.delay(kind) >= MAX_DELAY {
+        } else if RequestKind::ALL[..=kind as usize].iter().any(is_overloaded) {
             Entry::Refuse
         } else {
-            Entry::Wait(self.requests[kind as usize].push(self.clock))
+            Entry::Wait(self.requests[kind as usize].push(from(kind), self.clock))
         }
     }
 
     pub fn enter_background(&mut self, kind: Background) -> oneshot::Receiver<()> {
-        self.background[kind as usize].push(self.clock)
+        self.background[kind as usize].push(Requester::default(), self.clock)
     }
 
     pub fn has_waiters(&self) -> bool {
-        self.requests.iter().chain(&self.background).any(|queue| !queue.0.is_empty())
+        self.requests.iter().chain(&self.background).any(|queue| !queue.is_empty())
     }
 
     /// How long the oldest request has waited, of those whose priority is at least that of `kind`.
     pub fn delay(&self, kind: RequestKind) -> Duration {
-        let oldest = self.requests[..=kind as usize].iter().filter_map(|queue| queue.0.front());
-        oldest.map(|(arrived, _)| self.clock - *arrived).max().unwrap_or_default()
+        let oldest = self.requests[..=kind as usize].iter().filter_map(FairQueue::oldest);
+        oldest.map(|arrived| self.clock - arrived).max().unwrap_or_default()
     }
 
     pub fn is_under_pressure(&self, now: Instant) -> bool {
@@ -107,14 +95,14 @@ impl Queues {
         }
         self.turns_left = self.threads * REQUESTS_PER_ROUND;
         for queue in &mut self.requests {
-            self.turns_left -= queue.release(self.turns_left);
+            self.turns_left -= queue.release(self.turns_left, self.clock);
         }
         debug_assert!(
-            self.turns_left == 0 || self.requests.iter().all(|queue| queue.0.is_empty()),
+            self.turns_left == 0 || self.requests.iter().all(FairQueue::is_empty),
             "a new request could overtake a waiting one"
         );
         for queue in self.requests.iter_mut().chain(&mut self.background) {
-            queue.release(self.threads);
+            queue.release(self.threads, self.clock);
         }
     }
 }

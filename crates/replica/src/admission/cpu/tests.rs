@@ -7,7 +7,7 @@ use tokio::sync::oneshot::Receiver;
 use tokio::time::Instant;
 
 use super::queues::{Entry, Queues};
-use super::{Background, CpuLoad, RequestKind};
+use super::{Background, CpuLoad, RequestKind, Requester};
 
 /// A thread that takes 1 ms for each turn, and serves its queues as `run_rounds` does.
 struct Model {
@@ -58,7 +58,7 @@ impl Model {
             *pending_arrivals += f64::from(self.rates[kind as usize] * ms) / 1000.0;
             while *pending_arrivals >= 1.0 {
                 *pending_arrivals -= 1.0;
-                match self.queues.enter(kind) {
+                match self.queues.enter(kind, Requester::default()) {
                     Entry::Begin => {
                         self.stats.served[kind as usize] += 1;
                         self.turns += 1;
@@ -155,6 +155,32 @@ fn sustained_overload_refuses_the_lowest_priority_first_until_the_load_falls() {
         assert_eq!(model.run(1500).refused, [0; 3]);
         let stats = model.run(5000);
         assert!(stats.refused == [0; 3] && !stats.had_pressure, "{stats:?}");
+    }
+}
+
+#[test]
+fn a_flood_of_reads_is_refused_and_other_clients_are_not() {
+    let same_token = Requester { token: 0, connection: u64::MAX };
+    let other_token = Requester { token: 1, ..same_token };
+    for (connections, client) in [(1, same_token), (100, same_token), (100_000, other_token)] {
+        for kind in [RequestKind::Read, RequestKind::ColdRead] {
+            let (mut model, mut refused) = (Model::new([0; 3]), 0);
+            for second in 0..10 {
+                for number in 3000 * second..3000 * (second + 1) {
+                    let from = Requester { token: 0, connection: number % connections };
+                    match model.queues.enter(RequestKind::Read, from) {
+                        Entry::Wait(turn) => model.waiting.push((RequestKind::Read, turn)),
+                        entry => refused += u32::from(matches!(entry, Entry::Refuse)),
+                    }
+                }
+                let Entry::Wait(mut turn) = model.queues.enter(kind, client) else {
+                    panic!("a flood on {connections} connections got a {kind:?} refused");
+                };
+                model.run(1000);
+                assert!(turn.try_recv().is_ok());
+            }
+            assert!(refused > 10_000, "{refused}");
+        }
     }
 }
 
