@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use tidemark_bucket::format::{Entry, Manifest, Slot, Tide, TideHeader, TideId};
-use tidemark_bucket::log::{read_slot, read_tide_copy, slots_from};
+use tidemark_bucket::format::{Manifest, Seal, Slot, Tide, TideHeader, TideId};
+use tidemark_bucket::log::{read_copy, read_slot, slots_from};
 use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey};
 use tokio::time::{Instant, sleep};
 
@@ -16,8 +16,8 @@ use crate::{Error, Result};
 
 /// Each attempt starts from a newer manifest, so even a few failures are unlikely.
 const MAX_ATTEMPTS: usize = 50;
-/// How long a walk waits for a tide or a seal to fill a slot whose copy it has read. A standby that
-/// looked before the copy arrived may be about to seal that slot.
+/// How long a walk waits for a tide or a seal to fill a slot whose copy it has read. The slot decides,
+/// and can get other bytes if the bucket loses the copy first.
 const SLOT_TIMEOUT: Duration = Duration::from_secs(5);
 const SLOT_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -48,8 +48,9 @@ pub(crate) struct Walk {
     pub damage: Option<Damage>,
     /// The tides whose copies are read if their slots are free.
     copies: BTreeSet<ObjectKey>,
-    /// The free slots in whose place the walk has read a copy, and when it did.
-    read_from_copies: Vec<(ObjectKey, Instant)>,
+    /// The free slots in whose place the walk has read a copy, the seal if that copy was one, and
+    /// when it was read.
+    read_from_copies: Vec<(ObjectKey, Option<Seal>, Instant)>,
 }
 
 /// How a tide that some replica had applied relates to the tides of a [`Walk`].
@@ -69,8 +70,8 @@ impl Walk {
         Self::through_copies(bucket, BTreeSet::new(), visitor).await
     }
 
-    /// As [`Self::to_end`], but if the slot of one of the tides `copies` is free, reads the tide's
-    /// copy. The tide was lost or is yet to be stored, and the next gatherer would store that copy.
+    /// As [`Self::to_end`], but if one of the slots `copies` is free, reads its copy. That tide
+    /// or seal was lost or is yet to be stored, and the next gatherer would store that copy.
     pub async fn through_copies(
         bucket: &Bucket,
         copies: BTreeSet<ObjectKey>,
@@ -144,28 +145,37 @@ impl Walk {
         }
     }
 
-    /// Reads the copy of the tide at which the walk ended, if it may. Returns whether it did.
+    /// Reads the copy of the slot at which the walk ended, if it may. Returns whether it did.
     async fn read_copy(&mut self, bucket: &Bucket, visitor: &mut impl Visitor) -> Result<bool> {
         let (key, id) = (self.end(), TideId { term: self.term(), tide: self.head.tide + 1 });
         if self.damage.is_some() || !self.copies.contains(&key) {
             return Ok(false);
         }
-        let Some((_, bytes)) = read_tide_copy(bucket, id).await? else { return Ok(false) };
-        let tide = Tide::decode(key, bytes)?;
-        visitor.visit(&self.head, &tide).await?;
-        self.head = tide.header;
-        self.read_from_copies.push((key, Instant::now()));
+        let seal = match read_copy(bucket, id).await? {
+            Some((Slot::Filled(tide), _)) => {
+                visitor.visit(&self.head, &tide).await?;
+                self.head = tide.header;
+                None
+            }
+            Some((Slot::Sealed(seal), _)) if !self.terms.contains(&seal.successor) => {
+                self.terms.push(seal.successor);
+                Some(seal)
+            }
+            _ => return Ok(false),
+        };
+        self.read_from_copies.push((key, seal, Instant::now()));
         Ok(true)
     }
 
-    /// Whether a seal has won the slot of a tide that was read from its copy. While such a slot is
+    /// Whether a slot whose copy was read holds something else. While such a slot is
     /// free, this waits for up to [`SLOT_TIMEOUT`].
     async fn has_read_beaten_copy(&self, bucket: &Bucket) -> Result<bool> {
-        for &(key, read_at) in &self.read_from_copies {
+        for &(key, seal, read_at) in &self.read_from_copies {
             loop {
                 let is_last_look = read_at.elapsed() >= SLOT_TIMEOUT;
                 match read_slot::<Tide>(bucket, key).await? {
-                    Some(Slot::Sealed(_)) => return Ok(true),
+                    Some(Slot::Sealed(held)) if Some(held) != seal => return Ok(true),
+                    Some(Slot::Filled(_)) if seal.is_some() => return Ok(true),
                     None if !is_last_look => sleep(SLOT_POLL_INTERVAL).await,
                     _ => break,
                 }

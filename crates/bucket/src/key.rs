@@ -62,10 +62,8 @@ pub enum ObjectKey {
     Segment(Position),
     /// A slot in a term's log.
     Tide(Nonce, TideNo),
-    /// A second copy of the seal that won this slot of a term's log, until the snapshot covers it.
-    SealCopy(TideNo, Nonce),
-    /// A second copy of what a gatherer tried to store in its slot, until the snapshot covers it.
-    /// Copies sort by number, whatever their term.
+    /// The copy of a slot in a term's log, which is stored before the slot. It holds a tide or a
+    /// seal. Copies sort by number, whatever their term.
     TideCopy(TideNo, Nonce),
     /// A second copy of the manifest of this generation.
     ManifestCopy(u64),
@@ -101,7 +99,6 @@ impl ObjectKey {
             ["tides", _, term, tide] => Self::Tide(Nonce::parse(term)?, tide.parse().ok()?),
             ["copies", name] => match name.split('-').collect::<Vec<_>>()[..] {
                 ["tide", tide, term] => Self::TideCopy(tide.parse().ok()?, Nonce::parse(term)?),
-                ["seal", tide, term] => Self::SealCopy(tide.parse().ok()?, Nonce::parse(term)?),
                 ["manifest", generation] => Self::ManifestCopy(generation.parse().ok()?),
                 ["alive", tide, term] => Self::Heartbeat(tide.parse().ok()?, Nonce::parse(term)?),
                 ["false", "takeovers", caught_up] => Self::FalseTakeovers(caught_up.parse().ok()?),
@@ -157,7 +154,6 @@ impl fmt::Display for ObjectKey {
                 write!(f, "tides/{}/{term}/{tide:012}", tide % TIDE_PREFIX_SHARDS)
             }
             Self::TideCopy(tide, term) => write!(f, "copies/tide-{tide:012}-{term}"),
-            Self::SealCopy(tide, term) => write!(f, "copies/seal-{tide:012}-{term}"),
             Self::ManifestCopy(generation) => write!(f, "copies/manifest-{generation:012}"),
             Self::Heartbeat(tide, term) => write!(f, "copies/alive-{tide:012}-{term}"),
             Self::FalseTakeovers(caught_up) => write!(f, "copies/false-takeovers-{caught_up:012}"),

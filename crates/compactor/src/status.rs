@@ -148,7 +148,6 @@ impl StatusTracker {
             Some(ObjectKey::File(_)) => (&mut swept.files, "file"),
             Some(
                 ObjectKey::TideCopy(..)
-                | ObjectKey::SealCopy(..)
                 | ObjectKey::ManifestCopy(_)
                 | ObjectKey::Heartbeat(..)
                 | ObjectKey::FalseTakeovers(_),

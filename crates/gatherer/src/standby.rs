@@ -5,7 +5,8 @@
 //!
 //! 1. Find the slot after the last tide free for longer than a timeout.
 //! 2. Check that this slot is the end of the log, and not a tide that the bucket has lost.
-//! 3. Put a seal in the slot, with create-if-absent. The seal names a new, random term.
+//! 3. Put a seal in the slot's copy and then in the slot, with create-if-absent. The seal names a
+//!    new, random term.
 //! 4. Check that the seal is true: a manifest that is read afterwards must not cover its slot.
 //! 5. Gather in the new term, starting from the last tide's header.
 //!
@@ -376,8 +377,7 @@ impl Standby {
             };
             match found {
                 FreeSlot::End => return Some(at),
-                // These tides have copies, but nothing shows whether their slots were ever filled.
-                // Storing them is right in both cases, and a seal would be wrong if they were lost.
+                // These slots have copies, so nothing else may be put in them.
                 FreeSlot::Unconfirmed(tides) => {
                     let filled = store_from_copies(&self.bucket, &tides).await.ok()?;
                     // The term ends at the first tide that has no intact copy and is in no slot.
@@ -399,7 +399,10 @@ impl Standby {
     /// slot again. Returns its progress then, unless that shows a live gatherer.
     async fn read_back(&self, before: &Progress, last: TideNo) -> Option<Progress> {
         let mut progress = self.progress.clone();
-        let is_at_end = |now: &Progress| now.header.tide >= last && now.silence.is_some();
+        // One of the copies may have been another standby's seal.
+        let is_at_end = |now: &Progress| {
+            now.term != before.term || now.header.tide >= last && now.silence.is_some()
+        };
         let now =
             timeout(READ_BACK_TIMEOUT, progress.wait_for(is_at_end)).await.ok()?.ok()?.clone();
         // Later tides may have been waiting behind the free slot. Only one that was cut after that

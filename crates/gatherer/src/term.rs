@@ -7,7 +7,7 @@
 //! - and *cuts* a tide: fixes its header and its writes, and starts to store it ([`Term::cut`]).
 //!
 //! Tides are pipelined: the next is cut before the last is stored. Each goes into the next slot of
-//! this term's log, with create-if-absent.
+//! this term's log, with create-if-absent: first into the slot's copy, and then into the slot.
 //!
 //! # Why a replaced gatherer does no harm
 //!
@@ -27,15 +27,15 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, Shared};
+use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use tidemark_bucket::format::{Announcements, Role, TideEncoder, TideHeader, TideId, invariants};
-use tidemark_bucket::log::{PutOutcome, TroubleReport, put_slot_reporting};
+use tidemark_bucket::log::{TroubleReport, claim_slot};
 use tidemark_bucket::timing::{
     HEARTBEAT_TIDE_INTERVAL, MAX_STRETCHED_GAP, MAX_TIDES_IN_FLIGHT, MIN_TIDE_GAP, SLOW_READ,
 };
-use tidemark_bucket::{Bucket, Env, Nonce, ObjectKey, Task};
+use tidemark_bucket::{Env, Nonce, Task};
 use tidemark_crdt::{Dot, LogId, TideNo, Write};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
@@ -105,8 +105,6 @@ pub(crate) struct Term<'a> {
     heartbeats: Option<Task<()>>,
     /// How often false takeovers have doubled the timeouts, until this term has caught up.
     doublings: u32,
-    /// The PUTs of the tides' second copies. Nothing waits for them.
-    copying: VecDeque<Task<()>>,
     last_stored: Instant,
 }
 
@@ -129,8 +127,8 @@ impl Ending {
     }
 }
 
-/// The bytes of a tide, once they are encoded. The PUTs of the tide and of its copy share them.
-type EncodedTide = Shared<BoxFuture<'static, Bytes>>;
+/// The bytes of a tide, once they are encoded.
+type EncodedTide = BoxFuture<'static, Bytes>;
 
 /// A tide in flight.
 struct Upload {
@@ -142,7 +140,8 @@ struct Upload {
 
 /// The result of storing a tide.
 struct StoredTide {
-    outcome: PutOutcome,
+    /// Whether the tide won its slot.
+    is_ours: bool,
     tick: Instant,
     stored_at: Instant,
     header: Arc<TideHeader>,
@@ -197,7 +196,6 @@ impl<'a> Term<'a> {
             acknowledged: after.header.clone(),
             heartbeats: None,
             doublings,
-            copying: VecDeque::new(),
             last_stored: Instant::now(),
         }
     }
@@ -209,7 +207,7 @@ impl<'a> Term<'a> {
                 biased;
                 Some(stored) = self.in_flight.next() => {
                     self.fitness.on_run(self.schedule.next_tick());
-                    if stored.outcome != PutOutcome::Ours {
+                    if !stored.is_ours {
                         return self.replaced("another gatherer has sealed this term");
                     }
                     self.on_stored(stored);
@@ -508,7 +506,7 @@ impl<'a> Term<'a> {
         self.start_storing(tick, header, encoded, size);
     }
 
-    /// Starts the PUTs of a tide and of its copy.
+    /// Starts to store a tide's copy, and then the tide (rule X3).
     fn start_storing(
         &mut self,
         tick: Instant,
@@ -518,10 +516,6 @@ impl<'a> Term<'a> {
     ) {
         let (bucket, env, id) =
             (self.standby.bucket.clone(), self.standby.bucket.env(), header.id());
-        if self.copying.len() > 2 * MAX_TIDES_IN_FLIGHT {
-            self.copying.pop_front();
-        }
-        let copy = store_copy(bucket.clone(), id, encoded.clone());
         let has_failed = Arc::new(AtomicBool::new(false));
         self.uploads.push_back(Upload {
             size,
@@ -530,16 +524,12 @@ impl<'a> Term<'a> {
         });
         let store = async move {
             let on_failure = || has_failed.store(true, Ordering::Relaxed);
-            let outcome = put_slot_reporting(&bucket, id.key(), encoded.await, on_failure).await;
-            StoredTide { outcome, tick, stored_at: Instant::now(), header }
+            let is_ours = claim_slot(&bucket, id, encoded.await, on_failure).await;
+            StoredTide { is_ours, tick, stored_at: Instant::now(), header }
         };
         // The serving thread must stay free to send heartbeats.
-        let (store, copy) = match size > LARGE_TIDE {
-            true => (env.spawn_background(store), env.spawn_background(copy)),
-            false => (env.spawn(store), env.spawn(copy)),
-        };
+        let store = if size > LARGE_TIDE { env.spawn_background(store) } else { env.spawn(store) };
         self.in_flight.push_back(store);
-        self.copying.push_back(copy);
         // The search for evidence of a lost tide relies on this limit (rule X2).
         assert!(self.in_flight.len() <= MAX_TIDES_IN_FLIGHT, "too many tides are in flight");
         self.start_heartbeats();
@@ -568,18 +558,10 @@ fn encode(
             Err(_) => std::future::pending().await,
         }
     };
-    bytes.boxed().shared()
+    bytes.boxed()
 }
 
 fn max_tide_size(gap: Duration) -> usize {
     let gaps = gap.clamp(MIN_TIDE_GAP, MAX_STRETCHED_GAP).div_duration_f64(MIN_TIDE_GAP);
     (gaps * MAX_BYTES_PER_MIN_GAP as f64) as usize
-}
-
-/// Stores the second copy of a tide, from which any process can restore a lost or damaged tide
-/// (rule X3).
-async fn store_copy(bucket: Bucket, id: TideId, bytes: EncodedTide) {
-    if let Err(error) = bucket.put(ObjectKey::TideCopy(id.tide, id.term), bytes.await).await {
-        tracing::debug!(%error, tide = id.tide, "a tide has no second copy");
-    }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tidemark_bucket::format::{File, Manifest};
 use tidemark_bucket::sst::{KeyRange, SstOptions, SstWriter, Value};
-use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey, Prefix};
+use tidemark_bucket::{Bucket, Error as BucketError, Listed, Nonce, ObjectKey, Prefix};
 use tidemark_crdt::{KeyWindow, Span, TideNo, VersionVector};
 
 use super::Options;
@@ -100,20 +100,17 @@ pub(super) async fn capture(
     }
 }
 
-/// The tides that have a copy, except where a seal is known to have won the slot.
+/// The slots of the tides that have a copy.
 ///
 /// Only its tide shows that a proposal is saved, and nothing shows that the last tide is lost. A
 /// copy that is stored after this listing is not read, so a live gatherer cannot prolong the walk.
 async fn copied_tides(bucket: &Bucket) -> Result<BTreeSet<ObjectKey>> {
     let listed = bucket.list(Prefix::Copies, usize::MAX).await?;
-    let copies: BTreeSet<_> = listed.iter().map(|object| object.key).collect();
-    let tide_of = |&key: &ObjectKey| match key {
-        ObjectKey::TideCopy(tide, term) if !copies.contains(&ObjectKey::SealCopy(tide, term)) => {
-            Some(ObjectKey::Tide(term, tide))
-        }
+    let slot_of = |copy: &Listed| match copy.key {
+        ObjectKey::TideCopy(tide, term) => Some(ObjectKey::Tide(term, tide)),
         _ => None,
     };
-    Ok(copies.iter().filter_map(tide_of).collect())
+    Ok(listed.iter().filter_map(slot_of).collect())
 }
 
 fn runs(

@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use tidemark_bucket::format::{Seal, Segment, Slot, TideId};
-use tidemark_bucket::log::{FreeSlot, examine_free_slot, read_slot, store_from_copies};
+use tidemark_bucket::log::{FreeSlot, claim_copy, examine_free_slot, read_slot, store_from_copies};
 use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey};
 use tidemark_crdt::Position;
 
@@ -152,7 +152,7 @@ async fn seal_unless_lost(bucket: &Bucket, walk: &Walk) -> Result<()> {
         FreeSlot::Filled | FreeSlot::Restored | FreeSlot::Covered(_) => return Ok(()),
         FreeSlot::Lost => return Err(BucketError::lost(key).into()),
     }
-    // The standby that follows this seal stores its copy.
-    bucket.create(key, Seal { successor: Nonce(bucket.env().random()) }.encode(key)).await?;
+    let seal = Seal { successor: Nonce(bucket.env().random()) }.encode(key);
+    bucket.create(key, claim_copy(bucket, slot, &seal).await?).await?;
     Ok(())
 }

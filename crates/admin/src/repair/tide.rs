@@ -24,18 +24,23 @@ impl Round<'_> {
         if old.as_ref().is_some_and(|old| is_intact(&old.value)) {
             return Ok((Remedy::AlreadyRepaired, true));
         }
-        // A copy shows only what the gatherer tried to store. A seal may have won the slot.
+        // If the bucket lost the first copy, a tide may have taken its key after a seal won the slot.
         let slot = TideId { term: walk.term(), tide: walk.head.tide + 1 };
         let is_large = damaged.is_some_and(|bytes| !may_be_seal(bytes.len() as u64));
         let held_tide = self.history.last_stored_tide() >= slot.tide
             || (is_large && self.history.copied_successor().is_none());
-        if held_tide && read_tide_copy(bucket, slot).await?.is_some() {
+        let shows_no_seal = damaged.is_some_and(|it| reseal::successor(self.history, it).is_none());
+        if (held_tide || shows_no_seal) && read_tide_copy(bucket, slot).await?.is_some() {
             let is_restored =
                 self.act && !matches!(restore_slot(bucket, slot, true).await?, FreeSlot::Lost);
             return Ok((Remedy::RestoreTide, is_restored));
         }
         if let Some((remedy, bytes)) = self.recover_slot(damaged, held_tide).await? {
-            return Ok((remedy, self.act && replace(bucket, key, old, bytes).await?));
+            let is_replaced = self.act && replace(bucket, key, old, bytes.clone()).await?;
+            if is_replaced {
+                bucket.put(slot.copy_key(), bytes).await?;
+            }
+            return Ok((remedy, is_replaced));
         }
         match self.restore_later_manifest().await? {
             Some(outcome) => Ok(outcome),

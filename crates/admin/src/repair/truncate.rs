@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_bucket::format::{
-    GathererInfo, JoinRequest, Owner, Role, Seal, SendTiming, Tide, TideHeader, invariants,
+    GathererInfo, JoinRequest, Owner, Role, Seal, SendTiming, Tide, TideHeader, TideId, invariants,
 };
 use tidemark_bucket::{Nonce, ObjectKey, Prefix, Versioned};
 use tidemark_crdt::RowKey;
@@ -97,8 +97,10 @@ impl Round<'_> {
         }
         // The seals that lead to the new term lie at the same number as its first tide.
         let leads_to_new_term = |key: &ObjectKey| {
-            walk.terms.iter().any(|&term| *key == ObjectKey::Tide(term, first.tide))
+            let mut slots = walk.terms.iter().map(|&term| TideId { term, tide: first.tide });
+            slots.any(|slot| [slot.key(), slot.copy_key()].contains(key))
         };
+        bucket.put(ObjectKey::TideCopy(first.tide, walk.term()), seal.encode(key)).await?;
         bucket
             .delete(&Vec::from_iter(leftovers.into_iter().filter(|key| !leads_to_new_term(key))))
             .await?;
@@ -124,9 +126,7 @@ impl Round<'_> {
         let (tides, copies) = futures::try_join!(list(Prefix::Tides), list(Prefix::Copies))?;
         let head = self.history.walk.head.tide;
         let is_later = |key: &ObjectKey| match *key {
-            ObjectKey::Tide(_, tide)
-            | ObjectKey::TideCopy(tide, _)
-            | ObjectKey::SealCopy(tide, _) => tide > head,
+            ObjectKey::Tide(_, tide) | ObjectKey::TideCopy(tide, _) => tide > head,
             _ => false,
         };
         Ok(tides.iter().chain(&copies).map(|object| object.key).filter(is_later).collect())

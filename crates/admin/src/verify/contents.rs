@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::StreamExt;
 use tidemark_bucket::format::{
-    Entry, JoinRequest, Manifest, Seal, Segment, Slot, Tide, TideHeader, TideId,
+    JoinRequest, Manifest, Seal, Segment, Slot, Tide, TideHeader, TideId,
 };
 use tidemark_bucket::log::WITHDRAWN_JOIN;
 use tidemark_bucket::log::read_confirmed;
@@ -102,15 +102,11 @@ fn decode(key: ObjectKey, bytes: Bytes) -> Result<Option<Content>, BucketError> 
             Slot::Sealed(seal) => of_seal(seal),
             Slot::Filled(segment) => Content::of_segment(segment),
         },
-        ObjectKey::Tide(..) => match Slot::decode(key, bytes)? {
-            Slot::Sealed(seal) => of_seal(seal),
-            Slot::Filled(tide) => Content::of_tide(tide)?,
-        },
-        ObjectKey::TideCopy(tide, term) => {
-            Content::of_tide(Tide::decode(ObjectKey::Tide(term, tide), bytes)?)?
-        }
-        ObjectKey::SealCopy(tide, term) => {
-            of_seal(Seal::decode(ObjectKey::Tide(term, tide), &bytes)?)
+        ObjectKey::Tide(term, tide) | ObjectKey::TideCopy(tide, term) => {
+            match Slot::decode(ObjectKey::Tide(term, tide), bytes)? {
+                Slot::Sealed(seal) => of_seal(seal),
+                Slot::Filled(tide) => Content::of_tide(tide)?,
+            }
         }
         ObjectKey::ManifestCopy(_) => Content::Manifest(Arc::new(Manifest::decode(&bytes)?)),
         ObjectKey::Join(nonce) if bytes != WITHDRAWN_JOIN => {

@@ -5,7 +5,9 @@
 //!
 //! - for a tide, a segment whose replica had applied it, or a later term that has it in its
 //!   lineage;
-//! - for a seal of the tide log, its copy, or any object of a later term.
+//! - for a seal of the tide log, any object of a later term.
+//!
+//! A slot's own copy shows nothing, since it is stored first.
 
 use tidemark_bucket::format::{TideHeader, TideId};
 use tidemark_bucket::log::{Witness, last_stored};
@@ -72,7 +74,7 @@ impl History {
 
     /// The term that the slot at which the walk ended leads to, if it has the copy of a seal.
     pub fn copied_successor(&self) -> Option<Nonce> {
-        match self.copies.get(&ObjectKey::SealCopy(self.walk.head.tide + 1, self.walk.term()))? {
+        match self.copies.get(&ObjectKey::TideCopy(self.walk.head.tide + 1, self.walk.term()))? {
             Content::Seal { successor } => Some(*successor),
             _ => None,
         }
@@ -83,15 +85,14 @@ impl History {
         let walk = &self.walk;
         let is_unreached = |term: Nonce| !walk.terms.contains(&term);
         let is_unreached_seal = |(key, content): (&ObjectKey, &Content)| match *key {
-            ObjectKey::Tide(term, tide) => {
+            ObjectKey::Tide(term, tide) | ObjectKey::TideCopy(tide, term) => {
                 tide == walk.head.tide + 1 && is_unreached(term) && content.is_seal()
             }
             _ => false,
         };
         self.last_stored_tide() > walk.head.tide
-            || self.copied_successor().is_some()
             || self.later_headers().any(|header| is_unreached(header.term))
-            || self.tides.iter().any(is_unreached_seal)
+            || self.tides.iter().chain(&self.copies).any(is_unreached_seal)
     }
 
     /// The seals that ended the recent terms before that of the snapshot, each with a term that

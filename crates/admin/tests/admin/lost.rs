@@ -591,7 +591,7 @@ async fn a_seal_that_has_grown_is_told_from_a_tide_by_its_copy() {
     let mut db = TestDb::in_use().await;
     let slot @ ObjectKey::Tide(term, tide) = db.take_over().await else { unreachable!() };
     let original = db.bytes(slot).await;
-    db.bucket.put(ObjectKey::SealCopy(tide, term), original.clone()).await.unwrap();
+    db.bucket.put(ObjectKey::TideCopy(tide, term), original.clone()).await.unwrap();
     db.tide().await;
     db.bucket.put(slot, vec![0; 4096].into()).await.unwrap();
     assert_eq!(db.repaired().await, [Remedy::Reseal]);

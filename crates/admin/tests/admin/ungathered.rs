@@ -173,7 +173,7 @@ async fn the_copy_of_a_tide_that_a_seal_has_beaten_is_not_exported() {
     let ObjectKey::Tide(term, tide) = db.take_over().await else { unreachable!() };
     assert!(db.export().await.unwrap() == db.expected());
 
-    db.bucket.put(ObjectKey::SealCopy(tide, term), db.bytes(slot).await).await.unwrap();
+    db.bucket.put(ObjectKey::TideCopy(tide, term), db.bytes(slot).await).await.unwrap();
     db.lose(&[slot]).await;
     assert!(db.export().await.unwrap() == db.expected());
 }
@@ -192,4 +192,15 @@ async fn a_copy_is_not_exported_if_a_standby_is_about_to_seal_its_slot() {
     };
     let (exported, _) = tokio::join!(db.export(), take_over);
     assert!(exported.unwrap() == db.expected());
+}
+
+#[tokio::test]
+async fn an_export_follows_the_copy_of_a_lost_seal() {
+    let mut db = TestDb::in_use().await;
+    let seal = db.take_over().await;
+    db.copy(seal).await;
+    let segment = db.push(1, vec![incr("later", 1)]).await;
+    db.tide().await;
+    db.lose(&[segment, seal]).await;
+    assert!(db.export().await.unwrap() == db.expected());
 }

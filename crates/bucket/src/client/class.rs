@@ -37,7 +37,7 @@ impl RequestClass {
 
     pub fn write_of(key: ObjectKey) -> Self {
         match key {
-            ObjectKey::Tide(..) => Self::TideWrite,
+            ObjectKey::Tide(..) | ObjectKey::TideCopy(..) => Self::TideWrite,
             ObjectKey::Segment(_) => Self::SegmentWrite,
             _ => Self::OtherWrite,
         }

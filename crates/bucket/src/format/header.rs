@@ -26,6 +26,11 @@ impl TideId {
     pub fn key(self) -> ObjectKey {
         ObjectKey::Tide(self.term, self.tide)
     }
+
+    /// The key of that slot's copy.
+    pub fn copy_key(self) -> ObjectKey {
+        ObjectKey::TideCopy(self.tide, self.term)
+    }
 }
 
 /// All that a reader or a new gatherer needs in order to continue from a tide.

@@ -1,29 +1,72 @@
-//! Redundancy for the tides: second copies of tides and of the seals between terms, and restoring a
-//! slot from them (rule X3 in `docs/protocol.md`).
+//! Redundancy for the tides: each slot of a term's log has a copy, which is stored first (rule X3 in
+//! `docs/protocol.md`).
 //!
-//! A tide's copy is sent together with the tide. So the copy shows what the gatherer tried to store
-//! in the slot, but not that the PUT succeeded. A seal is copied only after it has won its slot.
+//! Tides and seals compete for the same copy's key, and whoever wants a slot puts the winner of the
+//! copy there ([`claim_slot`]). So a slot that the bucket has lost can only be filled with the same
+//! bytes again.
+//!
+//! - A copy without its slot is normal: each is one for a round trip, and for longer if its writer
+//!   dies. Only a later object shows that the slot was filled.
+//! - If the two differ, the slot decides. The copy may have been lost, or swept and then taken by
+//!   a false seal.
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 
-use super::{FreeSlot, may_be_seal, put_slot};
-use crate::format::{Entry, Seal, Slot, Tide, TideHeader, TideId};
+use super::{FreeSlot, PUT_BACKOFF, PutOutcome, put_slot_reporting};
+use crate::format::{Slot, Tide, TideHeader, TideId};
 use crate::{Bucket, Error, ObjectKey, Result};
 
 /// An object that fails its checksum is read until the same bytes come twice, at most this often.
 const MAX_READS: usize = 4;
 
-/// The header and bytes of the copy of the tide `id`, if there is an intact one.
-pub async fn read_tide_copy(bucket: &Bucket, id: TideId) -> Result<Option<(TideHeader, Bytes)>> {
-    let decode = |bytes| Ok(TideHeader::clone(&Tide::decode(id.key(), bytes)?.header));
-    read_intact(bucket, ObjectKey::TideCopy(id.tide, id.term), decode).await
+/// Tries to put a tide or a seal in `slot`, and retries until the slot is filled. Returns `true`
+/// only if it holds `bytes`. Calls `on_failure` before each retry.
+pub async fn claim_slot(
+    bucket: &Bucket,
+    slot: TideId,
+    bytes: Bytes,
+    on_failure: impl Fn(),
+) -> bool {
+    let winner = loop {
+        match claim_copy(bucket, slot, &bytes).await {
+            Ok(winner) => break winner,
+            Err(error) => tracing::debug!(key = %slot.copy_key(), %error, "retrying a copy's PUT"),
+        }
+        on_failure();
+        PUT_BACKOFF.wait(bucket.env()).await;
+    };
+    let is_ours = winner == bytes;
+    put_slot_reporting(bucket, slot.key(), winner, on_failure).await == PutOutcome::Ours && is_ours
 }
 
-/// The seal that won `slot`, and its bytes, if there is an intact copy of one.
-pub(super) async fn read_seal_copy(bucket: &Bucket, slot: TideId) -> Result<Option<(Seal, Bytes)>> {
-    let decode = |bytes: Bytes| Seal::decode(slot.key(), &bytes);
-    read_intact(bucket, ObjectKey::SealCopy(slot.tide, slot.term), decode).await
+/// Offers `bytes` as the copy of `slot`, and returns what the caller may then put in the slot.
+pub async fn claim_copy(bucket: &Bucket, slot: TideId, bytes: &Bytes) -> Result<Bytes> {
+    let (key, decode) = (slot.copy_key(), |bytes| Slot::<Tide>::decode(slot.key(), bytes));
+    let held = bucket.create_or_get(key, bytes).await?;
+    if held == bytes || decode(held.clone()).is_ok() {
+        return Ok(held);
+    }
+    match read_confirmed(bucket, key, decode).await {
+        Ok(Some((_, held))) => Ok(held),
+        Ok(None) => Err(Error::Gone(key)),
+        // The copy is damaged in the bucket, so the slot alone picks the winner.
+        Err(Error::Corrupt { .. }) => Ok(bytes.clone()),
+        Err(error) => Err(error),
+    }
+}
+
+/// The contents and bytes of the copy of `slot`, if there is an intact one.
+pub async fn read_copy(bucket: &Bucket, slot: TideId) -> Result<Option<(Slot<Tide>, Bytes)>> {
+    read_intact(bucket, slot.copy_key(), |bytes| Slot::decode(slot.key(), bytes)).await
+}
+
+/// The header and bytes of the copy of the slot `id`, if that is an intact tide.
+pub async fn read_tide_copy(bucket: &Bucket, id: TideId) -> Result<Option<(TideHeader, Bytes)>> {
+    Ok(match read_copy(bucket, id).await? {
+        Some((Slot::Filled(tide), bytes)) => Some((TideHeader::clone(&tide.header), bytes)),
+        _ => None,
+    })
 }
 
 /// The decoded object at `key` and its bytes, unless it is missing or is damaged in the bucket.
@@ -64,17 +107,12 @@ pub async fn read_confirmed<T>(
     Err(Error::Unreachable(format!("{key} has different bytes each time that it is read")))
 }
 
-/// Returns once `seal`, which has been found in `slot`, has a copy.
-pub async fn store_seal_copy(bucket: &Bucket, slot: TideId, seal: Seal) {
-    put_slot(bucket, ObjectKey::SealCopy(slot.tide, slot.term), seal.encode(slot.key())).await;
-}
-
 /// Stores the copies of `tides` in those of their slots that are free, and says of each slot
-/// whether it is filled now. A gatherer whose own PUTs are only slow will find its own bytes there.
+/// whether it is filled now. A process whose own PUTs are only slow will find its own bytes there.
 pub async fn store_from_copies(bucket: &Bucket, tides: &[TideId]) -> Result<Vec<bool>> {
     let bucket = &bucket.persistent();
     let store = |&id: &TideId| async move {
-        match futures::try_join!(bucket.head(id.key()), read_tide_copy(bucket, id))? {
+        match futures::try_join!(bucket.head(id.key()), read_copy(bucket, id))? {
             (None, Some((_, bytes))) => bucket.create_or_get(id.key(), &bytes).await.map(|_| true),
             (size, _) => Ok(size.is_some()),
         }
@@ -84,8 +122,7 @@ pub async fn store_from_copies(bucket: &Bucket, tides: &[TideId]) -> Result<Vec<
 
 /// Puts a copy into `slot`, which is known to have been filled, if it is missing or damaged now.
 ///
-/// A tide's copy is used only if the caller has evidence that the slot `held_tide`, or if the
-/// damaged object is larger than a seal and no seal's copy says otherwise. The result is
+/// A seal's copy is not used if the caller has evidence that the slot `held_tide`. The result is
 /// [`FreeSlot::Lost`] if no copy can be used.
 pub async fn restore_slot(bucket: &Bucket, slot: TideId, held_tide: bool) -> Result<FreeSlot> {
     let key = slot.key();
@@ -94,13 +131,8 @@ pub async fn restore_slot(bucket: &Bucket, slot: TideId, held_tide: bool) -> Res
         None | Some(Err(Error::Corrupt { .. })) => {}
         Some(intact) => return intact.map(|_| FreeSlot::Filled),
     }
-    let is_large = old.as_ref().is_some_and(|old| !may_be_seal(old.value.len() as u64));
-    let seal_copy = if held_tide { None } else { read_seal_copy(bucket, slot).await? };
-    let copy = match seal_copy {
-        Some((_, bytes)) => Some(bytes),
-        None if held_tide || is_large => read_tide_copy(bucket, slot).await?.map(|it| it.1),
-        None => None,
-    };
+    let copy = read_copy(bucket, slot).await?;
+    let copy = copy.filter(|(it, _)| !held_tide || matches!(it, Slot::Filled(_))).map(|it| it.1);
     // The manifest is read last, because the slot and its copy may have been swept meanwhile.
     let manifest = bucket.manifest().await?.value;
     if manifest.header.tide >= slot.tide {

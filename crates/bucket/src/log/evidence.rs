@@ -110,7 +110,7 @@ async fn read_witness(
     };
     let decode = |bytes: Bytes| match tide_key {
         _ if may_be_seal(bytes.len() as u64) => {
-            Seal::decode(key, &bytes).map(|_| Witness::Seal(slot))
+            Seal::decode(tide_key.unwrap_or(key), &bytes).map(|_| Witness::Seal(slot))
         }
         Some(key) => Ok(Witness::Acknowledged(Tide::decode_header(key, &bytes)?.0.acknowledged)),
         None => Slot::<Segment>::decode(key, bytes).map(|segment| match segment {

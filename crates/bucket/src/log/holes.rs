@@ -2,14 +2,14 @@
 //!
 //! A free slot normally means that nothing has been stored there yet. If the bucket has lost an
 //! object, the slot looks the same, and a seal there would drop or fork all that came after it. So
-//! a free slot is compared with the `evidence` in later slots. A seal, and the last tide of a dead
-//! gatherer, have no later slot. Only their `copies` show that they were stored.
+//! a free slot is compared with the `evidence` in later slots. The last tide of a dead gatherer has
+//! no later slot, but its copy keeps any seal out (see `copies`).
 
 use std::sync::Arc;
 
 use tidemark_crdt::Position;
 
-use super::copies::restore_slot;
+use super::copies::{read_copy, restore_slot};
 use super::evidence::LaterObjects;
 use super::{Log, may_be_seal, read_slot};
 use crate::format::{Manifest, Slot, Tide, TideHeader, TideId};
@@ -60,9 +60,8 @@ pub enum FreeSlot {
     Filled,
     /// The slot has just been given the tide or the seal that it had lost.
     Restored,
-    /// The gatherer has stored copies of these tides, of which the first is for this slot. Nothing
-    /// shows whether it stored the tides themselves, so they must be
-    /// [stored](super::store_from_copies) before the term is sealed.
+    /// These slots have copies, and the first is this slot. Nothing shows that it was ever filled.
+    /// Whoever wants to seal the term must first [fill them](super::store_from_copies).
     Unconfirmed(Vec<TideId>),
     /// This manifest covers the slot, so it may have been swept.
     Covered(Arc<Manifest>),
@@ -84,8 +83,7 @@ pub async fn examine_free_slot(
     check.run().await.inspect_err(|error| bucket.halt_if_fatal(error))
 }
 
-/// Puts a copy into the damaged `slot`, if the evidence shows whether the slot held a tide or a
-/// seal.
+/// Puts the copy into the damaged `slot`, unless the later slots contradict that copy.
 pub(super) async fn examine_damaged_slot(bucket: &Bucket, slot: TideId) -> Result<FreeSlot> {
     let bucket = &bucket.persistent();
     let held_tide = later_slots(bucket, slot).await?.show_stored().await?;
@@ -101,6 +99,15 @@ pub(super) async fn later_slots(
     LaterObjects::probe(bucket, key_of, slot.tide, TIDE_PROBE_DISTANCES.into()).await
 }
 
+/// Whether the copy of `slot` is a seal whose successor's term has begun. That shows that the seal
+/// was in its slot, since only then does anyone write in the term that it names.
+async fn has_successor(bucket: &Bucket, slot: TideId) -> Result<bool> {
+    let Some((Slot::Sealed(seal), _)) = read_copy(bucket, slot).await? else { return Ok(false) };
+    let first = TideId { term: seal.successor, ..slot };
+    let sizes = futures::try_join!(bucket.head(first.key()), bucket.head(first.copy_key()))?;
+    Ok(sizes != (None, None))
+}
+
 /// One call of [`examine_free_slot`].
 struct FreeSlotCheck<'a> {
     bucket: &'a Bucket,
@@ -111,10 +118,9 @@ struct FreeSlotCheck<'a> {
 impl FreeSlotCheck<'_> {
     async fn run(&self) -> Result<FreeSlot> {
         let Self { bucket, last, slot } = *self;
-        let (mut later, tide_copy, seal_copy, size_of_last, size, manifest) = futures::try_join!(
+        let (mut later, copy, size_of_last, size, manifest) = futures::try_join!(
             later_slots(bucket, slot),
-            bucket.head(ObjectKey::TideCopy(slot.tide, slot.term)),
-            bucket.head(ObjectKey::SealCopy(slot.tide, slot.term)),
+            bucket.head(slot.copy_key()),
             bucket.head(last.id().key()),
             bucket.head(slot.key()),
             self.manifest(),
@@ -128,23 +134,24 @@ impl FreeSlotCheck<'_> {
         if size_of_last.is_none_or(may_be_seal) && manifest.header.tide < last.tide {
             self.restore_last().await?;
         }
+        let has_tide_copy = copy.is_some_and(|size| !may_be_seal(size));
         let examine_copies = async {
             let key_of = |tide| ObjectKey::TideCopy(tide, slot.term);
             // Any of the copies may be missing, and probing them one by one would delay a takeover.
-            let in_flight = (1..=EVIDENCE_WINDOW).filter(|_| tide_copy.is_some()).collect();
+            let in_flight = (1..=EVIDENCE_WINDOW).filter(|_| has_tide_copy).collect();
             let mut copies = LaterObjects::probe(bucket, key_of, slot.tide, in_flight).await?;
             Ok((copies.show_stored().await?, copies.found()))
         };
         let (held_tide, (copies_show_tide, later_copies)) =
             futures::try_join!(later.show_stored(), examine_copies)?;
-        if held_tide || seal_copy.is_some() {
-            return restore_slot(bucket, slot, held_tide).await;
+        if held_tide || copies_show_tide {
+            return restore_slot(bucket, slot, true).await;
         }
-        if tide_copy.is_none() {
+        if copy.is_none() {
             return Ok(FreeSlot::End);
         }
-        if copies_show_tide {
-            return restore_slot(bucket, slot, true).await;
+        if !has_tide_copy && has_successor(bucket, slot).await? {
+            return restore_slot(bucket, slot, false).await;
         }
         let later_copies = later_copies.into_iter().map(|(tide, _)| TideId { tide, ..slot });
         Ok(FreeSlot::Unconfirmed([slot].into_iter().chain(later_copies).collect()))

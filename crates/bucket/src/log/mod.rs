@@ -30,7 +30,8 @@ use bytes::Bytes;
 
 pub use self::chain::{slots_from, tides_after};
 pub use self::copies::{
-    read_confirmed, read_tide_copy, restore_slot, store_from_copies, store_seal_copy,
+    claim_copy, claim_slot, read_confirmed, read_copy, read_tide_copy, restore_slot,
+    store_from_copies,
 };
 pub use self::evidence::{Witness, last_stored};
 pub use self::holes::{FreeSegmentSlot, FreeSlot, examine_free_slot, examine_segment_slot};
@@ -65,7 +66,7 @@ pub async fn put_slot(bucket: &Bucket, key: ObjectKey, bytes: Bytes) -> PutOutco
 }
 
 /// As [`put_slot`], and calls `on_failure` before each retry.
-pub async fn put_slot_reporting(
+async fn put_slot_reporting(
     bucket: &Bucket,
     key: ObjectKey,
     bytes: Bytes,

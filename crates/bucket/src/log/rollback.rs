@@ -15,7 +15,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tokio::time::{Instant, timeout_at};
 
-use super::copies::read_seal_copy;
+use super::copies::read_copy;
 use super::holes::later_slots;
 use super::may_be_seal;
 use super::read_slot;
@@ -79,7 +79,7 @@ async fn list_copies(
     let listed = timeout_at(deadline, bucket.list_after(Prefix::Copies, before, limit)).await;
     // If this process was paused, the listing may be from before a rollback.
     let listed = listed.ok()?.ok().filter(|_| Instant::now() <= deadline)?;
-    Some(listed.into_iter().map(|copy| copy.key).collect())
+    Some(listed.into_iter().filter(|copy| !may_be_seal(copy.size)).map(|copy| copy.key).collect())
 }
 
 /// What a reader finds when it checks for the next tide of a chain.
@@ -102,10 +102,11 @@ async fn find_next(bucket: &Bucket, mut term: Nonce, expected: TideId) -> Result
         let slot = TideId { term, ..expected };
         term = match read_slot::<Tide>(bucket, slot.key()).await {
             Ok(Some(Slot::Sealed(seal))) => seal.successor,
-            // A seal that has a copy will be restored, even in place of a late tide.
-            Ok(_) => match read_seal_copy(bucket, slot).await? {
-                Some((seal, _)) => seal.successor,
-                None => return Ok(Next::Other),
+            Ok(Some(Slot::Filled(_))) => return Ok(Next::Other),
+            // A free slot can only be filled with its copy.
+            Ok(None) => match read_copy(bucket, slot).await? {
+                Some((Slot::Sealed(seal), _)) => seal.successor,
+                _ => return Ok(Next::Other),
             },
             Err(Error::Corrupt { .. }) => return Ok(Next::Blocked),
             Err(error) => return Err(error),
@@ -123,7 +124,7 @@ async fn find_next(bucket: &Bucket, mut term: Nonce, expected: TideId) -> Result
         },
         None => {}
     }
-    if bucket.head(ObjectKey::TideCopy(expected.tide, term)).await?.is_some() {
+    if let Some((Slot::Filled(_), _)) = read_copy(bucket, expected).await? {
         return Ok(Next::Expected);
     }
     let is_known_lost = later_slots(bucket, expected).await?.show_stored().await?;

@@ -12,22 +12,19 @@
 //!   a seal is trusted only once it is *shown to be true*: a manifest that was read after the seal
 //!   does not cover its slot (rule L6). See [`seal_term`].
 //!
-//! The bucket may also lose or replace a seal. [`check_not_fenced`] and [`check_seal_unchanged`]
-//! detect that.
+//! The seal of a term survives a loss through its copy (see `copies`). A rollback can undo a seal,
+//! or let one in where a tide was. [`check_seal_unchanged`] and [`check_not_fenced`] detect that.
 
-use std::pin::pin;
-
-use futures::TryStreamExt;
 use tidemark_crdt::{LogId, Position, Seq};
 
-use super::chain::tides_from;
-use super::copies::{read_seal_copy, store_seal_copy};
-use super::{FreeSlot, Progress, PutOutcome, examine_free_slot, put_slot, read_slot};
+use super::{FreeSlot, Progress, claim_slot, examine_free_slot, read_slot};
 use crate::format::{Seal, Slot, Tide, TideHeader, TideId, invariants};
 use crate::{Backoff, Bucket, Error, Nonce, ObjectKey, Prefix, Result};
 
-/// The copies of seals are listed before the copies of tides, and are few.
-const MAX_LISTED_COPIES: usize = 64;
+/// The search for a seal covers this many of the latest tides, so that one short listing is enough.
+const MAX_SEARCHED_TIDES: u64 = 512;
+/// That listing has room for this many copies of tides that lost their slots.
+const MAX_OTHER_COPIES: u64 = 64;
 const DELETE_BACKOFF: Backoff = Backoff::from_millis(1000);
 
 /// Whether an object of `size` bytes in a log may be a seal, intact or truncated. A larger object
@@ -96,62 +93,43 @@ pub async fn seal_term(bucket: &Bucket, at: &Progress, term: Nonce) -> bool {
         return false;
     }
     let next = at.header.tide + 1;
-    // Every seal on the way to a tide must have a copy. The previous sealer may have stopped before
-    // it stored one.
     if let Some(earlier) = at.sealed_term {
         let (slot, seal) = (TideId { term: earlier, tide: next }, Seal { successor: at.term });
-        let (unchanged, ()) = futures::join!(
-            check_seal_unchanged(bucket, slot, seal),
-            store_seal_copy(bucket, slot, seal),
-        );
-        if unchanged.is_err() {
+        if check_seal_unchanged(bucket, slot, seal).await.is_err() {
             return false;
         }
     }
     let (slot, seal) = (TideId { term: at.term, tide: next }, Seal { successor: term });
-    if put_slot(bucket, slot.key(), seal.encode(slot.key())).await != PutOutcome::Ours {
+    if !claim_slot(bucket, slot, seal.encode(slot.key()), || ()).await {
         return false;
     }
-    // If this process was paused, the slot may have been filled and then swept or lost. The seal is
+    // If this process was paused, the slot may have been filled and then swept. The seal is
     // then false. The new term's first slot has the same number as the sealed one. So examining it
     // reads the manifest after the seal, and gives `Covered` if the seal may be false (rule L6).
-    let (first_slot, ()) = futures::join!(
-        examine_free_slot(bucket, &at.header, term),
-        store_seal_copy(bucket, slot, seal),
-    );
+    let first_slot = examine_free_slot(bucket, &at.header, term).await;
     matches!(first_slot, Ok(FreeSlot::End))
 }
 
 /// Fails with [`Error::Diverged`] if a slot after the snapshot, in which the chain of `last` has a
-/// tide, was sealed. The seal is first put back, so that a process which starts again follows it.
+/// tide, now holds a seal. The bucket was then rolled back, and another chain begins there.
 ///
-/// A seal stops a paused gatherer only while the seal is in its slot. If the bucket loses the seal,
-/// a late PUT can store a tide there, and the tides fork. The seal's copy still shows that the seal
-/// came first, so the chain through the seal wins.
-///
-/// This is the only check of the tides that needs LIST, so nothing waits for it.
+/// The copies only say which slots to read. This needs LIST, so nothing waits for it.
 pub(super) async fn check_not_fenced(bucket: &Bucket, last: &TideHeader) -> Result<()> {
     let folded = bucket.known_manifest().map_or(0, |(known, _)| known.header.tide);
-    let before = ObjectKey::SealCopy(folded, Nonce(u64::MAX));
-    for copy in bucket.list_after(Prefix::Copies, before, MAX_LISTED_COPIES).await? {
-        let ObjectKey::SealCopy(tide, term) = copy.key else { break };
-        let (slot, key) = (TideId { term, tide }, ObjectKey::Tide(term, tide));
-        // A seal in a slot that the snapshot covers may be false.
-        if !last.descends_from(slot) || bucket.manifest().await?.value.header.tide >= tide {
-            continue;
+    let after = folded.max(last.tide.saturating_sub(MAX_SEARCHED_TIDES));
+    let before = ObjectKey::TideCopy(after, Nonce(u64::MAX));
+    let limit = last.tide.saturating_sub(after) + MAX_OTHER_COPIES;
+    for copy in bucket.list_after(Prefix::Copies, before, limit as usize).await? {
+        let ObjectKey::TideCopy(tide, term) = copy.key else { continue };
+        let slot = TideId { term, tide };
+        // A seal in a slot that the snapshot covers may be false, so the manifest is read last.
+        if may_be_seal(copy.size)
+            && last.descends_from(slot)
+            && let Some(Slot::Sealed(_)) = read_slot::<Tide>(bucket, slot.key()).await?
+            && bucket.manifest().await?.value.header.tide < tide
+        {
+            return Err(Error::Diverged(format!("a seal has replaced the tide {}", slot.key())));
         }
-        let Some((seal, bytes)) = read_seal_copy(bucket, slot).await? else { continue };
-        // A term that stored no tide has no history that must be kept.
-        let mut after_seal = pin!(tides_from(bucket, TideId { term: seal.successor, tide }));
-        if after_seal.try_next().await?.is_none() {
-            continue;
-        }
-        if let Some(Slot::Filled(_)) = read_slot::<Tide>(bucket, key).await? {
-            Error::lost(key).raise_alarm();
-            bucket.put(key, bytes).await?;
-        }
-        let why = format!("the tide {key} was stored after its term was sealed");
-        return Err(Error::Diverged(why));
     }
     Ok(())
 }
@@ -216,32 +194,35 @@ mod tests {
         assert!(bucket.check_not_halted().is_err());
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn a_late_tide_in_the_slot_of_a_lost_seal_is_not_continued() {
-        let store = Arc::new(InMemory::new());
-        let [on_fork, bucket] = [1, 2].map(|seed| Bucket::new(store.clone(), Env::system(seed)));
+    #[tokio::test]
+    async fn a_seal_shows_another_chain_only_if_it_is_in_the_slot() {
+        let bucket = Bucket::new(Arc::new(InMemory::new()), Env::system(0));
         crate::init(&bucket, Settings::default()).await.unwrap();
         let first = bucket.manifest().await.unwrap().value.header.clone();
-        on_fork.manifest().await.unwrap();
-        let (old_term, new_term) = (Nonce(1), Nonce(2));
-        let shared = store_next(&bucket, &first, old_term).await;
-        let after_seal = store_next(&bucket, &shared, new_term).await;
-        let newest = store_next(&bucket, &after_seal, new_term).await;
-        let late = store_next(&bucket, &shared, old_term).await;
-        store_seal_copy(&bucket, late.id(), Seal { successor: new_term }).await;
+        let second = store_next(&bucket, &first, Nonce(1)).await;
+        let last = store_next(&bucket, &second, Nonce(1)).await;
+        let seal = Seal { successor: Nonce(2) }.encode(second.id().key());
 
-        check_not_fenced(&bucket, &newest).await.unwrap();
-        assert!(matches!(examine_free_slot(&bucket, &newest, new_term).await, Ok(FreeSlot::End)));
-        let mut reader = crate::log::TideReader::new(on_fork.clone(), Arc::new(late.clone()));
-        let _reading = on_fork.env().spawn(async move {
-            loop {
-                reader.next().await;
-            }
-        });
-        let halted =
-            tokio::time::timeout(std::time::Duration::from_secs(1), on_fork.halted()).await;
-        assert!(matches!(halted, Ok(Error::Diverged(_))), "{halted:?}");
-        let slot = read_slot::<Tide>(&bucket, late.id().key()).await.unwrap();
-        assert!(matches!(slot, Some(Slot::Sealed(seal)) if seal.successor == new_term));
+        bucket.put(second.id().copy_key(), seal.clone()).await.unwrap();
+        check_not_fenced(&bucket, &last).await.unwrap();
+        bucket.put(second.id().key(), seal).await.unwrap();
+        assert!(matches!(check_not_fenced(&bucket, &last).await, Err(Error::Diverged(_))));
+    }
+
+    #[tokio::test]
+    async fn a_lost_slot_gets_the_same_bytes_again_and_a_damaged_copy_blocks_nobody() {
+        let bucket = Bucket::new(Arc::new(InMemory::new()), Env::system(0));
+        crate::init(&bucket, Settings::default()).await.unwrap();
+        let slot = TideId { term: Nonce(1), tide: 2 };
+        let [first, second] = [2, 3].map(|term| Seal { successor: Nonce(term) }.encode(slot.key()));
+        assert!(claim_slot(&bucket, slot, first.clone(), || ()).await);
+        bucket.delete(&[slot.key()]).await.unwrap();
+        assert!(!claim_slot(&bucket, slot, second.clone(), || ()).await);
+        assert_eq!(bucket.get(slot.key()).await.unwrap(), Some(first));
+
+        bucket.put(slot.copy_key(), "damaged".into()).await.unwrap();
+        assert!(!claim_slot(&bucket, slot, second.clone(), || ()).await);
+        bucket.delete(&[slot.key()]).await.unwrap();
+        assert!(claim_slot(&bucket, slot, second, || ()).await);
     }
 }

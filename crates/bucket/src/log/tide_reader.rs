@@ -52,7 +52,7 @@ const FRESHNESS_MARGIN: Duration = Duration::from_millis(150);
 const MIN_PROBE_AHEAD_INTERVAL: Duration = Duration::from_millis(290);
 /// A throttled store may take this many tides at once, which have waited for it.
 const LATE_TIDES: u64 = 4;
-/// While no tide comes, the search for a lost seal starts again this often.
+/// While no tide comes, the search for a seal from after a rollback starts again this often.
 const FENCE_CHECK_INTERVAL: Duration = Duration::from_secs(4);
 
 /// What a [`TideReader`] returns.
@@ -463,7 +463,7 @@ impl TideReader {
         may_start
     }
 
-    /// Starts a search for a seal that the bucket has lost or replaced, unless one began recently.
+    /// Starts a search for a seal that a rollback has undone or let in, unless one began recently.
     fn start_fence_check(&mut self) {
         self.fence_check.take_if(|(began, _)| began.elapsed() > FENCE_CHECK_INTERVAL);
         let bucket = self.bucket.in_background();

@@ -55,13 +55,10 @@ impl<'a> SweepRules<'a> {
             ObjectKey::Segment(_) => Verdict::Garbage,
             ObjectKey::Tide(_, tide) if may_be_seal || tide > header.tide => Verdict::Needed,
             ObjectKey::Tide(..) => Verdict::Superseded,
-            ObjectKey::TideCopy(tide, _) | ObjectKey::SealCopy(tide, _) if tide > header.tide => {
-                Verdict::Needed
-            }
+            // If the bucket loses a seal, only its copy keeps the paused gatherer out of the slot.
+            ObjectKey::TideCopy(tide, _) if may_be_seal || tide > header.tide => Verdict::Needed,
             ObjectKey::ManifestCopy(copied) if copied >= *generation => Verdict::Needed,
-            ObjectKey::TideCopy(..) | ObjectKey::SealCopy(..) | ObjectKey::ManifestCopy(_) => {
-                Verdict::Garbage
-            }
+            ObjectKey::TideCopy(..) | ObjectKey::ManifestCopy(_) => Verdict::Garbage,
             ObjectKey::Heartbeat(tide, _) if tide > header.tide => Verdict::Needed,
             ObjectKey::FalseTakeovers(caught_up) if caught_up >= header.caught_up => {
                 Verdict::Needed
@@ -138,6 +135,7 @@ mod tests {
         let manifest = |generation| verdict(ObjectKey::ManifestCopy(generation), DATA);
         assert_eq!([tide(100), manifest(6)], [Garbage; 2]);
         assert_eq!([tide(101), manifest(7), manifest(8)], [Needed; 3]);
+        assert_eq!(verdict(ObjectKey::TideCopy(3, Nonce(9)), SEAL), Needed);
     }
 
     #[test]

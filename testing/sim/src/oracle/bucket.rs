@@ -309,6 +309,10 @@ impl Oracle {
                 Some(TideSlot::Sealed(seal)) => (self.terms.contains(&seal.successor), false),
                 None => (false, false),
             },
+            ObjectKey::TideCopy(tide, term) => {
+                let slot = self.tide_slots.get(&ObjectKey::Tide(term, tide));
+                (false, tide <= header.tide && matches!(slot, Some(TideSlot::Filled(..))))
+            }
             ObjectKey::File(_) => (self.manifest().files().any(|file| file.key() == key), false),
             _ => (key == ObjectKey::Manifest, false),
         };

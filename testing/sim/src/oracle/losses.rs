@@ -35,6 +35,8 @@ use crate::store::Objects;
 pub(super) struct Losses {
     /// The objects that are lost, and have not been stored again.
     pub missing: BTreeSet<ObjectKey>,
+    /// The slots of the tides whose copies have ever been lost.
+    lost_copies: BTreeSet<ObjectKey>,
     /// Every lost slot of a log, and when it was filled again.
     holes: BTreeMap<Position, Option<Instant>>,
     /// Who has found which slot free, and whether a later segment attested it at the last such
@@ -69,6 +71,9 @@ impl Oracle {
             && !self.newest_tide().vector.includes(at)
         {
             self.losses.holes.insert(at, None);
+        }
+        if let ObjectKey::TideCopy(tide, term) = key {
+            self.losses.lost_copies.insert(ObjectKey::Tide(term, tide));
         }
         self.losses.manifest_was_lost |= key == ObjectKey::Manifest;
         self.damage_done = true;
@@ -126,23 +131,17 @@ impl Oracle {
 
     /// Whether the rest of the bucket holds a copy of `key`, or shows that it was stored.
     pub fn is_attested(&self, key: ObjectKey, objects: &Objects) -> bool {
-        let has_copy = |term, tide| objects.contains(ObjectKey::TideCopy(tide, term));
-        match (key, self.tide_slots.get(&key)) {
-            (ObjectKey::Segment(at), _) => {
+        match key {
+            ObjectKey::Segment(at) => {
                 let log = self.logs.get(&at.log);
                 self.newest_tide().vector.includes(at)
                     || log.is_some_and(|log| log.acknowledged >= at.seq)
             }
-            (ObjectKey::Tide(_, tide), _) if tide <= self.manifest().header.tide => true,
-            (ObjectKey::Tide(term, tide), Some(TideSlot::Sealed(_))) => {
-                // A seal that leads to a tide must have a copy, unless that was lost too.
-                let is_copy_lost = self.losses.missing.contains(&ObjectKey::SealCopy(tide, term));
-                self.tide(tide).is_some() && !is_copy_lost
+            ObjectKey::Tide(..) => !self.losses.lost_copies.contains(&key),
+            ObjectKey::TideCopy(tide, term) => {
+                !self.losses.missing.contains(&ObjectKey::Tide(term, tide))
             }
-            (ObjectKey::Tide(term, tide), _) => {
-                self.tide(tide).is_some_and(|it| it.header.term == term) && has_copy(term, tide)
-            }
-            (ObjectKey::Manifest, _) => {
+            ObjectKey::Manifest => {
                 let is_copy = |key: &ObjectKey| matches!(key, ObjectKey::ManifestCopy(_));
                 let newest_lost = self.losses.missing.iter().copied().filter(is_copy).max();
                 objects.keys().into_iter().filter(is_copy).max() > newest_lost
@@ -151,12 +150,19 @@ impl Oracle {
         }
     }
 
-    /// Whether the bucket proves that `key` was stored. A tide's own copy does not: its gatherer
+    /// Whether the bucket proves that `key` was stored. A slot's own copy does not: its writer
     /// may have died between the two PUTs.
     pub fn is_proven(&self, key: ObjectKey, objects: &Objects) -> bool {
         match self.tide_slots.get(&key) {
             Some(TideSlot::Filled(..)) => self.is_attested_by_later_copy(key, objects),
-            _ => self.is_attested(key, objects),
+            Some(TideSlot::Sealed(seal)) => {
+                let leads_to_tide =
+                    matches!(key, ObjectKey::Tide(_, it) if self.tide(it).is_some());
+                leads_to_tide
+                    && self.terms.contains(&seal.successor)
+                    && self.is_attested(key, objects)
+            }
+            None => self.is_attested(key, objects),
         }
     }
 
@@ -175,11 +181,17 @@ impl Oracle {
             .is_some_and(|log| log.has_live_owner() && !log.sealed && log.replaced.is_none())
     }
 
-    /// Whether `sender` is about to fork the tides at the lost slot `key`, and was already running
-    /// when that slot was free.
-    pub fn is_contested_loss(&self, key: ObjectKey, bytes: &Bytes, sender: &Process) -> bool {
+    /// Whether `sender` is about to fork the tides at the slot `key`, which was lost *with its
+    /// copy*, and was already running when that slot was free.
+    pub fn is_contested_double_loss(
+        &self,
+        key: ObjectKey,
+        bytes: &Bytes,
+        sender: &Process,
+    ) -> bool {
         let ObjectKey::Tide(_, tide) = key else { return false };
         self.losses.missing.contains(&key)
+            && self.losses.lost_copies.contains(&key)
             && self.tide(tide).is_some_and(|tide| sender.started <= tide.stored)
             && self.would_fork(key, bytes)
     }

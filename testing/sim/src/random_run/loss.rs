@@ -1,7 +1,7 @@
 //! Random runs in which the bucket loses objects.
 //!
-//! One loss is overcome before the next is drawn, since two can destroy each other's evidence. A
-//! tide, a term's seal or the manifest is lost only once a copy has been stored that shows it.
+//! One loss is overcome before the next is drawn, since two can destroy each other's evidence. The
+//! manifest is lost only once it has a copy. Only `TideAndCopy` takes both objects of a slot.
 
 use std::time::Duration;
 
@@ -111,7 +111,11 @@ impl Target {
             (Self::TideAndCopy, ObjectKey::Tide(_, tide)) => {
                 is_recent(tide) && world.is_attested_by_later_copy(key)
             }
-            (_, ObjectKey::Tide(..) | ObjectKey::Manifest) if !world.is_attested(key) => false,
+            (_, ObjectKey::Tide(..) | ObjectKey::TideCopy(..) | ObjectKey::Manifest)
+                if !world.is_attested(key) =>
+            {
+                false
+            }
             (Self::RecentTide, ObjectKey::Tide(_, tide)) => is_recent(tide),
             (Self::TermSeal, ObjectKey::Tide(_, tide)) => is_recent(tide) && world.is_seal(key),
             (Self::LogSeal, ObjectKey::Segment(_)) => world.is_seal(key),

@@ -35,12 +35,13 @@ impl Network {
         self.oracle.lock().lost(key);
     }
 
-    /// Undoes the loss of a slot of the tides, if `sender` may still be competing for that slot.
+    /// Undoes the loss of a slot of the tides whose copy was lost too, if `sender` may still be
+    /// competing for that slot.
     ///
-    /// The slot's contents are all that stops a rival who decided long ago to write there. No
-    /// protocol survives losing them at that moment, so the simulator does not inject that fault.
+    /// Those two objects are all that stops a rival who decided long ago to write there. No
+    /// protocol survives losing both at that moment, so the simulator does not inject that fault.
     pub(super) fn spare_contested_slot(&self, key: ObjectKey, bytes: &Bytes, sender: &Process) {
-        if self.oracle.lock().is_contested_loss(key, bytes, sender) {
+        if self.oracle.lock().is_contested_double_loss(key, bytes, sender) {
             self.put_back(key);
         }
     }

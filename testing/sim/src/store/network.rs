@@ -150,7 +150,8 @@ impl Network {
         let was_filled = self.oracle.check(|oracle| oracle.deleted(key));
         if was_filled == Some(true) && self.rng.chance(false_seal) {
             let successor = Nonce(self.rng.bits());
-            let seal = if let ObjectKey::Tide(..) = key { Seal { successor } } else { Seal::FINAL };
+            let seal =
+                if let ObjectKey::Segment(_) = key { Seal::FINAL } else { Seal { successor } };
             self.land(&self.carrier, &Request::seal(key, seal));
         }
     }

@@ -33,7 +33,7 @@ impl Request {
 
     /// Whether the request tries to end a log.
     pub fn is_seal(&self) -> bool {
-        matches!(self, Self::Put { key, bytes, .. } if Seal::decode(*key, bytes).is_ok())
+        matches!(self, Self::Put { key, bytes, .. } if Seal::decode(original(*key), bytes).is_ok())
     }
 
     pub(super) fn body_size(&self) -> usize {
@@ -41,8 +41,13 @@ impl Request {
     }
 
     pub(crate) fn seal(key: ObjectKey, seal: Seal) -> Self {
-        Self::Put { key, bytes: seal.encode(key), mode: PutMode::Create }
+        Self::Put { key, bytes: seal.encode(original(key)), mode: PutMode::Create }
     }
+}
+
+/// The key against which the bytes at `key` are checked.
+fn original(key: ObjectKey) -> ObjectKey {
+    if let ObjectKey::TideCopy(tide, term) = key { ObjectKey::Tide(term, tide) } else { key }
 }
 
 impl fmt::Display for Request {
@@ -146,7 +151,7 @@ impl Objects {
     }
 
     pub fn is_seal(&self, key: ObjectKey) -> bool {
-        self.0.get(&key).is_some_and(|object| Seal::decode(key, &object.bytes).is_ok())
+        self.0.get(&key).is_some_and(|object| Seal::decode(original(key), &object.bytes).is_ok())
     }
 
     /// Whether `request` is a GET whose answer would carry an object's bytes.

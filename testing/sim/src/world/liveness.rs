@@ -201,7 +201,7 @@ impl World {
         match key {
             ObjectKey::Manifest => true,
             ObjectKey::File(_) => oracle.manifest().files().any(|file| file.key() == key),
-            ObjectKey::Tide(..) => is_seal,
+            ObjectKey::Tide(..) | ObjectKey::TideCopy(..) => is_seal,
             ObjectKey::Segment(position) => is_seal && oracle.may_leave_seal(position),
             _ => false,
         }

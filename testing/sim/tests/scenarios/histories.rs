@@ -7,7 +7,8 @@ use tidemark_sim::{Cut, Node, Plan, Promise, Request, Violation, Workload, World
 use tokio::time::sleep;
 
 use crate::{
-    all_ready, gatherer, key, millis, regions, run_scenario, secs, set, short_timers, shows,
+    all_ready, gatherer, key, millis, regions, run_scenario, seals_term, secs, set, short_timers,
+    shows,
 };
 
 async fn outdated_processes_stop(world: &World) -> Result<(), Violation> {
@@ -118,9 +119,7 @@ fn a_replica_that_waits_behind_a_seal_which_was_rolled_back_stops() {
         [first, us_east, sydney].into_iter().for_each(Node::kill);
         sleep(millis(200)).await;
         let backup = world.back_up();
-        let copies_seal =
-            |it: &Request| matches!(it, Request::Put { key: ObjectKey::SealCopy(..), .. });
-        second.pause_at(false, copies_seal).await;
+        second.pause_at(true, seals_term).await;
         sleep(secs(1)).await;
         // It has followed the seal. The first tides after that are undone, and later ones are not.
         london.pause();

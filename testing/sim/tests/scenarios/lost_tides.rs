@@ -7,7 +7,8 @@ use tidemark_sim::{Damage, Node, Plan, Request, Violation, Workload, World};
 use tokio::time::sleep;
 
 use crate::{
-    all_ready, expect, gatherer, key, millis, regions, run_scenario, secs, set, short_timers, shows,
+    all_ready, expect, gatherer, key, millis, regions, run_scenario, seals_term, secs, set,
+    short_timers, shows,
 };
 
 /// No new snapshot covers the lost tide within the scenario.
@@ -220,7 +221,6 @@ fn a_seal_that_has_grown_is_not_replaced_by_the_tide_that_it_kept_out() {
         sleep(secs(1)).await;
         world.nodes().for_each(Node::kill);
         let last = *world.newest_tide().lineage.last().unwrap();
-        assert!(world.objects().contains(&ObjectKey::TideCopy(last.tide + 1, last.term)));
         let seal = ObjectKey::Tide(last.term, last.tide + 1);
         world.damage(seal, Damage::ZeroedBlock);
 
@@ -238,9 +238,7 @@ fn the_seal_before_a_term_without_tides_is_put_back() {
         let (first, old_term) = (gatherer(world), world.newest_tide().term);
         let second = world.compactors.iter().find(|it| it.name() != first.name()).unwrap();
         first.kill();
-        second
-            .pause_at(false, |it| matches!(it, Request::Put { key: ObjectKey::SealCopy(..), .. }))
-            .await;
+        second.pause_at(true, seals_term).await;
         second.kill();
         let has_gatherer = || world.newest_tide().term != old_term;
         expect(world, secs(10), "a replica gathers", has_gatherer).await?;
@@ -280,9 +278,7 @@ fn verify_names_the_lost_seal_of_an_old_term_without_tides() {
         let (first, old_term) = (gatherer(world), world.newest_tide().term);
         let second = world.compactors.iter().find(|it| it.name() != first.name()).unwrap();
         first.kill();
-        second
-            .pause_at(false, |it| matches!(it, Request::Put { key: ObjectKey::SealCopy(..), .. }))
-            .await;
+        second.pause_at(true, seals_term).await;
         let has_gatherer = || world.newest_tide().term != old_term;
         expect(world, secs(10), "a replica gathers", has_gatherer).await?;
         let slot = world.newest_tide().lineage.last().unwrap().tide + 1;
@@ -300,5 +296,111 @@ fn verify_names_the_lost_seal_of_an_old_term_without_tides() {
         world.repair().await.unwrap();
         assert!(world.is_seal(seal));
         world.quiesce().await
+    });
+}
+
+#[test]
+fn a_gatherer_that_resumes_at_a_lost_seal_does_not_fork_the_history() {
+    // In the second case the snapshot has passed the seal, and the copies around it are swept.
+    for (plan, paused_for) in [(rare_snapshots(), secs(1)), (short_timers(), secs(15))] {
+        run_scenario(plan, async |world| {
+            all_ready(world).await?;
+            let (old_gatherer, old_term) = (gatherer(world), world.newest_tide().term);
+            let puts_tide = |it: &Request| {
+                matches!(
+                    it,
+                    Request::Put { key: ObjectKey::Tide(..) | ObjectKey::TideCopy(..), .. }
+                )
+            };
+            old_gatherer.pause_at(false, puts_tide).await;
+            let is_replaced = || world.newest_tide().term != old_term;
+            expect(world, secs(6), "a standby gathers", is_replaced).await?;
+            let last = *world.newest_tide().lineage.last().unwrap();
+            let seal = ObjectKey::Tide(last.term, last.tide + 1);
+            sleep(paused_for).await;
+            world.lose(seal);
+
+            old_gatherer.resume();
+            sleep(secs(3)).await;
+            assert!(world.is_seal(seal));
+            world.converge().await
+        });
+    }
+}
+
+#[test]
+fn a_standby_that_resumes_at_a_lost_tide_does_not_seal_it() {
+    run_scenario(rare_snapshots(), async |world| {
+        all_ready(world).await?;
+        let first = gatherer(world);
+        let second = world.compactors.iter().find(|it| it.name() != first.name()).unwrap();
+        first.pause();
+        second.pause_at(false, Request::is_seal).await;
+        let last = world.newest_tide();
+        let slot = ObjectKey::Tide(last.term, last.tide + 1);
+        first.resume();
+        applied_tide(world).await?;
+        world.lose(slot);
+
+        second.resume();
+        sleep(secs(3)).await;
+        assert!(world.objects().contains(&slot) && !world.is_seal(slot));
+        world.converge().await
+    });
+}
+
+#[test]
+fn no_tide_counts_before_it_has_a_copy() {
+    run_scenario(Plan { compactors: 1, ..rare_snapshots() }, async |world| {
+        all_ready(world).await?;
+        world.compactors[0]
+            .lose_requests(|it| matches!(it, Request::Put { key: ObjectKey::TideCopy(..), .. }));
+        applied_tide(world).await.ok();
+        world.nodes().for_each(Node::kill);
+        sleep(secs(1)).await;
+        world.lose(world.newest_tide().id().key());
+
+        world.heal();
+        world.converge().await
+    });
+}
+
+#[test]
+fn a_standby_that_dies_between_its_seals_two_puts_causes_no_alarm() {
+    run_scenario(rare_snapshots(), async |world| {
+        all_ready(world).await?;
+        let (first, old_term) = (gatherer(world), world.newest_tide().term);
+        let second = world.compactors.iter().find(|it| it.name() != first.name()).unwrap();
+        first.kill();
+        second.pause_at(false, seals_term).await;
+        second.kill();
+        assert_eq!(world.verify().await.unwrap(), []);
+        let has_gatherer = || world.newest_tide().term != old_term;
+        expect(world, secs(10), "a replica gathers", has_gatherer).await?;
+        world.converge().await
+    });
+}
+
+#[test]
+fn a_standby_that_wins_a_lost_copy_has_not_won_the_slot() {
+    run_scenario(rare_snapshots(), async |world| {
+        all_ready(world).await?;
+        let first = gatherer(world);
+        let second = world.compactors.iter().find(|it| it.name() != first.name()).unwrap();
+        first.pause();
+        second.pause_at(false, Request::is_seal).await;
+        let last = world.newest_tide();
+        let copy = ObjectKey::TideCopy(last.tide + 1, last.term);
+        first.resume();
+        applied_tide(world).await?;
+        world.lose(copy);
+
+        second.resume();
+        sleep(secs(3)).await;
+        assert!(world.is_seal(copy));
+        // No reader, and no compactor, takes that copy for the end of the term.
+        first.kill();
+        world.converge().await?;
+        world.is_intact().await
     });
 }

@@ -134,3 +134,9 @@ fn regions(world: &World) -> &[Node; 3] {
 fn gatherer(world: &World) -> &Node {
     world.nodes().find(|node| node.name() == world.newest_tide().gatherer.name).unwrap()
 }
+
+/// Whether `request` puts a seal in a slot of the tides, and not in that slot's copy.
+fn seals_term(request: &tidemark_sim::Request) -> bool {
+    use tidemark_bucket::ObjectKey::Tide;
+    request.is_seal() && matches!(request, tidemark_sim::Request::Put { key: Tide(..), .. })
+}

@@ -31,6 +31,11 @@ impl PoolClass {
             // Requests to Google Cloud Storage escape the slashes in an object's name.
             path = path.replace("%2F", "/").into();
         }
+        // Each tide waits for the PUT of its copy.
+        let is_copy = path.rsplit('/').next().is_some_and(|name| name.starts_with("tide-"));
+        if is_copy && request.method() == http::Method::PUT {
+            return Self::Tide;
+        }
         let mut folders = path.rsplit('/').skip(3);
         match (folders.next(), folders.next()) {
             (Some("logs"), _) => Self::Segment,
