@@ -40,14 +40,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use tidemark_bucket::format::{Role, SendTiming, TideId};
+use tidemark_bucket::format::{Role, SendTiming, Slot, Tide, TideId, invariants};
 use tidemark_bucket::log::{FreeSlot, Progress, examine_free_slot, seal_term, store_from_copies};
 use tidemark_bucket::timing::{
     COMPACTOR_HEAD_START, COMPACTOR_TAKEOVER_TIMEOUT, HEARTBEAT_TIDE_INTERVAL, MAX_FRESH_AGE,
     MAX_TAKEOVER_STAGGER, MIN_REPLICA_SILENCE, MIN_TIDE_GAP, REPLICA_TAKEOVER_TIMEOUT,
 };
 use tidemark_bucket::{Bucket, Nonce, ObjectKey};
-use tidemark_crdt::TideNo;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tracing::Instrument;
@@ -70,8 +69,6 @@ const STAGGER_PER_LOG: Duration = Duration::from_millis(50);
 const MIN_TAKEOVER_STAGGER: Duration = Duration::from_millis(500);
 /// Hundreds of replicas may be reading the gatherer's heartbeats, so each does it less often.
 const REPLICA_POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// The time for this process to read the tides that it has just stored from their copies.
-const READ_BACK_TIMEOUT: Duration = Duration::from_secs(3);
 /// How often a compactor repeats its request that a gathering replica step down.
 const HANDOVER_REQUEST_INTERVAL: Duration = Duration::from_secs(2);
 /// The most that a replica's distance adds to its [stagger](Standby::stagger).
@@ -378,14 +375,15 @@ impl Standby {
             match found {
                 FreeSlot::End => return Some(at),
                 // These slots have copies, so nothing else may be put in them.
-                FreeSlot::Unconfirmed(tides) => {
-                    let filled = store_from_copies(&self.bucket, &tides).await.ok()?;
-                    // The term ends at the first tide that has no intact copy and is in no slot.
-                    let slots = tides.iter().zip(filled).zip(at.header.tide + 1..);
-                    let stored =
-                        slots.take_while(|&((id, filled), tide)| filled && id.tide == tide);
-                    let Some((_, last)) = stored.last() else { return Some(at) };
-                    at = self.read_back(&at, last).await?;
+                FreeSlot::Unconfirmed(slots) => {
+                    let held = store_from_copies(&self.bucket, &slots).await.ok()?;
+                    let first = at.header.tide + 1;
+                    at = pass_tides(at, slots.iter().zip(held))?;
+                    // Later copies may show that the bucket has lost the slot between.
+                    let passed = (at.header.tide + 1 - first) as usize;
+                    if passed == 0 || passed == slots.len() {
+                        return Some(at);
+                    }
                 }
                 // The term has continued, or this process is behind. Its tide reader will go on.
                 FreeSlot::Filled | FreeSlot::Restored | FreeSlot::Covered(_) => return None,
@@ -393,22 +391,6 @@ impl Standby {
                 FreeSlot::Lost => return None,
             }
         }
-    }
-
-    /// Waits until the tide reader has gone from `before` to the tide `last`, and has found a free
-    /// slot again. Returns its progress then, unless that shows a live gatherer.
-    async fn read_back(&self, before: &Progress, last: TideNo) -> Option<Progress> {
-        let mut progress = self.progress.clone();
-        // One of the copies may have been another standby's seal.
-        let is_at_end = |now: &Progress| {
-            now.term != before.term || now.header.tide >= last && now.silence.is_some()
-        };
-        let now =
-            timeout(READ_BACK_TIMEOUT, progress.wait_for(is_at_end)).await.ok()?.ok()?.clone();
-        // Later tides may have been waiting behind the free slot. Only one that was cut after that
-        // slot was filled shows that the gatherer is alive.
-        let is_silent = now.term == before.term && now.header.acknowledged <= before.header.tide;
-        is_silent.then_some(now)
     }
 
     /// Step 5: runs `term`, whose seal has been shown to be true, until it ends.
@@ -438,6 +420,27 @@ impl Standby {
         self.active.store(active, Ordering::Relaxed);
         metrics::gauge!("tidemark_gathering").set(f64::from(active));
     }
+}
+
+/// Moves `at` over the tides that follow it without a gap in these `slots`. Returns `None` if the
+/// term is sealed there, or its gatherer is alive.
+fn pass_tides<'a>(
+    mut at: Progress,
+    slots: impl Iterator<Item = (&'a TideId, Option<Slot<Tide>>)>,
+) -> Option<Progress> {
+    let silent_after = at.header.tide;
+    for (id, held) in slots {
+        let Some(held) = held.filter(|_| id.tide == at.header.tide + 1) else { break };
+        let Slot::Filled(Tide { header, announcements, .. }) = held else { return None };
+        invariants::check_monotonic(&at.header, &header).ok()?;
+        // Only a tide that was cut after the free slot was filled shows that the gatherer is alive.
+        if header.acknowledged > silent_after {
+            return None;
+        }
+        let send_timing = announcements.send_timing;
+        at = Progress { header, send_timing, sealed_term: None, ..at };
+    }
+    Some(at)
 }
 
 /// The timing of a takeover. Safety depends on none of it.

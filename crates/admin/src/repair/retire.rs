@@ -145,7 +145,7 @@ async fn seal_unless_lost(bucket: &Bucket, walk: &Walk) -> Result<()> {
     match examine_free_slot(bucket, &walk.head, slot.term).await? {
         FreeSlot::End => {}
         FreeSlot::Unconfirmed(tides) => {
-            if store_from_copies(bucket, &tides).await?[0] {
+            if store_from_copies(bucket, &tides).await?[0].is_some() {
                 return Ok(());
             }
         }

@@ -107,17 +107,23 @@ pub async fn read_confirmed<T>(
     Err(Error::Unreachable(format!("{key} has different bytes each time that it is read")))
 }
 
-/// Stores the copies of `tides` in those of their slots that are free, and says of each slot
-/// whether it is filled now. A process whose own PUTs are only slow will find its own bytes there.
-pub async fn store_from_copies(bucket: &Bucket, tides: &[TideId]) -> Result<Vec<bool>> {
+/// Stores the copies of `slots` in those that are free, and returns what each holds now, if that is
+/// intact. A process whose own PUTs are only slow will find its own bytes there.
+pub async fn store_from_copies(
+    bucket: &Bucket,
+    slots: &[TideId],
+) -> Result<Vec<Option<Slot<Tide>>>> {
     let bucket = &bucket.persistent();
     let store = |&id: &TideId| async move {
-        match futures::try_join!(bucket.head(id.key()), read_copy(bucket, id))? {
-            (None, Some((_, bytes))) => bucket.create_or_get(id.key(), &bytes).await.map(|_| true),
-            (size, _) => Ok(size.is_some()),
+        let decode = |bytes| Slot::<Tide>::decode(id.key(), bytes);
+        match futures::try_join!(read_intact(bucket, id.key(), decode), read_copy(bucket, id))? {
+            (None, Some((_, bytes))) => {
+                Ok(decode(bucket.create_or_get(id.key(), &bytes).await?).ok())
+            }
+            (held, _) => Ok(held.map(|(held, _)| held)),
         }
     };
-    try_join_all(tides.iter().map(store)).await
+    try_join_all(slots.iter().map(store)).await
 }
 
 /// Puts a copy into `slot`, which is known to have been filled, if it is missing or damaged now.

@@ -78,9 +78,17 @@ pub async fn examine_free_slot(
     last: &TideHeader,
     term: Nonce,
 ) -> Result<FreeSlot> {
-    let bucket = &bucket.persistent();
-    let check = FreeSlotCheck { bucket, last, slot: TideId { term, tide: last.tide + 1 } };
-    check.run().await.inspect_err(|error| bucket.halt_if_fatal(error))
+    FreeSlotCheck::new(&bucket.persistent(), last, term).run(EVIDENCE_WINDOW).await
+}
+
+/// As [`examine_free_slot`], for a reader that will not seal the slot. It does not look for later
+/// copies, which nearly every gatherer leaves when it dies.
+pub(super) async fn examine_as_reader(
+    bucket: &Bucket,
+    last: &TideHeader,
+    term: Nonce,
+) -> Result<FreeSlot> {
+    FreeSlotCheck::new(&bucket.persistent(), last, term).run(0).await
 }
 
 /// Puts the copy into the damaged `slot`, unless the later slots contradict that copy.
@@ -115,8 +123,17 @@ struct FreeSlotCheck<'a> {
     slot: TideId,
 }
 
-impl FreeSlotCheck<'_> {
-    async fn run(&self) -> Result<FreeSlot> {
+impl<'a> FreeSlotCheck<'a> {
+    fn new(bucket: &'a Bucket, last: &'a TideHeader, term: Nonce) -> Self {
+        Self { bucket, last, slot: TideId { term, tide: last.tide + 1 } }
+    }
+
+    /// If the slot has a tide's copy, this also probes the copies of `later_copies` more slots.
+    async fn run(&self, later_copies: u64) -> Result<FreeSlot> {
+        self.examine(later_copies).await.inspect_err(|error| self.bucket.halt_if_fatal(error))
+    }
+
+    async fn examine(&self, later_copies: u64) -> Result<FreeSlot> {
         let Self { bucket, last, slot } = *self;
         let (mut later, copy, size_of_last, size, manifest) = futures::try_join!(
             later_slots(bucket, slot),
@@ -138,7 +155,7 @@ impl FreeSlotCheck<'_> {
         let examine_copies = async {
             let key_of = |tide| ObjectKey::TideCopy(tide, slot.term);
             // Any of the copies may be missing, and probing them one by one would delay a takeover.
-            let in_flight = (1..=EVIDENCE_WINDOW).filter(|_| has_tide_copy).collect();
+            let in_flight = (1..=later_copies).filter(|_| has_tide_copy).collect();
             let mut copies = LaterObjects::probe(bucket, key_of, slot.tide, in_flight).await?;
             Ok((copies.show_stored().await?, copies.found()))
         };

@@ -24,9 +24,9 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::cut_time::CutTimeBound;
-use super::holes::{check_same_chain, examine_damaged_slot};
+use super::holes::{check_same_chain, examine_as_reader, examine_damaged_slot};
 use super::seal::{check_not_fenced, check_seal_unchanged};
-use super::{Found, FreeSlot, Log, Tail, examine_free_slot, read_slot};
+use super::{Found, FreeSlot, Log, Tail, read_slot};
 use crate::format::{Manifest, Seal, SendTiming, Tide, TideHeader, TideId, invariants};
 use crate::timing::{
     MAX_FRESH_AGE, MAX_PROBE_INTERVAL, MIN_TIDE_RETENTION, TRUST_404_FOR, VERIFY_404_AFTER,
@@ -545,7 +545,7 @@ impl TideReader {
 async fn explain_free(bucket: Bucket, at: Progress, free_at: Instant) -> Result<ManifestCheck> {
     let Progress { header: last, term, send_timing, .. } = at;
     let (tide, slot) = (last.tide + 1, ObjectKey::Tide(term, last.tide + 1));
-    match examine_free_slot(&bucket.in_background(), &last, term).await? {
+    match examine_as_reader(&bucket.in_background(), &last, term).await? {
         FreeSlot::Filled if bucket.limits_reads() => {
             explain_filled(bucket, TideId { term, tide }, free_at, term, send_timing.gap_ms).await
         }
