@@ -8,6 +8,7 @@
 //! 3. Put a seal in the slot's copy and then in the slot, with create-if-absent. The seal names a
 //!    new, random term.
 //! 4. Check that the seal is true: a manifest that is read afterwards must not cover its slot.
+//!    Swap that manifest for itself, so that no swap from before a rollback can still succeed.
 //! 5. Gather in the new term, starting from the last tide's header.
 //!
 //! ```text

@@ -7,7 +7,7 @@ use tokio::time::Instant;
 
 use super::Fetched;
 use crate::error::{NO_BUCKET, twice_if_corrupt};
-use crate::format::{Manifest, invariants};
+use crate::format::{Manifest, TideId, invariants};
 use crate::{Backoff, Bucket, Error, ObjectKey, Prefix, Result, Versioned};
 
 const OPEN_BACKOFF: Backoff = Backoff::from_millis(500);
@@ -99,6 +99,24 @@ impl Bucket {
         let revision = self.swap(ObjectKey::Manifest, new.encode(), &old.revision).await?;
         let published = revision.map(|revision| Versioned { value: Arc::new(new), revision });
         Ok(published.inspect(|published| self.remember_manifest(published)))
+    }
+
+    /// Replaces the manifest with the same one in other bytes, so that every swap which has been
+    /// sent fails. Returns `false`, and does nothing, if the manifest covers the `first` tide of a
+    /// new term.
+    pub(crate) async fn mark_takeover(&self, first: TideId) -> Result<bool> {
+        // A swap that succeeds shows that this was still the manifest, so it need not be read.
+        let known = self.database.manifest.lock().as_ref().map(|(known, _)| known.clone());
+        let mut old = if let Some(known) = known { known } else { self.manifest().await? };
+        while old.value.header.tide < first.tide {
+            let bytes = old.value.encode_marked(first.term);
+            if let Some(revision) = self.swap(ObjectKey::Manifest, bytes, &old.revision).await? {
+                self.remember_manifest(&Versioned { revision, ..old });
+                return Ok(true);
+            }
+            old = self.persistent().manifest().await?;
+        }
+        Ok(false)
     }
 
     /// The manifest, once it is marked as [`Manifest::opened`]. Every replica and compactor

@@ -18,6 +18,8 @@ const RETENTION: u16 = 1;
 const DEADLINES: u16 = 3;
 /// The tag of the extension that holds [`Manifest::claim`].
 const CLAIM: u16 = 4;
+/// The tag of the extension that [`Manifest::encode_marked`] adds. Nothing reads it.
+const TAKEOVER: u16 = 5;
 
 /// What every process of a database agrees on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,7 +58,7 @@ pub struct Manifest {
     pub database: Nonce,
     /// The format features that are switched on. None is ever switched off.
     pub features: Features,
-    /// The manifest's version, which rises with every swap.
+    /// The manifest's version, which rises with every swap that changes its contents.
     pub generation: u64,
     /// The compactor's fencing token, which rises when a compactor takes over.
     pub epoch: u64,
@@ -151,7 +153,17 @@ impl Manifest {
 
     /// The object to store.
     pub fn encode(&self) -> Bytes {
+        self.encode_with(Extensions::new())
+    }
+
+    /// The same manifest in bytes that no other `term` stores, and so with another revision.
+    pub(crate) fn encode_marked(&self, term: Nonce) -> Bytes {
         let mut extensions = Extensions::new();
+        frame::put_extension(&mut extensions, TAKEOVER, &Some(term));
+        self.encode_with(extensions)
+    }
+
+    fn encode_with(&self, mut extensions: Extensions) -> Bytes {
         frame::put_extension(&mut extensions, RETENTION, &self.retention);
         frame::put_extension(&mut extensions, CLAIM, &self.claim);
         let deadlines: Vec<_> = self.files().map(|file| file.meta.earliest_deadline_ms).collect();

@@ -28,16 +28,26 @@ pub async fn claim_slot(
     bytes: Bytes,
     on_failure: impl Fn(),
 ) -> bool {
-    let winner = loop {
-        match claim_copy(bucket, slot, &bytes).await {
-            Ok(winner) => break winner,
+    let winner = settle_copy(bucket, slot, &bytes, &on_failure).await;
+    let is_ours = winner == bytes;
+    put_slot_reporting(bucket, slot.key(), winner, on_failure).await == PutOutcome::Ours && is_ours
+}
+
+/// As [`claim_copy`], and retries until it succeeds.
+pub(super) async fn settle_copy(
+    bucket: &Bucket,
+    slot: TideId,
+    bytes: &Bytes,
+    on_failure: impl Fn(),
+) -> Bytes {
+    loop {
+        match claim_copy(bucket, slot, bytes).await {
+            Ok(winner) => return winner,
             Err(error) => tracing::debug!(key = %slot.copy_key(), %error, "retrying a copy's PUT"),
         }
         on_failure();
         PUT_BACKOFF.wait(bucket.env()).await;
-    };
-    let is_ours = winner == bytes;
-    put_slot_reporting(bucket, slot.key(), winner, on_failure).await == PutOutcome::Ours && is_ours
+    }
 }
 
 /// Offers `bytes` as the copy of `slot`, and returns what the caller may then put in the slot.

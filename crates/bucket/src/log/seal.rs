@@ -17,7 +17,8 @@
 
 use tidemark_crdt::{LogId, Position, Seq};
 
-use super::{FreeSlot, Progress, claim_slot, examine_free_slot, read_slot};
+use super::copies::settle_copy;
+use super::{FreeSlot, Progress, PutOutcome, examine_free_slot, put_slot, read_slot};
 use crate::format::{Seal, Slot, Tide, TideHeader, TideId, invariants};
 use crate::{Backoff, Bucket, Error, Nonce, ObjectKey, Prefix, Result};
 
@@ -25,6 +26,9 @@ use crate::{Backoff, Bucket, Error, Nonce, ObjectKey, Prefix, Result};
 const MAX_SEARCHED_TIDES: u64 = 512;
 /// That listing has room for this many copies of tides that lost their slots.
 const MAX_OTHER_COPIES: u64 = 64;
+/// A seal whose term never begins costs another takeover, so the manifest's swap is repeated.
+const MAX_MARK_ATTEMPTS: usize = 4;
+const MARK_BACKOFF: Backoff = Backoff::from_millis(200);
 const DELETE_BACKOFF: Backoff = Backoff::from_millis(1000);
 
 /// Whether an object of `size` bytes in a log may be a seal, intact or truncated. A larger object
@@ -100,14 +104,37 @@ pub async fn seal_term(bucket: &Bucket, at: &Progress, term: Nonce) -> bool {
         }
     }
     let (slot, seal) = (TideId { term: at.term, tide: next }, Seal { successor: term });
-    if !claim_slot(bucket, slot, seal.encode(slot.key()), || ()).await {
+    let bytes = seal.encode(slot.key());
+    let winner = settle_copy(bucket, slot, &bytes, || ()).await;
+    if winner != bytes {
+        put_slot(bucket, slot.key(), winner).await;
         return false;
     }
-    // If this process was paused, the slot may have been filled and then swept. The seal is
-    // then false. The new term's first slot has the same number as the sealed one. So examining it
-    // reads the manifest after the seal, and gives `Covered` if the seal may be false (rule L6).
-    let first_slot = examine_free_slot(bucket, &at.header, term).await;
-    matches!(first_slot, Ok(FreeSlot::End))
+    // If this process was paused, the slot may have been filled and then swept. The seal is then
+    // false. The new term's first slot has the same number as the sealed one. So examining it
+    // reads the manifest after the slot, and gives `Covered` if the seal may be false (rule L6).
+    let is_true = async {
+        put_slot(bucket, slot.key(), bytes).await == PutOutcome::Ours
+            && matches!(examine_free_slot(bucket, &at.header, term).await, Ok(FreeSlot::End))
+    };
+    // The seal's copy already fails a compactor's check, so the manifest need not wait for the slot.
+    let first = TideId { term, tide: next };
+    futures::join!(is_true, mark_takeover(bucket, first)) == (true, true)
+}
+
+/// Changes the manifest's revision, unless it covers the `first` tide of the new term (rule X6).
+/// Returns whether it did.
+///
+/// After a rollback, a compactor's swap may be on its way with tides that the seal has cut off. It
+/// would replace the new term's history. Now it fails, and the compactor checks its tides again.
+async fn mark_takeover(bucket: &Bucket, first: TideId) -> bool {
+    for _ in 0..MAX_MARK_ATTEMPTS {
+        match bucket.mark_takeover(first).await {
+            Err(Error::Unreachable(_)) => MARK_BACKOFF.wait(bucket.env()).await,
+            marked => return marked.unwrap_or(false),
+        }
+    }
+    false
 }
 
 /// Fails with [`Error::Diverged`] if a slot after the snapshot, in which the chain of `last` has a
@@ -162,6 +189,7 @@ mod tests {
     use super::*;
     use crate::Env;
     use crate::format::{SendTiming, Settings};
+    use crate::log::claim_slot;
 
     /// Stores the tide after `last` in `term`, and its copy.
     async fn store_next(bucket: &Bucket, last: &TideHeader, term: Nonce) -> TideHeader {

@@ -233,11 +233,11 @@ impl<'a> Epoch<'a> {
     /// Retries until `new` is known to be published, or another compactor's manifest is found.
     /// Halts the process instead if the bucket has been rolled back to before the tides in `new`.
     async fn swap(&self, new: Manifest) -> Option<Versioned<Arc<Manifest>>> {
-        let bucket = &self.process.bucket;
+        let (bucket, mut old) = (&self.process.bucket, self.published.clone());
         loop {
             let checked = check_reachable(bucket, &self.published.value.header, &new.header).await;
             if checked.inspect_err(|error| bucket.halt_if_fatal(error)).is_ok()
-                && let Ok(Some(swapped)) = bucket.swap_manifest(&self.published, new.clone()).await
+                && let Ok(Some(swapped)) = bucket.swap_manifest(&old, new.clone()).await
             {
                 return Some(swapped);
             }
@@ -247,6 +247,11 @@ impl<'a> Epoch<'a> {
             match bucket.manifest().await {
                 Ok(found) if *found.value == new => return Some(found),
                 Ok(found) if found.value.generation >= new.generation => return None,
+                // A gatherer has taken over (rule X6), perhaps after a rollback. So the tides are
+                // checked again.
+                Ok(found) if found.value == old.value && found.revision != old.revision => {
+                    old = found
+                }
                 Ok(_) | Err(_) => PUBLISH_BACKOFF.wait(bucket.env()).await,
             }
         }

@@ -269,7 +269,7 @@ impl Oracle {
             // A copy may be older than the lost manifest, but must not use its numbers again.
             let restored = was_lost && *generation > old.generation && *epoch > old.epoch;
             ensure!(
-                forward || restored,
+                forward || restored || !was_lost && new == **old,
                 Manifest,
                 "generation {generation} replaces {}",
                 old.generation

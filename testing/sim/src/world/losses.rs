@@ -20,6 +20,11 @@ impl World {
         self.context.network.objects.lock().is_seal(key)
     }
 
+    /// The size of the object at `key`.
+    pub fn size_of(&self, key: ObjectKey) -> Option<u64> {
+        self.context.network.objects.lock().size_of(key)
+    }
+
     /// Whether the rest of the bucket shows that `key` was stored.
     pub fn is_attested(&self, key: ObjectKey) -> bool {
         let objects = self.context.network.objects.lock();

@@ -80,7 +80,27 @@ fn a_compactor_checks_for_a_rollback_however_slow_its_reads_and_listings_are() {
     });
 }
 
+/// From `restore` random run 132002232: the paused gatherer's chain reached the snapshot, and its
+/// sweeper then deleted the segments of a log whose number the new chain had given out again.
+#[test]
+fn a_swap_of_the_manifest_that_was_checked_before_a_rollback_fails_after_a_takeover() {
+    compactor_resumes_at(
+        false,
+        |it| matches!(it, Request::Put { key: ObjectKey::Manifest, .. }),
+        |_| (),
+    );
+}
+
 fn compactor_resumes_after_a_rollback(hinder: fn(&Node)) {
+    compactor_resumes_at(
+        true,
+        |it| matches!(it, Request::Put { key: ObjectKey::File(_), .. }),
+        hinder,
+    );
+}
+
+/// The only compactor, which also gathers, is paused at `request` while the bucket is rolled back.
+fn compactor_resumes_at(is_sent: bool, request: fn(&Request) -> bool, hinder: fn(&Node)) {
     let settings = Settings { snapshot_every: secs(20), ..short_timers().settings };
     run_scenario(Plan { compactors: 1, settings, ..short_timers() }, async |world| {
         let ([us_east, london, _], compactor) = (regions(world), &world.compactors[0]);
@@ -89,9 +109,7 @@ fn compactor_resumes_after_a_rollback(hinder: fn(&Node)) {
         let backup = world.back_up();
         world.client().write(us_east, set("undone", "booked")).await.unwrap();
         // It has folded tides that the backup lacks, and the manifest is still that of the backup.
-        compactor
-            .pause_at(true, |it| matches!(it, Request::Put { key: ObjectKey::File(_), .. }))
-            .await;
+        compactor.pause_at(is_sent, request).await;
         world.replicas.iter().for_each(Node::kill);
         sleep(secs(1)).await;
         world.restore_carelessly(&backup);

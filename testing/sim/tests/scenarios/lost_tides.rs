@@ -320,9 +320,14 @@ fn a_gatherer_that_resumes_at_a_lost_seal_does_not_fork_the_history() {
             sleep(paused_for).await;
             world.lose(seal);
 
+            // It does not learn that it has been replaced before it has tried the slot.
+            old_gatherer.lose_requests(|it| {
+                matches!(it, Request::Get { key: ObjectKey::Tide(..) | ObjectKey::Manifest, .. })
+            });
             old_gatherer.resume();
             sleep(secs(3)).await;
             assert!(world.is_seal(seal));
+            world.heal();
             world.converge().await
         });
     }
@@ -402,5 +407,27 @@ fn a_standby_that_wins_a_lost_copy_has_not_won_the_slot() {
         first.kill();
         world.converge().await?;
         world.is_intact().await
+    });
+}
+
+#[test]
+fn a_standby_that_resumes_between_its_seals_two_puts_checks_the_manifest_after_the_slot() {
+    run_scenario(short_timers(), async |world| {
+        all_ready(world).await?;
+        let first = gatherer(world);
+        let second = world.compactors.iter().find(|it| it.name() != first.name()).unwrap();
+        first.pause();
+        second.pause_at(false, seals_term).await;
+        let last = world.newest_tide();
+        let slot = ObjectKey::Tide(last.term, last.tide + 1);
+        world.lose(ObjectKey::TideCopy(last.tide + 1, last.term));
+        first.resume();
+        let is_swept =
+            || world.manifest().header.tide > last.tide && !world.objects().contains(&slot);
+        expect(world, secs(30), "the slot is filled and swept", is_swept).await?;
+
+        second.resume();
+        sleep(secs(3)).await;
+        world.quiesce().await
     });
 }

@@ -103,7 +103,11 @@ fn gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any() {
             let terms = world.tally().terms;
             world.compactors.iter().find(is_gathering).expect("a compactor gathers").restart();
             let is_sealed = || world.tally().terms > terms;
-            expect(world, secs(2), "the term is sealed", is_sealed).await?;
+            // If the large copy is stored already, the standby must first download and store it.
+            let last = world.newest_tide();
+            let copy = world.size_of(ObjectKey::TideCopy(last.tide + 1, last.term)).unwrap_or(0);
+            let transfers = millis(if copy > 1 << 20 { 2 * copy / 1500 } else { 0 });
+            expect(world, secs(2) + transfers, "the term is sealed", is_sealed).await?;
         }
         world.catches_up_within(secs(60)).await
     });
