@@ -107,6 +107,18 @@ pub(super) async fn later_slots(
     LaterObjects::probe(bucket, key_of, slot.tide, TIDE_PROBE_DISTANCES.into()).await
 }
 
+/// Puts the copy back into the free `slot`, if a later object shows that the slot was filled.
+/// Returns `None` if nothing does. That takes one request unless the slot has a copy.
+pub(super) async fn restore_if_attested(bucket: &Bucket, slot: TideId) -> Result<Option<FreeSlot>> {
+    let Some(size) = bucket.head(slot.copy_key()).await? else { return Ok(None) };
+    let is_tide = !may_be_seal(size);
+    let is_attested = match is_tide {
+        true => later_slots(bucket, slot).await?.show_stored().await?,
+        false => has_successor(bucket, slot).await?,
+    };
+    if is_attested { restore_slot(bucket, slot, is_tide).await.map(Some) } else { Ok(None) }
+}
+
 /// Whether the copy of `slot` is a seal whose successor's term has begun. That shows that the seal
 /// was in its slot, since only then does anyone write in the term that it names.
 async fn has_successor(bucket: &Bucket, slot: TideId) -> Result<bool> {

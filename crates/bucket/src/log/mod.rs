@@ -18,6 +18,7 @@ mod cut_time;
 mod delay;
 mod evidence;
 mod holes;
+mod overdue;
 mod rollback;
 mod schedule;
 mod seal;

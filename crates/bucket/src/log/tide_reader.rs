@@ -25,6 +25,7 @@ use tokio::time::Instant;
 
 use super::cut_time::CutTimeBound;
 use super::holes::{check_same_chain, examine_as_reader, examine_damaged_slot};
+use super::overdue::OverdueCheck;
 use super::seal::{check_not_fenced, check_seal_unchanged};
 use super::{Found, FreeSlot, Log, Tail, read_slot};
 use crate::format::{Manifest, Seal, SendTiming, Tide, TideHeader, TideId, invariants};
@@ -139,6 +140,7 @@ pub struct TideReader {
     free_ahead: Option<VerifiedFreeSlot>,
     /// A slot whose tide the bucket has lost. A 404 for it does not mean that nothing is new.
     lost: Option<ObjectKey>,
+    overdue: OverdueCheck,
     /// The check that is running.
     check: Option<BoxFuture<'static, ManifestCheck>>,
     /// If that check examines a free slot, the slot and when it was found free.
@@ -183,6 +185,7 @@ impl TideReader {
             cut_time: CutTimeBound::default(),
             free_ahead: None,
             lost: None,
+            overdue: OverdueCheck::default(),
             check: None,
             examined: None,
             next_check: Instant::now(),
@@ -212,6 +215,7 @@ impl TideReader {
         if at > self.suspended_at {
             (self.suspended_at, self.cut_time) = (at, CutTimeBound::default());
             (self.verified_at, self.free_ahead) = (None, None);
+            self.overdue = OverdueCheck::default();
             (self.check, self.examined) = (None, None);
             self.progress.send_modify(|progress| progress.current_at = progress.current_at.min(at));
         }
@@ -225,6 +229,7 @@ impl TideReader {
             let step = tokio::select! {
                 biased;
                 Some(result) = result => self.on_check_done(result),
+                (slot, free_at) = self.overdue.cleared() => self.on_cleared(slot, free_at),
                 found = self.tail.next() => self.on_found(found),
             };
             if let Some(step) = step {
@@ -266,6 +271,9 @@ impl TideReader {
     }
 
     fn on_found(&mut self, found: Found<Tide>) -> Option<Step> {
+        if !matches!(found, Found::Nothing(_)) {
+            self.overdue.cancel();
+        }
         match &found {
             Found::Entry(tide, _) => {
                 self.cut_examination_short(tide.header.term, tide.announcements.send_timing);
@@ -334,7 +342,7 @@ impl TideReader {
                 if self.lost == Some(self.next_slot()) {
                     return None;
                 }
-                let trusted = unverified_for <= TRUST_404_FOR;
+                let trusted = unverified_for <= TRUST_404_FOR && self.counts_at_once(sent_at);
                 if trusted {
                     self.cut_time.on_free_slot(self.tail.head(), sent_at);
                 }
@@ -361,6 +369,22 @@ impl TideReader {
                 None
             }
         }
+    }
+
+    /// Whether a 404 for the next slot counts without a search for a lost tide. A throttled reader
+    /// leaves that search to its periodic check, because waiting must cost less than working.
+    fn counts_at_once(&mut self, sent_at: Instant) -> bool {
+        let Progress { term, send_timing, .. } = *self.progress.borrow();
+        let slot = TideId { term, tide: self.tail.head() };
+        self.bucket.limits_reads()
+            || self.overdue.counts(&self.bucket, slot, sent_at, self.verified_at, send_timing)
+    }
+
+    /// Counts a 404 for `slot`, now that nothing has shown that the slot was ever filled.
+    fn on_cleared(&mut self, slot: TideId, free_at: Instant) -> Option<Step> {
+        self.cut_time.on_free_slot(slot.tide, free_at);
+        self.progress.send_modify(|at| at.current_at = at.current_at.max(Some(free_at)));
+        Some(Step::Current)
     }
 
     /// Checks the tail's estimate that a tide was the newest until `newest_until`. If that is far
@@ -510,6 +534,7 @@ impl TideReader {
                 let (last, header) =
                     (self.progress.borrow().header.clone(), manifest.header.clone());
                 self.check_history(&last)?;
+                self.overdue.cancel();
                 if header.term == self.progress.borrow().term && self.verified_at.is_some() {
                     self.tail.skip_to(header.tide + 1);
                 } else {
@@ -546,7 +571,8 @@ async fn explain_free(bucket: Bucket, at: Progress, free_at: Instant) -> Result<
     let Progress { header: last, term, send_timing, .. } = at;
     let (tide, slot) = (last.tide + 1, ObjectKey::Tide(term, last.tide + 1));
     match examine_as_reader(&bucket.in_background(), &last, term).await? {
-        FreeSlot::Filled if bucket.limits_reads() => {
+        // Before a reader's first tide, nothing says how fast the log grows.
+        FreeSlot::Filled if send_timing.gap_ms > 0 || bucket.limits_reads() => {
             explain_filled(bucket, TideId { term, tide }, free_at, term, send_timing.gap_ms).await
         }
         FreeSlot::End | FreeSlot::Filled | FreeSlot::Unconfirmed(_) => {

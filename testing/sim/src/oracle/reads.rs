@@ -3,6 +3,7 @@
 use std::fmt::Debug;
 use std::time::Duration;
 
+use tidemark_bucket::timing::VERIFY_404_AFTER;
 use tidemark_crdt::{GATHERER_LOG, RowKey, RowValue, TideNo, VersionVector};
 use tidemark_replica::{Digest, Error, Page, Pull, ReadResult, RequestOptions, Scan, Version};
 use tokio::time::Instant;
@@ -81,9 +82,8 @@ impl Oracle {
             ensure!(missed.is_none(), Strong, "a read at tide {tide} lacks write {missed:?}");
             self.tally.strong_answers += 1;
         }
-        // A lost tide that is put back looks like one that has just been stored.
-        if let Some(next) = self.tide(tide + 1).filter(|_| self.tally.lost_objects == 0) {
-            let (behind, age) = (asked.at.saturating_duration_since(next.stored), answer.age);
+        if let Some(since) = self.evidently_behind_since(tide) {
+            let (behind, age) = (asked.at.saturating_duration_since(since), answer.age);
             let is_true = behind <= age + MAX_AGE_ERROR;
             ensure!(is_true, Age, "a read at tide {tide} is {behind:?} behind, and says {age:?}");
         }
@@ -91,6 +91,18 @@ impl Oracle {
         ensure!(*got == expected, Answer, "at tide {tide}\n  got {got:?}\n  not {expected:?}");
         self.tally.answers += 1;
         Ok(shown)
+    }
+
+    /// From when a replica at `tide` must know that there is a newer one.
+    ///
+    /// A lost tide looks like one that is still to come, until a later tide acknowledges it and the
+    /// reader has had reason to look. The error carries over to the tides after it.
+    fn evidently_behind_since(&self, tide: TideNo) -> Option<Instant> {
+        if !self.losses.tide_was_lost {
+            return self.tide(tide + 1).map(|next| next.stored);
+        }
+        let mut later = self.tides.iter().skip(tide as usize);
+        Some(later.find(|it| it.header.acknowledged > tide)?.stored + VERIFY_404_AFTER)
     }
 
     /// The writes that a call with `pull=strong` must see.

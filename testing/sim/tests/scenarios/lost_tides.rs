@@ -4,7 +4,7 @@ use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::Settings;
 use tidemark_replica::{Hold, Pull};
 use tidemark_sim::{Damage, Node, Plan, Request, Violation, Workload, World};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{
     all_ready, expect, gatherer, key, millis, regions, run_scenario, seals_term, secs, set,
@@ -430,4 +430,39 @@ fn a_standby_that_resumes_between_its_seals_two_puts_checks_the_manifest_after_t
         sleep(secs(3)).await;
         world.quiesce().await
     });
+}
+
+#[test]
+fn a_replica_that_meets_a_lost_tide_does_not_call_old_answers_fresh() {
+    for paused_for in [millis(400), millis(1_500)] {
+        run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
+            let [.., sydney] = regions(world);
+            all_ready(world).await?;
+            let _clients = Workload::default().start(world);
+            sleep(secs(3)).await;
+            sydney.pause();
+            sleep(millis(300)).await;
+            let (lost, stored) = (world.newest_tide(), Instant::now());
+            sleep(paused_for - millis(300)).await;
+            world.lose(lost.id().key());
+            sydney.resume();
+
+            let mut has_passed = false;
+            while !has_passed {
+                sleep(millis(20)).await;
+                assert!(stored.elapsed() < secs(10), "the tide is not put back");
+                let behind = stored.elapsed();
+                let Ok(read) = world.client().read(sydney, Vec::new(), Pull::None).await else {
+                    continue;
+                };
+                has_passed = read.version.tide() >= lost.tide;
+                let age = read.age;
+                assert!(
+                    has_passed || behind <= age + millis(500),
+                    "{behind:?} behind, says {age:?}"
+                );
+            }
+            Ok(())
+        });
+    }
 }

@@ -1,0 +1,76 @@
+//! Decides whether a 404 for a tide that is overdue shows that a reader is current (rule R2 in
+//! `docs/protocol.md`).
+//!
+//! A lost tide leaves a free slot too, while the log grows behind it. So a 404 counts by itself only
+//! for a short time after the reader was last at the end of the log. After that, a search must first
+//! find no later object that shows the slot to have been filled. If it finds one, it puts the copy
+//! back.
+
+use std::future::pending;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use tokio::time::Instant;
+
+use super::holes::restore_if_attested;
+use crate::Bucket;
+use crate::format::{SendTiming, TideId};
+use crate::timing::VERIFY_404_AFTER;
+
+/// A steady log's tide is overdue after this and two gaps.
+const OVERDUE_AFTER: Duration = Duration::from_millis(300);
+
+#[derive(Default)]
+pub(super) struct OverdueCheck {
+    /// The search that is running, and its slot. It gives the time of its 404, if that counts.
+    search: Option<(TideId, BoxFuture<'static, Option<Instant>>)>,
+    /// The time of the last 404 that a search has let count.
+    cleared_at: Option<Instant>,
+}
+
+impl OverdueCheck {
+    /// Whether a 404 for `slot`, whose request was sent at `sent_at`, counts without a search.
+    /// Otherwise one is started. The reader was at the end of the log at `verified_at`, and its
+    /// last tide had `timing`.
+    pub fn counts(
+        &mut self,
+        bucket: &Bucket,
+        slot: TideId,
+        sent_at: Instant,
+        verified_at: Option<Instant>,
+        timing: SendTiming,
+    ) -> bool {
+        let gap = Duration::from_millis(timing.gap_ms.into());
+        let limit = if timing.steady { OVERDUE_AFTER + 2 * gap } else { VERIFY_404_AFTER };
+        if verified_at.max(self.cleared_at).is_some_and(|at| sent_at - at <= limit) {
+            return true;
+        }
+        self.search.get_or_insert_with(|| {
+            let bucket = bucket.in_background();
+            let search = async move {
+                matches!(restore_if_attested(&bucket, slot).await, Ok(None)).then_some(sent_at)
+            };
+            (slot, search.boxed())
+        });
+        false
+    }
+
+    /// Ends the search, because its slot has been filled or passed.
+    pub fn cancel(&mut self) {
+        self.search = None;
+    }
+
+    /// Waits until a search lets a 404 count, and returns its slot and time. Safe to cancel.
+    pub async fn cleared(&mut self) -> (TideId, Instant) {
+        if let Some((slot, search)) = &mut self.search {
+            let (slot, free_at) = (*slot, search.await);
+            self.search = None;
+            if let Some(free_at) = free_at {
+                self.cleared_at = Some(free_at);
+                return (slot, free_at);
+            }
+        }
+        pending().await
+    }
+}
