@@ -164,16 +164,12 @@ impl<'a> FreeSlotCheck<'a> {
             self.restore_last().await?;
         }
         let has_tide_copy = copy.is_some_and(|size| !may_be_seal(size));
-        let examine_copies = async {
-            let key_of = |tide| ObjectKey::TideCopy(tide, slot.term);
-            // Any of the copies may be missing, and probing them one by one would delay a takeover.
-            let in_flight = (1..=later_copies).filter(|_| has_tide_copy).collect();
-            let mut copies = LaterObjects::probe(bucket, key_of, slot.tide, in_flight).await?;
-            Ok((copies.show_stored().await?, copies.found()))
-        };
-        let (held_tide, (copies_show_tide, later_copies)) =
-            futures::try_join!(later.show_stored(), examine_copies)?;
-        if held_tide || copies_show_tide {
+        let key_of = |tide| ObjectKey::TideCopy(tide, slot.term);
+        // Any of the copies may be missing, and probing them one by one would delay a takeover.
+        let in_flight = (1..=later_copies).filter(|_| has_tide_copy).collect();
+        let copies = LaterObjects::probe(bucket, key_of, slot.tide, in_flight);
+        let (held_tide, copies) = futures::try_join!(later.show_stored(), copies)?;
+        if held_tide {
             return restore_slot(bucket, slot, true).await;
         }
         if copy.is_none() {
@@ -182,7 +178,7 @@ impl<'a> FreeSlotCheck<'a> {
         if !has_tide_copy && has_successor(bucket, slot).await? {
             return restore_slot(bucket, slot, false).await;
         }
-        let later_copies = later_copies.into_iter().map(|(tide, _)| TideId { tide, ..slot });
+        let later_copies = copies.found().into_iter().map(|(tide, _)| TideId { tide, ..slot });
         Ok(FreeSlot::Unconfirmed([slot].into_iter().chain(later_copies).collect()))
     }
 

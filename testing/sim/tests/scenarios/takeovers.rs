@@ -96,18 +96,23 @@ fn gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any() {
 
         save(world, &world.replicas[1], 4_000_000).await;
         for _ in 0..5 {
-            // The download takes 2 s, and the upload of the tide and its copy 4 s more.
+            // The download takes 2 s, and the uploads of the copy and the tide 2 s each.
             sleep(millis(3_500)).await;
             let is_gathering =
                 |node: &&Node| node.compactor_status().is_some_and(|it| it.gathering);
             let terms = world.tally().terms;
             world.compactors.iter().find(is_gathering).expect("a compactor gathers").restart();
             let is_sealed = || world.tally().terms > terms;
-            // If the large copy is stored already, the standby must first download and store it.
+            // If the large copy is stored already, a standby must first download it and store it in
+            // its slot. No long upload is left after that.
             let last = world.newest_tide();
             let copy = world.size_of(ObjectKey::TideCopy(last.tide + 1, last.term)).unwrap_or(0);
-            let transfers = millis(if copy > 1 << 20 { 2 * copy / 1500 } else { 0 });
-            expect(world, secs(2) + transfers, "the term is sealed", is_sealed).await?;
+            if copy > 1 << 20 {
+                let transfers = millis(2 * copy / 1_500);
+                expect(world, secs(2) + transfers, "the term is sealed", is_sealed).await?;
+                break;
+            }
+            expect(world, secs(2), "the term is sealed", is_sealed).await?;
         }
         world.catches_up_within(secs(60)).await
     });
