@@ -156,7 +156,7 @@ and **neither is fixed**. On the code before the redesign these two seeds pass, 
 
 | Run | What the trace shows |
 |---|---|
-| `restore` 132002232 | **A saved write is lost.** The bucket was rolled back under a paused gatherer, which resumed and continued its own chain. A restarted replica sealed the older end of the log, and began a second chain. Both chains gave out log 5, so a write was saved in a slot that the first chain had swept. `verify` found nothing. |
+| `restore` 132002232 | **A saved write is lost.** The bucket was rolled back under a paused gatherer, which resumed and continued its own chain. A restarted replica sealed the older end of the log, and began a second chain. Both chains gave out log 5, so a write was saved in a slot that the first chain had swept. `verify` found nothing. Now the scenario `a_swap_of_the_manifest_that_was_checked_before_a_rollback…`; see [the fix](bugs/rollback_loses_later_writes_late.md). |
 | `keyed` 132000638 | A keyed write with `if_exists` timed out three times in a row after the faults had ended. 68 writes were sent again at once, to a lone replica with 2,000 bytes of memory that was also the gatherer. No answer was wrong. It was not traced further. |
 
 ## After the fixes to clocks, waiting writes and takeovers
