@@ -5,7 +5,6 @@
 **The cause.** A 404 for the next tide counted for 2.5 s without a check, and the check began only after 1.3 s.
 
 **The fix.** Once a tide is overdue, a 404 counts only after a search has found no later object which shows that the slot was filled. If it finds one, the copy is put back at once.
-A slot that was filled during its examination is also compared with how far the log can have grown, since another process may have put it back.
 
 **What is left.** Before a later tide acknowledges it, a lost tide cannot be told from one that is on its way. See [the limits](../../docs/lost-objects.md#limits).
 

@@ -11,5 +11,5 @@ differ the slot decides, so nothing replaces a tide with a seal's copy any more.
 and `an_export_follows_the_copy_of_a_lost_seal`. The `loss` runs now lose any tide or seal whose copy they have not lost.
 
 **The cost.** A write is visible one PUT later, about 80 ms. A takeover needs two more PUTs in a row, and usually first stores the dead gatherer's last tides from their copies,
-which for a large tide means a download and an upload. A compactor's timeout is 100 ms shorter, because the copy that its seal races with is due that much earlier than the tide.
+which for a large tide means a download and an upload.
 Each takeover leaves 22 more bytes for good. No tide is stored while PUTs to `copies/` fail.

@@ -68,9 +68,8 @@ pub const MIN_TIDE_RETENTION: Duration = Duration::from_secs(2);
 /// slow for both probes, the time of an answer is added.
 pub const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(1500);
 /// A compactor takes over when a tide is overdue by this and two tide gaps. A needless takeover
-/// costs only a few hundred milliseconds. The seal races with the tide's copy, which was due one PUT
-/// earlier than the tide.
-pub const COMPACTOR_TAKEOVER_TIMEOUT: Duration = Duration::from_millis(300);
+/// costs only a few hundred milliseconds.
+pub const COMPACTOR_TAKEOVER_TIMEOUT: Duration = Duration::from_millis(400);
 /// A replica takes over after a silence of this length and its stagger, so compactors go first.
 pub const REPLICA_TAKEOVER_TIMEOUT: Duration = Duration::from_millis(3000);
 /// False takeovers do not lengthen a compactor's timeout beyond this, unless the gatherers that

@@ -151,20 +151,33 @@ impl Standby {
         let mut watch = Watch::default();
         loop {
             // Steps 1 and 2.
-            let takeover = match self.wait_for_occasion(&mut watch).await {
+            let occasion = self.wait_for_occasion(&mut watch).await;
+            let is_long_silence =
+                matches!(occasion, Occasion::Silence(_)) && self.rank() == Role::Replica;
+            let takeover = match occasion {
                 Occasion::Silence(silence) => self.wait_for_timeout(silence).await,
                 Occasion::Offer(at) => {
                     let end = self.find_end(at).await;
                     end.map(|after| Takeover { after, readers: None, doublings: 0 })
                 }
             };
-            let Some(takeover) = takeover else { continue };
+            let Some(mut takeover) = takeover else { continue };
 
             // Steps 3 and 4. Finding the join requests takes as long, so it starts now.
             let term = Nonce(self.bucket.env().random());
             let joins = watch_joins(&self.bucket, term, self.progress.clone());
             let fitness = Fitness::new(self.bucket.env());
-            if !seal_term(&self.bucket, &takeover.after, term).await {
+            let mut is_sealed = seal_term(&self.bucket, &takeover.after, term).await;
+            // A slow gatherer's copies may have come since step 2. They would otherwise beat every
+            // seal, and restart the silence each time.
+            if !is_sealed
+                && is_long_silence
+                && let Some(end) = self.find_end_beyond(takeover.after.clone()).await
+            {
+                (takeover.after, takeover.readers) = (end, None);
+                is_sealed = seal_term(&self.bucket, &takeover.after, term).await;
+            }
+            if !is_sealed {
                 watch.not_begun = Some(term);
                 continue;
             }
@@ -379,7 +392,7 @@ impl Standby {
                 FreeSlot::Unconfirmed(slots) => {
                     let held = store_from_copies(&self.bucket, &slots).await.ok()?;
                     let first = at.header.tide + 1;
-                    at = pass_tides(at, slots.iter().zip(held))?;
+                    at = self.pass_tides(at, slots.iter().zip(held))?;
                     // Later copies may show that the bucket has lost the slot between.
                     let passed = (at.header.tide + 1 - first) as usize;
                     if passed == 0 || passed == slots.len() {
@@ -392,6 +405,41 @@ impl Standby {
                 FreeSlot::Lost => return None,
             }
         }
+    }
+
+    /// Step 2 again, after a tide has won the slot that follows `at`.
+    async fn find_end_beyond(&self, at: Progress) -> Option<Progress> {
+        let slots = [TideId { term: at.term, tide: at.header.tide + 1 }];
+        let held = store_from_copies(&self.bucket, &slots).await.ok()?;
+        let at = self.pass_tides(at, slots.iter().zip(held))?;
+        if at.header.id() == slots[0] { self.find_end(at).await } else { None }
+    }
+
+    /// Moves `at` over the tides that follow it without a gap in these `slots`. Returns `None` if
+    /// the term is sealed there, or its gatherer is alive.
+    fn pass_tides<'a>(
+        &self,
+        mut at: Progress,
+        slots: impl Iterator<Item = (&'a TideId, Option<Slot<Tide>>)>,
+    ) -> Option<Progress> {
+        let silent_after = at.header.tide;
+        for (id, held) in slots {
+            let Some(held) = held.filter(|_| id.tide == at.header.tide + 1) else { break };
+            let Slot::Filled(Tide { header, announcements, .. }) = held else { return None };
+            invariants::check_monotonic(&at.header, &header).ok()?;
+            let send_timing = announcements.send_timing;
+            // A compactor prepares so early that it can meet the next tide of an idle gatherer
+            // between its two PUTs.
+            let pause =
+                Duration::from_millis(send_timing.at_ms.saturating_sub(at.send_timing.at_ms));
+            let was_idle = self.rank() == Role::Compactor && pause > HEARTBEAT_TIDE_INTERVAL / 2;
+            // A tide that was cut after the free slot was filled also shows that it is alive.
+            if was_idle || header.acknowledged > silent_after {
+                return None;
+            }
+            at = Progress { header, send_timing, sealed_term: None, ..at };
+        }
+        Some(at)
     }
 
     /// Step 5: runs `term`, whose seal has been shown to be true, until it ends.
@@ -421,27 +469,6 @@ impl Standby {
         self.active.store(active, Ordering::Relaxed);
         metrics::gauge!("tidemark_gathering").set(f64::from(active));
     }
-}
-
-/// Moves `at` over the tides that follow it without a gap in these `slots`. Returns `None` if the
-/// term is sealed there, or its gatherer is alive.
-fn pass_tides<'a>(
-    mut at: Progress,
-    slots: impl Iterator<Item = (&'a TideId, Option<Slot<Tide>>)>,
-) -> Option<Progress> {
-    let silent_after = at.header.tide;
-    for (id, held) in slots {
-        let Some(held) = held.filter(|_| id.tide == at.header.tide + 1) else { break };
-        let Slot::Filled(Tide { header, announcements, .. }) = held else { return None };
-        invariants::check_monotonic(&at.header, &header).ok()?;
-        // Only a tide that was cut after the free slot was filled shows that the gatherer is alive.
-        if header.acknowledged > silent_after {
-            return None;
-        }
-        let send_timing = announcements.send_timing;
-        at = Progress { header, send_timing, sealed_term: None, ..at };
-    }
-    Some(at)
 }
 
 /// The timing of a takeover. Safety depends on none of it.

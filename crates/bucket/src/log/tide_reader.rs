@@ -571,8 +571,7 @@ async fn explain_free(bucket: Bucket, at: Progress, free_at: Instant) -> Result<
     let Progress { header: last, term, send_timing, .. } = at;
     let (tide, slot) = (last.tide + 1, ObjectKey::Tide(term, last.tide + 1));
     match examine_as_reader(&bucket.in_background(), &last, term).await? {
-        // Before a reader's first tide, nothing says how fast the log grows.
-        FreeSlot::Filled if send_timing.gap_ms > 0 || bucket.limits_reads() => {
+        FreeSlot::Filled if bucket.limits_reads() => {
             explain_filled(bucket, TideId { term, tide }, free_at, term, send_timing.gap_ms).await
         }
         FreeSlot::End | FreeSlot::Filled | FreeSlot::Unconfirmed(_) => {

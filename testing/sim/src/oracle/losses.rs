@@ -36,7 +36,7 @@ pub(super) struct Losses {
     /// The objects that are lost, and have not been stored again.
     pub missing: BTreeSet<ObjectKey>,
     /// The slots of the tides whose copies have ever been lost.
-    lost_copies: BTreeSet<ObjectKey>,
+    pub lost_copies: BTreeSet<ObjectKey>,
     /// Every lost slot of a log, and when it was filled again.
     holes: BTreeMap<Position, Option<Instant>>,
     /// Who has found which slot free, and whether a later segment attested it at the last such

@@ -3,7 +3,7 @@
 use std::fmt::Debug;
 use std::time::Duration;
 
-use tidemark_bucket::timing::VERIFY_404_AFTER;
+use tidemark_bucket::timing::{TRUST_404_FOR, VERIFY_404_AFTER};
 use tidemark_crdt::{GATHERER_LOG, RowKey, RowValue, TideNo, VersionVector};
 use tidemark_replica::{Digest, Error, Page, Pull, ReadResult, RequestOptions, Scan, Version};
 use tokio::time::Instant;
@@ -102,7 +102,10 @@ impl Oracle {
             return self.tide(tide + 1).map(|next| next.stored);
         }
         let mut later = self.tides.iter().skip(tide as usize);
-        Some(later.find(|it| it.header.acknowledged > tide)?.stored + VERIFY_404_AFTER)
+        // A reader looks later if the slot has no copy either.
+        let delay =
+            if self.losses.lost_copies.is_empty() { VERIFY_404_AFTER } else { TRUST_404_FOR };
+        Some(later.find(|it| it.header.acknowledged > tide)?.stored + delay)
     }
 
     /// The writes that a call with `pull=strong` must see.

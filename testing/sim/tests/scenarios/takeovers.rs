@@ -105,14 +105,16 @@ fn gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any() {
             let is_sealed = || world.tally().terms > terms;
             // If the large copy is stored already, a standby must first download it and store it in
             // its slot. No long upload is left after that.
+            let limit = millis(1_700);
+            sleep(secs(2) - limit).await;
             let last = world.newest_tide();
             let copy = world.size_of(ObjectKey::TideCopy(last.tide + 1, last.term)).unwrap_or(0);
             if copy > 1 << 20 {
                 let transfers = millis(2 * copy / 1_500);
-                expect(world, secs(2) + transfers, "the term is sealed", is_sealed).await?;
+                expect(world, limit + transfers, "the term is sealed", is_sealed).await?;
                 break;
             }
-            expect(world, secs(2), "the term is sealed", is_sealed).await?;
+            expect(world, limit, "the term is sealed", is_sealed).await?;
         }
         world.catches_up_within(secs(60)).await
     });
@@ -224,7 +226,8 @@ fn sydney_follows_a_takeover_without_needless_round_trips() {
         };
         let (times, ()) = tokio::join!(join_all((0..600).map(session)), fault);
         let slowest = times.into_iter().max().unwrap();
-        assert!(slowest < secs(2), "a write took {slowest:?} to show");
+        // It waits for four copies: of the old term's last tides, of the seal, and of two new tides.
+        assert!(slowest < secs(2) + 4 * millis(80), "a write took {slowest:?} to show");
         Ok(())
     });
 }
