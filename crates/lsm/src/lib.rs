@@ -46,8 +46,10 @@ mod tier;
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use futures::future::OptionFuture;
+pub use tidemark_bucket::format::Ages;
 use tidemark_bucket::format::{Run, TideHeader};
 use tidemark_bucket::sst::{KeyRange, TideInterval};
 use tidemark_bucket::{Bucket, Result};
@@ -61,7 +63,7 @@ use self::large_rows::LargeRows;
 pub use self::live_files::LiveFiles;
 pub use self::options::CompactionOptions;
 use self::output::{JobContext, JobOutput};
-pub use self::plan::{Ages, Policy};
+pub use self::plan::Policy;
 use self::receipts::ExpiredReceipts;
 use self::subcompaction::Subcompaction;
 use self::tier::Tier;
@@ -77,6 +79,8 @@ pub struct Tree {
     fold: Option<Fold>,
     last_rows_at: Instant,
     bottom_merged_at: Instant,
+    /// The part of each age that passed before those instants, in other processes.
+    inherited: Ages,
     totals: Totals,
 }
 
@@ -132,7 +136,21 @@ impl Tree {
             fold: None,
             last_rows_at: Instant::now(),
             bottom_merged_at: Instant::now(),
+            inherited: Ages::default(),
             totals: Totals::default(),
+        }
+    }
+
+    /// Goes on from the `ages` that the previous owner of the runs had reached.
+    pub fn with_ages(self, ages: Ages) -> Self {
+        Self { inherited: ages, ..self }
+    }
+
+    /// The time that has been saved up for a full compaction.
+    pub fn ages(&self) -> Ages {
+        Ages {
+            quiet: self.inherited.quiet.saturating_add(self.last_rows_at.elapsed()),
+            bottom: self.inherited.bottom.saturating_add(self.bottom_merged_at.elapsed()),
         }
     }
 
@@ -237,8 +255,7 @@ impl Tree {
     /// Begins a merge wherever the policy wants one, among neighbours that are not in one yet.
     fn plan(&mut self) {
         let CompactionOptions { policy, file_size, .. } = self.context.options;
-        let ages =
-            Ages { quiet: self.last_rows_at.elapsed(), bottom: self.bottom_merged_at.elapsed() };
+        let ages = self.ages();
         // A fold may be about to replace the top run.
         let fold_start = self.fold.as_ref().map_or(self.header.tide, |fold| fold.run.span.after);
         let is_free = |tier: &&Tier| !tier.is_merging() && tier.run.span.upto <= fold_start;
@@ -303,7 +320,8 @@ impl Tree {
                 self.totals.compactions += u64::from(until.is_none());
                 self.tiers[at].advance(files, until);
                 if at == 0 {
-                    self.bottom_merged_at = Instant::now();
+                    (self.bottom_merged_at, self.inherited.bottom) =
+                        (Instant::now(), Duration::ZERO);
                 }
             }
         }
@@ -320,7 +338,7 @@ impl Tree {
         self.totals.bytes_folded += tides.size();
         if !tides.layers().is_empty() {
             self.totals.compactions += 1;
-            self.last_rows_at = Instant::now();
+            (self.last_rows_at, self.inherited.quiet) = (Instant::now(), Duration::ZERO);
         }
     }
 }

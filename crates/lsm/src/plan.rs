@@ -5,7 +5,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use tidemark_bucket::format::{File, Run};
+use tidemark_bucket::format::{Ages, File, Run};
 
 use crate::large_rows::LargeRows;
 
@@ -26,15 +26,6 @@ pub struct Policy {
     pub min_run_divisor: u32,
     /// The bytes that each second without writes adds to the budget for a full compaction.
     pub full_compaction_rate: u64,
-}
-
-/// The times on which a full compaction depends. They affect its cost, and never its correctness.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Ages {
-    /// The time since the last tide with any rows was folded.
-    pub quiet: Duration,
-    /// The time since the bottom run was last merged.
-    pub bottom: Duration,
 }
 
 impl Policy {

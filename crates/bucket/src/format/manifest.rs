@@ -18,6 +18,8 @@ const RETENTION: u16 = 1;
 const DEADLINES: u16 = 3;
 /// The tag of the extension that holds [`Manifest::claim`].
 const CLAIM: u16 = 4;
+/// The tag of the extension that holds [`Manifest::ages`].
+const AGES: u16 = 9;
 
 /// What every process of a database agrees on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +82,18 @@ pub struct Manifest {
     /// effect without a clear answer. It is stored as an extension.
     #[serde(skip)]
     pub claim: Option<Nonce>,
+    /// The ages that the next compactor goes on from. They are stored as an extension.
+    #[serde(skip)]
+    pub ages: Ages,
+}
+
+/// The times on which a full compaction depends. They affect its cost, and never its correctness.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ages {
+    /// The time since the last tide with any rows was folded.
+    pub quiet: Duration,
+    /// The time since the bottom run was last merged.
+    pub bottom: Duration,
 }
 
 /// A sorted run: one layer of the snapshot's LSM tree.
@@ -130,6 +144,7 @@ impl Manifest {
             runs: vec![bottom],
             retention: Retention::default(),
             claim: None,
+            ages: Ages::default(),
         }
     }
 
@@ -154,6 +169,7 @@ impl Manifest {
         let mut extensions = Extensions::new();
         frame::put_extension(&mut extensions, RETENTION, &self.retention);
         frame::put_extension(&mut extensions, CLAIM, &self.claim);
+        frame::put_extension(&mut extensions, AGES, &self.ages);
         let deadlines: Vec<_> = self.files().map(|file| file.meta.earliest_deadline_ms).collect();
         if deadlines.iter().any(|&deadline| deadline > 0) {
             frame::put_extension(&mut extensions, DEADLINES, &deadlines);
@@ -174,6 +190,8 @@ impl Manifest {
         manifest.retention =
             frame::get_extension(ObjectKey::Manifest, &extensions, RETENTION).unwrap_or_default();
         manifest.claim = frame::get_extension(ObjectKey::Manifest, &extensions, CLAIM)?;
+        manifest.ages =
+            frame::get_extension(ObjectKey::Manifest, &extensions, AGES).unwrap_or_default();
         let deadlines: Vec<u64> =
             frame::get_extension(ObjectKey::Manifest, &extensions, DEADLINES)?;
         let files = manifest.runs.iter_mut().flat_map(|run| &mut run.files);

@@ -21,7 +21,7 @@ mod tide_encoder;
 
 pub use features::Features;
 pub use header::{GathererInfo, Owner, Role, TideHeader, TideId};
-pub use manifest::{File, Manifest, Run, Settings};
+pub use manifest::{Ages, File, Manifest, Run, Settings};
 pub use owners::Owners;
 pub use retention::{Retained, Retention};
 pub use segment::{JoinRequest, Segment};

@@ -70,9 +70,10 @@ impl<'a> Epoch<'a> {
     ) -> Self {
         stall.on_claim();
         let FoldTask { background_bucket, compaction, status, .. } = process;
-        let Manifest { epoch, header, runs, .. } = &*claimed.value;
+        let Manifest { epoch, header, runs, ages, .. } = &*claimed.value;
         let tree =
-            Tree::new(background_bucket.clone(), *epoch, header.clone(), runs.clone(), *compaction);
+            Tree::new(background_bucket.clone(), *epoch, header.clone(), runs.clone(), *compaction)
+                .with_ages(*ages);
         Self {
             process,
             sweeper: Sweeper::start(
@@ -202,6 +203,7 @@ impl<'a> Epoch<'a> {
             header: self.tree.header().clone(),
             runs: self.tree.runs().to_vec(),
             retention: Retention::default(),
+            ages: self.tree.ages(),
             ..*self.published.value
         };
         assert!(new.header.tide >= self.published.value.header.tide, "the snapshot would go back");

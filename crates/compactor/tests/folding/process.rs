@@ -8,8 +8,9 @@ use tidemark_bucket::format::{File, GathererInfo, Manifest, Role, Seal, Settings
 use tidemark_bucket::log::TideReader;
 use tidemark_bucket::{Error, FileName, Nonce, ObjectKey, Prefix};
 use tidemark_compactor::{Compactor, Config};
-use tidemark_crdt::{Change, Position};
+use tidemark_crdt::{Change, Json, Position};
 use tidemark_gatherer::Gatherer;
+use tidemark_lsm::{CompactionOptions, Policy};
 use tokio::time::{Duration, Instant, sleep};
 
 use crate::history::set;
@@ -277,4 +278,37 @@ async fn a_gateway_that_answers_404_for_a_while_does_not_halt_a_compactor() {
 
     rig.bucket.delete(&[ObjectKey::Manifest]).await.unwrap();
     assert!(matches!(compactor.failed().await, Error::Diverged(_)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn unset_values_go_although_the_compactor_is_restarted_again_and_again() {
+    let rig = database(NO_RETIREMENT).await;
+    let size = async || manifest(&rig).await.files().map(File::size).sum::<u64>();
+    let (mut compactor, _) = start(&rig, "a").await;
+    let mut writer = LogWriter::join(&rig).await;
+    let large = |row| {
+        let words = (0..40_u64).map(|n| (row as u64 * 40 + n).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        Change::Set { field: "r".into(), value: Json::of(&Vec::from_iter(words)).unwrap() }
+    };
+    writer.save(100..300, large).await;
+    writer.idle_for(10).await;
+    let full = size().await;
+
+    // While writes come, a full compaction is due after about 40 s.
+    let policy =
+        Policy { full_compaction_rate: full * 32 / 40, min_run_divisor: 10_000, ..TINY.policy };
+    for round in 0..12 {
+        compactor.shutdown().await;
+        let compaction = CompactionOptions { policy, ..TINY };
+        let (bucket, _) = rig.link();
+        let config = Config { name: "a".into(), tide_gap: None, compaction };
+        compactor = Compactor::start(bucket.clone(), bucket, config).await.unwrap();
+        if round == 0 {
+            writer.save(100..300, |_| Change::Unset { field: "r".into() }).await;
+        }
+        for _ in 0..40 {
+            writer.save(0..1, |_| Change::Incr { field: "c".into(), by: 1 }).await;
+        }
+    }
+    assert!(size().await < full / 4, "{} of {full} bytes are left", size().await);
 }
