@@ -2,9 +2,9 @@
 //!
 //! The reaper is a replica that the active compactor runs for this purpose alone. It repeats:
 //!
-//! 1. Note a tide and its clock, or the store's or this machine's if that is earlier, and wait for
-//!    the tidemark to reach that tide. Every write that was stamped before that time is now
-//!    gathered, so no timely extension can be missed (rule E1 in `docs/protocol.md`).
+//! 1. Note a tide and its confirmed time, or the store's or this machine's if that is earlier, and
+//!    wait for the tidemark to reach that tide. Every write that was stamped before that time is
+//!    now gathered, so no timely extension can be missed (rule E1 in `docs/protocol.md`).
 //! 2. `scan` a snapshot file that may have a deadline up to that time. This only finds candidates.
 //! 3. Read each candidate again and, in the same step, propose its delete (`purge`). The gatherer
 //!    drops the proposal if the row has changed since (rule E2 in `docs/protocol.md`).
@@ -34,6 +34,7 @@ use tidemark_crdt::TideNo;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::cache::CachedSst;
 use crate::shared::Shared;
 use crate::{Config, Hold, Replica, SHUTDOWN_TIMEOUT};
 
@@ -46,6 +47,11 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// The most earlier reapers that may still be closing. The oldest is then dropped, and leaves its
 /// seal behind as after a crash.
 const MAX_CLOSING: usize = 4;
+/// Files are visited together until they have this size, so that the wait for the last deletes is
+/// short compared with the scan.
+const VISIT_SIZE: u64 = 32 << 20;
+/// The most files that are visited together.
+const VISIT_FILES: usize = 256;
 const OVERDUE_METRIC: &str = "tidemark_expiry_overdue_seconds";
 
 /// Deletes due rows while its compactor is the active one. Dropping a reaper stops it as a crash
@@ -153,7 +159,7 @@ struct Visit {
 }
 
 /// A time that the store's clock has reached, and this machine's too unless that is known to be
-/// behind. The store and another machine can carry the database's clock a few seconds ahead.
+/// behind.
 fn witnessed_ms(bucket: &Bucket) -> u64 {
     let store_ms = *bucket.store_time_ms().start();
     match bucket.credible_wall_clock_ms() {
@@ -193,22 +199,43 @@ async fn run_reaper(shared: &Arc<Shared>, earliest_ms: &AtomicU64) {
             let due = next_visits.iter().filter(|(_, visit)| is_due(visit));
             pass.extend(due.map(|(&key, visit)| (visit.deadline_ms, key)));
         }
-        // The longest overdue is first. If a file has been merged away, the next pass has its rows.
-        let Some(((deadline_ms, key), due_by_ms)) = pass.pop_first().zip(due_by_ms) else {
+        let Some(due_by_ms) = due_by_ms.filter(|_| !pass.is_empty()) else {
             sleep(POLL_INTERVAL).await;
             continue;
         };
-        let Some(file) = snapshot.files().find(|file| file.sst().key == key) else { continue };
-        let left_ms = scan::reap_file(shared, file, due_by_ms).await.unwrap_or_else(|error| {
-            tracing::warn!(%key, %error, "cannot delete the due rows of this file yet");
-            shared.request_snapshot_check();
-            due_by_ms
-        });
-        let next_visit = match left_ms > due_by_ms {
-            true => Visit { deadline_ms: left_ms, not_before: now },
-            false => Visit { deadline_ms, not_before: Instant::now() + RETRY_INTERVAL },
-        };
-        next_visits.insert(key, next_visit);
+        // The longest overdue is first. If a file has been merged away, the next pass has its rows.
+        let (pace, mut size) = (scan::Pace::new(), 0);
+        let mut visits = Vec::new();
+        while size < VISIT_SIZE
+            && visits.len() < VISIT_FILES
+            && let Some((deadline_ms, key)) = pass.pop_first()
+        {
+            let Some(file) = snapshot.files().find(|file| file.sst().key == key) else { continue };
+            size += file.sst().meta.size();
+            visits.push(visit_file(shared, file, deadline_ms, due_by_ms, &pace));
+        }
+        next_visits.extend(join_all(visits).await);
+        pace.finish().await;
+    }
+}
+
+/// Deletes the due rows of `file`, whose earliest deadline is `deadline_ms`. Returns its next visit.
+async fn visit_file(
+    shared: &Shared,
+    file: &Arc<CachedSst>,
+    deadline_ms: u64,
+    due_by_ms: u64,
+    pace: &scan::Pace,
+) -> (ObjectKey, Visit) {
+    let (key, began) = (file.sst().key, Instant::now());
+    let left_ms = scan::reap_file(shared, file, due_by_ms, pace).await.unwrap_or_else(|error| {
+        tracing::warn!(%key, %error, "cannot delete the due rows of this file yet");
+        shared.request_snapshot_check();
+        due_by_ms
+    });
+    match left_ms > due_by_ms {
+        true => (key, Visit { deadline_ms: left_ms, not_before: began }),
+        false => (key, Visit { deadline_ms, not_before: Instant::now() + RETRY_INTERVAL }),
     }
 }
 
@@ -230,7 +257,7 @@ impl StableClock {
         }
         // If the database's clock was ever too far ahead, it cannot be set back (rule T1 in
         // `docs/protocol.md`). The store's clock can, so the lower of the two is used.
-        self.noted.get_or_insert((header.tide, header.clock_ms.min(store_ms)));
+        self.noted.get_or_insert((header.tide, header.confirmed_clock_ms().min(store_ms)));
         self.stable_ms.map(|stable_ms| stable_ms.min(store_ms))
     }
 }

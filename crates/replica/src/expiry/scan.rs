@@ -5,16 +5,18 @@
 //! not deleted.
 //!
 //! A delete is decided only by a tide, a few hundred milliseconds later. So the scan continues
-//! meanwhile, and several batches of deletes are in flight.
+//! meanwhile, also into the next file, and several batches of deletes are in flight.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::channel::mpsc;
 use futures::future::try_join;
-use futures::{SinkExt, StreamExt, TryStreamExt};
+use futures::{FutureExt, SinkExt, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 use tidemark_bucket::sst::{Block, Source, Value, possible_deadlines_ms};
 use tidemark_crdt::RowKey;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until};
 
 use super::purge::purge;
@@ -25,6 +27,8 @@ use crate::shared::Shared;
 /// The scan's rate, in stored bytes per second. The reaper shares its machine and the bucket with
 /// the gatherer.
 const SCAN_RATE: f64 = (8 << 20) as f64;
+/// Files that are scanned at once, so that small ones do not wait for each other's round trips.
+const SCAN_CONCURRENCY: usize = 8;
 /// Blocks in one request.
 const READ_BLOCKS: usize = 256;
 /// Rows that are read again, and deleted, at once.
@@ -33,6 +37,45 @@ const PURGE_BATCH: usize = 512;
 const PURGE_INTERVAL_PER_ROW: Duration = Duration::from_micros(70);
 /// Batches in flight.
 const PURGE_CONCURRENCY: usize = 24;
+
+/// The limits that the files of one visit share.
+pub(super) struct Pace {
+    /// A permit for each file that is being scanned.
+    scans: Semaphore,
+    /// A permit for each batch in flight.
+    batches: Semaphore,
+    /// When the next read of blocks may begin.
+    next_read: Mutex<Instant>,
+    /// When the next batch may begin.
+    next_batch: Mutex<Instant>,
+}
+
+impl Pace {
+    pub fn new() -> Self {
+        Self {
+            scans: Semaphore::new(SCAN_CONCURRENCY),
+            batches: Semaphore::new(PURGE_CONCURRENCY),
+            next_read: Instant::now().into(),
+            next_batch: Instant::now().into(),
+        }
+    }
+
+    /// Waits until the rate allows another read, also one of a later visit.
+    pub async fn finish(self) {
+        sleep_until(self.next_read.into_inner()).await;
+    }
+}
+
+/// Waits until `next`, and has the following caller wait for `interval` more.
+async fn wait_turn(next: &Mutex<Instant>, interval: Duration) {
+    let start = {
+        let mut next = next.lock();
+        let start = Instant::now().max(*next);
+        *next = start + interval;
+        start
+    };
+    sleep_until(start).await;
+}
 
 /// What a scan has found so far.
 struct Candidates {
@@ -50,10 +93,14 @@ pub(super) async fn reap_file(
     shared: &Shared,
     file: &Arc<CachedSst>,
     due_by_ms: u64,
+    pace: &Pace,
 ) -> Result<u64, Error> {
     let (sender, batches) = mpsc::channel(0);
-    let (scan, purge) =
-        (find_due(shared, file, due_by_ms, sender), purge_all(shared, batches, due_by_ms));
+    let scan = async {
+        let _permit = pace.scans.acquire().await;
+        find_due(shared, file, due_by_ms, sender, pace).await
+    };
+    let purge = purge_all(shared, batches, due_by_ms, pace);
     try_join(scan, purge).await.map(|(not_due_ms, not_purged_ms)| not_due_ms.min(not_purged_ms))
 }
 
@@ -62,17 +109,18 @@ async fn purge_all(
     shared: &Shared,
     batches: mpsc::Receiver<Vec<RowKey>>,
     due_by_ms: u64,
+    pace: &Pace,
 ) -> Result<u64, Error> {
-    let mut next_start = Instant::now();
-    let purges = batches.map(|rows| {
-        let start = next_start.max(Instant::now());
-        next_start = start + PURGE_INTERVAL_PER_ROW * rows.len() as u32;
-        async move {
-            sleep_until(start).await;
-            purge(shared, rows, due_by_ms).await
-        }
+    // A file that waits for a permit takes no further batch, so its scan waits too.
+    let admitted = batches.then(|rows| pace.batches.acquire().map(|permit| (rows, permit))).boxed();
+    let purges = admitted.map(|(rows, permit)| async move {
+        wait_turn(&pace.next_batch, PURGE_INTERVAL_PER_ROW * rows.len() as u32).await;
+        let left_ms = purge(shared, rows, due_by_ms).await;
+        drop(permit);
+        left_ms
     });
-    let (mut purges, mut earliest_ms) = (purges.buffer_unordered(PURGE_CONCURRENCY), u64::MAX);
+    let (mut purges, mut earliest_ms) =
+        (purges.buffer_unordered(PURGE_CONCURRENCY).boxed(), u64::MAX);
     while let Some(left_ms) = purges.try_next().await? {
         earliest_ms = earliest_ms.min(left_ms);
     }
@@ -85,14 +133,17 @@ async fn find_due(
     file: &Arc<CachedSst>,
     due_by_ms: u64,
     mut batches: mpsc::Sender<Vec<RowKey>>,
+    pace: &Pace,
 ) -> Result<u64, Error> {
     let unavailable = |error: tidemark_bucket::Error| Error::Unavailable(error.to_string());
-    let (began, index) = (Instant::now(), file.index().await.map_err(unavailable)?);
+    let index = file.index().await.map_err(unavailable)?;
     let mut found = Candidates { due: Vec::new(), large: Vec::new(), next_ms: u64::MAX };
     for first in (0..index.blocks()).step_by(READ_BLOCKS) {
         let blocks = first..index.blocks().min(first + READ_BLOCKS);
         let (file, index, is_last) = (file.clone(), index.clone(), blocks.end == index.blocks());
-        let stored = file.sst().blocks_range(&index, 0..blocks.end);
+        let stored = file.sst().blocks_range(&index, blocks.clone());
+        let seconds = (stored.end - stored.start) as f64 / SCAN_RATE;
+        wait_turn(&pace.next_read, Duration::from_secs_f64(seconds)).await;
         let search = async move {
             let blocks = file.blocks(&index, blocks).await?;
             blocks.iter().for_each(|block| found.search(block, due_by_ms));
@@ -103,8 +154,6 @@ async fn find_due(
         for batch in found.take_batches(is_last) {
             batches.send(batch).await.expect("the receiver lives as long as the scan");
         }
-        let seconds = (stored.end - stored.start) as f64 / SCAN_RATE;
-        sleep_until(began + Duration::from_secs_f64(seconds)).await;
     }
     Ok(found.next_ms)
 }
