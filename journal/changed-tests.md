@@ -624,5 +624,5 @@ A second reader found the old rule wrong and the new one sound, and that of tort
 | `rollback_loses_later_writes` | Its variant `MODE=late` is the default. | That is the one which still shows the bug. |
 | All of them | Running out of time exits with 2, and not with 1. | It must not count as the expected failure. |
 
-A second reader found these three changes sound. Two other checks are still weaker than they were. In `a_timer_that_jumps…`, every replica may refuse writes for a moment, and
-not only the one whose clock jumped. And once a run has forfeited a write, the oracle accepts any operation that a later write leaves out.
+A second reader found these three changes sound. In `a_timer_that_jumps…`, every replica could refuse writes for a moment. Now only the one whose clock jumped may,
+and the others must save at once. One other check is still weaker than it was: once a run has forfeited a write, the oracle accepts any operation that a later write leaves out.

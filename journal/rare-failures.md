@@ -161,12 +161,15 @@ and **neither is fixed**. On the code before the redesign these two seeds pass, 
 
 ## After the fixes to clocks, waiting writes and takeovers
 
-At `7464f69`, 1,000 new runs of each of the eight kinds, from seed 500000000, had three failures. None is fixed.
+At `7464f69`, 1,000 new runs of each of the eight kinds, from seed 500000000, had three failures.
 
 | Run | What the trace shows |
 |---|---|
 | `keyed-mixed` 500000623 | With no fault, a keyed write waited for 1.1 s, and then saw a delete that was sent after it had arrived. Probably the segment that its token names had been swept. That leaves the order in doubt, and a keyed write then goes on, as in the known issue `keyed_strong_write_revives_row`. |
-| `keyed-mixed` 500000184 | After the store and most machines had been years ahead, a register write lost to an earlier one. Not traced. |
-| `clocks` 500000579 | With three wrong timers and two wrong dates, a write was stamped 1.3 s ahead. Not traced. |
+| `keyed-mixed` 500000184 | After the store and most machines had been years ahead, a register write lost to an earlier one. The later replica's wall clock stood at 0 and its answers were late, so nothing confirmed its timer, and it stamped with an old time. Fixed: such a replica goes by its timer, for at most 3 s. `clocks` 610000254 was the same. |
+| `clocks` 500000579 | With three wrong timers and two wrong dates, a write was stamped 1.3 s ahead. While a wrong date waited to be confirmed, it lifted the limit on the lower bound of the store's clock, and a fast timer raised that bound. Fixed: such dates count only for the time that they, or the wall clock, show to have passed. |
+
+Of 3,000 more runs of `clocks`, from seed 610000000, three failed in another way (610000710, 610001287 and 610002611). The reaper reads no wall clock for its
+timestamps, which was taken for one that stands at 0. So a jump of its timer put a delete 3 s ahead. It now stamps by the last tide alone. Each of the three causes has a scenario.
 
 Earlier commits had two more failures of `clocks`, 3873 and 3958, and about 0.2% of the runs of `partial` failed. Their seeds now take another course, which is no fix.

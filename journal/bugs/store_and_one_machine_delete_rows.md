@@ -42,7 +42,7 @@ Each is fixed, and has a scenario in `clocks.rs` or `expiry.rs`. Besides, newer 
 | With a slow gatherer, the clock counted as current, so correct replicas stamped by it (random run `restore` 22). | The gatherer's wall clock makes it current only while no machine sides with the store. | `a_gatherer_that_holds_the_clock_back_does_not_spoil_the_order_at_correct_replicas` |
 | A lead of up to 12 s expired rows that much early. | The reaper also waits for its own wall clock, unless that is known to be behind. | `no_row_expires_early_although_the_store_and_a_replica_are_a_few_seconds_ahead` |
 | A wrong compactor that started while the store was wrong put its time into the reaper's timestamps. | The reaper stamps by the last tide alone. | `a_reaper_that_starts_years_ahead_together_with_the_store_raises_no_timestamp` |
-| After all machines were suspended, the clock still counted as current. For up to 20 s timestamps were behind, so relative deadlines came early. | The clock is not current once the gatherer's wall clock asks for a large step. Until timestamps have followed, for at most 7 s after a wall clock has jumped, an `expire` gets `not_ready`; the simulator sends none, so only the script `suspended_fleet_dates_deadline_early` shows that. | `timestamps_soon_follow_a_suspension_of_all_machines` |
+| After all machines were suspended, the clock still counted as current. For up to 20 s timestamps were behind, so relative deadlines came early. | The clock is not current once the gatherer's wall clock asks for a large step. Until timestamps have followed, for at most 7 s after a wall clock has jumped, an `expire` gets `not_ready`. | `timestamps_soon_follow_a_suspension_of_all_machines`, `a_duration_is_refused_until_timestamps_have_followed_a_suspension_of_all_machines` |
 
 ## What no rule can do
 
@@ -57,13 +57,9 @@ which machines without NTP do. Those must not hold the clock back, so it follows
 
 ## What is left
 
-The store and one machine can carry the clock any distance by repeated steps of under 12 s. After two, the correct machines count as behind,
-and no longer object. A budget for small steps would stop the faster cases. It was not built, because it must not let
-one gatherer with a slow timer hold the clock back.
+Repeated small steps were [fixed later](store_and_one_machine_creep_ahead.md).
 
 If `init` runs on a machine that is ahead together with the store, the clock begins ahead. If that machine is behind, the database begins as after an outage.
-
-One random run of the kind `clocks` in about 4,000 failed, most likely because a replica whose wall clock stands at 0 stamps too low while the store's answers to it are late.
 
 Together with the store, a wrong replica can put a lead of about 35 s into a timestamp, and any lead while the clock is not current.
 

@@ -41,7 +41,7 @@ pub use client::{Bucket, Listed, Listing, Revision, Versioned};
 pub use client::{
     InvalidClock, StoreClock, check_clock, note_upload_progress, while_clock_is_valid,
 };
-pub use clock_step::allowed_step_ms;
+pub use clock_step::{allowed_step_ms, is_credible};
 pub use env::{Env, Host, Task};
 pub use error::{Error, Result};
 pub use init::{InitError, init, init_with_gateways};

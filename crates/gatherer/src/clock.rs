@@ -4,21 +4,26 @@
 //!
 //! - They *run* only for time that both this machine's timer and the store's clock have counted.
 //! - The clock *steps* only to a time that both the store and some machine have reached.
-//! - Before a large step, the gatherer hears from every replica. One machine whose wall clock still
-//!   agrees with the database's is enough to prevent the step.
+//! - The clock stays within 12 s of the *confirmed* time. That runs with the gatherer's timer, and
+//!   steps only to a time that every machine has reported. So one correct machine prevents a large
+//!   step, and a series of small ones too. The confirmed time is in the header, so a takeover does
+//!   not renew the 12 s.
 //!
-//! A machine that is far behind the database's clock is known to be wrong, and prevents nothing.
+//! A machine that is far behind the confirmed time is known to be wrong, and prevents nothing.
 
 use std::time::Duration;
 
 use tidemark_bucket::format::TideHeader;
 use tidemark_bucket::timing::{MAX_SMALL_CLOCK_STEP, MAX_TIMER_DRIFT};
-use tidemark_bucket::{Bucket, allowed_step_ms};
+use tidemark_bucket::{Bucket, allowed_step_ms, is_credible};
 use tidemark_crdt::TideNo;
 use tokio::time::Instant;
 
 const MAX_SMALL_STEP_MS: u64 = MAX_SMALL_CLOCK_STEP.as_millis() as u64;
-/// A large step waits this long for the logs that have not reported. An idle replica reports twice
+/// The confirmed time runs this much faster than the timer. A machine without NTP loses less, so it
+/// falls behind without holding the clock back.
+const MAX_WALL_CLOCK_DRIFT: f64 = 0.001;
+/// A poll waits this long for the logs that have not reported. An idle replica reports twice
 /// in that time.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(20);
 /// The same for the first step after an outage. Replicas then report without delay.
@@ -84,24 +89,40 @@ struct Report {
     after: TideNo,
 }
 
-/// A large step that waits for the replicas' reports.
-struct PendingStep {
+/// A wait for a new report from every live log. Its times advance as the clock runs.
+struct Poll {
     /// Only the reports from after this tide count. An older one may have waited out an outage.
     after: TideNo,
-    /// The size of the step, as far as the reports so far allow it.
-    size_ms: u64,
     /// The uptime from which the logs that have not reported are taken to be dead.
     deadline: Duration,
+    /// The lowest credible wall clock among the reports so far.
+    slowest_ms: u64,
+    /// The end of a step that waits for this poll.
+    target_ms: Option<u64>,
+}
+
+impl Poll {
+    fn start(header: &TideHeader, timeout: Duration, target_ms: Option<u64>) -> Self {
+        let deadline = header.keys.uptime + timeout;
+        Self { after: header.tide, deadline, slowest_ms: u64::MAX, target_ms }
+    }
+
+    fn is_over(&self, header: &TideHeader) -> bool {
+        // The tidemark is the lowest floor, so it shows that every live log has reported.
+        header.tidemark >= self.after || header.keys.uptime >= self.deadline
+    }
 }
 
 /// The database's clock, as the active gatherer keeps it.
 pub(crate) struct DatabaseClock {
     /// The time since 1970.
     time: Duration,
+    /// The confirmed time. It is not later than `time`, and at most a small step earlier.
+    confirmed: Duration,
     stopwatch: Stopwatch,
     /// The reports since the last tide.
     reports: Vec<Report>,
-    pending: Option<PendingStep>,
+    poll: Option<Poll>,
     /// Whether the store has agreed with the clock since it last lost time.
     is_current: bool,
     /// The latest time that both the store and some machine have shown.
@@ -111,13 +132,14 @@ pub(crate) struct DatabaseClock {
 }
 
 impl DatabaseClock {
-    /// Continues from a tide whose clock is `clock_ms`.
-    pub fn new(clock_ms: u64, now: Readings) -> Self {
+    /// Continues from the tide with the header `last`.
+    pub fn new(last: &TideHeader, now: Readings) -> Self {
         Self {
-            time: Duration::from_millis(clock_ms),
+            time: Duration::from_millis(last.clock_ms),
+            confirmed: Duration::from_millis(last.confirmed_clock_ms()),
             stopwatch: Stopwatch::start(now),
             reports: Vec::new(),
-            pending: None,
+            poll: None,
             is_current: false,
             witnessed_ms: 0,
             has_tried_step: false,
@@ -132,54 +154,83 @@ impl DatabaseClock {
     /// Advances the clock for the tide with `header`, whose tidemark is set, and writes it there.
     pub fn advance(&mut self, now: Readings, header: &mut TideHeader) {
         self.run(now);
-        let (clock_ms, reports) = (self.ms(), std::mem::take(&mut self.reports));
+        let reports = std::mem::take(&mut self.reports);
         let machine_ms = reports.iter().map(|it| it.wall_ms).fold(now.wall_ms, u64::max);
         self.witnessed_ms = self.witnessed_ms.max(now.store_ms.min(machine_ms));
-        let step_ms = machine_ms.min(now.store_ms).saturating_sub(clock_ms);
-        let step_ms = allowed_step_ms(step_ms, clock_ms, now.wall_ms);
-        if step_ms <= MAX_SMALL_STEP_MS {
-            self.step_to(clock_ms + step_ms);
-        } else if let Some(pending) = &mut self.pending {
-            // The report that began the step may have been old. A newer one adds a small step.
-            if step_ms.saturating_sub(pending.size_ms) <= MAX_SMALL_STEP_MS {
-                pending.size_ms = pending.size_ms.max(step_ms);
-            }
-        } else {
-            let is_after_outage = !self.is_current && !self.has_tried_step;
-            self.has_tried_step = true;
-            // If this machine's clock has jumped too, all machines may have been suspended.
-            self.is_current &= now.wall_ms <= clock_ms + MAX_SMALL_STEP_MS;
-            let timeout =
-                if is_after_outage { REPORT_TIMEOUT_AFTER_OUTAGE } else { REPORT_TIMEOUT };
-            let deadline = header.keys.uptime + timeout;
-            self.pending = Some(PendingStep { after: header.tide, size_ms: step_ms, deadline });
+        let target_ms = self.allowed_by(now.wall_ms, machine_ms.min(now.store_ms));
+        if !self.try_step_to(target_ms) {
+            self.poll_for_step(target_ms, now, header);
         }
-
-        let clock_ms = self.ms();
-        if let Some(pending) = &mut self.pending {
-            let fresh = reports.iter().filter(|it| it.after >= pending.after);
-            for wall_ms in fresh.map(|it| it.wall_ms).chain([now.wall_ms]) {
-                pending.size_ms = allowed_step_ms(pending.size_ms, clock_ms, wall_ms);
-            }
-        }
-        // The tidemark is the lowest floor, so it shows that every live log has reported.
-        let is_decided = |it: &mut PendingStep| {
-            header.tidemark >= it.after
-                || header.keys.uptime >= it.deadline
-                || it.size_ms <= MAX_SMALL_STEP_MS
-        };
-        if let Some(PendingStep { size_ms, .. }) = self.pending.take_if(is_decided) {
-            self.step_to(clock_ms.saturating_add(size_ms).min(now.store_ms));
-        }
+        let poll = self.poll.take().unwrap_or_else(|| Poll::start(header, REPORT_TIMEOUT, None));
+        self.poll = self.continue_poll(poll, &reports, now, header);
+        self.confirmed = self.confirmed.min(self.time);
 
         header.clock_ms = self.ms();
+        header.clock_unconfirmed_ms = self.ms() - self.confirmed_ms();
         self.is_current |= now.store_latest_ms <= header.clock_ms + MAX_SMALL_STEP_MS;
         // This machine may be behind by the length of an outage, so it outweighs only the store alone.
         let is_store_alone = now.wall_ms.abs_diff(header.clock_ms) <= MAX_SMALL_STEP_MS
             && self.witnessed_ms <= header.clock_ms + MAX_SMALL_STEP_MS;
         header.clock_is_current = self.is_current || is_store_alone;
-        let expected = self.pending.as_ref().filter(|_| !header.clock_is_current);
-        header.clock_step_ms = expected.map_or(0, |it| it.size_ms);
+        // After several takeovers, even a small step may have to wait.
+        let step_ms = self.awaited_target_ms().unwrap_or(0).saturating_sub(header.clock_ms);
+        let is_expected = !header.clock_is_current || step_ms <= MAX_SMALL_STEP_MS;
+        header.clock_step_ms = if is_expected { step_ms } else { 0 };
+    }
+
+    /// Has a step to `target_ms` wait for the replicas' reports.
+    fn poll_for_step(&mut self, target_ms: u64, now: Readings, header: &TideHeader) {
+        if let Some(awaited_ms) = self.poll.as_mut().and_then(|it| it.target_ms.as_mut()) {
+            // The report that began the step may have been old. A newer one adds a small step.
+            if target_ms.saturating_sub(*awaited_ms) <= MAX_SMALL_STEP_MS {
+                *awaited_ms = target_ms.max(*awaited_ms);
+            }
+            return;
+        }
+        let is_large = target_ms > self.ms() + MAX_SMALL_STEP_MS;
+        let is_after_outage = is_large && !self.is_current && !self.has_tried_step;
+        self.has_tried_step |= is_large;
+        // If this machine's clock has jumped too, all machines may have been suspended.
+        self.is_current &= now.wall_ms <= self.ms() + MAX_SMALL_STEP_MS;
+        let timeout = if is_after_outage { REPORT_TIMEOUT_AFTER_OUTAGE } else { REPORT_TIMEOUT };
+        self.poll = Some(Poll::start(header, timeout, Some(target_ms)));
+    }
+
+    /// Adds `reports` to `poll`, and makes its step once that is allowed. Returns the poll unless
+    /// it is over.
+    fn continue_poll(
+        &mut self,
+        mut poll: Poll,
+        reports: &[Report],
+        now: Readings,
+        header: &TideHeader,
+    ) -> Option<Poll> {
+        let confirmed_ms = self.confirmed_ms();
+        let credible = |wall_ms: &u64| is_credible(*wall_ms, confirmed_ms);
+        let fresh = reports.iter().filter(|it| it.after >= poll.after).map(|it| it.wall_ms);
+        poll.slowest_ms = fresh.filter(credible).fold(poll.slowest_ms, u64::min);
+        let slowest_ms = [now.wall_ms].into_iter().filter(credible).fold(poll.slowest_ms, u64::min);
+        let target_ms = poll.target_ms.map(|ms| self.allowed_by(slowest_ms, ms));
+        let is_over = poll.is_over(header);
+        if is_over {
+            self.confirmed = self.confirmed.max(Duration::from_millis(slowest_ms));
+        }
+        let may_step = |ms: &u64| *ms <= self.confirmed_ms().saturating_add(MAX_SMALL_STEP_MS);
+        poll.target_ms = target_ms;
+        if let Some(target_ms) = poll.target_ms.take_if(|ms| may_step(ms)) {
+            self.try_step_to(target_ms.min(now.store_ms));
+        }
+        (!is_over).then_some(poll)
+    }
+
+    /// Where a step to `target_ms` ends, once a machine has shown `wall_ms`.
+    fn allowed_by(&self, wall_ms: u64, target_ms: u64) -> u64 {
+        let from_ms = self.confirmed_ms();
+        from_ms + allowed_step_ms(target_ms.saturating_sub(from_ms), from_ms, wall_ms)
+    }
+
+    fn awaited_target_ms(&self) -> Option<u64> {
+        self.poll.as_ref()?.target_ms
     }
 
     /// Adds the time since the last tide. That keeps the clock going while it cannot step, because
@@ -188,22 +239,37 @@ impl DatabaseClock {
         if now.timer - self.stopwatch.timer > MAX_UNCONFIRMED {
             self.is_current = false;
             // While a step is in dispute, a pause must not shorten the wait for the objection.
-            self.has_tried_step = self.pending.is_some();
+            self.has_tried_step = self.awaited_target_ms().is_some();
         }
-        let time = self.time + self.stopwatch.lap(now, MAX_UNCONFIRMED);
+        let (before_ms, elapsed) = (self.ms(), self.stopwatch.lap(now, MAX_UNCONFIRMED));
+        let time = self.time + elapsed;
         let store = Duration::from_millis(now.store_ms);
         let store_is_behind = self.time > store + MAX_UNCONFIRMED;
         self.time = if store_is_behind { time } else { time.min(store).max(self.time) };
+        self.confirmed += elapsed.mul_f64((1.0 + MAX_WALL_CLOCK_DRIFT) / (1.0 - MAX_TIMER_DRIFT));
+        let ran_ms = self.ms() - before_ms;
+        if let Some(poll) = &mut self.poll {
+            poll.slowest_ms = poll.slowest_ms.saturating_add(ran_ms);
+            poll.target_ms = poll.target_ms.map(|ms| ms.saturating_add(ran_ms));
+        }
     }
 
-    fn step_to(&mut self, ms: u64) {
+    /// Steps to `ms`, unless that is too far ahead of the confirmed time.
+    fn try_step_to(&mut self, ms: u64) -> bool {
+        if ms.saturating_sub(self.confirmed_ms()) > MAX_SMALL_STEP_MS {
+            return false;
+        }
         let step = Duration::from_millis(ms).saturating_sub(self.time);
         self.time += step;
         // The time that the step has made up must not be added again.
-        self.stopwatch.unconfirmed = self.stopwatch.unconfirmed.saturating_sub(step);
-        if let Some(pending) = &mut self.pending {
-            pending.size_ms = pending.size_ms.saturating_sub(step.as_millis() as u64);
-        }
+        let counted = self.stopwatch.unconfirmed.min(step);
+        self.stopwatch.unconfirmed -= counted;
+        self.confirmed += counted;
+        true
+    }
+
+    fn confirmed_ms(&self) -> u64 {
+        self.confirmed.as_millis() as u64
     }
 
     fn ms(&self) -> u64 {

@@ -77,7 +77,7 @@ impl HeaderBuilder {
             retired: BTreeMap::new(),
             drain: None,
             homes: AwaitedHomes::default(),
-            clock: DatabaseClock::new(last.clock_ms, now),
+            clock: DatabaseClock::new(last, now),
             uptime: Stopwatch::start(now),
         }
     }
@@ -211,7 +211,7 @@ impl HeaderBuilder {
         let floors = self.next.owners.values().map(|owner| owner.floor);
         self.next.tidemark = floors.min().unwrap_or(self.next.tide);
         self.clock.advance(now, &mut self.next);
-        self.next.keys.advance_horizon(self.next.clock_ms);
+        self.next.keys.advance_horizon(self.next.confirmed_clock_ms());
         let header = self.next.clone();
         self.next.tide += 1;
         header

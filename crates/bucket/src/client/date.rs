@@ -48,13 +48,13 @@ impl StoreClock {
     /// `seconds` since 1970.
     pub fn observe(&self, sent: Instant, seconds: u64) {
         let mut state = self.state.lock();
-        let now = self.env.timer();
-        let answer = Bounds::of_answer(sent, now, seconds);
+        let (now, wall_clock_ms) = (self.env.timer(), self.env.wall_clock_ms());
+        let answer = Bounds::of_answer(sent, now, seconds, wall_clock_ms);
         let new = state.map_or(State::believing(answer), |old| old.after(answer, now));
         *state = Some(new);
         drop(state);
 
-        let (wall_clock_ms, bounds) = (self.env.wall_clock_ms(), new.range_ms(now));
+        let bounds = new.range_ms(now, wall_clock_ms);
         let nearest_ms = wall_clock_ms.max(*bounds.start()).min(*bounds.end());
         self.skew.set((wall_clock_ms as f64 - nearest_ms as f64) / 1000.0);
     }
@@ -62,7 +62,7 @@ impl StoreClock {
     /// The lower and upper bounds on the store's clock now, or `None` until an answer has had a
     /// date.
     pub(super) fn now_ms(&self) -> Option<RangeInclusive<u64>> {
-        self.state.lock().map(|state| state.range_ms(self.env.timer()))
+        self.state.lock().map(|state| state.range_ms(self.env.timer(), self.env.wall_clock_ms()))
     }
 
     /// See [`crate::Bucket::credible_wall_clock_ms`].
@@ -119,9 +119,15 @@ impl State {
         }
     }
 
-    fn range_ms(&self, now: Instant) -> RangeInclusive<u64> {
-        let newest = self.jump.map_or(self.believed, |(_, bounds)| bounds);
-        let earliest_ms = self.believed.earliest_ms(now).min(newest.date_ms + 1000);
+    fn range_ms(&self, now: Instant, wall_ms: u64) -> RangeInclusive<u64> {
+        // Dates that have jumped are not believed yet, so they show only how much time has passed.
+        // The wall clock also covers the time before the first of them.
+        let date_ms = self.jump.map_or(self.believed.date_ms, |(from_ms, jumped)| {
+            let by_dates_ms = (jumped.date_ms + JUMP_CONFIRMATION_MS).saturating_sub(from_ms);
+            let passed_ms = by_dates_ms.max(wall_ms.saturating_sub(self.believed.wall_ms));
+            jumped.date_ms.min(self.believed.date_ms + passed_ms)
+        });
+        let earliest_ms = self.believed.earliest_ms(now).min(date_ms + 1000);
         earliest_ms..=self.believed.latest_ms(now)
     }
 }
@@ -135,12 +141,14 @@ struct Bounds {
     latest: (u64, Instant),
     /// The highest date of the answers.
     date_ms: u64,
+    /// This machine's wall clock at the last answer.
+    wall_ms: u64,
 }
 
 impl Bounds {
-    fn of_answer(sent: Instant, answered: Instant, seconds: u64) -> Self {
+    fn of_answer(sent: Instant, answered: Instant, seconds: u64, wall_ms: u64) -> Self {
         let date_ms = seconds * 1000;
-        Self { earliest: (date_ms, answered), latest: (date_ms + 1000, sent), date_ms }
+        Self { earliest: (date_ms, answered), latest: (date_ms + 1000, sent), date_ms, wall_ms }
     }
 
     fn earliest_ms(&self, now: Instant) -> u64 {
@@ -163,6 +171,7 @@ impl Bounds {
             earliest: std::cmp::max_by_key(self, answer, |it| it.earliest_ms(now)).earliest,
             latest: std::cmp::min_by_key(self, answer, |it| it.latest_ms(now)).latest,
             date_ms: self.date_ms.max(answer.date_ms),
+            wall_ms: answer.wall_ms,
         };
         Some(if both.earliest_ms(now) <= both.latest_ms(now) { both } else { answer })
     }

@@ -45,10 +45,13 @@ pub struct TideHeader {
     pub next_may_be_large: bool,
     /// The database's clock, in milliseconds since 1970. It never goes back (rule T1).
     pub clock_ms: u64,
+    /// How far the clock is ahead of [`Self::confirmed_clock_ms`].
+    pub clock_unconfirmed_ms: u64,
     /// Whether the clock is known to have made up the last outage. If so, a wall clock that is far
     /// ahead of it is wrong.
     pub clock_is_current: bool,
-    /// If it is not, the step by which it is about to make that up, unless a replica objects.
+    /// The step by which it is about to make up lost time, unless a replica objects. A large step
+    /// is announced only while the clock is not current.
     pub clock_step_ms: u64,
     /// Which idempotency keys the database knows about.
     pub keys: KeyWindow,
@@ -114,6 +117,12 @@ pub enum Role {
 }
 
 impl TideHeader {
+    /// The database's clock without the recent steps that only some machines have confirmed. Rows
+    /// and keys expire by this time.
+    pub fn confirmed_clock_ms(&self) -> u64 {
+        self.clock_ms.saturating_sub(self.clock_unconfirmed_ms)
+    }
+
     /// The header of a new database. Tide 1 is never stored. It stands for the imported data, so
     /// every write has seen that data. `term` has no gatherer, so the first standby takes over.
     pub fn first(term: Nonce) -> Self {
@@ -125,6 +134,7 @@ impl TideHeader {
             acknowledged: 1,
             next_may_be_large: false,
             clock_ms: 0,
+            clock_unconfirmed_ms: 0,
             clock_is_current: false,
             clock_step_ms: 0,
             keys: KeyWindow::new(KeyWindow::DEFAULT_REMEMBER),

@@ -531,7 +531,7 @@ impl TideReader {
         current_at: Option<Instant>,
     ) {
         self.bucket.set_fleet_throttled(send_timing.pressure & SendTiming::THROTTLED != 0);
-        self.bucket.observe_tide_clock(header.clock_ms);
+        self.bucket.observe_tide_clock(header.confirmed_clock_ms());
         self.progress.send_modify(|progress| {
             let (term, current_at) = (header.term, progress.current_at.max(current_at));
             let (silence, offer, sealed_term) = (None, None, None);

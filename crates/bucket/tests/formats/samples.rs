@@ -72,6 +72,7 @@ fn header(tide: u64) -> TideHeader {
         acknowledged: 38,
         next_may_be_large: true,
         clock_ms: 1_800_000_000_077,
+        clock_unconfirmed_ms: 300,
         clock_is_current: true,
         clock_step_ms: 0,
         keys: KeyWindow {

@@ -29,7 +29,7 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(1500);
 
 /// The clocks at the moment of a stamp.
 /// The default shows no time, so that only the last tide counts.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct ClockReadings {
     /// This machine's wall clock.
     wall_ms: u64,
@@ -145,8 +145,8 @@ impl StampClock {
             .map_or(MAX_AGE_FOR_WRITES, Duration::from_millis)
             .clamp(HEARTBEAT_TIDE_INTERVAL, MAX_AGE_FOR_WRITES);
         let by_wall = match clocks.wall_ms {
-            // A wall clock before 1970 stands at 0. If the store is behind too, only the timer is left.
-            0 if clocks.store_latest_ms < self.tide_clock_ms => limit,
+            // A wall clock before 1970 stands at 0. Then only the timer is left.
+            0 if clocks != ClockReadings::default() => limit,
             wall_ms => since(wall_ms, self.tide_applied_at_wall_ms).min(limit),
         };
         let elapsed = by_timer.min(by_store.max(by_wall));

@@ -64,6 +64,16 @@ impl Client {
         self.send_write(node, ops, false).await
     }
 
+    /// Sends `batch` without telling the oracle, which cannot follow an `expire`. Returns the error
+    /// if the write is refused. A write that is saved fails the run.
+    pub async fn refusal_of(&mut self, node: &Node, batch: Batch) -> Option<Error> {
+        let call = self.ask(self.write_pull).call;
+        let serving =
+            node.serve(|replica, _| async move { replica.write(batch, false, &call).await })?;
+        let failure = self.wait(serving).await?.err()?;
+        (failure.outcome == Outcome::Refused).then_some(failure.error)
+    }
+
     /// Writes `ops`, if all their rows exist.
     pub async fn update(&mut self, node: &Node, ops: Vec<Op>) -> Result<Saved, WriteError> {
         self.send_write(node, ops, true).await

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use tidemark_bucket::ObjectKey;
-use tidemark_replica::{Outcome, Pull};
+use tidemark_crdt::{Batch, CheckedOp};
+use tidemark_replica::{Error, Outcome, Pull};
 use tidemark_sim::{Cut, Node, Plan, Request, Violation, World};
 use tokio::time::{Instant, sleep};
 
@@ -257,7 +258,11 @@ fn a_timer_that_jumps_moves_neither_the_clock_nor_a_timestamp() {
             node.disturb_timer(DAY, 1.0);
             node.skew_clock(DAY.as_millis() as i64);
             for replica in &world.replicas {
-                save_after_jump(world, replica).await;
+                if replica.name() == node.name() {
+                    save_after_jump(world, replica).await;
+                } else {
+                    world.client().write(replica, set("other", "booked")).await.unwrap();
+                }
             }
             sleep(secs(2)).await;
             gatherer(world).kill();
@@ -485,6 +490,100 @@ fn timestamps_soon_follow_a_suspension_of_all_machines() {
         world.client().write(us_east, set("other", "booked")).await.unwrap();
         sleep(secs(1)).await;
         assert!(world.newest_tide().max_timestamp > world.true_time_ms() + 590_000);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_duration_is_refused_until_timestamps_have_followed_a_suspension_of_all_machines() {
+    run_scenario(Plan::default(), async |world| {
+        let [us_east, ..] = regions(world);
+        all_ready(world).await?;
+        world.nodes().for_each(|node| node.skew_clock(600_000));
+        world.skew_store_clock(600_000);
+        save_after_jump(world, us_east).await;
+        assert!(world.newest_tide().max_timestamp < world.true_time_ms() + 10_000);
+        let lease = Batch::of_checked([CheckedOp::expire("t", "S", 60)].into_iter()).unwrap();
+        assert_eq!(world.client().refusal_of(us_east, lease).await, Some(Error::NotReady));
+        Ok(())
+    });
+}
+
+#[test]
+fn the_clock_keeps_time_although_the_timer_of_the_gatherer_is_slow() {
+    for rate in [0.9, 0.5] {
+        run_scenario(Plan::default(), async |world| {
+            all_ready(world).await?;
+            world.compactors.iter().for_each(|node| node.disturb_timer(Duration::ZERO, rate));
+            for _ in 0..30 {
+                sleep(secs(7)).await;
+                assert_clock_is_right(world).await;
+            }
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn the_clock_keeps_time_through_many_takeovers_although_a_machine_is_behind() {
+    for lag_ms in [0, 8_000, 20_000] {
+        run_scenario(Plan::default(), async |world| {
+            all_ready(world).await?;
+            world.replicas[2].skew_clock(-lag_ms);
+            for _ in 0..10 {
+                let last = gatherer(world);
+                last.kill();
+                sleep(secs(20)).await;
+                last.start();
+                assert_clock_is_right(world).await;
+            }
+            Ok(())
+        });
+    }
+}
+
+/// Has the answers to `replica`'s reads come late, and checks the timestamp of a write there.
+async fn assert_stamped_on_time(world: &World, replica: &Node, after: Duration) {
+    replica.delay_answers(secs(3), |it| matches!(it, Request::Get { .. }));
+    sleep(after).await;
+    let sent_ms = world.true_time_ms();
+    world.client().write(replica, set("other", "booked")).await.unwrap();
+    replica.reconnect();
+    sleep(secs(4)).await;
+    let error_ms = world.newest_tide().max_timestamp as i64 - sent_ms as i64;
+    assert!(error_ms.abs() <= 1_000, "the timestamp is off by {error_ms} ms");
+}
+
+/// Found by the random run `keyed-mixed` 500000184.
+#[test]
+fn a_replica_whose_wall_clock_stands_still_stamps_by_its_timer_while_answers_are_late() {
+    run_scenario(Plan::default(), async |world| {
+        let [us_east, ..] = regions(world);
+        us_east.skew_clock(-10 * TEN_YEARS_MS);
+        all_ready(world).await?;
+        for _ in 0..10 {
+            assert_stamped_on_time(world, us_east, millis(2_000)).await;
+        }
+        Ok(())
+    });
+}
+
+/// Found by the random run `clocks` 500000579.
+#[test]
+fn a_wrong_date_does_not_let_a_fast_timer_raise_a_timestamp() {
+    run_scenario(Plan::default(), async |world| {
+        let [us_east, ..] = regions(world);
+        all_ready(world).await?;
+        us_east.disturb_timer(Duration::ZERO, 2.0);
+        for round in 0..10 {
+            sleep(millis(1_000 + 70 * round)).await;
+            us_east.delay_answers(secs(2), |_| true);
+            sleep(millis(100)).await;
+            us_east.spoil_next_date(55_000);
+            sleep(millis(2_300)).await;
+            world.client().write(us_east, set("other", "booked")).await.ok();
+            us_east.reconnect();
+        }
         Ok(())
     });
 }

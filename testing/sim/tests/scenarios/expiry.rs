@@ -373,3 +373,75 @@ fn rows_expire_in_time_while_no_join_request_can_be_deleted() {
         });
     }
 }
+
+#[test]
+fn one_correct_machine_keeps_the_store_and_all_others_from_creeping_ahead() {
+    // The clocks gain `step_ms` every `period` seconds: in steps, or as a steady drift.
+    for (step_ms, period) in [(10_000, 6), (3_000, 10), (200, 1)] {
+        for takeovers in [false, true] {
+            run_scenario(expiring(), async |world| {
+                all_ready(world).await?;
+                let [us_east, _, sydney] = regions(world);
+                let deadline_ms = (world.true_time_ms() / 1000 + 200) * 1000;
+                world.client().write(us_east, expires_at("S1", deadline_ms / 1000)).await.unwrap();
+                for second in 1..195 {
+                    let lead_ms = step_ms * (second / period);
+                    let wrong = world.nodes().filter(|it| it.name() != sydney.name());
+                    wrong.for_each(|node| node.skew_clock(lead_ms));
+                    world.skew_store_clock(lead_ms);
+                    if takeovers && second % 15 == 0 {
+                        crate::gatherer(world).restart();
+                    }
+                    sleep(secs(1)).await;
+                    let (tide, true_ms) = (world.newest_tide(), world.true_time_ms());
+                    assert!(tide.clock_ms <= true_ms + 12_500);
+                    assert!(tide.keys.horizon <= true_ms / 1000 + 2 - tide.keys.remember.as_secs());
+                }
+                assert!(world.true_time_ms() < deadline_ms && shows(world, sydney, "S1").await);
+                sleep(secs(70)).await;
+                assert!(!shows(world, sydney, "S1").await);
+                Ok(())
+            });
+        }
+    }
+}
+
+#[test]
+fn due_rows_in_many_files_do_not_wait_for_a_tide_for_each_file() {
+    run_scenario(expiring(), async |world| {
+        all_ready(world).await?;
+        let ([us_east, ..], mut client) = (regions(world), world.client());
+        let deadline = world.true_time_ms() / 1000 + 100;
+        let names = Vec::from_iter((0..3_000).map(|n| format!("S{n}")));
+        for names in names.chunks(500) {
+            let ops = names.iter().flat_map(|name| expires_at(name, deadline)).collect();
+            client.write(us_east, ops).await.unwrap();
+        }
+        sleep(secs(90)).await;
+        let files = world.manifest().files().count();
+        assert!(files > 50, "{files} files");
+        let mut rows = async || client.digest(us_east, Pull::Recent).await.unwrap().value.rows;
+        while rows().await > 3_000 {
+            sleep(secs(1)).await;
+        }
+        sleep(secs(6)).await;
+        assert_eq!(rows().await, 1, "only the counter of write ids is left");
+        Ok(())
+    });
+}
+
+/// Found by the random run `clocks` 610001287.
+#[test]
+fn a_reaper_whose_timer_jumps_raises_no_timestamp() {
+    run_scenario(Plan { compactors: 1, ..expiring() }, async |world| {
+        all_ready(world).await?;
+        let [us_east, ..] = regions(world);
+        world.client().write(us_east, expires_in(world, "S1", 0)).await.unwrap();
+        for _ in 0..1_200 {
+            world.compactors[0].disturb_timer(secs(4), 1.0);
+            sleep(secs(1) / 20).await;
+        }
+        assert!(!shows(world, us_east, "S1").await);
+        Ok(())
+    });
+}
