@@ -244,7 +244,9 @@ impl DatabaseClock {
         let (before_ms, elapsed) = (self.ms(), self.stopwatch.lap(now, MAX_UNCONFIRMED));
         let time = self.time + elapsed;
         let store = Duration::from_millis(now.store_ms);
-        let store_is_behind = self.time > store + MAX_UNCONFIRMED;
+        // A late answer lowers only the lower bound, so the upper one decides this.
+        let store_is_behind =
+            self.time > Duration::from_millis(now.store_latest_ms) + MAX_UNCONFIRMED;
         self.time = if store_is_behind { time } else { time.min(store).max(self.time) };
         self.confirmed += elapsed.mul_f64((1.0 + MAX_WALL_CLOCK_DRIFT) / (1.0 - MAX_TIMER_DRIFT));
         let ran_ms = self.ms() - before_ms;

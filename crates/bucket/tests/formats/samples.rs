@@ -97,6 +97,7 @@ fn manifest(bottom: File, upper: File) -> Manifest {
     Manifest {
         retention: Default::default(),
         claim: None,
+        ages: Default::default(),
         database: Nonce(0xdb),
         features: Features::NONE,
         generation: 12,

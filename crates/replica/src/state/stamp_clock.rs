@@ -144,9 +144,12 @@ impl StampClock {
         let limit = (clocks.store_latest_ms.checked_sub(self.tide_clock_ms))
             .map_or(MAX_AGE_FOR_WRITES, Duration::from_millis)
             .clamp(HEARTBEAT_TIDE_INTERVAL, MAX_AGE_FOR_WRITES);
+        // A replica that takes writes has had a recent answer, so a larger gap is a jump of the timer.
+        let is_timer_plausible =
+            by_timer < by_store + MAX_AGE_FOR_WRITES || clocks.store_latest_ms < self.tide_clock_ms;
         let by_wall = match clocks.wall_ms {
             // A wall clock before 1970 stands at 0. Then only the timer is left.
-            0 if clocks != ClockReadings::default() => limit,
+            0 if is_timer_plausible && clocks != ClockReadings::default() => limit,
             wall_ms => since(wall_ms, self.tide_applied_at_wall_ms).min(limit),
         };
         let elapsed = by_timer.min(by_store.max(by_wall));
