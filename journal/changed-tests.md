@@ -626,3 +626,9 @@ A second reader found the old rule wrong and the new one sound, and that of tort
 
 A second reader found these three changes sound. In `a_timer_that_jumps…`, every replica could refuse writes for a moment. Now only the one whose clock jumped may,
 and the others must save at once. One other check is still weaker than it was: once a run has forfeited a write, the oracle accepts any operation that a later write leaves out.
+
+## The wait for a timestamp that is ahead, in random runs of the kind `clocks`
+
+After the store and a machine were both ahead, a run waits until the highest timestamp's time has come, and then checks the order of writes. It assumed
+that the database's clock keeps running. But a clock that is up to 2 s ahead of the store's waits for it, so run 630002789 checked 2 s before that time, when no order is promised.
+It now also waits for the rest, for at most 3 s. The check is the same.

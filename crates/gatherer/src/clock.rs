@@ -226,7 +226,8 @@ impl DatabaseClock {
     /// Where a step to `target_ms` ends, once a machine has shown `wall_ms`.
     fn allowed_by(&self, wall_ms: u64, target_ms: u64) -> u64 {
         let from_ms = self.confirmed_ms();
-        from_ms + allowed_step_ms(target_ms.saturating_sub(from_ms), from_ms, wall_ms)
+        let step_ms = allowed_step_ms(target_ms.saturating_sub(from_ms), from_ms, wall_ms);
+        target_ms.min(from_ms + step_ms)
     }
 
     fn awaited_target_ms(&self) -> Option<u64> {

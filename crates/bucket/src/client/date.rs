@@ -141,13 +141,14 @@ struct Bounds {
     latest: (u64, Instant),
     /// The highest date of the answers.
     date_ms: u64,
-    /// This machine's wall clock at the last answer.
+    /// This machine's wall clock when the last answer's request was sent.
     wall_ms: u64,
 }
 
 impl Bounds {
     fn of_answer(sent: Instant, answered: Instant, seconds: u64, wall_ms: u64) -> Self {
         let date_ms = seconds * 1000;
+        let wall_ms = wall_ms.saturating_sub((answered - sent).as_millis() as u64);
         Self { earliest: (date_ms, answered), latest: (date_ms + 1000, sent), date_ms, wall_ms }
     }
 

@@ -64,8 +64,13 @@ pub(super) async fn scenario(world: &World) -> Result<(), Violation> {
     world.converge().await?;
     let lead = if wrong == Wrong::Both { timestamp_lead(world).await? } else { Duration::ZERO };
     if lead <= MAX_AWAITED_LEAD {
-        // The database's clock may run 1% slow.
+        // The database's clock may run 1% slow, and waits for a store that is up to 2 s behind it.
+        let shown_ms = world.newest_tide().max_timestamp;
         sleep(lead + lead / 50).await;
+        let now_ms = world.newest_tide().clock_ms.max(world.true_time_ms());
+        if wrong == Wrong::Both && shown_ms > now_ms {
+            sleep(Duration::from_millis(shown_ms - now_ms).min(Duration::from_secs(3))).await;
+        }
         for (index, later) in world.replicas.iter().enumerate() {
             let earlier = &world.replicas[(index + 1) % world.replicas.len()];
             later_write_wins(world, earlier, later).await?;

@@ -440,6 +440,7 @@ fn a_reaper_whose_timer_jumps_raises_no_timestamp() {
         for _ in 0..1_200 {
             world.compactors[0].disturb_timer(secs(4), 1.0);
             sleep(secs(1) / 20).await;
+            assert!(world.newest_tide().max_timestamp <= world.true_time_ms() + 1_000);
         }
         assert!(!shows(world, us_east, "S1").await);
         Ok(())
