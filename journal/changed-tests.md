@@ -637,3 +637,12 @@ not only the one whose clock jumped. And once a run has forfeited a write, the o
 | Three scenarios that paused a standby before its seal's copy | They pause it once its seal is sent to the slot. | That is the same point: the seal is in its slot, and its term has no tide. |
 | `a_late_tide_in_the_slot_of_a_lost_seal_is_not_continued` | Replaced by tests that no late tide gets there, and that a copy does not overrule a slot. | The state that it built cannot arise. |
 | The oracle | Stricter: a tide or seal may be lost at any time, a lost slot is spared from a rival only if its copy was lost too, and ages are checked after losses. It allows a seal's copy to stay, and a swap of the manifest that changes nothing. | The causes of those exceptions are gone. |
+
+A second reader found these three changes sound. In `a_timer_that_jumps…`, every replica could refuse writes for a moment. Now only the one whose clock jumped may,
+and the others must save at once. One other check is still weaker than it was: once a run has forfeited a write, the oracle accepts any operation that a later write leaves out.
+
+## The wait for a timestamp that is ahead, in random runs of the kind `clocks`
+
+After the store and a machine were both ahead, a run waits until the highest timestamp's time has come, and then checks the order of writes. It assumed
+that the database's clock keeps running. But a clock that is up to 2 s ahead of the store's waits for it, so run 630002789 checked 2 s before that time, when no order is promised.
+It now also waits for the rest, for at most 3 s. The check is the same.

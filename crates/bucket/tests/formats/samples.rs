@@ -72,6 +72,7 @@ fn header(tide: u64) -> TideHeader {
         acknowledged: 38,
         next_may_be_large: true,
         clock_ms: 1_800_000_000_077,
+        clock_unconfirmed_ms: 300,
         clock_is_current: true,
         clock_step_ms: 0,
         keys: KeyWindow {
@@ -96,6 +97,7 @@ fn manifest(bottom: File, upper: File) -> Manifest {
     Manifest {
         retention: Default::default(),
         claim: None,
+        ages: Default::default(),
         database: Nonce(0xdb),
         features: Features::NONE,
         generation: 12,
