@@ -632,7 +632,8 @@ not only the one whose clock jumped. And once a run has forfeited a write, the o
 | Test | Change | Reason |
 |---|---|---|
 | `gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any` | If the large tide's copy is already stored when its gatherer dies, the 2 s until the seal grow by the time to download and upload that copy, and the rounds end. Otherwise it is unchanged. | No seal may take a slot that has a copy. Before, the copy shared the link with its tide, and neither was finished by then. |
-| `sydney_follows_a_takeover_without_needless_round_trips` | The limit is 2.32 s, from 2 s. | The slowest write now waits for four more PUTs of 80 ms in a row. That is the cost of the fix. |
+| `sydney_follows_a_takeover_without_needless_round_trips` | The limit is 2.5 s, from 2 s. It measures 2.0 to 2.4 s. | The slowest write now waits for four more PUTs in a row, and Sydney for the old term's last tides. That is the cost of the fix. |
+| `a_seal_gets_its_successor_back…` | It deletes the seal's copy before the case that needs none. | `repair` now stores one. |
 | `a_seal_that_has_grown_is_not_replaced_by_the_tide_that_it_kept_out` | It no longer asserts that the tide has a copy. | The seal holds that key. |
 | Three scenarios that paused a standby before its seal's copy | They pause it once its seal is sent to the slot. | That is the same point: the seal is in its slot, and its term has no tide. |
 | `a_late_tide_in_the_slot_of_a_lost_seal_is_not_continued` | Replaced by tests that no late tide gets there, and that a copy does not overrule a slot. | The state that it built cannot arise. |

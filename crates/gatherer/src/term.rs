@@ -51,8 +51,9 @@ use crate::schedule::TideSchedule;
 use crate::standby::{Standby, Takeover};
 
 /// The limit on tides in flight while the store throttles this process's writes. Readers wait for
-/// the oldest tide, and the PUTs of many later ones would take the capacity that it needs.
-const MAX_TIDES_IN_FLIGHT_WHILE_THROTTLED: usize = 2;
+/// the oldest tide, and the PUTs of many later ones would take the capacity that it needs. Each
+/// tide has one PUT in flight at a time.
+const MAX_TIDES_IN_FLIGHT_WHILE_THROTTLED: usize = 4;
 /// A tide stops taking segments at this size for each [`MIN_TIDE_GAP`] of its gap, so that a
 /// backlog is split over several tides, and a longer gap carries no fewer bytes a second. All sizes
 /// here are [estimates](ReaderEvent::stored_size) of the bytes to store.

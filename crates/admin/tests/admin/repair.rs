@@ -180,6 +180,8 @@ async fn a_seal_gets_its_successor_back_from_its_own_bytes_or_from_the_tides() {
         assert!(repair_one(&db, seal).await.applied);
         assert_eq!(db.bytes(seal).await, original);
     }
+    // The repairs have given the seal a copy.
+    db.lose(&[db.copy(seal).await]).await;
     db.truncate(seal, 7).await;
     let plan = repair(&db.bucket, false, Arc::new(())).await.unwrap().remove(0);
     assert!(matches!(plan.remedy, Remedy::Truncate { .. }), "its successor may yet resume");

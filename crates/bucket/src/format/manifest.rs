@@ -18,13 +18,10 @@ const RETENTION: u16 = 1;
 const DEADLINES: u16 = 3;
 /// The tag of the extension that holds [`Manifest::claim`].
 const CLAIM: u16 = 4;
-<<<<<<< HEAD
 /// The tag of the extension that [`Manifest::encode_marked`] adds. Nothing reads it.
 const TAKEOVER: u16 = 5;
-=======
 /// The tag of the extension that holds [`Manifest::ages`].
 const AGES: u16 = 9;
->>>>>>> main
 
 /// What every process of a database agrees on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -58,7 +58,7 @@ pub enum FreeSlot {
     End,
     /// The slot has been filled since.
     Filled,
-    /// The slot has just been given the tide or the seal that it had lost.
+    /// The slot has just been given the tide or the seal that it had lost, or may have lost.
     Restored,
     /// These slots have copies, and the first is this slot. Nothing shows that it was ever filled.
     /// Whoever wants to seal the term must first [fill them](super::store_from_copies).
@@ -170,16 +170,25 @@ impl<'a> FreeSlotCheck<'a> {
         let copies = LaterObjects::probe(bucket, key_of, slot.tide, in_flight);
         let (held_tide, copies) = futures::try_join!(later.show_stored(), copies)?;
         if held_tide {
-            return restore_slot(bucket, slot, true).await;
+            return self.restore(true).await;
         }
         if copy.is_none() {
             return Ok(FreeSlot::End);
         }
         if !has_tide_copy && has_successor(bucket, slot).await? {
-            return restore_slot(bucket, slot, false).await;
+            return self.restore(false).await;
         }
         let later_copies = copies.found().into_iter().map(|(tide, _)| TideId { tide, ..slot });
         Ok(FreeSlot::Unconfirmed([slot].into_iter().chain(later_copies).collect()))
+    }
+
+    /// Restores the slot, which a later object shows to have been filled. If someone else was
+    /// faster, its 404 still does not show that the log ended there.
+    async fn restore(&self, held_tide: bool) -> Result<FreeSlot> {
+        Ok(match restore_slot(self.bucket, self.slot, held_tide).await? {
+            FreeSlot::Filled => FreeSlot::Restored,
+            other => other,
+        })
     }
 
     /// Restores the tide `last`. Without it, another process could continue from the tide before.

@@ -377,6 +377,7 @@ impl TideReader {
         let Progress { term, send_timing, .. } = *self.progress.borrow();
         let slot = TideId { term, tide: self.tail.head() };
         self.bucket.limits_reads()
+            || self.bucket.is_fleet_throttled()
             || self.overdue.counts(&self.bucket, slot, sent_at, self.verified_at, send_timing)
     }
 

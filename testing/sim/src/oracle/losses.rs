@@ -44,8 +44,8 @@ pub(super) struct Losses {
     found_free: BTreeMap<(Position, String), bool>,
     /// The slots that were missing when their owner last listed its log.
     pub hidden_from_owner: BTreeSet<Position>,
-    /// Whether a tide or the seal of a term has ever been lost.
-    pub tide_was_lost: bool,
+    /// The slots of the tides that have ever been lost.
+    pub lost_tides: BTreeSet<ObjectKey>,
     /// Whether the manifest has ever been lost.
     pub manifest_was_lost: bool,
     /// The slots that `repair` has said it gave up.
@@ -77,7 +77,7 @@ impl Oracle {
         if let ObjectKey::TideCopy(tide, term) = key {
             self.losses.lost_copies.insert(ObjectKey::Tide(term, tide));
         }
-        self.losses.tide_was_lost |= matches!(key, ObjectKey::Tide(..));
+        self.losses.lost_tides.extend(matches!(key, ObjectKey::Tide(..)).then_some(key));
         self.losses.manifest_was_lost |= key == ObjectKey::Manifest;
         self.damage_done = true;
         self.tally.lost_objects += 1;

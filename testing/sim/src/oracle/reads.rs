@@ -3,7 +3,7 @@
 use std::fmt::Debug;
 use std::time::Duration;
 
-use tidemark_bucket::timing::{TRUST_404_FOR, VERIFY_404_AFTER};
+use tidemark_bucket::timing::VERIFY_404_AFTER;
 use tidemark_crdt::{GATHERER_LOG, RowKey, RowValue, TideNo, VersionVector};
 use tidemark_replica::{Digest, Error, Page, Pull, ReadResult, RequestOptions, Scan, Version};
 use tokio::time::Instant;
@@ -98,14 +98,15 @@ impl Oracle {
     /// A lost tide looks like one that is still to come, until a later tide acknowledges it and the
     /// reader has had reason to look. The error carries over to the tides after it.
     fn evidently_behind_since(&self, tide: TideNo) -> Option<Instant> {
-        if !self.losses.tide_was_lost {
+        if self.losses.lost_tides.is_empty() {
             return self.tide(tide + 1).map(|next| next.stored);
         }
+        // A tide that was lost with its copy comes back from an operator, which no reader can tell.
+        if self.losses.lost_tides.intersection(&self.losses.lost_copies).next().is_some() {
+            return None;
+        }
         let mut later = self.tides.iter().skip(tide as usize);
-        // A reader looks later if the slot has no copy either.
-        let delay =
-            if self.losses.lost_copies.is_empty() { VERIFY_404_AFTER } else { TRUST_404_FOR };
-        Some(later.find(|it| it.header.acknowledged > tide)?.stored + delay)
+        Some(later.find(|it| it.header.acknowledged > tide)?.stored + VERIFY_404_AFTER)
     }
 
     /// The writes that a call with `pull=strong` must see.

@@ -226,8 +226,8 @@ fn sydney_follows_a_takeover_without_needless_round_trips() {
         };
         let (times, ()) = tokio::join!(join_all((0..600).map(session)), fault);
         let slowest = times.into_iter().max().unwrap();
-        // It waits for four copies: of the old term's last tides, of the seal, and of two new tides.
-        assert!(slowest < secs(2) + 4 * millis(80), "a write took {slowest:?} to show");
+        // This includes the PUTs of the old term's last tides, and the copies of the seal and of two tides.
+        assert!(slowest < millis(2_500), "a write took {slowest:?} to show");
         Ok(())
     });
 }
