@@ -432,7 +432,9 @@ impl Standby {
             // between its two PUTs.
             let pause =
                 Duration::from_millis(send_timing.at_ms.saturating_sub(at.send_timing.at_ms));
-            let was_idle = self.rank() == Role::Compactor && pause > HEARTBEAT_TIDE_INTERVAL / 2;
+            let was_idle = self.rank() == Role::Compactor
+                && !at.send_timing.steady
+                && pause > HEARTBEAT_TIDE_INTERVAL / 2;
             // A tide that was cut after the free slot was filled also shows that it is alive.
             if was_idle || header.acknowledged > silent_after {
                 return None;
