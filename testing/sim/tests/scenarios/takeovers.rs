@@ -108,7 +108,8 @@ fn gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any() {
             let limit = millis(1_700);
             sleep(secs(2) - limit).await;
             let last = world.newest_tide();
-            let copy = world.size_of(ObjectKey::TideCopy(last.tide + 1, last.term)).unwrap_or(0);
+            let size = |ahead| world.size_of(ObjectKey::TideCopy(last.tide + ahead, last.term));
+            let copy = (1..=24).map_while(size).max().unwrap_or(0);
             if copy > 1 << 20 {
                 let transfers = millis(2 * copy / 1_500);
                 expect(world, limit + transfers, "the term is sealed", is_sealed).await?;
