@@ -39,6 +39,4 @@ The random runs `partial` gave strong reads 10 s in place of 5 s, on account of 
 timed out in 4 of 2,400 seeds, and in none because a late gatherer kept its place.
 
 - One was [a compactor that stopped every gathering replica](sick_compactors_shut_out_replicas.md), which is fixed.
-- **Still open:** a compactor whose PUTs are late or mostly fail checks only its reads before it asks a healthy replica to stop. It does so again after each time of staying out,
-  and the tides then stop for 4 s or more. It should first time a PUT of its own.
-- **Also open**, and not hidden by that limit: in one seed, a gatherer of whose requests 95% were denied made its first offer only after 8 s, and the replicas missed their 10 s.
+- The other was [a compactor whose PUTs are late or mostly fail](compactor_that_cannot_put_stops_replica.md), which is fixed too. That entry also has the gatherer of whose requests 95% were denied.

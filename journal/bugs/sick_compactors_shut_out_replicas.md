@@ -16,4 +16,4 @@ minutes, and then until it can read the logs. It still takes over if nobody else
 never stayed out, because it did not count a request that it made while it was not current. The tides stopped for 3 s in every 4. It now asks only while it is current. The test is
 `a_compactor_that_cannot_take_over_does_not_stop_one_replica_after_another`.
 
-**What remains.** If large PUTs hang and are not refused, each compactor first uses its allowance for a slow link, of 2 s for each megabyte and doubled for the next. With two such compactors that is more than 10 s.
+**Large PUTs that hang**, and are not refused, have [an entry of their own](hung_large_puts_delay_replicas.md).

@@ -39,7 +39,7 @@ pub use alarm::Alarm;
 pub use backoff::Backoff;
 pub use client::{Bucket, Listed, Listing, Revision, Versioned};
 pub use client::{
-    InvalidClock, StoreClock, check_clock, note_upload_progress, while_clock_is_valid,
+    InvalidClock, StoreClock, UploadWatch, check_clock, note_upload_progress, while_clock_is_valid,
 };
 pub use clock_step::allowed_step_ms;
 pub use env::{Env, Host, Task};

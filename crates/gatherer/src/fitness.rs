@@ -9,16 +9,16 @@
 //! 2. A standby that [can read](can_read) those logs seals that slot. If there is none, the term
 //!    goes on.
 //! 3. A gatherer that was replaced because it could not read, or could not store a tide, *stays
-//!    out* for a while, and until it can read. It takes over only after every other process,
+//!    out* for a while, and until it can read and [write](can_write). It takes over only after every other process,
 //!    and asks for no handover ([`StayOut`]).
 
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use tidemark_bucket::format::TideHeader;
+use tidemark_bucket::format::{Seal, TideHeader};
 use tidemark_bucket::log::Trouble;
 use tidemark_bucket::timing::{HEARTBEAT_TIDE_INTERVAL, OFFER_AFTER, SLOW_READ};
-use tidemark_bucket::{Bucket, Env, ObjectKey};
+use tidemark_bucket::{Bucket, Env, Nonce, ObjectKey};
 use tidemark_crdt::{LogId, Position};
 use tokio::time::{Instant, timeout};
 
@@ -29,6 +29,8 @@ pub(crate) const MAX_OFFERED_LOGS: usize = 8;
 /// A standby's check reads this many slots of logs, so that it rarely passes by luck.
 const CHECKED_SLOTS: usize = 8;
 const CHECKED_TIDES: u64 = 4;
+/// It rehearses the PUTs of this many tides, and of their copies.
+const CHECKED_PUTS: u64 = 8;
 /// One failure or slow answer gives a reader at least this long to reach the end of its log.
 const RECOVERY_TIME: Duration = Duration::from_secs(1);
 /// Trouble counts for this long after its latest sign, which is more than a request's timeout. A
@@ -59,6 +61,10 @@ pub(crate) struct Fitness {
     throttled_at: Option<Instant>,
     /// The time before this does not count against the gatherer's reads.
     excused_until: Instant,
+    /// When the first and the latest of a series of refusals of tides were noted.
+    refused: Option<(Instant, Instant)>,
+    /// When a write was first answered during that series.
+    partly_refused_since: Option<Instant>,
     /// When the first and the latest of a series of offers were cut.
     offered: Option<(Instant, Instant)>,
     /// Whether the last tide that was cut is an offer.
@@ -75,6 +81,8 @@ impl Fitness {
             busy_at: None,
             throttled_at: None,
             excused_until: now,
+            refused: None,
+            partly_refused_since: None,
             offered: None,
             is_offering: false,
         }
@@ -101,6 +109,23 @@ impl Fitness {
     /// Excuses the trouble so far, because it may be an outage of the whole store.
     pub fn excuse(&mut self) {
         self.excused_until = Instant::now();
+    }
+
+    /// Notes whether the oldest tide in flight is refused, and when a write was last answered.
+    pub fn on_writes(&mut self, is_refused: bool, last_write: Option<Instant>) {
+        let now = Instant::now();
+        self.refused.take_if(|(_, latest)| now - *latest > RECOVERY_TIME);
+        if is_refused {
+            self.refused.get_or_insert((now, now)).1 = now;
+        }
+        self.partly_refused_since = self.refused.and_then(|(first, _)| {
+            [self.partly_refused_since, last_write].into_iter().flatten().find(|&at| at > first)
+        });
+    }
+
+    /// Since when it has been known that some writes succeed while tides are refused.
+    pub fn partly_refused_since(&self) -> Option<Instant> {
+        self.partly_refused_since
     }
 
     /// Whether this process has just stalled because it had too much to compute.
@@ -177,6 +202,16 @@ pub(crate) async fn can_read(bucket: &Bucket, header: &TideHeader, logs: &[LogId
     matches!(checks.await, Ok((Ok(_), true))) && !bucket.has_read_trouble()
 }
 
+/// Whether the PUTs of the tides after `header`, and of their copies, would be answered promptly and
+/// without a failure. Nothing is stored.
+pub(crate) async fn can_write(bucket: &Bucket, header: &TideHeader) -> bool {
+    let unused = Nonce(bucket.env().random());
+    let keys = (header.tide + 1..=header.tide + CHECKED_PUTS)
+        .flat_map(|tide| [ObjectKey::Tide(unused, tide), ObjectKey::TideCopy(tide, unused)]);
+    let put = |key| async move { bucket.rehearse_put(key, &Seal::FINAL.encode(key)).await };
+    matches!(timeout(SLOW_READ, try_join_all(keys.map(put))).await, Ok(Ok(_)))
+}
+
 /// For how long a process lets all others go first, after it has failed as a gatherer. No I/O.
 #[derive(Default)]
 pub(crate) struct StayOut {
@@ -190,7 +225,7 @@ impl StayOut {
         self.is_in_force
     }
 
-    /// Whether the time is over, so that the process may come back once it [can read](can_read).
+    /// Whether the time is over, so that the process may come back once it can read and write.
     pub fn may_end(&self) -> bool {
         self.is_in_force && self.until <= Some(Instant::now())
     }

@@ -2,29 +2,32 @@
 //! on it, and never safety.
 //!
 //! A standby takes over when the tides stop. But a successor has the same work to do, so it would
-//! also be replaced if the work alone caused the silence. Two signals prevent that. A dead process
-//! sends neither, so it is always replaced at the usual time.
+//! also be replaced if the work alone caused the silence. The rule is that a gatherer gets more time
+//! only while it shows that it is working. It does so by overwriting a *heartbeat* object:
 //!
-//! - While a tide is being uploaded, its gatherer overwrites a *heartbeat* object. It does so only
-//!   for as long as the upload should need, and until it has stalled twice. So a gatherer whose
-//!   uploads never finish is replaced too.
-//! - A gatherer that finds itself replaced counts a *false takeover*. Each doubles the timeouts, as
-//!   in Chandra and Toueg's eventually perfect failure detector. That covers a link or a CPU that
-//!   is too slow for heartbeats. So a timeout grows only after it has proved too short for a live
-//!   gatherer. The count's key contains the header's `caught_up`, so the count is reset exactly
-//!   when a term has read every log to its end or to its damage.
+//! - while the bytes of a tide are moving, for as long as the upload should need;
+//! - from another thread while it is stalled in its own computation, if a predecessor was replaced
+//!   during such a stall.
 //!
-//! A pause or a cut link also causes a false takeover, and says nothing about the next gatherer. So
-//! the standbys' wait has a limit within which a dead gatherer is still replaced in time. The limit
-//! rises only for a gatherer that stalled in its own computation, which a successor must repeat.
+//! A gatherer that finds itself replaced counts a *false takeover*, with its [`Cause`]. Each doubles
+//! the time that later gatherers may claim for the same kind of work, as in Chandra and Toueg's
+//! eventually perfect failure detector. So someone finishes in the end. The count's key contains the
+//! header's `caught_up`, so the count is reset exactly when a term has read every log to its end or
+//! to its damage.
+//!
+//! Heartbeats can be late, so false takeovers also double the standbys' wait, but only up to
+//! [`MAX_DOUBLED_TIMEOUT`]. Whatever has happened before, a dead gatherer is replaced in time.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use futures::future::join_all;
 use tidemark_bucket::format::{Signal, TideId};
 use tidemark_bucket::log::Progress;
 use tidemark_bucket::timing::MAX_DOUBLED_TIMEOUT;
-use tidemark_bucket::{Bucket, ObjectKey, Result};
+use tidemark_bucket::{Bucket, Nonce, ObjectKey, Result, UploadWatch};
 use tidemark_crdt::TideNo;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
 /// The time between two heartbeats, and between a compactor's reads of them.
@@ -34,68 +37,141 @@ const MIN_UPLOAD_RATE: f64 = 500_000.0;
 /// False takeovers double the timeouts this many times at most.
 const MAX_DOUBLINGS: u32 = 7;
 
-/// The stored count of all false takeovers is in the lower bits, and that of the busy ones above.
-const BUSY_SHIFT: u32 = 16;
+/// An upload may show no progress for twice as long as the last large one did, within these limits.
+const QUIET_TIME: RangeInclusive<Duration> = Duration::from_millis(600)..=Duration::from_secs(2);
+/// The store gets further time to take in an upload, at this many bytes a second.
+const STORE_RATE: f64 = 20_000_000.0;
 
-/// The counts of false takeovers, each up to [`MAX_DOUBLINGS`].
+/// Where the stored number has the counts of false takeovers during computing and uploading.
+const COMPUTING_SHIFT: u32 = 16;
+const UPLOADING_SHIFT: u32 = 24;
+
+/// Why a gatherer that was alive was replaced. Several causes may hold.
+#[derive(Clone, Copy)]
+pub(crate) struct Cause {
+    /// The standbys did not wait long enough.
+    pub is_silence: bool,
+    /// It had stalled in its own computation.
+    pub is_computing: bool,
+    /// It had stopped the heartbeats for an upload.
+    pub is_uploading: bool,
+}
+
+/// The counts of false takeovers for each [`Cause`], each up to [`MAX_DOUBLINGS`].
 #[derive(Clone, Copy, Default)]
 pub(crate) struct FalseTakeovers {
-    pub all: u32,
-    /// Those from a gatherer that had stalled in its own computation.
-    busy: u32,
+    pub silence: u32,
+    pub computing: u32,
+    pub uploading: u32,
 }
 
 impl FalseTakeovers {
     fn decode(signal: u32) -> Self {
-        let (all, busy) = (signal % (1 << BUSY_SHIFT), signal >> BUSY_SHIFT);
-        Self { all: all.min(MAX_DOUBLINGS), busy: busy.min(MAX_DOUBLINGS) }
+        let count = |shift: u32| (signal >> shift & 0xff).min(MAX_DOUBLINGS);
+        Self {
+            silence: count(0),
+            computing: count(COMPUTING_SHIFT),
+            uploading: count(UPLOADING_SHIFT),
+        }
+    }
+
+    fn encode_with(self, cause: Cause) -> u32 {
+        (self.silence + u32::from(cause.is_silence))
+            | (self.computing + u32::from(cause.is_computing)) << COMPUTING_SHIFT
+            | (self.uploading + u32::from(cause.is_uploading)) << UPLOADING_SHIFT
     }
 
     /// How long to wait for a gatherer, in place of the `usual` timeout.
     pub fn lengthen(self, usual: Duration) -> Duration {
-        (usual * (1 << self.all)).min(usual.max(MAX_DOUBLED_TIMEOUT) * (1 << self.busy))
+        (usual * (1 << self.silence)).min(usual.max(MAX_DOUBLED_TIMEOUT))
     }
 }
 
-/// How long tides of `size` bytes may take to store, after `doublings`.
-pub(crate) fn upload_timeout(size: usize, doublings: u32) -> Duration {
-    Duration::from_secs_f64(size as f64 / MIN_UPLOAD_RATE) * (1 << doublings)
+/// The time that a gatherer may claim for storing its tides.
+pub(crate) struct UploadAllowance {
+    pub in_all: Duration,
+    /// The longest time in which no byte moves.
+    quiet: Duration,
 }
 
-/// Stores heartbeats until `deadline`, to show that the gatherer is still storing `tide`. Each
-/// holds the time since `silent_since`, when the previous tide was stored.
-pub(crate) async fn send_heartbeats(
+impl UploadAllowance {
+    /// The allowance for tides of `size` bytes, after `doublings`.
+    pub fn new(bucket: &Bucket, size: usize, doublings: u32) -> Self {
+        let time_at = |rate| Duration::from_secs_f64(size as f64 / rate);
+        let quiet = (2 * bucket.upload_quiet_time()).clamp(*QUIET_TIME.start(), *QUIET_TIME.end());
+        Self {
+            in_all: time_at(MIN_UPLOAD_RATE) * (1 << doublings),
+            quiet: (quiet + time_at(STORE_RATE)) * (1 << doublings),
+        }
+    }
+}
+
+/// Stores heartbeats to show that the gatherer is still storing `tide`. Returns when the `upload`
+/// has used up its `allowance`.
+pub(crate) async fn send_upload_heartbeats(
     bucket: Bucket,
     tide: TideId,
     silent_since: Instant,
-    deadline: Instant,
-    doublings: u32,
+    upload: UploadWatch,
+    allowance: UploadAllowance,
 ) {
-    let (key, mut next) =
-        (ObjectKey::Heartbeat(tide.tide, tide.term), Instant::now() + HEARTBEAT_INTERVAL);
-    let began = Instant::now();
+    let deadline = Instant::now() + allowance.in_all;
+    let mut next = Instant::now() + HEARTBEAT_INTERVAL;
     while next < deadline {
         sleep_until(next).await;
-        // After a false takeover, the link is more likely to be slow than to lose uploads.
-        if doublings == 0 && bucket.has_lost_tide_uploads_since(began) {
+        if upload.moved_at().is_some_and(|at| at.elapsed() > allowance.quiet) {
             return;
         }
         next = Instant::now() + HEARTBEAT_INTERVAL;
-        let silent_ms = silent_since.elapsed().as_millis().try_into().unwrap_or(u32::MAX);
-        bucket.put(key, Signal(silent_ms).encode(key)).await.ok();
+        send_heartbeat(&bucket, tide, silent_since).await;
     }
+}
+
+/// What a term's loop last said about itself.
+#[derive(Clone)]
+pub(crate) struct LoopStatus {
+    /// When the loop should run again.
+    pub due: Instant,
+    pub last_stored: Instant,
+    /// The slots of which one is the first free one.
+    pub slots: RangeInclusive<TideNo>,
+}
+
+/// Stores heartbeats whenever the loop of `term` is late, for a time that grows with the `stalls`
+/// of earlier gatherers. This must run on other threads than that loop.
+pub(crate) async fn send_stall_heartbeats(
+    bucket: Bucket,
+    term: Nonce,
+    status: watch::Receiver<LoopStatus>,
+    stalls: u32,
+) {
+    let (bucket, allowance) = (bucket.with_own_connections(), MAX_DOUBLED_TIMEOUT * (1 << stalls));
+    loop {
+        sleep(HEARTBEAT_INTERVAL).await;
+        let LoopStatus { due, last_stored, slots } = status.borrow().clone();
+        if due.elapsed() > HEARTBEAT_INTERVAL && last_stored.elapsed() < allowance {
+            let send = |tide| send_heartbeat(&bucket, TideId { term, tide }, last_stored);
+            join_all(slots.map(send)).await;
+        }
+    }
+}
+
+/// A heartbeat holds the time since `silent_since`, when the previous tide was stored.
+async fn send_heartbeat(bucket: &Bucket, tide: TideId, silent_since: Instant) {
+    let key = ObjectKey::Heartbeat(tide.tide, tide.term);
+    let silent_ms = silent_since.elapsed().as_millis().try_into().unwrap_or(u32::MAX);
+    bucket.put(key, Signal(silent_ms).encode(key)).await.ok();
 }
 
 /// Records that a gatherer was replaced although it was alive. `caught_up` is from its last tide.
 pub(crate) async fn count_false_takeover(
     bucket: Bucket,
     caught_up: TideNo,
-    was_busy: bool,
+    cause: Cause,
 ) -> Result<()> {
     let key = ObjectKey::FalseTakeovers(caught_up);
     let counts = FalseTakeovers::decode(read(&bucket, key).await?.unwrap_or(0));
-    let signal = counts.all + 1 + ((counts.busy + u32::from(was_busy)) << BUSY_SHIFT);
-    bucket.put(key, Signal(signal).encode(key)).await
+    bucket.put(key, Signal(counts.encode_with(cause)).encode(key)).await
 }
 
 /// A damaged signal counts as absent.
@@ -157,9 +233,9 @@ impl<'a> Detector<'a> {
             + (self.timeout)(Signals { false_takeovers: self.false_takeovers, has_heartbeat })
     }
 
-    /// How often the timeouts have been doubled.
-    pub fn doublings(&self) -> u32 {
-        self.false_takeovers.all
+    /// The counts that were last read.
+    pub fn false_takeovers(&self) -> FalseTakeovers {
+        self.false_takeovers
     }
 
     /// Reads the signals until a request from `slack` before `limit` has been answered. That takes

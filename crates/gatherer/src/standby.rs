@@ -52,9 +52,11 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tracing::Instrument;
 
 use crate::Config;
-use crate::fitness::{Fitness, MAX_OFFERED_LOGS, StayOut, can_read};
+use crate::fitness::{Fitness, MAX_OFFERED_LOGS, StayOut, can_read, can_write};
 use crate::joins::{JoinWatcher, watch_joins};
-use crate::liveness::{Detector, HEARTBEAT_INTERVAL, Signals, count_false_takeover};
+use crate::liveness::{
+    Detector, FalseTakeovers, HEARTBEAT_INTERVAL, Signals, count_false_takeover,
+};
 use crate::reader::Readers;
 use crate::term::{Ending, Term};
 
@@ -132,8 +134,8 @@ pub(crate) struct Takeover {
     pub after: Progress,
     /// The readers of the replicas' logs, if they were started early.
     pub readers: Option<Readers>,
-    /// How often false takeovers have doubled the timeouts.
-    pub doublings: u32,
+    /// The false takeovers since a term last caught up.
+    pub false_takeovers: FalseTakeovers,
 }
 
 /// When a standby starts to read the replicas' logs.
@@ -156,7 +158,8 @@ impl Standby {
                 Occasion::Silence(silence) => self.wait_for_timeout(silence).await,
                 Occasion::Offer(at) => {
                     let end = self.find_end(at).await;
-                    end.map(|after| Takeover { after, readers: None, doublings: 0 })
+                    let false_takeovers = FalseTakeovers::default();
+                    end.map(|after| Takeover { after, readers: None, false_takeovers })
                 }
             };
             let Some(takeover) = takeover else { continue };
@@ -176,8 +179,8 @@ impl Standby {
             if ending.has_failed {
                 self.stay_out.begin();
             }
-            if let Some(caught_up) = ending.caught_up_when_replaced {
-                let count = count_false_takeover(self.bucket.clone(), caught_up, ending.was_busy);
+            if let Some((caught_up, cause)) = ending.false_takeover {
+                let count = count_false_takeover(self.bucket.clone(), caught_up, cause);
                 _counting = Some(self.bucket.env().spawn(count));
             }
         }
@@ -214,7 +217,7 @@ impl Standby {
             }
             if self.stay_out.may_end() && Instant::now() >= next_request {
                 next_request = Instant::now() + HANDOVER_REQUEST_INTERVAL;
-                if self.can_read_some_logs(&at).await {
+                if self.can_read_some_logs(&at).await && can_write(&self.bucket, &at.header).await {
                     self.stay_out.end();
                 }
             }
@@ -223,7 +226,8 @@ impl Standby {
             if self.wants_handover(&at) && is_current && Instant::now() >= next_request {
                 next_request = Instant::now() + HANDOVER_REQUEST_INTERVAL;
                 // A replica that does its work does not give way to a compactor that could not.
-                if watch.offers.is_some() || self.can_read_some_logs(&at).await {
+                let reads_well = watch.offers.is_some() || self.can_read_some_logs(&at).await;
+                if reads_well && can_write(&self.bucket, &at.header).await {
                     // A seal rarely wins a slot in a busy log, so the log's owner is asked to stop.
                     watch.asked = Some(at.term);
                     self.bucket.put(ObjectKey::Handover(at.term), "step down".into()).await.ok();
@@ -307,7 +311,7 @@ impl Standby {
             // The readers have been dropped, so that they leave the link free for the coming tide.
             Err(()) => self.wait_for_extended_timeout(&silent, &mut detector).await?,
         };
-        Some(Takeover { after, readers, doublings: detector.doublings() })
+        Some(Takeover { after, readers, false_takeovers: detector.false_takeovers() })
     }
 
     /// As [`Self::prepare`], for a gatherer whose signals may move the deadline again and again.
@@ -444,7 +448,7 @@ impl Standby {
     }
 
     /// The role by which this process waits. One that stays out waits as the last replica.
-    fn rank(&self) -> Role {
+    pub fn rank(&self) -> Role {
         if self.stay_out.is_in_force() { Role::Replica } else { self.config.gatherer.role }
     }
 

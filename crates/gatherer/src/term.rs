@@ -35,16 +35,19 @@ use tidemark_bucket::log::{PutOutcome, TroubleReport, put_slot_reporting};
 use tidemark_bucket::timing::{
     HEARTBEAT_TIDE_INTERVAL, MAX_STRETCHED_GAP, MAX_TIDES_IN_FLIGHT, MIN_TIDE_GAP, SLOW_READ,
 };
-use tidemark_bucket::{Bucket, Env, Nonce, ObjectKey, Task};
+use tidemark_bucket::{Bucket, Env, Nonce, ObjectKey, Task, UploadWatch};
 use tidemark_crdt::{Dot, LogId, TideNo, Write};
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
 use crate::clock::Readings;
 use crate::fitness::{Fitness, MAX_OFFERED_LOGS};
 use crate::header_builder::HeaderBuilder;
 use crate::joins::JoinWatcher;
-use crate::liveness::{HEARTBEAT_INTERVAL, send_heartbeats, upload_timeout};
+use crate::liveness::{
+    Cause, FalseTakeovers, HEARTBEAT_INTERVAL, LoopStatus, UploadAllowance, send_stall_heartbeats,
+    send_upload_heartbeats,
+};
 use crate::proposals::Proposals;
 use crate::reader::{ReaderEvent, Readers};
 use crate::schedule::TideSchedule;
@@ -74,6 +77,8 @@ const READ_SILENCE: Duration = Duration::from_secs(2);
 const READ_TIMEOUT: Duration = Duration::from_secs(8);
 /// A tide that is not stored after this long is overdue.
 const TIDE_OVERDUE_AFTER: Duration = Duration::from_secs(3);
+/// A refused tide is held up after this long, which is time for two more rounds of attempts.
+const HELD_UP_AFTER: Duration = Duration::from_millis(800);
 
 /// The state of the active gatherer.
 pub(crate) struct Term<'a> {
@@ -103,8 +108,12 @@ pub(crate) struct Term<'a> {
     acknowledged: Arc<TideHeader>,
     /// The task that stores heartbeats for the oldest tide in flight.
     heartbeats: Option<Task<()>>,
-    /// How often false takeovers have doubled the timeouts, until this term has caught up.
-    doublings: u32,
+    /// Whether that task has ended, because the upload has used up its allowance.
+    has_given_up: bool,
+    /// The false takeovers before this term, until it has caught up.
+    false_takeovers: FalseTakeovers,
+    /// The task that stores heartbeats while the loop is stalled, and what it knows of the loop.
+    stall_heartbeats: Option<(Task<()>, watch::Sender<LoopStatus>)>,
     /// The PUTs of the tides' second copies. Nothing waits for them.
     copying: VecDeque<Task<()>>,
     last_stored: Instant,
@@ -113,11 +122,9 @@ pub(crate) struct Term<'a> {
 /// Why a term has ended.
 pub(crate) struct Ending {
     pub why: &'static str,
-    /// If the gatherer was replaced although it was alive, the `caught_up` of its last stored tide.
-    /// False takeovers are counted under that number.
-    pub caught_up_when_replaced: Option<TideNo>,
-    /// Whether it had just stalled in its own computation.
-    pub was_busy: bool,
+    /// If the gatherer was replaced although it was alive, the `caught_up` of its last stored tide,
+    /// and the cause. False takeovers are counted under that number.
+    pub false_takeover: Option<(TideNo, Cause)>,
     /// Whether it was replaced because it could not read, or could not store a tide.
     pub has_failed: bool,
 }
@@ -125,7 +132,7 @@ pub(crate) struct Ending {
 impl Ending {
     /// The gatherer stops by its own decision. A standby will find the silence, and seal the term.
     fn voluntary(why: &'static str) -> Self {
-        Self { why, caught_up_when_replaced: None, was_busy: false, has_failed: false }
+        Self { why, false_takeover: None, has_failed: false }
     }
 }
 
@@ -138,6 +145,8 @@ struct Upload {
     began: Instant,
     /// Whether its PUT has failed, and is being repeated.
     has_failed: Arc<AtomicBool>,
+    /// The progress of the tide and of its copy.
+    progress: UploadWatch,
 }
 
 /// The result of storing a tide.
@@ -173,7 +182,7 @@ impl<'a> Term<'a> {
         fitness: Fitness,
     ) -> Self {
         let Standby { bucket, config, .. } = standby;
-        let Takeover { after, readers, doublings } = takeover;
+        let Takeover { after, readers, false_takeovers } = takeover;
         if let Some(readers) = &readers {
             let started_from = readers.last_cut.borrow().id();
             assert_eq!(started_from, after.header.id(), "the readers must start at the last tide");
@@ -196,7 +205,9 @@ impl<'a> Term<'a> {
             uploads: VecDeque::new(),
             acknowledged: after.header.clone(),
             heartbeats: None,
-            doublings,
+            has_given_up: false,
+            false_takeovers,
+            stall_heartbeats: None,
             copying: VecDeque::new(),
             last_stored: Instant::now(),
         }
@@ -205,6 +216,7 @@ impl<'a> Term<'a> {
     /// Gathers until the term must end, and returns why.
     pub async fn run(mut self) -> Ending {
         loop {
+            self.report_status();
             tokio::select! {
                 biased;
                 Some(stored) = self.in_flight.next() => {
@@ -226,12 +238,33 @@ impl<'a> Term<'a> {
         }
     }
 
+    /// If a predecessor was replaced while it computed, keeps heartbeats going during such a stall.
+    fn report_status(&mut self) {
+        let (stalls, bucket) = (self.false_takeovers.computing, &self.standby.bucket);
+        if stalls == 0 {
+            return self.stall_heartbeats = None;
+        }
+        let first = self.acknowledged.tide + 1;
+        let status = LoopStatus {
+            due: self.schedule.next_tick(),
+            last_stored: self.last_stored,
+            slots: first..=first + self.uploads.len() as TideNo,
+        };
+        let (_, sender) = self.stall_heartbeats.get_or_insert_with(|| {
+            let (sender, status) = watch::channel(status.clone());
+            let heartbeats = send_stall_heartbeats(bucket.clone(), self.term, status, stalls);
+            (bucket.env().spawn_urgent(heartbeats), sender)
+        });
+        sender.send_replace(status);
+    }
+
     /// Checks whether the term should end. Safety does not depend on this: it only ends useless
     /// work early, or lets a better gatherer take over.
     fn reason_to_stop(&self) -> Option<Ending> {
         let (at, joins) = (self.standby.progress.borrow(), self.joins.latest.borrow());
-        let may_hand_over =
-            self.has_caught_up() || self.began.elapsed() > HANDOVER_TIMEOUT * (1 << self.doublings);
+        let FalseTakeovers { silence, uploading, .. } = self.false_takeovers;
+        let handover_timeout = HANDOVER_TIMEOUT * (1 << silence.max(uploading));
+        let may_hand_over = self.has_caught_up() || self.began.elapsed() > handover_timeout;
         if at.header.tide >= self.first_tide && at.term != self.term {
             Some(self.replaced("another gatherer has taken over"))
         } else if joins.handover
@@ -242,6 +275,9 @@ impl<'a> Term<'a> {
             Some(Ending::voluntary("a compactor asked for a handover"))
         } else if self.read_silence() > READ_TIMEOUT {
             Some(Ending::voluntary("the bucket cannot be read"))
+        } else if self.is_held_up() {
+            // Each tide that got through by luck would make the standbys wait anew.
+            Some(Ending { has_failed: true, ..Ending::voluntary("most PUTs of tides fail") })
         } else {
             None
         }
@@ -255,12 +291,16 @@ impl<'a> Term<'a> {
     /// The ending of a gatherer that was replaced although it is alive.
     fn replaced(&self, why: &'static str) -> Ending {
         let has_offered = self.fitness.has_offered();
-        Ending {
-            why,
-            caught_up_when_replaced: (!has_offered).then_some(self.acknowledged.caught_up),
-            was_busy: self.fitness.was_busy(),
-            has_failed: has_offered || self.is_stuck() && !self.fitness.is_fleet_throttled(),
-        }
+        // An upload also uses up its allowance while its process is paused.
+        let has_run = |oldest: &Upload| self.fitness.running_since <= oldest.began;
+        let is_uploading = self.has_given_up && self.uploads.front().is_some_and(has_run);
+        let has_failed =
+            has_offered || (is_uploading || self.is_stuck()) && !self.fitness.is_fleet_throttled();
+        // A gatherer that gave up and stays out gives the standbys no reason to wait longer.
+        let is_silence = !(is_uploading && has_failed);
+        let cause = Cause { is_silence, is_computing: self.fitness.was_busy(), is_uploading };
+        let false_takeover = (!has_offered).then_some((self.acknowledged.caught_up, cause));
+        Ending { why, false_takeover, has_failed }
     }
 
     /// For how long this process has run without an answer to any read.
@@ -297,6 +337,8 @@ impl<'a> Term<'a> {
         if is_outage || self.is_overdue() || self.bytes_in_flight() > LARGE_TIDE {
             self.fitness.excuse();
         }
+        self.has_given_up |= self.heartbeats.as_mut().and_then(FutureExt::now_or_never).is_some();
+        self.fitness.on_writes(self.is_refused(), self.standby.bucket.last_write());
         if self.is_refused() {
             self.heartbeats = None;
         }
@@ -305,6 +347,14 @@ impl<'a> Term<'a> {
     /// Whether the oldest tide in flight is refused, and not just slow. It then gets no heartbeats.
     fn is_refused(&self) -> bool {
         self.has_failed_put() && !self.fitness.is_fleet_throttled()
+    }
+
+    /// Whether the readers have long been waiting for a refused tide, although there is no outage.
+    fn is_held_up(&self) -> bool {
+        let Some(since) = self.fitness.partly_refused_since() else { return false };
+        let since = since.max(self.last_stored).max(self.fitness.running_since);
+        let is_late = |oldest: &Upload| oldest.began.max(since).elapsed() > HELD_UP_AFTER;
+        self.is_refused() && self.uploads.front().is_some_and(is_late)
     }
 
     /// The logs to name in an offer, if the next tide should be one. See [`crate::fitness`].
@@ -340,28 +390,33 @@ impl<'a> Term<'a> {
         self.header_builder.tide_stored(self.last_stored.elapsed(), now);
         self.last_stored = Instant::now();
         self.uploads.pop_front();
-        (self.acknowledged, self.heartbeats) = (header, None);
+        (self.acknowledged, self.heartbeats, self.has_given_up) = (header, None, false);
         if self.has_caught_up() {
-            self.doublings = 0;
+            self.false_takeovers = FalseTakeovers::default();
         }
         self.start_heartbeats();
     }
 
     /// Starts heartbeats for the oldest tide in flight, if it may take long and has none yet.
     fn start_heartbeats(&mut self) {
+        let Some(upload) = self.uploads.front() else { return };
+        if self.heartbeats.is_some() || self.is_refused() {
+            return;
+        }
+        // A compactor that fails will stay out, so it does not keep the others waiting for longer
+        // than the first did. The allowance grows for those whose turn comes after the compactors'.
+        let goes_first =
+            self.standby.rank() == Role::Compactor && !self.fitness.is_fleet_throttled();
+        let doublings = if goes_first { 0 } else { self.false_takeovers.uploading };
         // The later tides count too, because they share the link with the oldest.
-        let timeout = upload_timeout(self.bytes_in_flight(), self.doublings);
-        if self.heartbeats.is_none() && timeout > HEARTBEAT_INTERVAL && !self.is_refused() {
-            let bucket = self.standby.bucket.clone();
+        let bucket = &self.standby.bucket;
+        let allowance = UploadAllowance::new(bucket, self.bytes_in_flight(), doublings);
+        if allowance.in_all > HEARTBEAT_INTERVAL {
             let oldest = TideId { term: self.term, tide: self.acknowledged.tide + 1 };
-            let heartbeats = send_heartbeats(
-                bucket,
-                oldest,
-                self.last_stored,
-                Instant::now() + timeout,
-                self.doublings,
-            );
-            self.heartbeats = Some(self.standby.bucket.env().spawn(heartbeats));
+            let (since, progress) = (self.last_stored, upload.progress.clone());
+            let heartbeats =
+                send_upload_heartbeats(bucket.clone(), oldest, since, progress, allowance);
+            self.heartbeats = Some(bucket.env().spawn(heartbeats));
         }
     }
 
@@ -522,17 +577,19 @@ impl<'a> Term<'a> {
             self.copying.pop_front();
         }
         let copy = store_copy(bucket.clone(), id, encoded.clone());
-        let has_failed = Arc::new(AtomicBool::new(false));
+        let (has_failed, progress) = (Arc::new(AtomicBool::new(false)), UploadWatch::default());
         self.uploads.push_back(Upload {
             size,
             began: Instant::now(),
             has_failed: has_failed.clone(),
+            progress: progress.clone(),
         });
         let store = async move {
             let on_failure = || has_failed.store(true, Ordering::Relaxed);
             let outcome = put_slot_reporting(&bucket, id.key(), encoded.await, on_failure).await;
             StoredTide { outcome, tick, stored_at: Instant::now(), header }
         };
+        let (store, copy) = (progress.watch(store), progress.watch(copy));
         // The serving thread must stay free to send heartbeats.
         let (store, copy) = match size > LARGE_TIDE {
             true => (env.spawn_background(store), env.spawn_background(copy)),

@@ -51,8 +51,19 @@ impl Bucket {
                  gs://name/prefix or az://container/prefix"
                 ))
             })?;
-        let shared = Shared { store, env, sender, clock: Some(clock), lacks_pool, is_http: true };
+        let (clock, url) = (Some(clock), Some(url.to_owned()));
+        let shared = Shared { store, env, sender, clock, lacks_pool, is_http: true, url };
         Ok(Self { shared: Arc::new(shared), database: Arc::default(), patience: Patience::Usual })
+    }
+
+    /// A client of the same database with connections of its own. They run on the threads of its
+    /// first request, so they work while this client's threads are busy. It uses no gateway.
+    pub fn with_own_connections(&self) -> Self {
+        let connect = |url| Self::connect(url, self.env().clone()).ok();
+        match self.shared.url.as_deref().and_then(connect) {
+            Some(client) => Self { database: self.database.clone(), ..client },
+            None => self.clone(),
+        }
     }
 }
 

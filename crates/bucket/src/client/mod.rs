@@ -48,7 +48,7 @@ pub use self::date::StoreClock;
 use self::hedge::Sender;
 pub use self::list::Listing;
 use self::patience::Patience;
-pub use self::upload::note_upload_progress;
+pub use self::upload::{UploadWatch, note_upload_progress};
 use crate::timing::SLOW_READ;
 use crate::{Env, Error, ObjectKey, Result};
 
@@ -96,6 +96,8 @@ struct Shared {
     /// Set once a request has been sent by the standard HTTP client, in place of the pool.
     lacks_pool: Arc<AtomicBool>,
     is_http: bool,
+    /// What [`Bucket::connect`] was given.
+    url: Option<String>,
 }
 
 impl Bucket {
@@ -131,8 +133,15 @@ impl Bucket {
         is_local: bool,
     ) -> Self {
         let sender = Sender::new(env.clone(), is_local);
-        let shared =
-            Shared { store, env, sender, clock, lacks_pool: Arc::default(), is_http: false };
+        let shared = Shared {
+            store,
+            env,
+            sender,
+            clock,
+            lacks_pool: Arc::default(),
+            is_http: false,
+            url: None,
+        };
         Self { shared: Arc::new(shared), database: Arc::default(), patience: Patience::Usual }
     }
 
@@ -202,6 +211,11 @@ impl Bucket {
         self.shared.sender.monitor().last_read()
     }
 
+    /// When a write was last answered, if only with "it exists already".
+    pub fn last_write(&self) -> Option<Instant> {
+        self.shared.sender.monitor().last_write()
+    }
+
     /// Whether this process limits its reads, or an attempt to read a log has just failed.
     pub fn has_read_trouble(&self) -> bool {
         let failed_at = self.shared.sender.monitor().log_read_failed_at;
@@ -224,9 +238,9 @@ impl Bucket {
         self.shared.sender.monitor().was_delete_slow
     }
 
-    /// Whether a large tide has been sent repeatedly since `time`, and had no answer.
-    pub fn has_lost_tide_uploads_since(&self, time: Instant) -> bool {
-        self.shared.sender.monitor().tide_upload_lost_at() > Some(time)
+    /// How long the last large upload showed no progress before it was answered.
+    pub fn upload_quiet_time(&self) -> Duration {
+        self.shared.sender.monitor().upload_quiet_time
     }
 
     /// Whether the bucket is so far away that this process is among the last to see a write. An
@@ -391,6 +405,16 @@ impl Bucket {
         old: &Revision,
     ) -> Result<Option<Revision>> {
         self.store(key, body, PutMode::Update(old.0.clone())).await
+    }
+
+    /// Sends one PUT of `body` to `key`, on a condition that cannot hold. It stores nothing however
+    /// late it lands, and shows whether this process can write there. `key` must be unused.
+    pub async fn rehearse_put(&self, key: ObjectKey, body: &Bytes) -> Result<()> {
+        let manifest = self.database.manifest.lock().as_ref().map(|(it, _)| it.revision.clone());
+        let Some(Revision(of_another_key)) = manifest else { return Ok(()) };
+        self.shared.sender.count_requests(RequestClass::write_of(key), 1);
+        let put = self.store_once(key, body, PutMode::Update(of_another_key));
+        self.shared.sender.with_timeout(body.len(), put).await?.map(drop)
     }
 
     async fn store(&self, key: ObjectKey, body: Bytes, mode: PutMode) -> Result<Option<Revision>> {

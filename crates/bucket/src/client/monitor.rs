@@ -57,7 +57,6 @@ pub(super) struct Monitor {
     last_was_late: bool,
     hedge_tokens: f64,
     last_hedge: Option<Instant>,
-    tide_upload_lost_at: Option<Instant>,
     /// How long the last large upload showed no progress before it was answered.
     pub upload_quiet_time: Duration,
 }
@@ -77,7 +76,6 @@ impl Monitor {
             last_was_late: false,
             hedge_tokens: MAX_HEDGE_TOKENS,
             last_hedge: None,
-            tide_upload_lost_at: None,
             upload_quiet_time: Duration::ZERO,
         }
     }
@@ -100,6 +98,10 @@ impl Monitor {
 
     pub fn last_read(&self) -> Option<Instant> {
         self.directions[Direction::Reads as usize].last_answer
+    }
+
+    pub fn last_write(&self) -> Option<Instant> {
+        self.directions[Direction::Writes as usize].last_answer
     }
 
     pub fn is_erratic(&self) -> bool {
@@ -156,17 +158,6 @@ impl Monitor {
             let direction = &mut self.directions[class.direction() as usize];
             direction.throttling.on_throttled(class, sent, Instant::now());
         }
-    }
-
-    /// Notes that several attempts of a large upload have stalled.
-    pub fn upload_lost(&mut self, class: RequestClass) {
-        if class == RequestClass::TideWrite {
-            self.tide_upload_lost_at = Some(Instant::now());
-        }
-    }
-
-    pub fn tide_upload_lost_at(&self) -> Option<Instant> {
-        self.tide_upload_lost_at
     }
 
     /// Whether a slow request, first sent at `began`, may be hedged. If so, this takes its token.

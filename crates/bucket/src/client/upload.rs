@@ -25,19 +25,38 @@ const MAX_STALL_TIME: Duration = Duration::from_secs(6);
 const STORED_BYTES_PER_MS: usize = 20_000;
 /// The bandwidth that is assumed if the HTTP client reports no progress, as behind a proxy.
 const ASSUMED_BYTES_PER_MS: usize = 1_000;
-/// After this many stalls in a row the upload counts as lost, and further attempts wait longer.
+/// After this many stalls in a row, further attempts wait longer.
 const STALLS_UNTIL_LOST: u32 = 2;
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 tokio::task_local! {
     /// When bytes of the attempt that is being polled last moved.
     static MOVED: Arc<Mutex<Option<Instant>>>;
+    /// The same for all attempts of the requests that a caller is watching.
+    static WATCHED: UploadWatch;
+}
+
+/// Shows when bytes of some uploads last moved. Clones share it.
+#[derive(Clone, Default)]
+pub struct UploadWatch(Arc<Mutex<Option<Instant>>>);
+
+impl UploadWatch {
+    /// Runs `uploads`, and records their progress.
+    pub fn watch<F: Future>(&self, uploads: F) -> impl Future<Output = F::Output> + use<F> {
+        WATCHED.scope(self.clone(), uploads)
+    }
+
+    /// When bytes last moved. `None` before the first, and if the HTTP client reports no progress.
+    pub fn moved_at(&self) -> Option<Instant> {
+        *self.0.lock()
+    }
 }
 
 /// Says that bytes of the request which is being polled have just been sent. A store's transport
 /// calls this, so that a slow upload is not taken for a lost one.
 pub fn note_upload_progress() {
     MOVED.try_with(|moved| *moved.lock() = Some(Instant::now())).ok();
+    WATCHED.try_with(|watch| *watch.0.lock() = Some(Instant::now())).ok();
 }
 
 /// Whether bytes of the attempt that is being polled have moved recently.
@@ -130,9 +149,6 @@ impl Sender {
             {
                 stalls += 1;
                 tracing::info!(size, stalls, "an upload has stalled, and is sent again");
-                if stalls >= STALLS_UNTIL_LOST && first.is_reported() {
-                    self.monitor().upload_lost(class);
-                }
                 self.count_requests(class, 1);
                 let (attempt, progress) = start();
                 (hedge, latest) = (attempt, Some(progress));

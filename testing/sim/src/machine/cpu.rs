@@ -21,12 +21,13 @@ pub struct CpuCost {
     pub per_byte: Duration,
 }
 
-/// The two threads of a process.
+/// The threads of a process.
 #[derive(Clone, Copy, Default)]
 pub(super) enum Thread {
     #[default]
     Serving,
     Background,
+    Urgent,
 }
 
 /// The threads of one process.
@@ -38,7 +39,7 @@ struct State {
     cost: CpuCost,
     /// The thread of the task that is running. Calls from outside belong to the serving thread.
     current: Thread,
-    busy_until: [Option<Instant>; 2],
+    busy_until: [Option<Instant>; 3],
     used: Duration,
 }
 

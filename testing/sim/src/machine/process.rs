@@ -213,4 +213,8 @@ impl Host for Process {
     fn spawn_background(&self, task: BoxFuture<'static, ()>) {
         self.spawn_on(Thread::Background, task);
     }
+
+    fn spawn_urgent(&self, task: BoxFuture<'static, ()>) {
+        self.spawn_on(Thread::Urgent, task);
+    }
 }

@@ -4,13 +4,14 @@ use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::Role;
 use tidemark_replica::Hold;
 use tidemark_sim::{
-    Effect, Node, PartialFault, Plan, Region, ReplicaPlan, Request, RequestKind, Workload, World,
-    large_write,
+    Effect, Level, Node, PartialFault, Plan, Region, ReplicaPlan, Request, RequestKind, Workload,
+    World, large_write, simulate,
 };
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    all_ready, expect, gatherer, key, millis, regions, run_scenario, secs, set, short_timers,
+    all_ready, check_each, expect, gatherer, key, millis, regions, run_scenario, secs, set,
+    short_timers,
 };
 
 /// The ways in which a process can fail to read the logs.
@@ -184,6 +185,65 @@ fn compactors_that_cannot_store_a_large_tide_give_way_to_a_replica() {
         }
         Ok(())
     });
+}
+
+#[test]
+fn compactors_whose_large_puts_hang_give_way_to_a_replica_in_time() {
+    for (compactors, size) in [(2, 400_000), (2, 2_000_000), (2, 4_000_000), (3, 2_000_000)] {
+        let mut plan = Plan { compactors, ..Plan::default() };
+        plan.compaction.file_size = 4 << 20;
+        run_scenario(plan, async |world| {
+            all_ready(world).await?;
+            let denied = PartialFault::denying(RequestKind::Put, "");
+            let fault = PartialFault { min_size: size / 2, effect: Effect::Lost, ..denied };
+            world.compactors.iter().for_each(|node| node.impair(fault));
+            let ops = large_write(&key("large"), size, world.rng());
+            world.client().write(&world.replicas[0], ops).await.unwrap();
+            world.catches_up_within(secs(10)).await
+        });
+    }
+}
+
+#[test]
+fn a_compactor_that_cannot_store_tides_promptly_leaves_a_gathering_replica_alone() {
+    let tides = PartialFault::denying(RequestKind::Put, "tides/");
+    for fault in [
+        PartialFault { effect: Effect::Late(millis(4_600)), ..tides },
+        PartialFault { share: 0.8, ..tides },
+        PartialFault { prefix: "copies/", ..tides },
+    ] {
+        run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
+            all_ready(world).await?;
+            let compactor = &world.compactors[0];
+            compactor.kill();
+            world.flows_within(secs(10)).await?;
+            let terms = world.tally().terms;
+            compactor.impair(fault);
+            compactor.start();
+            sleep(secs(40)).await;
+            assert_eq!(world.tally().terms, terms);
+
+            compactor.reconnect();
+            let is_back = || world.newest_tide().gatherer.role == Role::Compactor;
+            expect(world, secs(10), "the compactor gathers", is_back).await
+        });
+    }
+}
+
+#[test]
+fn a_gatherer_of_whose_requests_nearly_all_are_denied_is_replaced_in_time() {
+    let all = PartialFault::denying(RequestKind::Get, "");
+    let fault = PartialFault { kind: None, share: 0.95, ..all };
+    let scenario = async |world: &World| {
+        let _clients = Workload::default().start(world);
+        all_ready(world).await?;
+        let sick = gatherer(world);
+        world.compactors.iter().filter(|it| it.name() != sick.name()).for_each(Node::kill);
+        sick.impair(fault);
+        let has_successor = || gatherer(world).name() != sick.name();
+        expect(world, secs(9), "a replica gathers", has_successor).await
+    };
+    check_each(0..40, |seed| simulate(seed, Plan::default(), Level::INFO, scenario));
 }
 
 #[test]

@@ -87,6 +87,41 @@ fn small_segments_do_not_hide_that_no_gatherer_lasts_long_enough_for_the_large_o
 }
 
 #[test]
+fn a_gatherer_that_dies_after_others_stalled_in_their_computation_is_replaced_in_time() {
+    run_scenario(Plan { compactors: 8, ..Plan::default() }, async |world| {
+        all_ready(world).await?;
+        let (mut current, mut stalled) = (gatherer(world), Vec::new());
+        let first_wakes = Instant::now() + secs(20);
+        // Each stalls as it takes office, before it has caught up. They wake one after another.
+        for round in 0..7 {
+            let per_step = first_wakes + millis(300 * round) - Instant::now();
+            current.set_cpu_cost(CpuCost { per_step, ..CpuCost::default() });
+            sleep(millis(60)).await;
+            current.set_cpu_cost(CpuCost::default());
+            if round == 0 {
+                world.replicas.iter().for_each(Node::pause);
+            }
+            stalled.push(current.name());
+            let is_next = |node: &&Node| {
+                !stalled.contains(&node.name())
+                    && node.compactor_status().is_some_and(|it| it.gathering)
+            };
+            while !world.compactors.iter().any(|it| is_next(&it)) {
+                assert!(Instant::now() < first_wakes, "no takeover in round {round}");
+                sleep(millis(2)).await;
+            }
+            current = world.compactors.iter().find(is_next).unwrap();
+        }
+        current.kill();
+        sleep(first_wakes - Instant::now()).await;
+        world.replicas.iter().for_each(Node::resume);
+        sleep(secs(3)).await;
+        world.client().write(&world.replicas[0], set("S1", "booked")).await.unwrap();
+        world.catches_up_within(secs(10)).await
+    });
+}
+
+#[test]
 fn gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any() {
     run_large_with_seeds(48, 2, async |world| {
         world.compactors.iter().for_each(|node| node.set_bandwidth(Some(1_500_000)));
