@@ -13,8 +13,14 @@ throttled fetch is retried once, after 500 ms.
 
 **Cost.** A cold read that meets a 503 during a shortage takes 400 ms longer. Not measured on real processes.
 
-**What is left.** 1 of the 900 seeds still fails, with 63 late refusals where 59 are allowed. The likely cause is that reads
-which queue for an index just before a limit begins are still refused late.
+## Two more causes
 
-With the freshness probes merged, 3 of the seeds 100 to 459 fail. Seeds 381 and 408 have 92 and 80 late refusals. In seed 100 the far
-replica really is 3 s behind, 4 s after the throttling began, and so refuses a write. None gives a wrong answer.
+The scenario still failed 4 of the seeds 460 to 1899.
+
+**A refusal was reported late** (692 and 858). A read looks into several runs at once. One lookup was refused, but the read first waited for another, which shared a fetch with some other read.
+A refused read now ends at once.
+
+**A far replica fell 3 s behind, and refused a write** (1165 and 1321). After a few 503s it asked for only two tides at a time, which is six a second from Sydney, while twenty a second came.
+Failures no longer narrow that window below the tides of two round trips. With stretched gaps that is still two. The cost is more rejected GETs from far replicas until the gaps stretch.
+
+The test is the same scenario, on those seeds.

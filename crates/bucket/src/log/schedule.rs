@@ -121,6 +121,8 @@ pub(super) struct Schedule {
     pub expects_large_entries: bool,
     /// Whether the store throttles this reader, so that requests matter more than timing.
     pub is_throttled: bool,
+    /// Failures do not narrow the window below the slots that are filled in this time.
+    pub fetch_time: Ms,
 }
 
 impl Schedule {
@@ -145,6 +147,7 @@ impl Schedule {
             hedges: false,
             expects_large_entries: false,
             is_throttled: false,
+            fetch_time: 0.0,
         }
     }
 
@@ -411,7 +414,10 @@ impl Schedule {
         if let Some(probes) = self.slots.get_mut(&slot) {
             (probes.sent, probes.in_flight) = ([None; 2], probes.in_flight - 1);
             self.paused_until = retry_at;
-            self.congestion_window = MIN_CONGESTION_WINDOW.max(self.congestion_window / 2.0);
+            // With fewer, a far reader would fall further behind although its GETs succeed.
+            let to_keep_up = (self.fetch_time / self.gap()).min(self.congestion_window);
+            self.congestion_window =
+                MIN_CONGESTION_WINDOW.max(to_keep_up).max(self.congestion_window / 2.0);
         }
     }
 

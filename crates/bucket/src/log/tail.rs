@@ -288,6 +288,10 @@ impl<T: Entry> Tail<T> {
                 if let (Some(trouble), Some(sent)) = (&self.trouble, self.instant(sent)) {
                     trouble.note(sent);
                 }
+                if let Log::Term(_) = self.log {
+                    // A throttled GET is sent twice.
+                    self.schedule.fetch_time = 2.0 * self.bucket.min_rtt().as_secs_f64() * 1000.0;
+                }
                 self.schedule.on_failure(slot, self.retry_at(UNREACHABLE_BACKOFF));
             }
         }

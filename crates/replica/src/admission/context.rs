@@ -60,6 +60,12 @@ impl ReadContext {
         priority.flatten() == Some(Priority::Background)
     }
 
+    /// Whether this task's read waits for its turn to fetch. That is so for the reads without a
+    /// meter: digests and the tombstone scan. Only a few of those run at once.
+    pub fn always_waits() -> bool {
+        Self::with(|context| context.meter.is_none()).unwrap_or(false)
+    }
+
     /// Notes that the read waits for the bucket.
     pub fn note_fetch() {
         Self::with(|context| context.has_fetched = true);
@@ -74,9 +80,16 @@ impl ReadContext {
         }
     }
 
+    /// Whether the current try has been refused.
+    pub fn is_refused() -> bool {
+        let decision = Self::with(|context| context.admission.as_ref()?.get().copied());
+        decision.flatten() == Some(false)
+    }
+
     /// Ends a try, so that the next must be admitted again. Returns whether this one was refused.
     pub fn end_try() -> bool {
-        let admission = Self::with(|context| context.admission.take()).flatten();
-        admission.is_some_and(|admission| admission.get() == Some(&false))
+        let was_refused = Self::is_refused();
+        Self::with(|context| context.admission = None);
+        was_refused
     }
 }

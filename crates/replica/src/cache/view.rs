@@ -17,6 +17,7 @@ use tidemark_bucket::sst::{Joined, KeyHash, KeyRange, Layer, Source};
 use tidemark_crdt::{Row, RowKey, Span, TideNo};
 
 use super::{CachedSst, Caches, SharedFilter};
+use crate::admission::fetches::unless_refused;
 use crate::admission::memory::{charge_or_stop, cooperate, refund};
 
 /// A row is read from a run's tides if at most this many may have it. Each costs the decompression
@@ -244,7 +245,10 @@ impl View {
                 Some((_, memory)) => ahead -= memory,
                 None => fetches.push_front(read(number)),
             }
-            let fetched = fetches.next().await.expect("this lookup has begun");
+            let fetched = match unless_refused(fetches.next()).await {
+                Ok(fetched) => fetched.expect("this lookup has begun"),
+                Err(refusal) => return (vec![None; keys.len()], Err(refusal)),
+            };
             if fetched.is_err() {
                 wanted.iter().for_each(|&(at, _)| rows[at] = None);
             }

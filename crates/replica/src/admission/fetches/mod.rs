@@ -12,8 +12,11 @@ mod concurrency;
 #[cfg(test)]
 mod tests;
 
+use std::future::poll_fn;
+use std::pin::Pin;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -98,7 +101,8 @@ impl FetchLimiter {
 
     /// Refuses the current read if the rate is limited, unless the read has been admitted already.
     pub(crate) async fn refuse_if_limited(&self) -> Result<()> {
-        if self.rate_limit().is_none() || ReadContext::is_for_watch() {
+        if self.rate_limit().is_none() || ReadContext::is_for_watch() || ReadContext::always_waits()
+        {
             return Ok(());
         }
         let refuse = || async {
@@ -127,13 +131,17 @@ impl FetchLimiter {
     ///
     /// One read at a time may wait for the rate to allow it, so a client that sends its reads one
     /// after another is only slowed down. All others are refused at once. Watches wait separately,
-    /// since a busy watch would otherwise starve the requests.
+    /// since a busy watch would otherwise starve the requests. A digest always waits.
     async fn admit_read(&self) -> bool {
         if self.bucket.fetch_interval().is_none() {
             return true;
         }
         let waiters = &self.waiting_reads[usize::from(ReadContext::is_for_watch())];
-        let Ok(_waiting) = waiters.try_acquire() else {
+        let place = match ReadContext::always_waits() {
+            true => waiters.acquire().await.ok(),
+            false => waiters.try_acquire().ok(),
+        };
+        let Some(_waiting) = place else {
             metrics::counter!("tidemark_throttled_reads_total").increment(1);
             return false;
         };
@@ -143,6 +151,16 @@ impl FetchLimiter {
         }
         true
     }
+}
+
+/// Waits for `lookups`, unless the current read has been refused. One of them may be waiting for
+/// another read's fetch, which would only delay the refusal.
+pub(crate) async fn unless_refused<F: Future + Unpin>(mut lookups: F) -> Result<F::Output> {
+    poll_fn(|context| match Pin::new(&mut lookups).poll(context) {
+        Poll::Pending if ReadContext::is_refused() => Poll::Ready(Err(refusal())),
+        polled => polled.map(Ok),
+    })
+    .await
 }
 
 fn refusal() -> Error {
