@@ -17,9 +17,16 @@ throttled requests, and a join request that was rejected is sent again.
 The freshness probes go on while a process limits its reads. The scenario passes 24 seeds with them and without, and a replica
 that cannot show its age refuses writes.
 
-**What is left.** The script took 5 to 10 s in five runs on a busy machine. Each replica must read every tide since the
-snapshot, so a restart just before the next snapshot needs most of what this store serves in 10 s. In the simulator, 2 of 12
-restarts at different moments took up to 11 s until all replicas took writes. That store has about half of the reads that a new
-S3 bucket has for each of 300 replicas. Skipping to a newer snapshot was tried. It saved little, and cost the local snapshot.
+## It still needed about 10 s
 
-**What is left.** On the merged code and a busy machine, one run took just over 10 s. So the script stays, as [a known issue](../../README.md#known-issues).
+**Cause.** In the simulator, a restart 10 tides after a snapshot cost about 2,400 reads. Of those, 300 were for the missed tides, and nearly 600 for the tides that came during the restart.
+About 650 were probes and checks of free slots, and 450 the gatherer's probes of 60 logs. All but the first grow with the rate of tides.
+
+**Fix.** While the store throttles and more than a fifth of the logs have joined within 6 s, tides come 640 ms apart. A restart just before a snapshot, which is the worst time, took 8.4 to 9.0 s
+until all replicas agreed, and takes 7.4 to 7.8 s. All take writes after 8.2 to 9.0 s, where it was 9.8 to 10.8 s. A gap of 960 ms made admissions slower, and gained little.
+
+**Test.** The scenario `a_fleet_that_restarts_just_before_a_snapshot_on_a_small_store_gets_fewer_tides`, which fails without the fix.
+
+**Cost.** For those seconds, writes show later, and a far replica may mark its answers stale.
+
+**What is left.** Each replica must read every tide since the snapshot, which takes this store up to 3 s. Skipping to a newer snapshot was tried. It saved little, and cost the local snapshot.

@@ -26,6 +26,8 @@ pub const MAX_TIDE_GAP: Duration = Duration::from_millis(100);
 /// Backpressure does not stretch the gaps beyond this. They go straight to this while the store
 /// throttles.
 pub const MAX_STRETCHED_GAP: Duration = Duration::from_millis(320);
+/// The one exception: the gap while much of the fleet is starting on a store that throttles.
+pub const THROTTLED_START_GAP: Duration = Duration::from_millis(640);
 /// No gap between tides may be set to more than this. Readers probe once in each gap, so they would
 /// see neither a fresh tide nor a silence.
 pub const MAX_FIXED_TIDE_GAP: Duration = HEARTBEAT_TIDE_INTERVAL;
@@ -72,8 +74,7 @@ pub const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(1500);
 pub const COMPACTOR_TAKEOVER_TIMEOUT: Duration = Duration::from_millis(400);
 /// A replica takes over after a silence of this length and its stagger, so compactors go first.
 pub const REPLICA_TAKEOVER_TIMEOUT: Duration = Duration::from_millis(3000);
-/// False takeovers do not lengthen a compactor's timeout beyond this, unless the gatherers that
-/// were replaced had stalled in their own computation.
+/// False takeovers do not lengthen a compactor's timeout beyond this.
 pub const MAX_DOUBLED_TIMEOUT: Duration = Duration::from_millis(2500);
 /// When the timeouts have been doubled, a replica still waits this much longer than a compactor.
 pub const COMPACTOR_HEAD_START: Duration = Duration::from_millis(1300);
@@ -138,7 +139,13 @@ mod tests {
 
     #[test]
     fn backpressure_and_idleness_only_lengthen_the_gap() {
-        let gaps = [MIN_TIDE_GAP, MAX_TIDE_GAP, MAX_STRETCHED_GAP, HEARTBEAT_TIDE_INTERVAL];
+        let gaps = [
+            MIN_TIDE_GAP,
+            MAX_TIDE_GAP,
+            MAX_STRETCHED_GAP,
+            THROTTLED_START_GAP,
+            MAX_FIXED_TIDE_GAP,
+        ];
         assert!(gaps.is_sorted());
     }
 

@@ -4,11 +4,11 @@
 //! Replicas push no more often than a stretched tide gap. So one decision reduces the whole fleet's
 //! requests for tides and segments.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidemark_bucket::format::SendTiming;
-use tidemark_bucket::timing::MAX_STRETCHED_GAP;
+use tidemark_bucket::timing::{MAX_STRETCHED_GAP, THROTTLED_START_GAP};
 use tidemark_crdt::LogId;
 use tokio::time::Instant;
 
@@ -23,6 +23,10 @@ const STRETCH_INTERVAL: Duration = Duration::from_millis(400);
 const MAX_CPU_STRETCH: u32 = 4;
 /// The gap is halved after this long without a shortage.
 const RELAX_INTERVAL: Duration = Duration::from_millis(1500);
+/// The fleet is starting if more than one live log in this many, and more than this many in all,
+/// were admitted within [`START_TIME`].
+const STARTING_ONE_IN: usize = 5;
+const START_TIME: Duration = Duration::from_secs(6);
 
 pub(crate) struct Backpressure {
     /// The [`SendTiming::pressure`] of each log's last segment, and when that came.
@@ -34,6 +38,8 @@ pub(crate) struct Backpressure {
     stretched_gap: Duration,
     stretched_at: Instant,
     relax_at: Instant,
+    /// When replicas were admitted within the last [`START_TIME`].
+    admissions: VecDeque<Instant>,
     /// Whether the gatherer's own requests show a shortage. The replicas' reports come late from a
     /// store that throttles, and replicas that are idle or starting send none.
     pub is_throttled: bool,
@@ -48,6 +54,7 @@ impl Backpressure {
             stretched_gap: Duration::from_millis(last.gap_ms.into()),
             stretched_at: Instant::now(),
             relax_at: Instant::now() + RELAX_INTERVAL,
+            admissions: VecDeque::new(),
             is_throttled: false,
         }
     }
@@ -66,6 +73,11 @@ impl Backpressure {
     /// Records the report in a segment of `log` that was read at `arrived`.
     pub fn record(&mut self, log: LogId, send_timing: SendTiming, arrived: Instant) {
         self.reports.insert(log, (send_timing.pressure, arrived));
+    }
+
+    /// Notes that a replica has been given a log.
+    pub fn note_admission(&mut self) {
+        self.admissions.push_back(Instant::now());
     }
 
     /// Decides on the next gap, which is `usual` while there is no shortage.
@@ -93,7 +105,15 @@ impl Backpressure {
         self.stretched_gap = gap.min(MAX_STRETCHED_GAP).max(usual);
         let doublings = self.stretched_gap.div_duration_f64(usual).log2().ceil();
         metrics::gauge!("tidemark_gap_doublings").set(doublings);
-        self.stretched_gap
+        // Replicas that start together need the store's reads for the tides that they have missed.
+        // Each new tide would be one more for all of them.
+        self.admissions.retain(|&at| now - at < START_TIME);
+        let is_starting =
+            self.admissions.len() > (live_logs / STARTING_ONE_IN).max(STARTING_ONE_IN);
+        match is_starting && self.cause == SendTiming::THROTTLED {
+            true => self.stretched_gap.max(THROTTLED_START_GAP),
+            false => self.stretched_gap,
+        }
     }
 }
 

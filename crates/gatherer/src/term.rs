@@ -476,6 +476,7 @@ impl<'a> Term<'a> {
                 if let Some(log) = self.header_builder.admit(nonce, join.clone(), *wall_clock_ms) {
                     tracing::info!(log, name = %join.name, "admitting a replica");
                     self.readers.add(log, 0);
+                    self.schedule.backpressure.note_admission();
                 }
             }
         }

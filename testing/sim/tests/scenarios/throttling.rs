@@ -142,6 +142,17 @@ fn a_gatherer_that_alone_gets_503s_stretches_no_gap_and_refuses_no_read() {
 }
 
 #[test]
+fn compactors_that_alone_are_severely_throttled_cause_no_refusal_of_a_read() {
+    for share in [0.3, 0.6] {
+        run_with_writes(async |world| {
+            world.compactors.iter().for_each(|compactor| compactor.refuse_requests(share));
+            let errors = cold_reads(world, 100, 20).await;
+            assert!(errors.iter().all(|(_, error)| *error != Error::Overloaded), "{errors:?}");
+        });
+    }
+}
+
+#[test]
 fn a_replica_that_alone_gets_503s_slows_no_other() {
     run_with_writes(async |world| {
         sleep(secs(1)).await;
@@ -189,6 +200,23 @@ fn backpressure_is_released_when_a_long_shortage_ends() {
         assert!(errors.iter().all(|(at, _)| *at < secs(10)));
         sleep(secs(15).saturating_sub(healed.elapsed())).await;
         assert!(count_tides(world).await + 1 >= usual);
+    });
+}
+
+#[test]
+fn a_digest_waits_for_its_turn_while_other_cold_reads_are_refused() {
+    run_with_writes(async |world| {
+        world.throttle(Partition { writes: 1000, reads: 250 });
+        let digests = async {
+            sleep(secs(5)).await;
+            for replica in &world.replicas {
+                let mut client = world.client();
+                client.timeout = secs(30);
+                assert_eq!(client.digest(replica, Pull::None).await.err(), None);
+            }
+        };
+        let (errors, ()) = tokio::join!(cold_reads(world, 600, 12), digests);
+        assert!(!errors.is_empty());
     });
 }
 
@@ -355,6 +383,21 @@ fn a_fleet_that_restarts_together_on_a_small_store_recovers() {
         world.replicas.iter().for_each(Node::restart);
         let (recovered, ready) = tokio::join!(recovers(world), all_ready(world));
         recovered.and(ready)
+    });
+}
+
+#[test]
+fn a_fleet_that_restarts_just_before_a_snapshot_on_a_small_store_gets_fewer_tides() {
+    run_scenario(thirty_replicas(), async |world| {
+        write_everywhere(world, Partition { writes: 100, reads: 300 }, millis(19_800)).await;
+        world.replicas.iter().for_each(Node::restart);
+        let tides = async {
+            sleep(secs(2)).await;
+            count_tides(world).await + count_tides(world).await
+        };
+        let (caught_up, tides) = tokio::join!(world.catches_up_within(secs(10)), tides);
+        assert!(tides <= 10, "{tides} tides");
+        caught_up
     });
 }
 
