@@ -29,4 +29,5 @@ until all replicas agreed, and takes 7.4 to 7.8 s. All take writes after 8.2 to 
 
 **Cost.** For those seconds, writes show later, and a far replica may mark its answers stale.
 
-**What is left.** Each replica must read every tide since the snapshot, which takes this store up to 3 s. Skipping to a newer snapshot was tried. It saved little, and cost the local snapshot.
+**What is left.** On real processes and an overloaded machine, the script took 6, 8, 9 and 10 s, where the old code took 7, 8 and 10 s. That shows no slack yet, so it stays a known issue.
+Each replica must read every tide since the snapshot, which takes this store up to 3 s. Skipping to a newer snapshot was tried. It saved little, and cost the local snapshot.
