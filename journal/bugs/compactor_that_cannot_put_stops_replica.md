@@ -6,13 +6,13 @@ It also made strong reads time out in the random runs `partial`, in 2 of the see
 **Cause.** A compactor checked only its reads, before it asked and before it ended its time of staying out.
 
 **Fix.** It also rehearses 16 PUTs under `tides/` and `copies/`, without retries. All must be answered within a second. Their condition cannot hold, so they store nothing however late they land.
-It reads 8 slots of the logs in the same way, because hedges let a compactor that lost half of its reads pass its check (`partial` 103284).
 
 **Test.** The scenario `a_compactor_that_cannot_store_tides_promptly_leaves_a_gathering_replica_alone`, which fails without the fix.
 
-**Cost.** A handover begins one round trip later. A compactor that is waiting to come back sends 16 PUTs and 8 more reads every 2 s.
+**Cost.** A handover begins one round trip later. A compactor that is waiting to come back sends 16 PUTs every 2 s.
 
 **What is left.** The rehearsed PUTs are small, so a compactor that fails only at large ones comes back, and fails at the next large tide.
+Hedges let a compactor that loses half of its reads of the logs pass its check of reads. That failed 1 of 4,000 random runs (`partial` 103284).
 
 ## A gatherer whose PUTs rarely succeeded
 

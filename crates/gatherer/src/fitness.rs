@@ -9,7 +9,7 @@
 //! 2. A standby that [can read](can_read) those logs seals that slot. If there is none, the term
 //!    goes on.
 //! 3. A gatherer that was replaced because it could not read, or could not store a tide, *stays
-//!    out* for a while, and until it can read and [write](passes_rehearsal). It takes over only after every other process,
+//!    out* for a while, and until it can read and [write](can_write). It takes over only after every other process,
 //!    and asks for no handover ([`StayOut`]).
 
 use std::time::Duration;
@@ -202,18 +202,14 @@ pub(crate) async fn can_read(bucket: &Bucket, header: &TideHeader, logs: &[LogId
     matches!(checks.await, Ok((Ok(_), true))) && !bucket.has_read_trouble()
 }
 
-/// Whether the PUTs of the tides after `header` and of their copies, and reads of the logs, are
-/// answered promptly at the first attempt. Nothing is stored.
-pub(crate) async fn passes_rehearsal(bucket: &Bucket, header: &TideHeader) -> bool {
+/// Whether the PUTs of the tides after `header`, and of their copies, would be answered promptly and
+/// without a failure. Nothing is stored.
+pub(crate) async fn can_write(bucket: &Bucket, header: &TideHeader) -> bool {
     let unused = Nonce(bucket.env().random());
     let keys = (header.tide + 1..=header.tide + CHECKED_PUTS)
         .flat_map(|tide| [ObjectKey::Tide(unused, tide), ObjectKey::TideCopy(tide, unused)]);
     let put = |key| async move { bucket.rehearse_put(key, &Seal::FINAL.encode(key)).await };
-    let slots = header.vector.logs.iter().cycle().zip(1..=CHECKED_SLOTS as u64);
-    let slots = slots.map(|((&log, &seq), ahead)| Position { log, seq: seq + ahead });
-    let reads = slots.map(|at| bucket.rehearse_read(ObjectKey::Segment(at)));
-    let both = futures::future::try_join(try_join_all(keys.map(put)), try_join_all(reads));
-    matches!(timeout(SLOW_READ, both).await, Ok(Ok(_)))
+    matches!(timeout(SLOW_READ, try_join_all(keys.map(put))).await, Ok(Ok(_)))
 }
 
 /// For how long a process lets all others go first, after it has failed as a gatherer. No I/O.

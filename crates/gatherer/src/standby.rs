@@ -52,7 +52,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tracing::Instrument;
 
 use crate::Config;
-use crate::fitness::{Fitness, MAX_OFFERED_LOGS, StayOut, can_read, passes_rehearsal};
+use crate::fitness::{Fitness, MAX_OFFERED_LOGS, StayOut, can_read, can_write};
 use crate::joins::{JoinWatcher, watch_joins};
 use crate::liveness::{
     Detector, FalseTakeovers, HEARTBEAT_INTERVAL, Signals, count_false_takeover,
@@ -217,9 +217,7 @@ impl Standby {
             }
             if self.stay_out.may_end() && Instant::now() >= next_request {
                 next_request = Instant::now() + HANDOVER_REQUEST_INTERVAL;
-                if self.can_read_some_logs(&at).await
-                    && passes_rehearsal(&self.bucket, &at.header).await
-                {
+                if self.can_read_some_logs(&at).await && can_write(&self.bucket, &at.header).await {
                     self.stay_out.end();
                 }
             }
@@ -229,7 +227,7 @@ impl Standby {
                 next_request = Instant::now() + HANDOVER_REQUEST_INTERVAL;
                 // A replica that does its work does not give way to a compactor that could not.
                 let reads_well = watch.offers.is_some() || self.can_read_some_logs(&at).await;
-                if reads_well && passes_rehearsal(&self.bucket, &at.header).await {
+                if reads_well && can_write(&self.bucket, &at.header).await {
                     // A seal rarely wins a slot in a busy log, so the log's owner is asked to stop.
                     watch.asked = Some(at.term);
                     self.bucket.put(ObjectKey::Handover(at.term), "step down".into()).await.ok();

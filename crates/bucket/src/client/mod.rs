@@ -329,16 +329,6 @@ impl Bucket {
         self.read_patiently(|| self.shared.sender.send_hedged(class, 0, attempt)).await
     }
 
-    /// Asks for the size of `key` once, so that no retry or hedge hides a failure.
-    pub async fn rehearse_read(&self, key: ObjectKey) -> Result<()> {
-        let path = self.path(key).await?;
-        self.shared.sender.count_requests(RequestClass::read_of(key), 1);
-        match self.shared.sender.with_timeout(0, self.size_of(&path)).await? {
-            Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(()),
-            Err(error) => Err(error.into()),
-        }
-    }
-
     /// Over HTTP this is a GET of one byte. The answer to a HEAD has no body, so its 404 does not
     /// say whether the object is missing, or the bucket, or a gateway's route.
     async fn size_of(&self, path: &Path) -> object_store::Result<u64> {
