@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use tidemark_bucket::sst::Source;
-use tidemark_bucket::{Backoff, Result, Task};
+use tidemark_bucket::{Backoff, ObjectKey, Result, Task};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
@@ -30,6 +30,9 @@ const MAX_UNPACED_FILTER_BYTES: usize = 512 << 10;
 /// The other filters are fetched at this rate, which is about that of the tides at 30,000 writes a
 /// second.
 const FILTER_BYTES_PER_SECOND: f64 = 1e6;
+/// A tide's index or filter of up to this size is kept whatever the budget. Knowing of a tide takes
+/// about as much, and without these every read would cost two GETs for each tide since the snapshot.
+const MAX_ALWAYS_KEPT: usize = 1 << 10;
 
 /// A task that loads a snapshot's indexes and filters. Dropping it cancels the task, and keeps what
 /// is already loaded.
@@ -80,11 +83,14 @@ fn allot_memory(
     ssts: Vec<Arc<CachedSst>>,
     mut budget: usize,
 ) -> Vec<(Arc<CachedSst>, IndexAndFilter)> {
-    let mut try_allot =
-        |size: usize| size > 0 && budget.checked_sub(size).map(|rest| budget = rest).is_some();
-    let indexes: Vec<_> = ssts.iter().map(|sst| try_allot(sst.index_memory())).collect();
+    let mut try_allot = |sst: &CachedSst, size: usize| {
+        let is_always_kept =
+            matches!(sst.sst().key, ObjectKey::Tide(..)) && size <= MAX_ALWAYS_KEPT;
+        size > 0 && (is_always_kept || budget.checked_sub(size).map(|rest| budget = rest).is_some())
+    };
+    let indexes: Vec<_> = ssts.iter().map(|sst| try_allot(sst, sst.index_memory())).collect();
     let missing = |(sst, index): (Arc<CachedSst>, bool)| {
-        let filter = index && try_allot(filter_size(&sst));
+        let filter = index && try_allot(&sst, filter_size(&sst));
         let missing = sst.keep_only(IndexAndFilter { index, filter });
         (sst, missing)
     };
