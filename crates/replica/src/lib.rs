@@ -45,7 +45,7 @@ mod watch;
 mod write;
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -80,7 +80,7 @@ const MAX_INLINE_ANSWER: usize = 4 << 20;
 pub struct Replica {
     shared: Arc<Shared>,
     tasks: Arc<Tasks>,
-    _folder: Option<Arc<FolderLock>>,
+    _folder: Option<Arc<OnceLock<FolderLock>>>,
 }
 
 struct Tasks {
@@ -93,7 +93,7 @@ impl Replica {
     /// Starts a replica of the database at `bucket_url`, with its caches in the folder `data`.
     ///
     /// No other replica can open that folder until the last clone of this one is dropped. If the
-    /// folder is in use, this blocks for up to 2 s and then fails.
+    /// folder is in use, this waits for up to 2 s and then fails.
     ///
     /// It keeps trying while the bucket is unreachable, and returns before the replica has caught
     /// up: see [`Self::ready`].
@@ -107,10 +107,11 @@ impl Replica {
             let data = data.display();
             tidemark_bucket::Error::Misconfigured(format!("cannot keep data in {data}: {why}"))
         };
-        let (lock, disk) = cache::lock_and_open(data).map_err(|why| unusable(&why))?;
+        let (lock, disk) =
+            cache::open_disk(data, env.clone()).await.map_err(|why| unusable(&why))?;
         let disk = Bucket::local(Arc::new(disk), env.clone());
-        let replica = Self::start(Bucket::connect(bucket_url, env)?, disk, config).await?;
-        Ok(Self { _folder: Some(Arc::new(lock)), ..replica })
+        let replica = Self::launch(Bucket::connect(bucket_url, env)?, disk, config, false).await?;
+        Ok(Self { _folder: Some(lock), ..replica })
     }
 
     /// As [`Self::open`], with any store for a bucket and any for a disk.
@@ -119,7 +120,9 @@ impl Replica {
         disk: Bucket,
         config: Config,
     ) -> tidemark_bucket::Result<Self> {
-        Self::launch(bucket, disk, config, false).await
+        let timed =
+            |store| cache::TimedDisk::new(Arc::new(OnceLock::from(store)), disk.env().clone());
+        Self::launch(bucket, disk.wrap_local(|store| Arc::new(timed(store))), config, false).await
     }
 
     async fn launch(

@@ -5,10 +5,12 @@ mod cached_sst;
 mod disk;
 mod key_summary;
 mod quota;
+mod timed_disk;
 mod view;
 
 pub(crate) use self::blocks::Caches;
 pub(crate) use self::cached_sst::{CachedSst, IndexAndFilter, SharedFilter};
 pub(crate) use self::key_summary::KeySummary;
-pub(crate) use self::quota::{Quota, lock_and_open};
+pub(crate) use self::quota::{Quota, open_disk};
+pub(crate) use self::timed_disk::TimedDisk;
 pub(crate) use self::view::{LinkedTide, Snapshot, View};

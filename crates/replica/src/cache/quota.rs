@@ -5,8 +5,8 @@
 //! in use. So every write passes through one quota, which refuses any that would exceed the limit.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::{fmt, fs, io};
+use std::sync::{Arc, OnceLock};
+use std::{fmt, fs, io, thread};
 
 use async_trait::async_trait;
 use futures::future::BoxFuture;
@@ -18,18 +18,41 @@ use object_store::{
     CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
     ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
-use tidemark_bucket::ObjectKey;
+use tidemark_bucket::{Env, ObjectKey};
 use tidemark_folder::FolderLock;
 use tokio::sync::{Mutex, oneshot};
+
+use super::timed_disk::{OTHER_TIMEOUT, TimedDisk, within};
 
 /// The only folder under `--data` in which a replica writes or deletes. Its name identifies the
 /// owner even if the marker file has been deleted, so a replica never has to refuse its own cache.
 const CACHE_FOLDER: &str = "tidemark-cache";
 
-/// Locks `data` against other replicas, and opens the cache in it. This call does blocking I/O.
-pub(crate) fn lock_and_open(data: &std::path::Path) -> io::Result<(FolderLock, LocalFileSystem)> {
-    let lock = FolderLock::acquire(data, "replica", &[])?;
-    Ok((lock, open(&data.join(CACHE_FOLDER))?))
+/// Locks `data` against other replicas, and opens the cache in it. If the disk hangs, this returns
+/// all the same, and the disk's requests fail until it has been opened.
+pub(crate) async fn open_disk(
+    data: &std::path::Path,
+    env: Env,
+) -> io::Result<(Arc<OnceLock<FolderLock>>, TimedDisk)> {
+    let (lock, store) = (Arc::new(OnceLock::new()), Arc::new(OnceLock::new()));
+    let (disk, data) = (TimedDisk::new(store.clone(), env), data.to_owned());
+    let (sender, mut opened) = oneshot::channel();
+    let lock_for_thread = lock.clone();
+    let lock_and_open = move || {
+        lock_for_thread.set(FolderLock::acquire(&data, "replica", &[])?).ok();
+        store.set(Arc::new(open(&data.join(CACHE_FOLDER))?)).ok();
+        io::Result::Ok(())
+    };
+    thread::Builder::new().spawn(move || {
+        if let Err(Err(error)) = sender.send(lock_and_open()) {
+            tracing::error!(%error, "cannot open the disk; restart this replica to use it");
+        }
+    })?;
+    match within(OTHER_TIMEOUT, &mut opened).await {
+        Some(result) => result.map_err(io::Error::other)??,
+        None => tracing::warn!("the disk does not answer; starting without it"),
+    }
+    Ok((lock, disk))
 }
 
 /// Opens `folder` as a store, and creates it if needed.
@@ -60,7 +83,7 @@ fn remove_unknown_files(folder: &std::path::Path, prefix: &str) -> io::Result<()
 pub(crate) struct Quota {
     store: Arc<dyn ObjectStore>,
     limit: u64,
-    /// Absent until the store has been listed.
+    /// Absent until the store has been listed, and after a write whose effect is unknown.
     usage: Arc<Mutex<Option<Usage>>>,
     /// The write or delete in progress. It stays here if its caller is cancelled.
     running: Arc<Mutex<Option<BoxFuture<'static, ()>>>>,
@@ -107,19 +130,23 @@ impl Quota {
     }
 
     async fn write(self, path: Path, body: PutPayload, options: PutOptions) -> Result<PutResult> {
-        let mut usage = self.usage.lock().await;
-        let usage = match &mut *usage {
-            Some(usage) => usage,
-            unknown => unknown.insert(self.measure().await?),
-        };
+        let mut known = self.usage.lock().await;
         // A file that is replaced exists until its successor is complete, so both count.
         let size = body.content_length() as u64;
-        if usage.total + size > self.limit {
+        let has_room = |usage: &Usage| usage.total + size <= self.limit;
+        // Files may have vanished, so only a new measurement can refuse a write.
+        let mut usage = match known.take().filter(has_room) {
+            Some(usage) => usage,
+            None => self.measure().await?,
+        };
+        if !has_room(&usage) {
+            *known = Some(usage);
             let why = format!("{size} more bytes would exceed the limit of {}", self.limit);
             return Err(Error::Generic { store: "disk", source: why.into() });
         }
         let stored = self.store.put_opts(&path, body, options).await?;
         usage.add(path, size);
+        *known = Some(usage);
         Ok(stored)
     }
 

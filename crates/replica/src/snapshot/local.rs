@@ -32,6 +32,8 @@ const MAX_DOWNLOAD_BATCH_BYTES: u64 = 32 << 20;
 const DOWNLOAD_CONCURRENCY: usize = 12;
 const FOLD_INTERVAL: Duration = Duration::from_secs(10);
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// The files are listed this often, so that their loss is noticed before a read needs them.
+const LIST_INTERVAL: Duration = Duration::from_secs(5);
 /// No compactor has this epoch, so the files written here cannot clash with those downloaded.
 const LOCAL_EPOCH: u64 = 0;
 
@@ -59,9 +61,8 @@ impl LocalSnapshot {
     /// usable.
     pub async fn recover(shared: Arc<Shared>) -> (Self, Option<Arc<Manifest>>) {
         let disk = shared.caches.disk.clone();
-        delete_all(&disk, Prefix::Scratch, |_| true).await;
-        let listed = disk.list(Prefix::Snapshots, usize::MAX).await.unwrap_or_default();
-        let sizes: BTreeMap<_, _> = listed.iter().map(|file| (file.key, file.size)).collect();
+        delete_all(&disk, Prefix::Scratch, |_| true).await.ok();
+        let sizes = file_sizes(&disk).await.unwrap_or_default();
         let is_complete = |file: &File| sizes.get(&file.key()) == Some(&file.size());
 
         let newest = shared.lock().manifest().clone();
@@ -83,22 +84,31 @@ impl LocalSnapshot {
         let files =
             known.filter(|file| is_complete(file)).map(|file| (file.key(), Weak::new())).collect();
         let local = Self { shared, disk, files, dirty: true };
-        local.delete_orphans().await;
+        local.delete_orphans().await.ok();
         (local, saved.map(Arc::new))
     }
 
-    /// Deletes the local snapshot, if there is one.
+    /// Deletes the local snapshot, if there is one. If that fails, the next call tries again.
     pub async fn wipe(&mut self) {
-        if std::mem::take(&mut self.dirty) {
+        if self.dirty {
             self.files.clear();
-            self.disk.delete(&[ObjectKey::Manifest]).await.ok();
-            self.delete_orphans().await;
+            let manifest = self.disk.delete(&[ObjectKey::Manifest]).await;
+            // A disk that did not answer at the start still has the pages of an earlier process.
+            let pages = delete_all(&self.disk, Prefix::Scratch, |_| true).await;
+            self.dirty = self.delete_orphans().await.and(manifest).and(pages).is_err();
         }
         self.shared.caches.local_snapshot_is_damaged.store(false, Ordering::Relaxed);
     }
 
-    async fn delete_orphans(&self) {
-        delete_all(&self.disk, Prefix::Snapshots, |key| !self.files.contains_key(key)).await;
+    async fn delete_orphans(&self) -> Result<()> {
+        delete_all(&self.disk, Prefix::Snapshots, |key| !self.files.contains_key(key)).await
+    }
+
+    /// Fails if a listing shows that a file of `tree` is missing or truncated.
+    async fn check_files(&self, tree: &Tree) -> Result<()> {
+        let Ok(sizes) = file_sizes(&self.disk).await else { return Ok(()) };
+        let lost = files_of(tree).find(|file| sizes.get(&file.key()) != Some(&file.size()));
+        lost.map_or(Ok(()), |file| Err(Error::corrupt(file.key(), "the disk has lost it")))
     }
 
     /// Downloads files of `manifest` for one round. An `Err` is a failure of the bucket.
@@ -148,6 +158,7 @@ impl LocalSnapshot {
             Tree::new(self.disk.clone(), LOCAL_EPOCH, header, runs, shared.config.compaction);
         let (mut fits, mut last_fold) = (self.publish(&base, &tree).await?, Instant::now());
         let mut next_check = Instant::now() + CHECK_INTERVAL;
+        let mut last_listing = Instant::now();
         while fits {
             tokio::select! {
                 biased;
@@ -161,6 +172,10 @@ impl LocalSnapshot {
                 () = sleep_until(next_check) => {
                     next_check = Instant::now() + CHECK_INTERVAL;
                     self.delete_unused(files_of(&tree)).await;
+                    if last_listing.elapsed() >= LIST_INTERVAL {
+                        self.check_files(&tree).await?;
+                        last_listing = Instant::now();
+                    }
                 }
                 // A read may have found the local snapshot damaged.
                 () = shared.snapshot_wanted() => {}
@@ -190,7 +205,7 @@ impl LocalSnapshot {
             }
         }
         drop(tree);
-        self.delete_orphans().await;
+        self.delete_orphans().await.ok();
         Ok(())
     }
 
@@ -274,10 +289,19 @@ async fn fetch(shared: &Shared, file: &File) -> Result<Option<bytes::Bytes>> {
     file.sst().fetch(&shared.bucket, 0..file.size(), check).await.map(Some)
 }
 
-async fn delete_all(disk: &Bucket, folder: Prefix, unwanted: impl Fn(&ObjectKey) -> bool) {
-    let listed = disk.list(folder, usize::MAX).await.unwrap_or_default();
+async fn file_sizes(disk: &Bucket) -> Result<BTreeMap<ObjectKey, u64>> {
+    let listed = disk.list(Prefix::Snapshots, usize::MAX).await?;
+    Ok(listed.iter().map(|file| (file.key, file.size)).collect())
+}
+
+async fn delete_all(
+    disk: &Bucket,
+    folder: Prefix,
+    unwanted: impl Fn(&ObjectKey) -> bool,
+) -> Result<()> {
+    let listed = disk.list(folder, usize::MAX).await?;
     let keys: Vec<_> = listed.iter().map(|object| object.key).filter(unwanted).collect();
-    disk.delete(&keys).await.ok();
+    disk.delete(&keys).await
 }
 
 #[cfg(test)]

@@ -36,9 +36,8 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The compactor publishes by the size of the tides as well as by the clock. So a replica also
 /// reads the manifest whenever it has received this many bytes of tides.
 const TIDE_BYTES_PER_POLL: u64 = FOLD_SIZE / 2;
-/// The bounds of the exponential backoff after a failure of the disk.
+/// The first pause after a failure of the disk. See also [`max_disk_backoff`].
 const MIN_DISK_BACKOFF: Duration = Duration::from_secs(1);
-const MAX_DISK_BACKOFF: Duration = Duration::from_secs(600);
 
 pub(crate) struct SnapshotManager {
     shared: Arc<Shared>,
@@ -78,7 +77,12 @@ impl SnapshotManager {
         loop {
             if let Some(held) = self.held.take() {
                 (self.generation, self.index_loader) = (None, None);
-                if let Err(error) = self.local.maintain(held).await {
+                let began = Instant::now();
+                let outcome = self.local.maintain(held).await;
+                if began.elapsed() >= max_disk_backoff(&self.shared) {
+                    self.disk_backoff = MIN_DISK_BACKOFF;
+                }
+                if let Err(error) = outcome {
                     self.on_disk_failure(&error);
                 }
             }
@@ -128,7 +132,7 @@ impl SnapshotManager {
         metrics::counter!("tidemark_local_copy_failures_total").increment(1);
         self.shared.caches.local_snapshot_is_damaged.store(true, Ordering::Relaxed);
         self.disk_backoff_until = Instant::now() + self.disk_backoff;
-        self.disk_backoff = MAX_DISK_BACKOFF.min(2 * self.disk_backoff);
+        self.disk_backoff = max_disk_backoff(&self.shared).min(2 * self.disk_backoff);
     }
 
     /// Switches to the bucket's newest snapshot, and continues to download it if a local snapshot
@@ -230,6 +234,13 @@ impl SnapshotManager {
         }
         Ok(ssts)
     }
+}
+
+/// The longest pause after a failure of the disk. It grows by a second for each megabyte that the
+/// next try would download. A local snapshot that lasts this long resets the backoff.
+fn max_disk_backoff(shared: &Shared) -> Duration {
+    let size = shared.lock().manifest().files().map(|file| file.size()).sum();
+    Duration::from_micros(size).clamp(Duration::from_secs(10), Duration::from_secs(600))
 }
 
 /// Whether to keep a local snapshot of `size` bytes. A quarter of the disk is left for merging.

@@ -69,3 +69,16 @@ async fn a_folder_that_is_in_use_is_refused() {
     }
     client.write(&[set("k", 1)]).await.ok();
 }
+
+/// Opening a named pipe blocks, as opening any file does on a disk that hangs.
+#[tokio::test]
+async fn a_replica_starts_although_opening_its_folder_hangs() {
+    let cluster = Cluster::start(config(1, &[])).await.unwrap();
+    cluster.wipe(FIRST).await.unwrap();
+    fs::create_dir_all(cluster.data_dir(FIRST)).unwrap();
+    let lock = cluster.data_dir(FIRST).join("tidemark-replica.lock");
+    assert!(Command::new("mkfifo").arg(lock).status().await.unwrap().success());
+    cluster.restart(FIRST).await.unwrap();
+    cluster.wait_ready(FIRST).await.unwrap();
+    Client::of(&cluster, FIRST).write(&[set("k", 1)]).await.ok();
+}

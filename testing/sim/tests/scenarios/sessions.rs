@@ -59,6 +59,8 @@ fn a_replica_that_cannot_catch_up_with_a_session_says_so() {
         let [us_east, _, sydney] = regions(world);
         all_ready(world).await?;
         sydney.cut_off(Cut::BLACK_HOLE);
+        // Requests that are already on their way still get an answer.
+        sleep(secs(1)).await;
         let mut client = world.client();
         client.write(us_east, set("S1", "booked")).await.unwrap();
         let answer = client.read(sydney, vec![key("S1")], Pull::None).await;
