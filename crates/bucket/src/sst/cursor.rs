@@ -139,6 +139,7 @@ impl Cursor {
         let has_row = self.skip_exhausted_block().await?;
         if !has_row {
             self.blocks.clear();
+            self.layer.sources.get(self.source).inspect(|source| source.release_blocks());
         }
         Ok(has_row)
     }
@@ -197,10 +198,20 @@ impl Cursor {
         Ok(!self.blocks.is_empty() && !self.layer.keys.ends_before(self.key()))
     }
 
+    fn is_metered(&self) -> bool {
+        self.layer.sources.first().is_some_and(|source| source.is_metered())
+    }
+
+    /// Whether the cursor should get each block only when it is needed: that takes no time, and
+    /// holding the block takes memory from other reads.
+    pub fn is_lazy(&self) -> bool {
+        self.is_metered() && self.layer.sources.iter().all(|source| source.is_in_memory())
+    }
+
     /// Waits for more blocks, if the layer has any.
     async fn fill(&mut self) -> Result<()> {
         let Readahead { max, depth, .. } = self.readahead;
-        let depth = if self.request_size >= max { depth } else { 1 };
+        let depth = if self.request_size >= max && !self.is_metered() { depth } else { 1 };
         while self.requests.len() < depth
             && let Some((source, index, blocks)) = self.next_request().await?
         {
@@ -222,11 +233,12 @@ impl Cursor {
     }
 
     async fn next_request(&mut self) -> Result<Option<BlockRange>> {
+        let size = if self.is_lazy() { 1 } else { self.request_size };
         loop {
             if let Some((source, index, left)) = &mut self.open
                 && left.start < left.end
             {
-                let blocks = left.start..left.end.min(left.start + self.request_size);
+                let blocks = left.start..left.end.min(left.start + size);
                 left.start = blocks.end;
                 return Ok(Some((*source, index.clone(), blocks)));
             }

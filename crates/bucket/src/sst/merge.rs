@@ -95,16 +95,25 @@ impl Merge {
     /// Opens cursors until all that may have the next key are open.
     async fn open_reached(&mut self) -> Result<()> {
         while self.reaches_unopened(self.lowest_in_heap()) {
-            let numbers = self.take_lowest_unopened();
-            let (mut rest, mut passed, mut opening) = (self.cursors.iter_mut(), 0, Vec::new());
-            for &number in &numbers {
-                opening.extend(rest.nth(number - passed).map(Cursor::open));
-                passed = number + 1;
-            }
-            for (number, has_row) in numbers.into_iter().zip(try_join_all(opening).await?) {
-                if has_row {
-                    self.enqueue(number);
-                }
+            let numbers = self.take_lowest_unopened().into_iter();
+            // The lazy cursors come last, so that they hold no blocks while the others wait.
+            let (lazy, others) = numbers.partition(|&number| self.cursors[number].is_lazy());
+            self.open_together(others).await?;
+            self.open_together(lazy).await?;
+        }
+        Ok(())
+    }
+
+    /// Opens the cursors with these `numbers`, which ascend.
+    async fn open_together(&mut self, numbers: Vec<usize>) -> Result<()> {
+        let (mut rest, mut passed, mut opening) = (self.cursors.iter_mut(), 0, Vec::new());
+        for &number in &numbers {
+            opening.extend(rest.nth(number - passed).map(Cursor::open));
+            passed = number + 1;
+        }
+        for (number, has_row) in numbers.into_iter().zip(try_join_all(opening).await?) {
+            if has_row {
+                self.enqueue(number);
             }
         }
         Ok(())

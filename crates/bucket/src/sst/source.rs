@@ -15,6 +15,17 @@ use crate::{Bucket, Result};
 pub trait Source: Send + Sync {
     /// The SST's location and metadata.
     fn sst(&self) -> &Sst;
+    /// Whether reading the SST needs no request.
+    fn is_in_memory(&self) -> bool {
+        false
+    }
+    /// Whether the blocks that a cursor holds count against a budget. The cursor then reads in its
+    /// own task, and reads no block ahead that is in memory.
+    fn is_metered(&self) -> bool {
+        false
+    }
+    /// Tells a metered source that its cursor has no rows left, and holds no blocks.
+    fn release_blocks(&self) {}
     /// The SST's block index.
     async fn index(&self) -> Result<Arc<Index>>;
     /// All of `blocks`, in order.
@@ -106,6 +117,10 @@ impl InMemorySst {
 impl Source for InMemorySst {
     fn sst(&self) -> &Sst {
         &self.sst
+    }
+
+    fn is_in_memory(&self) -> bool {
+        true
     }
 
     async fn index(&self) -> Result<Arc<Index>> {

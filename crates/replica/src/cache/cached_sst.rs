@@ -122,6 +122,20 @@ impl CachedSst {
         self.loaded.lock().resident.clone()
     }
 
+    /// The bytes that [`Self::whole`] needs.
+    pub fn object_size(&self) -> u64 {
+        self.sst.all_parts_range().end
+    }
+
+    /// The whole object, which is fetched unless it is in memory.
+    pub async fn whole(&self) -> Result<Arc<InMemorySst>> {
+        if let Some(rows) = self.resident() {
+            return Ok(rows);
+        }
+        let decode = |bytes| InMemorySst::new(self.sst.clone(), bytes).map(Arc::new);
+        self.caches.fetch(&self.sst, self.on_disk, 0..self.object_size(), decode).await
+    }
+
     /// The memory that holding the whole object takes, with its filters, or 0 if the object is not
     /// in memory.
     pub fn resident_size(&self) -> usize {
@@ -378,6 +392,10 @@ impl CachedSst {
 impl Source for CachedSst {
     fn sst(&self) -> &Sst {
         &self.sst
+    }
+
+    fn is_in_memory(&self) -> bool {
+        self.loaded.lock().resident.is_some()
     }
 
     async fn index(&self) -> Result<Arc<Index>> {

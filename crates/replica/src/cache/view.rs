@@ -102,6 +102,11 @@ impl Snapshot {
         self.runs.iter().flat_map(|run| &run.files)
     }
 
+    /// The files that overlap `keys`: the youngest run first, and each run in key order.
+    pub fn youngest_files(&self, keys: &KeyRange) -> impl Iterator<Item = &Arc<CachedSst>> {
+        self.runs.iter().rev().flat_map(|run| run.files_within(keys))
+    }
+
     /// The runs that may have any of `keys`, oldest first.
     pub(crate) fn layers(&self, keys: &KeyRange) -> impl Iterator<Item = Layer> {
         let prefix = KeyHash::of_common_prefix(keys);

@@ -13,6 +13,7 @@
 mod digest;
 mod freshness;
 mod large;
+mod preload;
 mod scan;
 mod tombstone_scan;
 mod walk;

@@ -1,14 +1,19 @@
 //! A merging iterator over all layers, in key order, for scans and digests.
 
 use std::iter::Peekable;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
-use tidemark_bucket::sst::{Delta, Joined, KeyRange, Merge, Readahead};
+use futures::TryFutureExt;
+use tidemark_bucket::Error::Gone;
+use tidemark_bucket::sst::{Delta, Joined, KeyRange, Merge, Readahead, Source};
 use tidemark_crdt::{Row, RowKey, TideNo};
 
+use super::preload::Preloaded;
 use super::tombstone_scan::record_empty_range;
 use super::{answer, read_when_fresh};
-use crate::admission::memory::MemoryEstimate;
+use crate::admission::memory::{MemoryEstimate, buffer_or_stop, reserve_or_stop};
+use crate::cache::Metered;
 use crate::rows::read_view;
 use crate::shared::Shared;
 use crate::state::{EmptyRanges, OwnOp, RangeView};
@@ -22,6 +27,8 @@ const TOMBSTONE_SCAN_AFTER: u64 = 4 * MIN_EMPTY_RANGE_ROWS;
 pub(super) const LONG_READAHEAD: Readahead = Readahead { first: 32, max: 96, depth: 4 };
 /// About the memory that each block of readahead takes: one block in each of a few layers.
 pub(super) const READAHEAD_MEMORY: usize = 128 << 10;
+/// About the memory that a walk needs for each tide, apart from its blocks.
+const CURSOR_MEMORY: usize = 1 << 10;
 
 /// Receives the rows of a walk.
 pub(super) trait Visitor: Send {
@@ -41,7 +48,7 @@ pub(super) fn may_exist(row: &Joined) -> bool {
 
 /// Shows each row within `keys` to a visitor, until that says to stop. If the snapshot is swept
 /// meanwhile, the walk continues in the next snapshot if no row has changed, and otherwise begins
-/// again from `start` at a newer version.
+/// again from `start` at a newer version, with the youngest SSTs [`Preloaded`].
 pub(super) async fn walk<T: Visitor>(
     shared: &Shared,
     keys: &KeyRange,
@@ -53,6 +60,7 @@ pub(super) async fn walk<T: Visitor>(
     let deadline = options.deadline();
     // A walk with long readahead is as fast as the tombstone scan, or is that scan.
     let may_wait = AtomicBool::new(readahead.max < LONG_READAHEAD.max);
+    let (restarts, is_metered) = (AtomicU32::new(0), estimate.is_some());
     let attempt = || async {
         let (mut view, mut walk, answer) = {
             let mut state = shared.lock();
@@ -62,13 +70,17 @@ pub(super) async fn walk<T: Visitor>(
             own.iter().for_each(|(key, _)| empty_ranges.exclude(key.as_bytes()));
             let (tide, own) = (state.header().tide, own.into_iter().peekable());
             let keys = empty_ranges.skip(keys);
-            let walk = Walk { shared, tide, keys, own, empty_ranges, deleted: None };
+            let restarts = restarts.load(Ordering::Relaxed);
+            let walk =
+                Walk { shared, tide, restarts, is_metered, keys, own, empty_ranges, deleted: None };
             (state.view_within(&walk.keys), walk, answer(shared, &state, options, start()))
         };
         let Some(mut answer) = answer else { return Ok(None) };
         loop {
             let may_wait_now = may_wait.load(Ordering::Relaxed);
+            let mut was_swept = false;
             let rows = walk.run(&view, readahead, may_wait_now, &mut answer.value);
+            let rows = rows.inspect_err(|error| was_swept = matches!(error, Gone(_)));
             match read_view(shared, &view.view, deadline, rows).await? {
                 Some(Walked::ToTheEnd) => return Ok(Some(answer)),
                 Some(Walked::AfterTombstoneScan) => {
@@ -80,6 +92,8 @@ pub(super) async fn walk<T: Visitor>(
             let mut state = shared.lock();
             if state.layers().tides_after(walk.tide).is_none_or(|mut since| since.next().is_some())
             {
+                let is_replaced = !Arc::ptr_eq(state.layers().snapshot(), &view.view.snapshot);
+                restarts.fetch_add((was_swept && is_replaced).into(), Ordering::Relaxed);
                 return Ok(None);
             }
             view = state.view_within(&walk.keys);
@@ -99,6 +113,9 @@ enum Walked {
 struct Walk<'a> {
     shared: &'a Shared,
     tide: TideNo,
+    /// How many earlier passes were lost because an SST was swept.
+    restarts: u32,
+    is_metered: bool,
     /// The keys that are still to be visited.
     keys: KeyRange,
     own: Peekable<std::vec::IntoIter<(RowKey, Vec<OwnOp>)>>,
@@ -116,7 +133,18 @@ impl Walk<'_> {
         visitor: &mut impl Visitor,
     ) -> tidemark_bucket::Result<Walked> {
         let env = self.shared.bucket.env();
-        let mut merge = Merge::open(env, view.layers(&self.keys), &self.keys, readahead).await?;
+        let tides = &view.view.tides;
+        let _cursors = buffer_or_stop(tides.len() * CURSOR_MEMORY).await;
+        if tides.iter().any(|tide| !tide.is_in_memory()) {
+            let opening =
+                tides.iter().map(|tide| Metered::opening_memory(&**tide, readahead.first));
+            reserve_or_stop(opening.sum()).await;
+        }
+        let preloaded =
+            Preloaded::fetch(self.shared, &view.view, &self.keys, self.restarts, self.is_metered)
+                .await?;
+        let layers = view.layers(&self.keys, self.is_metered).map(|layer| preloaded.apply(layer));
+        let mut merge = Merge::open(env, layers, &self.keys, readahead).await?;
         while let Some(versions) = merge.next().await? {
             if let Some(end) = self.empty_ranges.end_of(versions.key()) {
                 self.keys.from = end.to_vec();

@@ -39,11 +39,13 @@ pub(crate) struct MemoryEstimate {
 pub(crate) struct Meter {
     estimate: MemoryEstimate,
     reservation: Reservation,
-    /// The bytes that `reservation` covers.
+    /// The bytes that `reservation` covers, or that a stopped read has asked it to cover.
     reserved: usize,
     charged: usize,
     /// The bytes of every [`Held`].
     held: usize,
+    /// The part of `held` that a read of fewer rows would need too.
+    buffered: usize,
     stopped: bool,
 }
 
@@ -79,7 +81,10 @@ pub(crate) fn refund(bytes: usize) {
 
 /// Memory that a read uses until this is dropped, and that is no part of its answer.
 #[must_use]
-pub(crate) struct Held(usize);
+pub(crate) struct Held {
+    bytes: usize,
+    buffered: usize,
+}
 
 impl Held {
     /// Counts the memory until the read ends.
@@ -90,17 +95,36 @@ impl Held {
 
 impl Drop for Held {
     fn drop(&mut self) {
-        with_meter(|meter| meter.held = meter.held.saturating_sub(self.0));
+        with_meter(|meter| {
+            meter.held = meter.held.saturating_sub(self.bytes);
+            meter.buffered = meter.buffered.saturating_sub(self.buffered);
+        });
     }
 }
 
 /// As [`charge_or_stop`], for memory that is no part of the answer.
 pub(crate) async fn hold_or_stop(bytes: usize) -> Held {
     with_meter(|meter| meter.held += bytes);
-    let held = Held(bytes);
+    let held = Held { bytes, buffered: 0 };
     charge_or_stop(0).await;
     cooperate(bytes).await;
     held
+}
+
+/// As [`hold_or_stop`], for memory that a read of fewer rows would need too. It never makes a read
+/// too large.
+pub(crate) async fn buffer_or_stop(bytes: usize) -> Held {
+    with_meter(|meter| (meter.held, meter.buffered) = (meter.held + bytes, meter.buffered + bytes));
+    let held = Held { bytes, buffered: bytes };
+    charge_or_stop(0).await;
+    held
+}
+
+/// Makes room for `bytes` more, which the read will charge later. A read that would run out of room
+/// then stops before its requests, and not after them.
+pub(crate) async fn reserve_or_stop(bytes: usize) {
+    with_meter(|meter| meter.make_room(bytes));
+    charge_or_stop(0).await;
 }
 
 /// Changes the meter of the read that this task is running. A stopped meter keeps its figures,
@@ -129,17 +153,21 @@ impl Meter {
 
     fn is_too_large(&self) -> bool {
         let held = if self.priority() == Priority::Background { self.held } else { 0 };
-        self.charged + held > self.estimate.max
+        self.charged + held.saturating_sub(self.buffered) > self.estimate.max
     }
 
     fn charge(&mut self, bytes: usize) -> bool {
         self.charged += bytes;
-        let needed = self.estimate.buffers + self.charged + self.held;
+        self.make_room(0);
+        !self.stopped
+    }
+
+    fn make_room(&mut self, extra: usize) {
+        let needed = self.estimate.buffers + self.charged + self.held + extra;
         self.stopped = self.stopped
             || self.is_too_large()
             || (needed > self.reserved && !self.reservation.resize(needed));
         self.reserved = self.reserved.max(needed);
-        !self.stopped
     }
 }
 
@@ -163,6 +191,7 @@ impl AnswerBudget {
                     reserved,
                     charged: 0,
                     held: 0,
+                    buffered: 0,
                     stopped: false,
                 });
             }
@@ -172,8 +201,11 @@ impl AnswerBudget {
             if context.meter.as_ref().is_some_and(Meter::is_too_large) {
                 return Err(Error::TooLarge);
             }
-            if let Some(Meter { estimate, reservation, charged, held, .. }) = context.meter {
-                (memory, reserved) = (reservation, estimate.buffers + 2 * (charged + held));
+            if let Some(Meter { estimate, reservation, reserved: asked, charged, held, .. }) =
+                context.meter
+            {
+                (memory, reserved) =
+                    (reservation, asked.max(estimate.buffers + 2 * (charged + held)));
                 let _shrinks_unless_stopped = result.is_some() && memory.resize(charged);
             }
             if let Some(result) = result {

@@ -12,6 +12,9 @@
 //! No reservation counts as more than seven eighths of the rest. So no legal answer is too large to
 //! be sent, and only one at a time can exceed the budget.
 //!
+//! A watch keeps its backlog of keys while it waits for memory for their rows. So backlogs have a
+//! pool of their own, beside the budget, and can never take the memory that they wait for.
+//!
 //! The size of an answer is not known in advance. `meter` measures it while the read runs.
 
 mod meter;
@@ -24,7 +27,8 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
 pub(crate) use self::meter::{
-    Held, MemoryEstimate, Meter, charge, charge_or_stop, cooperate, hold_or_stop, refund,
+    Held, MemoryEstimate, Meter, buffer_or_stop, charge, charge_or_stop, cooperate, hold_or_stop,
+    refund, reserve_or_stop,
 };
 use self::pool::{Pool, Share};
 use crate::Error;
@@ -36,6 +40,8 @@ const SMALL_DIVISOR: usize = 64;
 /// A reservation of up to this many bytes is small too, if two of them fit in the quarter for small
 /// reservations.
 const MIN_SMALL_LIMIT: usize = 1 << 20;
+/// The backlogs of all watches may take this fraction of the budget, in addition to it.
+const BACKLOGS_DIVISOR: usize = 8;
 /// How long a request waits for memory before it fails as overloaded.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long the budget counts as exhausted after a request has failed to get memory.
@@ -49,6 +55,8 @@ pub(crate) enum Priority {
     /// Work for a watch, which can make its reads smaller. It never uses the part kept for small
     /// answers.
     Background,
+    /// The keys that a watch has yet to deliver. They use only the pool for backlogs.
+    Backlog,
 }
 
 /// The memory that all answers in progress share.
@@ -56,6 +64,7 @@ pub(crate) enum Priority {
 pub struct AnswerBudget {
     small: Arc<Pool>,
     general: Arc<Pool>,
+    backlogs: Arc<Pool>,
     max_small: usize,
     last_refusal: Mutex<Option<Instant>>,
 }
@@ -74,6 +83,7 @@ impl AnswerBudget {
         Arc::new(Self {
             small: Pool::new(bytes / 4),
             general: Pool::new(bytes / 4 * 3),
+            backlogs: Pool::new(bytes / BACKLOGS_DIVISOR),
             max_small: (bytes / SMALL_DIVISOR).max(MIN_SMALL_LIMIT.min(bytes / 8)),
             last_refusal: Mutex::new(None),
         })
@@ -81,7 +91,7 @@ impl AnswerBudget {
 
     /// The bytes that are reserved now.
     pub fn used(&self) -> usize {
-        self.small.used() + self.general.used()
+        self.small.used() + self.general.used() + self.backlogs.used()
     }
 
     /// Whether a request has just failed for lack of memory.
@@ -143,7 +153,9 @@ impl Reservation {
         }
         let budget = &*self.budget;
         let small = budget.is_small(bytes, self.priority).then_some(&budget.small);
-        [Some(&budget.general), small].into_iter().flatten().any(|pool| match &mut self.held {
+        let first =
+            if self.priority == Priority::Backlog { &budget.backlogs } else { &budget.general };
+        [Some(first), small].into_iter().flatten().any(|pool| match &mut self.held {
             Some(share) if share.is_of(pool) => share.resize(bytes),
             held => pool.try_take(bytes).map(|share| *held = Some(share)).is_some(),
         })

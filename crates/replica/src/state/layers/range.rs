@@ -7,6 +7,7 @@ use tidemark_crdt::RowKey;
 
 use super::key_lists::{FirstKey, GROUP_SIZE};
 use super::{HeldTide, Layers, View};
+use crate::cache::Metered;
 
 /// A view in which only a range of keys may be read.
 pub(crate) struct RangeView {
@@ -18,11 +19,11 @@ pub(crate) struct RangeView {
 
 impl RangeView {
     /// The layers that may have any of `keys`, oldest first. A merge does not open a tide until it
-    /// gets to that tide's first key.
-    pub fn layers(&self, keys: &KeyRange) -> impl Iterator<Item = Layer> {
-        let tides = self.view.tides.iter().zip(&self.first_keys).map(|(tide, from)| Layer {
+    /// gets to that tide's first key. If `is_metered`, the tides' blocks count against the read.
+    pub fn layers(&self, keys: &KeyRange, is_metered: bool) -> impl Iterator<Item = Layer> {
+        let tides = self.view.tides.iter().zip(&self.first_keys).map(move |(tide, from)| Layer {
             keys: KeyRange { from: from.clone(), until: None },
-            ..Layer::of_sst(tide.clone())
+            ..Layer::of_sst(if is_metered { Metered::source(tide.clone()) } else { tide.clone() })
         });
         self.view.snapshot.layers(keys).chain(tides)
     }
