@@ -8,13 +8,15 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use tidemark_bucket::Task;
-use tidemark_bucket::sst::{KeyRange, Layer, Merge, Readahead};
+use tidemark_bucket::sst::{KeyRange, Layer, Merge, Readahead, Source};
 use tidemark_crdt::{Position, RowKey, TideNo};
 use tokio::time::Instant;
 
 use super::{Content, RETRY, STALL_TIMEOUT};
-use crate::admission::memory::Priority;
+use crate::admission::memory::{MemoryEstimate, Priority};
+use crate::cache::{CachedSst, Metered};
 use crate::read::batch_estimate;
 use crate::rows::with_rows;
 use crate::shared::Shared;
@@ -32,8 +34,13 @@ const ROW_CACHE_DIVISOR: usize = 2;
 const MAX_PREFETCH_MEMORY: usize = 4 << 20;
 const READAHEAD: Readahead = Readahead { first: 1, max: 8, depth: 1 };
 
-/// The tides that the watch needs are no longer known, or cannot be read.
-pub(super) struct TidesLost;
+/// Why no keys were listed.
+pub(super) enum NotListed {
+    /// The tides that the watch needs are no longer known, or are gone from the bucket.
+    TidesLost,
+    /// A request has failed, or there was no memory.
+    TryAgain,
+}
 
 /// Some changed keys, in key order.
 pub(super) struct Batch {
@@ -70,7 +77,7 @@ impl Backlog {
         listed: TideNo,
         own: Option<Position>,
     ) -> Self {
-        let memory = shared.answers.empty(Priority::Background);
+        let memory = shared.answers.empty(Priority::Backlog);
         Self {
             shared,
             keys,
@@ -86,6 +93,14 @@ impl Backlog {
     /// The batch that is to be delivered next.
     pub fn front(&mut self) -> Option<&mut Batch> {
         self.batches.front_mut()
+    }
+
+    /// Whether the front batch can be read without waiting for its prefetch.
+    pub fn is_front_ready(&mut self) -> bool {
+        self.front().is_some_and(|batch| {
+            batch.prefetch.take_if(|prefetch| prefetch.now_or_never().is_some());
+            batch.prefetch.is_none()
+        })
     }
 
     /// Removes the front batch if all its keys are delivered. Returns the tide that this completes.
@@ -105,7 +120,7 @@ impl Backlog {
         let key_memory = keys().map(|key| size_of::<RowKey>() + key.as_bytes().len()).sum();
         let max_rows = self.shared.budget.rows / ROW_CACHE_DIVISOR / row_memory;
         let fits = self.batches.len() < MAX_BATCHES && keys().count() < max_rows;
-        self.memory.resize(key_memory) && (fits || self.batches.is_empty())
+        self.memory.resize(key_memory) && fits || self.batches.is_empty()
     }
 
     /// Returns a predicate for whether the replica has changes that are not listed yet.
@@ -131,9 +146,9 @@ impl Backlog {
     }
 
     /// Adds up to `max_keys` of the keys that the next tides have changed. Safe to cancel.
-    pub async fn list_tides(&mut self, max_keys: usize) -> Result<(), TidesLost> {
+    pub async fn list_tides(&mut self, max_keys: usize) -> Result<(), NotListed> {
         let mut range = self.keys.clone();
-        let (layers, last) = {
+        let (tides, last) = {
             let state = self.shared.lock();
             let mut last = state.header().tide;
             if last <= self.listed {
@@ -142,41 +157,21 @@ impl Backlog {
             if let Some((tide, from)) = &self.unfinished {
                 (last, range.from) = (*tide, from.clone());
             }
-            let tides = state.layers().tides_after(self.listed).ok_or(TidesLost)?;
+            let tides = state.layers().tides_after(self.listed).ok_or(NotListed::TidesLost)?;
             let tides: Vec<_> =
                 tides.take_while(|(tide, _)| *tide <= last).take(MAX_TIDES_PER_ROUND).collect();
             if self.unfinished.is_none() {
                 last = tides.get(MAX_TIDES_PER_ROUND - 1).map_or(last, |(tide, _)| *tide);
             }
-            let layers = tides.into_iter().map(|(_, rows)| Layer::of_sst(rows.clone()));
-            (layers.collect(), last)
+            (tides.into_iter().map(|(_, rows)| rows.clone()).collect::<Vec<_>>(), last)
         };
-        let mut keys = self.keys_in(layers, &range, max_keys + 1).await.map_err(|_| TidesLost)?;
+        let mut keys = keys_in(&self.shared, &tides, &range, max_keys + 1).await?;
         let next = if keys.len() > max_keys { keys.pop() } else { None };
         self.unfinished = next.map(|next| (last, next.as_bytes().to_vec()));
         let completes = self.unfinished.is_none().then_some(last);
         self.listed = completes.unwrap_or(self.listed);
         self.push(keys, false, completes);
         Ok(())
-    }
-
-    fn keys_in(
-        &self,
-        layers: Vec<Layer>,
-        range: &KeyRange,
-        max_keys: usize,
-    ) -> impl Future<Output = tidemark_bucket::Result<Vec<RowKey>>> {
-        let env = self.shared.bucket.env();
-        async move {
-            let mut merge = Merge::open(env, layers, range, READAHEAD).await?;
-            let mut keys = Vec::new();
-            while keys.len() < max_keys
-                && let Some(versions) = merge.next().await?
-            {
-                keys.push(versions.row_key()?);
-            }
-            Ok(keys)
-        }
     }
 
     /// Of many watches of the same rows, all but the first few find them cached.
@@ -194,6 +189,36 @@ impl Backlog {
         let prefetch = self.needs_prefetch(&keys).then(start);
         self.batches.push_back(Batch { keys, early, completes, prefetch });
     }
+}
+
+/// The first `max_keys` keys that `tides` have within `range`.
+async fn keys_in(
+    shared: &Shared,
+    tides: &[Arc<CachedSst>],
+    range: &KeyRange,
+    max_keys: usize,
+) -> Result<Vec<RowKey>, NotListed> {
+    let list = || async {
+        let layer = |tide: &Arc<CachedSst>| Layer::of_sst(Metered::source(tide.clone()));
+        let layers: Vec<_> = tides.iter().map(layer).collect();
+        let mut merge = Merge::open(shared.bucket.env(), layers, range, READAHEAD).await?;
+        let mut keys = Vec::new();
+        while keys.len() < max_keys
+            && let Some(versions) = merge.next().await?
+        {
+            keys.push(versions.row_key()?);
+        }
+        Ok(keys)
+    };
+    // Blocks take memory for long only if the listing has to wait for the bucket.
+    let estimate =
+        MemoryEstimate { buffers: 0, expected: 0, max: usize::MAX, priority: Priority::Background };
+    let estimate = tides.iter().any(|tide| !tide.is_in_memory()).then_some(estimate);
+    let listed = shared.answers.run(estimate, Instant::now() + STALL_TIMEOUT, || list().map(Ok));
+    listed.await.map_err(|_| NotListed::TryAgain)?.value.map_err(|error| match error {
+        tidemark_bucket::Error::Unreachable(_) => NotListed::TryAgain,
+        _ => NotListed::TidesLost,
+    })
 }
 
 /// Loads the rows `keys` into the row cache. If that fails, the watch's own read meets the error.

@@ -24,10 +24,10 @@ use tidemark_bucket::Backoff;
 use tidemark_bucket::sst::KeyRange;
 use tidemark_bucket::timing::MAX_AGE_FOR_WRITES;
 use tidemark_crdt::{RowKey, TideNo};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout_at};
 use xxhash_rust::xxh3::xxh3_128;
 
-use self::backlog::{Backlog, TidesLost};
+use self::backlog::{Backlog, NotListed};
 pub use self::event::{Bookmark, Event};
 use crate::admission::cpu::Background;
 use crate::admission::memory::Priority;
@@ -41,10 +41,13 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
 const RETRY: Backoff = Backoff::from_millis(250);
 /// A watch ends when the replica's last successful pull is older than this.
 const MAX_PULL_AGE: Duration = Duration::from_secs(5);
-/// A watch ends when it has rows to deliver, and has been able to read none for this long.
+/// A watch ends when it has been unable to list the next keys, or to read any row, for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// A watch ends when it has not finished with a tide that the replica applied this long ago.
 const MAX_LAG: Duration = Duration::from_secs(15);
+/// Listing goes first, so that many rows are prefetched at once. But it delays rows that are ready
+/// by only this long, and one more round.
+const MAX_LISTING_AHEAD: Duration = Duration::from_millis(100);
 const MAX_ROWS_PER_READ: usize = 64;
 /// The memory that the rows of one read should take. A read of twice as much is split.
 const READ_MEMORY: usize = 256 << 10;
@@ -75,6 +78,8 @@ pub struct Watch {
     next_heartbeat: Instant,
     /// Since when the watch has been trying to read the next rows.
     reading_since: Option<Instant>,
+    /// Since when the watch has been trying to list the next keys.
+    listing_since: Option<Instant>,
     /// A tide that is still to be delivered, and when the watch first saw it.
     pending_tide: Option<(TideNo, Instant)>,
     ended: bool,
@@ -143,6 +148,7 @@ impl Replica {
             row_memory: TYPICAL_ROW_MEMORY,
             next_heartbeat: Instant::now() + HEARTBEAT_INTERVAL,
             reading_since: None,
+            listing_since: None,
             pending_tide: None,
             ended: false,
         })
@@ -151,6 +157,10 @@ impl Replica {
 
 fn has_pulled_within(state: &State, max_age: Duration) -> bool {
     state.pull_age(Instant::now()).is_some_and(|age| age <= max_age)
+}
+
+fn must_end(state: &State) -> bool {
+    state.is_closing() || !has_pulled_within(state, MAX_PULL_AGE)
 }
 
 impl Watch {
@@ -180,47 +190,64 @@ impl Watch {
         while self.events.is_empty() && !self.ended {
             drop(self.take_memory());
             tokio::task::consume_budget().await;
-            self.step().await;
+            if Instant::now() >= self.next_heartbeat {
+                self.check_health();
+                if !self.ended {
+                    self.events.push_back(Event::Progress { bookmark: self.delivered });
+                }
+            } else {
+                // Whatever a step waits for, it must not delay the heartbeat.
+                timeout_at(self.next_heartbeat, self.step()).await.ok();
+            }
             if !self.events.is_empty() {
                 self.next_heartbeat = Instant::now() + HEARTBEAT_INTERVAL;
             }
         }
     }
 
-    /// Lists more keys, reads more rows, or waits until it can do one of those.
+    /// Ends the watch if it cannot stay current.
+    fn check_health(&mut self) {
+        let shared = self.replica.shared.clone();
+        let state = shared.lock();
+        let (must_end, is_closing) = (must_end(&state), state.is_closing());
+        drop(state);
+        let mut waits = [self.reading_since, self.listing_since].into_iter().flatten();
+        if must_end {
+            self.end((!is_closing).then_some("not_pulling"));
+        } else if waits.any(|since| since.elapsed() >= STALL_TIMEOUT) {
+            self.end(Some("stalled"));
+        }
+    }
+
+    /// Lists more keys, reads more rows, or waits until it can do one of those. Safe to cancel.
     async fn step(&mut self) {
+        self.check_health();
+        if self.ended {
+            return;
+        }
         let shared = self.replica.shared.clone();
         let (has_changes, has_room) =
             (self.backlog.has_unlisted_changes(), self.backlog.has_room(self.row_memory));
-        let must_end =
-            |state: &State| state.is_closing() || !has_pulled_within(state, MAX_PULL_AGE);
         let can_list = {
             let state = shared.lock();
-            if must_end(&state) {
-                let reason = (!state.is_closing()).then_some("not_pulling");
-                return self.end(reason);
-            }
             if self.pending_tide.is_none() && state.header().tide > self.delivered.tide {
                 self.pending_tide = Some((state.header().tide, Instant::now()));
             }
             has_room && has_changes(&state)
         };
-        if self.backlog.front().is_some()
-            && self.reading_since.get_or_insert_with(Instant::now).elapsed() >= STALL_TIMEOUT
-        {
-            return self.end(Some("stalled"));
-        }
-        if Instant::now() >= self.next_heartbeat {
-            return self.events.push_back(Event::Progress { bookmark: self.delivered });
+        if self.backlog.front().is_some() {
+            let waited = self.reading_since.get_or_insert_with(Instant::now).elapsed();
+            if (!can_list || waited >= MAX_LISTING_AHEAD) && self.backlog.is_front_ready() {
+                self.listing_since = None;
+                return self.read().await;
+            }
         }
         if can_list {
             return self.list().await;
         }
 
+        self.listing_since = None;
         let batch = self.backlog.front();
-        if batch.as_ref().is_some_and(|batch| batch.prefetch.is_none()) {
-            return self.read().await;
-        }
         let prefetched = pin!(async {
             let Some(batch) = batch else { return pending().await };
             if let Some(prefetch) = &mut batch.prefetch {
@@ -230,7 +257,7 @@ impl Watch {
         });
         let wake =
             |state: &mut State| (must_end(state) || has_room && has_changes(state)).then_some(());
-        select(prefetched, pin!(shared.wait_until(self.next_heartbeat, wake))).await;
+        select(prefetched, pin!(shared.wait(wake))).await;
     }
 
     fn end(&mut self, reason: Option<&'static str>) {
@@ -246,6 +273,7 @@ impl Watch {
     }
 
     async fn list(&mut self) {
+        self.listing_since.get_or_insert_with(Instant::now);
         self.replica.shared.cpu.background_turn(Background::Watch).await;
         let max_keys = self.rows_per_read();
         // Without the row, a watch could not tell whether the tide brings a further change to it.
@@ -253,11 +281,12 @@ impl Watch {
             let room = MAX_DELIVERED_EARLY.saturating_sub(self.delivered_early.len());
             self.backlog.list_own(max_keys.min(room));
         }
-        match timeout(STALL_TIMEOUT, self.backlog.list_tides(max_keys)).await {
-            Ok(Ok(())) => {}
-            Ok(Err(TidesLost)) => self.reset(),
-            Err(_) => self.end(Some("stalled")),
+        match self.backlog.list_tides(max_keys).await {
+            Ok(()) => {}
+            Err(NotListed::TidesLost) => self.reset(),
+            Err(NotListed::TryAgain) => return RETRY.wait(self.replica.shared.bucket.env()).await,
         }
+        self.listing_since = None;
     }
 
     fn reset(&mut self) {
@@ -285,7 +314,12 @@ impl Watch {
             // A read of no rows still gives a version that is no older than those delivered before.
             let keys = if self.content == Content::Rows { keys } else { &[] };
             let estimate = batch_estimate(keys.len(), 2 * READ_MEMORY, Priority::Background);
-            match read_rows(&self.replica.shared, keys, &options, estimate).await {
+            // The heartbeat cancels a read that is too slow. The next read then has fewer rows.
+            let row_memory = self.row_memory;
+            self.row_memory = row_memory.max(READ_MEMORY / count.div_ceil(2));
+            let answer = read_rows(&self.replica.shared, keys, &options, estimate).await;
+            self.row_memory = row_memory;
+            match answer {
                 Ok(answer) if self.content == Content::Keys => self.deliver_keys(&answer),
                 Ok(answer) => self.deliver_rows(answer),
                 Err(Error::TooLarge | Error::Overloaded | Error::Timeout) if count > 1 => {
