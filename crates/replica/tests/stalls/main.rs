@@ -1,0 +1,6 @@
+//! Reads and watches must end, and stay within their memory, whatever the disk and the sweeper do.
+//! The bucket is in memory, and the clock is virtual.
+
+mod disk;
+mod rig;
+mod tides;

@@ -1,0 +1,167 @@
+//! Reads and watches over many tides, or over files that are swept.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use object_store::memory::InMemory;
+use tidemark_bucket::format::Settings;
+use tidemark_crdt::RowKey;
+use tidemark_replica::{Bookmark, Config, Event, Replica, RequestOptions, Scan, Watch};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::rig::{Database, Link, SECOND, hot, key};
+
+const FAR: Duration = Duration::from_millis(300);
+
+/// A database in which no fold comes within a test.
+async fn unfolded(config: Config) -> (Database, Replica, Arc<Link>) {
+    let settings =
+        Settings { snapshot_every: 3600 * SECOND, keep: 15 * SECOND, ..Settings::default() };
+    let database = Database::start(settings, false).await;
+    let (replica, link) = database.replica(Arc::new(InMemory::new()), config).await;
+    (database, replica, link)
+}
+
+/// Adds `count` tides, each with a row before `m` and a row after it.
+async fn add_tides(database: &Database, count: usize, bytes: usize) {
+    for _ in 0..count {
+        database.set(["a", "z"].map(key), bytes).await;
+        sleep(SECOND / 5).await;
+    }
+}
+
+async fn watch(replica: &Replica, prefix: &str, resume: Option<Bookmark>) -> (Watch, Bookmark) {
+    let prefix = RowKey::prefix("t", prefix).unwrap();
+    let mut watch = replica.watch(prefix, resume, &RequestOptions::default()).await.unwrap();
+    let Some(Event::Progress { bookmark }) = watch.next().await else { panic!("no id") };
+    (watch, bookmark)
+}
+
+fn page(limit: usize) -> Scan {
+    Scan { prefix: RowKey::prefix("t", "").unwrap(), after: None, limit }
+}
+
+#[tokio::test(start_paused = true)]
+async fn scans_count_the_blocks_that_they_hold_of_each_tide() {
+    let (database, replica, link) = unfolded(hot(64 << 10)).await;
+    add_tides(&database, 100, 10_000).await;
+    *link.range_delay.lock() = FAR;
+    let used = async {
+        let mut most = 0;
+        for _ in 0..200 {
+            sleep(SECOND / 100).await;
+            most = most.max(replica.answer_budget().used());
+        }
+        most
+    };
+    let (page, options) = (page(10), RequestOptions::default());
+    let (answer, used) = tokio::join!(replica.scan(&page, &options), used);
+    assert_eq!(answer.unwrap().value.rows.len(), 2);
+    assert!(used > 100 * 10_000, "{used}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_little_memory_a_read_fetches_only_from_the_tides_that_may_have_its_row() {
+    let (database, replica, link) = unfolded(hot(64 << 10)).await;
+    database.set([key("m")], 16).await;
+    add_tides(&database, 800, 100).await;
+    sleep(10 * SECOND).await;
+    let before = link.range_gets.load(Relaxed);
+    let answer = replica.read(&[key("m")], &RequestOptions::default()).await.unwrap();
+    let gets = link.range_gets.load(Relaxed) - before;
+    assert!(answer.value[0].is_some() && gets < 30, "{gets} GETs");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_that_resumes_far_back_tells_the_first_change_before_it_has_listed_the_rest() {
+    let (database, replica, link) = unfolded(hot(1 << 20)).await;
+    let (_, bookmark) = watch(&replica, "m", None).await;
+    database.set([key("m")], 16).await;
+    add_tides(&database, 500, 2000).await;
+    *link.range_delay.lock() = FAR;
+    let prefix = RowKey::prefix("t", "m").unwrap();
+    let options = RequestOptions::default();
+    let mut resumed = replica.watch_keys(prefix, Some(bookmark), &options).await.unwrap();
+    let change = async { while !matches!(resumed.next().await.unwrap(), Event::Key { .. }) {} };
+    timeout(3 * SECOND, change).await.expect("the change");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_whose_fetches_hang_sends_its_id_until_it_ends_and_no_reset() {
+    // In the first case the watch waits for keys, and in the second for a row.
+    for is_resumed in [true, false] {
+        let (database, replica, link) = unfolded(hot(64 << 10)).await;
+        let (_, bookmark) = watch(&replica, "a", None).await;
+        add_tides(&database, 50, 100).await;
+        *link.range_delay.lock() = 3600 * SECOND;
+        let (mut stream, _) = watch(&replica, "a", is_resumed.then_some(bookmark)).await;
+        let began = Instant::now();
+        let listen = async {
+            let limit = Duration::from_millis(5010);
+            while let Some(event) = timeout(limit, stream.next()).await.expect("an id") {
+                assert!(matches!(event, Event::Progress { .. }), "{event:?}");
+                assert!(began.elapsed() < 20 * SECOND, "it does not end");
+            }
+        };
+        let write = async {
+            sleep(2 * SECOND).await;
+            database.set([key("a")], 16).await;
+        };
+        tokio::join!(listen, write);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn backlogs_leave_the_memory_that_a_read_needs() {
+    let config = Config { answer_memory: 4 << 20, ..hot(256 << 20) };
+    let (database, replica, _) = unfolded(config).await;
+    let (_, bookmark) = watch(&replica, "", None).await;
+    for first in (0..3000).step_by(1000) {
+        database.set((first..first + 1000).map(|row| key(format!("{row:0200}"))), 16).await;
+    }
+    database.set((0..50).map(|row| key(format!("z{row}"))), 20_000).await;
+    sleep(5 * SECOND).await;
+
+    // Each lists keys for as long as it has room, and is then not read any more.
+    let (prefix, options) = (RowKey::prefix("t", "").unwrap(), RequestOptions::default());
+    let mut stalled = Vec::new();
+    for _ in 0..40 {
+        let mut watch = replica.watch_keys(prefix.clone(), Some(bookmark), &options).await.unwrap();
+        while !matches!(watch.next().await.unwrap(), Event::Key { .. }) {}
+        stalled.push(watch);
+    }
+    let large = Scan { prefix: RowKey::prefix("t", "z").unwrap(), ..page(50) };
+    assert_eq!(replica.scan(&large, &options).await.unwrap().value.rows.len(), 50);
+    let (mut stream, _) = watch(&replica, "z", Some(bookmark)).await;
+    assert!(matches!(stream.next().await, Some(Event::Change { .. })));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scan_and_a_digest_end_although_their_files_are_swept_sooner_than_they_take() {
+    let settings =
+        Settings { snapshot_every: SECOND / 5, keep: Duration::ZERO, ..Settings::default() };
+    let database = Database::start(settings, true).await;
+    let row = |number: u64| key(format!("{:04}", number % 3000));
+    for first in (0..3000).step_by(300) {
+        database.set((first..first + 300).map(row), 6000).await;
+    }
+    let (replica, link) = database.replica(Arc::new(InMemory::new()), hot(64 << 10)).await;
+    *link.range_delay.lock() = 2 * SECOND;
+    let write = async {
+        loop {
+            database.set((0..50).map(|_| row(database.env.random())), 6000).await;
+        }
+    };
+    let read = async {
+        sleep(8 * SECOND).await;
+        let options = RequestOptions { timeout: 50 * SECOND, ..RequestOptions::default() };
+        assert_eq!(replica.scan(&page(1000), &options).await.unwrap().value.rows.len(), 1000);
+        assert_eq!(replica.digest(&options).await.unwrap().value.rows, 3000);
+    };
+    tokio::select! {
+        biased;
+        () = read => {}
+        () = write => {}
+    }
+}
