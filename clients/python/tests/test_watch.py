@@ -131,3 +131,39 @@ def test_a_watch_without_rows_names_the_rows_that_change(
         change = next(watch)
         assert isinstance(change, KeyChange)
         assert change.key == "S1"
+
+
+def test_an_event_that_waited_is_not_older_than_the_sessions_calls(
+    cluster: Cluster, connect: type[Client]
+) -> None:
+    urls, keys = cluster.start(1), [f"S{n}" for n in range(20)]
+    db, other = connect(urls), connect(urls)
+    with db.watch("shipments") as watch, other.watch("shipments") as witness:
+        for key in keys:
+            book(other, key)
+            expect(witness, key)
+        deleted = db.write([RowId("shipments", key).delete() for key in keys])
+        for key in keys:
+            change = next(watch)
+            assert isinstance(change, Change)
+            assert (change.row, change.version.includes(deleted)) == (None, True), key
+
+
+def test_an_async_event_that_waited_is_not_older_than_a_read(cluster: Cluster) -> None:
+    async def main(urls: list[str]) -> None:
+        row = RowId("shipments", "S1")
+        async with (
+            AsyncClient(urls) as db,
+            AsyncClient(urls) as other,
+            db.watch("shipments") as watch,
+            other.watch("shipments") as witness,
+        ):
+            await other.write([row.set("status", "booked")])
+            await anext(witness)
+            await other.write([row.delete()])
+            assert (await db.get(row, pull="strong")).value is None
+            change = await anext(watch)
+            assert isinstance(change, Change)
+            assert change.row is None
+
+    asyncio.run(main(cluster.start(1)))

@@ -36,6 +36,7 @@ mod health;
 mod keys;
 mod op;
 mod options;
+mod outdated;
 mod session;
 mod watch;
 mod write;

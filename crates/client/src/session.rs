@@ -10,6 +10,8 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 
+use crate::{Saved, Version};
+
 /// All that a client has written or been shown.
 #[derive(Debug)]
 pub(crate) struct Session(Mutex<Option<String>>);
@@ -46,6 +48,13 @@ impl Session {
     fn lock(&self) -> MutexGuard<'_, Option<String>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+/// Whether a read at `version` reflects all that `token` names.
+pub(crate) fn is_covered(token: Option<&str>, version: &Version) -> bool {
+    let includes = |(log, seq)| version.includes(Saved { log, seq, replayed: false });
+    let mut parts = token.into_iter().flat_map(|it| it.split('.')).filter_map(decode);
+    parts.all(|(tide, segment)| tide <= version.tide && segment.is_none_or(includes))
 }
 
 /// Joins the token with the latest tide, the one with each log's latest segment, and any that

@@ -1,5 +1,6 @@
 //! A change feed that fails over between replicas.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use crate::client::table_path;
 use crate::events::{Decoder, Message};
 use crate::fleet::{Attempt, ExpectedLatency, Fleet, check_token};
+use crate::outdated::{Pending, Reader};
 use crate::session::Session;
 use crate::{Client, Error, Row, Version};
 
@@ -19,6 +21,8 @@ use crate::{Client, Error, Row, Version};
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(12);
 /// Keeps a replica that accepts a watch and drops it at once from being asked in a tight loop.
 const MIN_RECONNECT_INTERVAL: Duration = Duration::from_millis(250);
+/// How long to collect further events, so that one read serves them all.
+const COLLECT_TIME: Duration = Duration::from_millis(2);
 
 /// An event of a [`Watch`].
 #[derive(Clone, Debug)]
@@ -83,6 +87,9 @@ pub struct Watch {
     /// keeps cancelling `next` would restart it each time, and never get past a paused replica.
     connecting: JoinSet<Result<(Connection, Option<String>), Error>>,
     next_connect: Instant,
+    /// The messages after the bookmark that have been taken from the connection.
+    pending: VecDeque<Pending>,
+    reader: Reader,
 }
 
 /// What the events of a watch carry.
@@ -135,6 +142,8 @@ impl Watch {
             connection: None,
             connecting: JoinSet::new(),
             next_connect: Instant::now(),
+            pending: VecDeque::new(),
+            reader: Reader::default(),
         };
         watch.connect().await?;
         Ok(watch)
@@ -151,25 +160,56 @@ impl Watch {
     /// It fails when no replica has taken the watch for [`retry_for`](crate::Options::retry_for).
     /// Calling it again goes on from the same place.
     pub async fn next(&mut self) -> Result<Event, Error> {
+        let token_at_call = self.subscription.session.token();
         loop {
-            let Some(connection) = &mut self.connection else {
-                self.connect().await?;
+            self.reader.finish(&mut self.pending).await?;
+            let Some(first) = self.pending.front() else {
+                if !self.receive().await {
+                    self.connect().await?;
+                }
                 continue;
             };
-            let Some(message) = connection.next_message().await else {
-                // Only this watch moves. It may have ended because it was read too slowly.
-                self.next_replica = connection.replica + 1;
-                self.connection = None;
-                continue;
+            // The calls that return during this one must not hold the event up for ever.
+            let token = match first.was_read_again {
+                true => token_at_call.clone(),
+                false => self.subscription.session.token(),
             };
-            if let Some(event) = self.decode_event(message) {
-                return Ok(event);
+            if first.outdated_row(token.as_deref()).is_some() {
+                self.start_reading_again().await;
+            } else if let Some(Pending { id, event, .. }) = self.pending.pop_front() {
+                self.move_to(id);
+                if let Some(event) = event {
+                    self.reader.count_event();
+                    return Ok(event);
+                }
             }
         }
     }
 
-    fn decode_event(&mut self, message: Message) -> Option<Event> {
-        self.move_to(message.id);
+    /// Adds the next message to `pending`. Returns false if the connection has ended.
+    async fn receive(&mut self) -> bool {
+        let Some(connection) = &mut self.connection else { return false };
+        let Some(message) = connection.next_message().await else {
+            // Only this watch moves. It may have ended because it was read too slowly.
+            self.next_replica = connection.replica + 1;
+            self.connection = None;
+            return false;
+        };
+        let event = self.decode_event(&message);
+        self.pending.push_back(Pending { id: message.id, event, was_read_again: false });
+        true
+    }
+
+    async fn start_reading_again(&mut self) {
+        let deadline = Instant::now() + COLLECT_TIME;
+        while self.pending.len() < self.reader.limit()
+            && timeout_at(deadline, self.receive()).await == Ok(true)
+        {}
+        let Subscription { fleet, session, .. } = &*self.subscription;
+        self.reader.start(Client { fleet: fleet.clone(), session: session.clone() }, &self.pending);
+    }
+
+    fn decode_event(&self, message: &Message) -> Option<Event> {
         match message.event.as_str() {
             // A change that cannot be read is a change missed.
             "change" if self.subscription.content == Content::Keys => {

@@ -176,8 +176,9 @@ class AsyncWatch:
     async def __anext__(self) -> Event:
         if self._process != current_process():
             raise RuntimeError("this watch belongs to the event loop of the parent process")
-        while (event := self._cursor.next_event()) is None:
-            # In a task of its own, so that a cancelled wait does not interrupt a reconnection.
+        token = self._cursor.session.token
+        while self._receiving or (event := self._cursor.next_event(token)) is None:
+            # In a task of its own, so that a cancelled wait interrupts no reconnection or read.
             self._receiving = self._receiving or asyncio.create_task(self._receive())
             await asyncio.wait([self._receiving])
             received, self._receiving = self._receiving, None
@@ -185,6 +186,9 @@ class AsyncWatch:
         return event
 
     async def _receive(self) -> None:
+        if self._cursor.must_read_again():
+            await _execute(self._http.get(), self._cursor.read_again())
+            return
         try:
             self._cursor.feed(await self._stream.read())
         except TransportError:

@@ -10,6 +10,7 @@ import threading
 from functools import lru_cache
 from typing import NamedTuple
 
+from ._model import Saved, Version
 from ._process import PerProcess
 
 # Room for a token from each of 300 replicas, joined, and well below a replica's limit on headers.
@@ -45,6 +46,15 @@ class Position(NamedTuple):
     tide: int
     log: int = 0
     seq: int = 0
+
+
+def is_covered(token: str | None, version: Version) -> bool:
+    """Whether a read at `version` reflects all that `token` names."""
+    positions = filter(None, map(decode, token.split(".") if token else []))
+    return all(
+        tide <= version.tide and (not log or version.includes(Saved(log, seq)))
+        for tide, log, seq in positions
+    )
 
 
 def _covering(tokens: set[str]) -> list[str]:

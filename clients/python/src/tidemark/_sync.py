@@ -202,11 +202,15 @@ class Watch:
         return self
 
     def __next__(self) -> Event:
-        while (event := self._cursor.next_event()) is None:
+        token = self._cursor.session.token
+        while (event := self._cursor.next_event(token)) is None:
             self._receive()
         return event
 
     def _receive(self) -> None:
+        if self._cursor.must_read_again():
+            _execute(self._http.get(), self._cursor.read_again())
+            return
         if self._process != current_process():
             self._connect()
         try:

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use tidemark_client::{Change, Client, Event, Scan, Watch};
+use tidemark_client::{Change, Client, Event, Pull, Scan, Watch};
 use tokio::time::timeout;
 
 use crate::{FIRST, SECOND, THIRD, client, shipment, start};
@@ -128,5 +128,25 @@ async fn a_watch_of_keys_names_the_rows_that_change() -> Result<()> {
     db.write([shipment("S1").set("status", "booked")]).await?;
     let event = timeout(Duration::from_secs(60), watch.next()).await??;
     assert!(matches!(&event, Event::Key(change) if change.key == "S1"), "{event:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_event_that_waited_is_not_older_than_the_sessions_calls() -> Result<()> {
+    let cluster = start(1).await?;
+    let (mut db, mut other) = (client(&cluster)?, client(&cluster)?);
+    let mut watch = db.watch("shipments", "S").await?;
+    let mut witness = other.watch("shipments", "S").await?;
+    let keys = Vec::from_iter((0..20).map(|n| format!("S{n}")));
+    for key in &keys {
+        other.write([shipment(key).set("status", "booked")]).await?;
+        expect_keys(&mut witness, &[key]).await?;
+    }
+    let deleted = other.write(keys.iter().map(|key| shipment(key).delete())).await?;
+    assert_eq!(db.get(&shipment("S0"), Pull::Strong).await?.value, None);
+    for _ in &keys {
+        let change = next_change(&mut watch).await?;
+        assert!(change.row.is_none() && change.version.includes(deleted), "{change:?}");
+    }
     Ok(())
 }
