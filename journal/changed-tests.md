@@ -616,6 +616,15 @@ For two writes that were in flight at one replica together, these checkers now d
 outside. The simulator's oracle knows that order, and checks those cases. The audit and the check of the promises never used the order in a log.
 A second reader found the old rule wrong and the new one sound, and that of torture about as strict as an outside checker can be.
 
+## The oracle: writes that wait
+
+| Test | Change | Reason |
+|---|---|---|
+| `oracle/waiting.rs` | A keyed write that drains was spared from "no later delete is undone". Now it is spared only for the deletes up to the end of its log's last drain. | Stricter. The rest is [still open](bugs/keyed_strong_write_revives_row.md). |
+| `oracle/waiting.rs` | Any forfeited write excused every operation that was left out. Now it excuses only those on its own rows. | Stricter. |
+| The planted bug `only_deletes_move` | It follows the code. | An add has a timestamp. |
+| The fixtures `v3-tide`, `v3-upper-file` and `v3-manifest` | Written again. | The same. |
+
 ## The scripts of the open bugs
 
 | Test | Change | Reason |

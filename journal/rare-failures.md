@@ -165,7 +165,7 @@ At `7464f69`, 1,000 new runs of each of the eight kinds, from seed 500000000, ha
 
 | Run | What the trace shows |
 |---|---|
-| `keyed-mixed` 500000623 | With no fault, a keyed write waited for 1.1 s, and then saw a delete that was sent after it had arrived. Probably the segment that its token names had been swept. That leaves the order in doubt, and a keyed write then goes on, as in the known issue `keyed_strong_write_revives_row`. |
+| `keyed-mixed` 500000623 | With no fault, a keyed write waited for 1.1 s, and then saw a delete that was sent after it had arrived. Probably the segment that its token names had been swept, which left the order in doubt. [That cause is fixed](bugs/waiting_write_undoes_later_changes.md). |
 | `keyed-mixed` 500000184 | After the store and most machines had been years ahead, a register write lost to an earlier one. Not traced. |
 | `clocks` 500000579 | With three wrong timers and two wrong dates, a write was stamped 1.3 s ahead. Not traced. |
 

@@ -14,7 +14,7 @@ An operation is left out only if the write certainly did not have to see the oth
 | The other write is | Known by |
 |---|---|
 | In the own log | The order of arrival, or that log's own timestamps |
-| In the log that the token names | Its timestamp against the last one in the token's segment, which is fetched for this |
+| In the log that the token names | Its timestamp against the last one in the token's segment, which the token [now carries](waiting_write_undoes_later_changes.md) |
 | In any other log | Nothing more, unless the write is strong |
 
 A strong write must see what was saved before it began. From Sydney, a delete in US-East just before that moment and one just
@@ -55,7 +55,7 @@ timestamp is judged as that of each log that it may belong to (`a_write_that_wai
 **No saved operation was found dropped** that had to see the other write. Each such decision rests on tide numbers, the order of arrival, or timestamps of one log.
 `no_clock_makes_a_strong_write_lose_to_a_delete_that_was_saved_before_it` tries wrong clocks.
 
-**Still open.**
+**Still open** at that time. [The later work](keyed_strong_write_revives_row.md) has what remains.
 
 - *A keyed strong write starts a new row after a delete that its pull has brought*, even if that was sent after the write had arrived. Take two runs. In one, a delete in US-East is answered just
   before the write reaches Sydney. In the other it is sent just after. No message crosses in that time, so only the clocks differ, and a clock that is wrong by 100 ms makes the runs

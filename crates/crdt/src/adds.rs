@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::causality::{CausalContext, LowerLayer, Origin, sees};
 use crate::sorted::{InlineList, Keyed, NODE_CAPACITY, SortedList};
-use crate::{GATHERER_LOG, LogId, TideNo};
+use crate::{GATHERER_LOG, LogId, TideNo, Timestamp};
 
 /// The tag of one add, which determines the removes that have seen the add.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -18,7 +18,8 @@ pub(crate) enum Add {
     /// A causally stable add: every later remove has seen it.
     Stable,
     /// An ordinary add. A remove sees it through its tide, or as an earlier write of the same log.
-    Written(Origin),
+    /// The timestamp decides no conflict. Only rule W8 in `docs/protocol.md` uses it.
+    Written(Origin, Timestamp),
     /// An add in a proposal. A remove sees it only through its tide.
     Proposed(Origin),
 }
@@ -32,13 +33,15 @@ pub struct SetAdd {
     pub tide: TideNo,
     /// The last tide that the add had seen.
     pub seen: TideNo,
+    /// The add's timestamp. For a proposal this is 0.
+    pub timestamp: Timestamp,
 }
 
 impl Add {
     fn origin(self) -> Option<Origin> {
         match self {
             Self::Stable => None,
-            Self::Written(origin) | Self::Proposed(origin) => Some(origin),
+            Self::Written(origin, _) | Self::Proposed(origin) => Some(origin),
         }
     }
 
@@ -46,7 +49,7 @@ impl Add {
     pub fn on_top_of(self, lower: LowerLayer) -> Option<Self> {
         match self {
             Self::Stable => Some(self),
-            Self::Written(origin) => lower.admit(origin).map(Self::Written),
+            Self::Written(origin, at) => lower.admit(origin).map(|it| Self::Written(it, at)),
             Self::Proposed(origin) => lower.admit(origin).map(Self::Proposed),
         }
     }
@@ -54,7 +57,7 @@ impl Add {
     fn is_seen_by(self, context: Option<CausalContext>) -> bool {
         match self {
             Self::Stable => true,
-            Self::Written(origin) => sees(context, origin.tide, origin.log),
+            Self::Written(origin, _) => sees(context, origin.tide, origin.log),
             Self::Proposed(origin) => sees(context, origin.tide, GATHERER_LOG),
         }
     }
@@ -67,7 +70,7 @@ impl Keyed for Add {
     fn key(&self) -> impl Borrow<Self::Key> {
         match self {
             Self::Stable => None,
-            Self::Written(origin) => Some((origin.log, origin.context())),
+            Self::Written(origin, _) => Some((origin.log, origin.context())),
             Self::Proposed(origin) => Some((GATHERER_LOG, origin.context())),
         }
     }
@@ -98,8 +101,9 @@ impl Adds {
     pub fn origins(&self) -> impl Iterator<Item = SetAdd> {
         self.by_log.iter().filter_map(|&add| {
             let Origin { log, seen, tide } = add.origin()?;
-            let log = if matches!(add, Add::Proposed(_)) { GATHERER_LOG } else { log };
-            Some(SetAdd { log, tide, seen: seen.unwrap_or(tide.saturating_sub(1)) })
+            let (log, timestamp) =
+                if let Add::Written(_, at) = add { (log, at) } else { (GATHERER_LOG, 0) };
+            Some(SetAdd { log, tide, seen: seen.unwrap_or(tide.saturating_sub(1)), timestamp })
         })
     }
 
@@ -192,7 +196,7 @@ mod tests {
                     expected.retain(|add| !add.is_seen_by(context));
                 } else {
                     let origin = Origin { log, seen: Some(seen), tide };
-                    let mut add = if kind < 8 { Add::Proposed(origin) } else { Add::Written(origin) };
+                    let mut add = if kind < 8 { Add::Proposed(origin) } else { Add::Written(origin, 0) };
                     adds.insert(add);
                     let key = *add.key().borrow();
                     for old in expected.extract_if(.., |old| *old.key().borrow() == key) {

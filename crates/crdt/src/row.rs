@@ -71,8 +71,10 @@ impl Row {
                 self.counters.update(field, |counter| counter.join(increment, lower));
             }
             Change::Add { field, member } => {
-                let add =
-                    if write.is_proposal() { Add::Proposed(origin) } else { Add::Written(origin) };
+                let add = match write.is_proposal() {
+                    true => Add::Proposed(origin),
+                    false => Add::Written(origin, write.timestamp),
+                };
                 self.sets.update(field, |set| set.add(member, add, lower));
             }
             Change::Remove { field, member } => {

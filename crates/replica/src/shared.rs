@@ -195,6 +195,7 @@ impl Shared {
             database: self.database,
             tide: version.header.id(),
             own_segment: version.own_segment,
+            own_timestamp: version.own_timestamp,
         }
     }
 

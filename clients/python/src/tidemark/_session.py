@@ -77,7 +77,7 @@ def decode(token: str) -> Position | None:
     match _varints(fields):
         case [tide, 0]:
             return Position(tide)
-        case [tide, 1, log, seq] if log:
+        case [tide, 1, log, seq, *_] if log:
             return Position(tide, log, seq)
     return None
 

@@ -21,7 +21,7 @@ use tidemark_crdt::{
 use tokio::time::Instant;
 
 use super::layers::TidePin;
-use super::{ClockReadings, OwnOp, State};
+use super::{ClockReadings, Drained, OwnOp, State};
 use crate::{Error, RequestOptions};
 
 /// The moment at which a write reached the replica. See [`Replica::arrival`](crate::Replica::arrival).
@@ -47,10 +47,8 @@ pub(crate) struct Past {
 pub(crate) struct Awaited<'a> {
     /// All that these session tokens cover.
     pub options: &'a RequestOptions,
-    /// For a strong write, a tide by which every write that was saved before it began had come.
-    pub drained_by: Option<TideNo>,
-    /// The highest timestamp in some of the segments that the tokens name.
-    pub segment_ends: &'a BTreeMap<Position, Timestamp>,
+    /// For a strong write, all that was saved before it asked for this drain.
+    pub drained: Option<Drained>,
 }
 
 /// The effect on a write of what came while it waited.
@@ -64,8 +62,6 @@ pub(crate) struct Overtaken {
     added_again: BTreeSet<(RowKey, Text, Text)>,
     /// A row whose delete seems to have come later, but which the write may have to see.
     pub doubtful: Option<RowKey>,
-    /// The segments whose highest timestamps would settle a doubt.
-    pub wanted_segments: BTreeSet<Position>,
 }
 
 impl Overtaken {
@@ -206,7 +202,7 @@ impl Check<'_> {
     }
 
     /// The order of the delete that the write has least reason to see.
-    fn order_of_deletes(&mut self, deltas: &[Row], own: &[&OwnOp]) -> Order {
+    fn order_of_deletes(&self, deltas: &[Row], own: &[&OwnOp]) -> Order {
         let is_later_delete = |op: &&OwnOp| {
             *op.change() == Change::Delete
                 && op.arrival > self.past.number
@@ -219,11 +215,13 @@ impl Check<'_> {
             let mut logs = vec![it.log];
             // If several logs deleted the row in this tide, the timestamp may be that of any. The
             // gatherer's log stands for all those that no token names.
-            if it.other_tide > 0 && (it.log == self.past.log || self.segment_in(it.log).is_some()) {
+            if it.other_tide > 0 && (it.log == self.past.log || self.covered_upto(it.log).is_some())
+            {
                 let named = self.awaited.options.sessions().filter_map(|it| it.own_segment);
                 logs.extend(named.map(|at| at.log).chain([self.past.log, GATHERER_LOG]));
             }
-            let orders = logs.into_iter().map(|log| self.order(it.tide, log, it.timestamp));
+            let orders =
+                logs.into_iter().map(|log| self.order(it.tide, log, it.min_seen, it.timestamp));
             orders.min().unwrap_or(Order::Seen)
         });
         orders.max().unwrap_or(Order::Seen)
@@ -232,13 +230,7 @@ impl Check<'_> {
     /// Whether the value that wins in the register `field` is newer than the write, and unseen.
     ///
     /// In doubt the write goes on. Refusing it would starve strong writes to a busy register.
-    fn is_overwritten(
-        &mut self,
-        key: &RowKey,
-        field: &Text,
-        deltas: &[Row],
-        own: &[&OwnOp],
-    ) -> bool {
+    fn is_overwritten(&self, key: &RowKey, field: &Text, deltas: &[Row], own: &[&OwnOp]) -> bool {
         let rank = |it: &RegisterWrite| (it.timestamp, it.log);
         let gathered = deltas.iter().filter_map(|delta| delta.newest_write(field)).max_by_key(rank);
         let newest_own = own.iter().rfind(|op| {
@@ -250,7 +242,7 @@ impl Check<'_> {
             (Some(op), _) if op.arrival > self.past.number => op.write.seen,
             (None, Some(it))
                 if it.timestamp > self.past.timestamp
-                    && self.order(it.tide, it.log, it.timestamp) == Order::Unseen =>
+                    && self.order(it.tide, it.log, it.seen, it.timestamp) == Order::Unseen =>
             {
                 it.seen
             }
@@ -264,16 +256,17 @@ impl Check<'_> {
 
     /// Whether an unseen add of `member` has seen every add that the write must take out. Whatever
     /// takes out that add takes out those too, so the remove would change no read.
-    fn is_added_again(&mut self, member: (&Text, &Text), deltas: &[Row], own: &[&OwnOp]) -> bool {
-        let (past, own_log) = (self.past, self.state.own_log().map(|own| own.id()));
+    fn is_added_again(&self, member: (&Text, &Text), deltas: &[Row], own: &[&OwnOp]) -> bool {
+        let past = self.past;
         let gathered = deltas.iter().flat_map(|delta| delta.adds_of(member.0, member.1));
-        // An add has no timestamp, so none is given, and every doubt counts as seen.
         let (mut unseen, mut seen): (Vec<_>, Vec<_>) = gathered.partition(|add| {
             add.log == past.log && add.seen > past.header.tide
-                || self.order(add.tide, add.log, 0) == Order::Unseen
+                || self.order(add.tide, add.log, add.seen, add.timestamp) == Order::Unseen
         });
         for op in own.iter().filter(|op| added_by(op.op()) == Some(member)) {
-            let add = SetAdd { log: op.position.log, tide: TideNo::MAX, seen: op.write.seen };
+            let (seen_tide, timestamp) = (op.write.seen, op.write.timestamp);
+            let add =
+                SetAdd { log: op.position.log, tide: TideNo::MAX, seen: seen_tide, timestamp };
             match op.arrival > past.number {
                 _ if op.write.is_proposal() => {}
                 true => unseen.push(add),
@@ -282,14 +275,14 @@ impl Check<'_> {
         }
         unseen.iter().any(|later| {
             let has_seen = |add: &SetAdd| {
-                add.tide <= later.seen || add.log == later.log && Some(add.log) == own_log
+                add.tide <= later.seen || add.log == later.log && add.log != GATHERER_LOG
             };
             later.seen >= past.header.tide && seen.iter().all(has_seen)
         })
     }
 
-    /// The order of a write of `log` with `timestamp`, which is in `tide`.
-    fn order(&mut self, tide: TideNo, log: LogId, timestamp: Timestamp) -> Order {
+    /// The order of a write of `log` with `seen` and `timestamp`, which is in `tide`.
+    fn order(&self, tide: TideNo, log: LogId, seen: TideNo, timestamp: Timestamp) -> Order {
         let is_later = timestamp > self.past.timestamp;
         let unseen_if = |is_unseen| if is_unseen { Order::Unseen } else { Order::Seen };
         if self.awaited.options.sessions().any(|session| session.tide.tide >= tide) {
@@ -299,24 +292,25 @@ impl Check<'_> {
         if log == self.past.log {
             return unseen_if(is_later);
         }
-        // Nothing records when a write was saved, so only the clocks say which came first.
-        if self.awaited.drained_by >= Some(tide) {
-            return if is_later { Order::Doubtful } else { Order::Seen };
+        if self.covered_upto(log).is_some_and(|end| timestamp <= end) {
+            return Order::Seen;
         }
-        let Some(segment) = self.segment_in(log) else { return Order::Unseen };
-        match self.awaited.segment_ends.get(&segment) {
-            _ if !is_later => Order::Seen,
-            Some(&end) => unseen_if(timestamp > end),
-            None => {
-                self.found.wanted_segments.insert(segment);
-                Order::Doubtful
-            }
+        // It was not saved when this write arrived if the drain missed it, or if it has seen the
+        // request for the drain. Otherwise only the clocks say which came first.
+        match self.awaited.drained.is_some_and(|it| tide <= it.by && seen < it.asked_in) {
+            true if is_later => Order::Doubtful,
+            true => Order::Seen,
+            false => Order::Unseen,
         }
     }
 
-    /// The last segment of `log` that a token names, unless the replica had it at the arrival.
-    fn segment_in(&self, log: LogId) -> Option<Position> {
-        let named = self.awaited.options.sessions().filter_map(|session| session.own_segment);
-        named.filter(|&at| at.log == log && !self.past.header.vector.includes(at)).max()
+    /// The last timestamp of `log` that a token covers, unless the replica had that at the arrival.
+    fn covered_upto(&self, log: LogId) -> Option<Timestamp> {
+        let is_awaited = |at: Position| at.log == log && !self.past.header.vector.includes(at);
+        let sessions = self.awaited.options.sessions();
+        sessions
+            .filter(|it| it.own_segment.is_some_and(is_awaited))
+            .map(|it| it.own_timestamp)
+            .max()
     }
 }

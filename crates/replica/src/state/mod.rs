@@ -20,6 +20,7 @@
 
 mod arrival;
 mod cache_steps;
+mod drains;
 mod empty_ranges;
 mod health;
 mod layers;
@@ -43,6 +44,8 @@ use tokio::time::Instant;
 
 pub use self::arrival::Arrival;
 pub(crate) use self::arrival::{Awaited, Overtaken, Past};
+use self::drains::DrainMarks;
+pub(crate) use self::drains::Drained;
 pub(crate) use self::empty_ranges::EmptyRanges;
 use self::health::Health;
 use self::layers::Layers;
@@ -86,6 +89,7 @@ pub(crate) struct State {
     /// How many writes have arrived, and the highest of their numbers that has been stamped.
     arrivals: u64,
     last_stamped_arrival: u64,
+    drain_marks: DrainMarks,
     keys: RecentKeys,
     health: Health,
     /// The newest manifest seen. It may be ahead of `header`, or behind `layers`.
@@ -133,6 +137,7 @@ impl State {
             clock: StampClock::new(&manifest.header, env),
             arrivals: 0,
             last_stamped_arrival: 0,
+            drain_marks: DrainMarks::default(),
             keys: RecentKeys::default(),
             health: Health::new(now),
             manifest,
@@ -248,11 +253,12 @@ impl State {
 
     /// What a read would reflect now.
     pub fn version(&self) -> Version {
-        let own_segment = match &self.ended {
+        let shown = match &self.ended {
             Some(ended) => Some(ended.shown()),
             None => self.own.as_ref().and_then(OwnLog::shown),
         };
-        Version { header: self.header.clone(), own_segment }
+        let (own_segment, own_timestamp) = shown.map_or((None, 0), |(at, end)| (Some(at), end));
+        Version { header: self.header.clone(), own_segment, own_timestamp }
     }
 
     /// The own writes to the row `key` that reads show on top of the tides, if there are any.

@@ -122,6 +122,7 @@ impl State {
             self.retired = Some(own);
         }
         self.clock.observe(&header);
+        self.drain_marks.note(&header, self.own.as_ref().map(OwnLog::id));
         if let Some(own) = &mut self.own {
             own.on_tide_applied(&header);
             own.limit_remembered(self.covered_writes_budget);

@@ -32,8 +32,8 @@ use tokio::time::{Instant, timeout_at};
 
 pub use self::keyed::KeyedAnswer;
 pub(crate) use self::log_lifecycle::run_logs;
-use self::stamp::{OvertakenCheck, arrive, drain_before_write};
 pub(crate) use self::stamp::{WriteRequest, stamp, when_writable};
+use self::stamp::{arrive, check_overtaken, drain_before_write, report_overruled};
 use crate::shared::Shared;
 use crate::state::{Stamped, State, WriteOutcome};
 use crate::{Arrival, Error, Pull, Replica, RequestOptions, Session, WriteError};
@@ -93,11 +93,12 @@ impl Stamped {
     async fn saved(self, shared: &Shared, deadline: Instant) -> Result<Saved, WriteError> {
         let position = self.dot.position;
         match timeout_at(deadline, self.outcome).await {
-            Ok(Ok(WriteOutcome::Saved)) => {
+            Ok(Ok(WriteOutcome::Saved(own_timestamp))) => {
                 let session = Session {
                     database: shared.database,
                     tide: self.seen,
                     own_segment: Some(position),
+                    own_timestamp,
                 };
                 Ok(Saved { position, session })
             }
@@ -117,32 +118,31 @@ async fn stamp_when_writable(
 ) -> Result<Stamped, Error> {
     shared.check_session(request.options)?;
     let is_strong = request.options.pull == Pull::Strong;
-    let drained_by =
-        if is_strong { Some(drain_before_write(shared, request).await?) } else { None };
-    let (mut ops, mut check) = (batch.into_ops(), OvertakenCheck::without_key());
-    loop {
-        let finish = |state: &mut State, missing: Option<&RowKey>| {
-            if let Some(key) = missing {
-                let error = Error::NoSuchRow(key.clone());
-                return match state.own_log().and_then(|own| own.last_unsaved_change(key)) {
-                    Some(position) => Ok(Step::FailOnceSaved(position, error)),
-                    None => Err(error),
-                };
-            }
-            let Some(overtaken) = check.run(state, request, drained_by, &ops)? else {
-                return Ok(Step::FetchSegments);
+    let drained =
+        if is_strong { Some(drain_before_write(shared, request, None).await?) } else { None };
+    let finish = |state: &mut State, missing: Option<&RowKey>| {
+        if let Some(key) = missing {
+            let error = Error::NoSuchRow(key.clone());
+            return match state.own_log().and_then(|own| own.last_unsaved_change(key)) {
+                Some(position) => Ok(Step::FailOnceSaved(position, error)),
+                None => Err(error),
             };
-            overtaken.remove_from(&mut ops);
-            let ops = std::mem::take(&mut ops);
-            stamp(shared, state, request, ops, |_| CommitMode::default()).map(Step::Stamped)
-        };
-        match when_writable(shared, request, finish).await? {
-            Step::Stamped(stamped) => return Ok(stamped),
-            Step::FetchSegments => check.fetch_segments(shared, request.deadline).await,
-            Step::FailOnceSaved(position, error) => {
-                wait_until_saved(shared, position, request.deadline).await?;
-                return Err(error);
-            }
+        }
+        let overtaken = check_overtaken(state, request, drained, batch.ops())?;
+        if let Some(row) = overtaken.doubtful {
+            return Err(Error::RowDeleted(row));
+        }
+        let mut ops = batch.into_ops();
+        overtaken.remove_from(&mut ops);
+        let stamped = stamp(shared, state, request, ops, |_| CommitMode::default())?;
+        report_overruled(state, &overtaken);
+        Ok(Step::Stamped(stamped))
+    };
+    match when_writable(shared, request, finish).await? {
+        Step::Stamped(stamped) => Ok(stamped),
+        Step::FailOnceSaved(position, error) => {
+            wait_until_saved(shared, position, request.deadline).await?;
+            Err(error)
         }
     }
 }
@@ -150,7 +150,6 @@ async fn stamp_when_writable(
 /// How far one hold of the lock has brought a write that has no idempotency key.
 enum Step {
     Stamped(Stamped),
-    FetchSegments,
     /// The error rests on the writes in this segment of the own log, which may yet be refused.
     FailOnceSaved(Position, Error),
 }

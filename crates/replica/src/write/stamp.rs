@@ -3,18 +3,15 @@
 //! Every condition of a write is checked under the same hold of the lock as its stamp (rules W2
 //! and W3 in `docs/protocol.md`).
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidemark_bucket::ObjectKey;
-use tidemark_bucket::format::{Entry, Segment};
-use tidemark_crdt::{Batch, CommitMode, Dot, Op, Position, RowKey, TideNo, Timestamp};
-use tokio::time::{Instant, timeout_at};
+use tidemark_crdt::{Batch, CommitMode, Dot, Op, Position, RowKey, Timestamp};
+use tokio::time::Instant;
 
 use crate::drain::drain;
 use crate::rows::check_existence;
 use crate::shared::Shared;
-use crate::state::{Arrival, Awaited, ClockReadings, Overtaken, Stamped, State};
+use crate::state::{Arrival, Awaited, ClockReadings, Drained, Overtaken, Stamped, State};
 use crate::{Error, RequestOptions};
 
 /// A write that is not stamped yet, without its operations.
@@ -62,82 +59,35 @@ pub(super) fn arrive(shared: &Shared) -> Arrival {
     Arrival { at, past }
 }
 
-/// Checks a write against what has come since it arrived (rule W8).
-#[derive(Default)]
-pub(super) struct OvertakenCheck {
-    /// What happens if only the clocks put a delete later: the write is refused, or else sees it.
-    refuses_in_doubt: bool,
-    /// The highest timestamp in each segment that has been fetched.
-    segment_ends: BTreeMap<Position, Timestamp>,
-    /// The segments that were asked for, whether or not they came.
-    asked: BTreeSet<Position>,
-    wanted: Vec<Position>,
+/// Checks a write against what has come since it arrived (rule W8). Call this under the same hold
+/// of the lock as the stamp.
+pub(super) fn check_overtaken<F>(
+    state: &State,
+    request: &WriteRequest<'_, F>,
+    drained: Option<Drained>,
+    ops: &[Op],
+) -> Result<Overtaken, Error> {
+    let past = request.arrival.past.as_ref().ok_or(Error::NotReady)?;
+    state.overtaken(past, Awaited { options: request.options, drained }, ops)
 }
 
-impl OvertakenCheck {
-    pub fn without_key() -> Self {
-        Self { refuses_in_doubt: true, ..Self::default() }
-    }
-
-    /// A keyed write is never refused here. That would bind only this attempt, and the next one
-    /// would see the delete anyway.
-    pub fn with_key() -> Self {
-        Self::default()
-    }
-
-    /// Returns the operations to leave out, or `None` if [`Self::fetch_segments`] must come first.
-    /// Call this under the same hold of the lock as the stamp.
-    pub fn run<F>(
-        &mut self,
-        state: &mut State,
-        request: &WriteRequest<'_, F>,
-        drained_by: Option<TideNo>,
-        ops: &[Op],
-    ) -> Result<Option<Overtaken>, Error> {
-        let past = request.arrival.past.as_ref().ok_or(Error::NotReady)?;
-        let (options, segment_ends) = (request.options, &self.segment_ends);
-        let mut overtaken =
-            state.overtaken(past, Awaited { options, drained_by, segment_ends }, ops)?;
-        self.wanted = overtaken.wanted_segments.difference(&self.asked).copied().collect();
-        if !self.wanted.is_empty() {
-            return Ok(None);
-        }
-        if let Some(row) = overtaken.doubtful.take().filter(|_| self.refuses_in_doubt) {
-            return Err(Error::RowDeleted(row));
-        }
-        if let Some(row) = overtaken.deleted.first() {
-            tracing::info!(?row, "a concurrent delete overruled a write that was waiting");
-            state.count_overruled_write();
-        }
-        Ok(Some(overtaken))
-    }
-
-    /// Reads where the writes that the session's tokens cover end. If a segment cannot be read, as
-    /// when it has been swept, the doubt remains.
-    pub async fn fetch_segments(&mut self, shared: &Shared, deadline: Instant) {
-        for position in std::mem::take(&mut self.wanted) {
-            self.asked.insert(position);
-            let key = ObjectKey::Segment(position);
-            let end = async {
-                let segment = Segment::decode(key, shared.bucket.get(key).await.ok()??).ok()?;
-                segment.writes.iter().map(|write| write.timestamp).max()
-            };
-            if let Ok(Some(end)) = timeout_at(deadline, Box::pin(end)).await {
-                self.segment_ends.insert(position, end);
-            }
-        }
+/// Logs and counts a write that has been stamped, if a delete has overruled any of it.
+pub(super) fn report_overruled(state: &mut State, overtaken: &Overtaken) {
+    if let Some(row) = overtaken.deleted.first() {
+        tracing::info!(?row, "a concurrent delete overruled a write that was waiting");
+        state.count_overruled_write();
     }
 }
 
-/// Waits until the tides applied hold every write that was saved before now. Unlike a strong
-/// read, a write does not wait for a replica that is not ready. Returns the last of those tides.
+/// Waits until the tides applied hold every write that was saved before the write arrived. Unlike a
+/// strong read, a write does not wait for a replica that is not ready. `asked` is as for [`drain`].
 pub(super) async fn drain_before_write(
     shared: &Shared,
     request: &WriteRequest<'_, impl Fn() -> bool>,
-) -> Result<TideNo, Error> {
+    asked: Option<Position>,
+) -> Result<Drained, Error> {
     shared.may_write(&mut shared.lock(), request.arrival.at)?;
-    Box::pin(drain(shared, request.deadline)).await?;
-    Ok(shared.lock().header().tide)
+    Box::pin(drain(shared, asked, request.deadline)).await
 }
 
 /// Waits until the replica has all that the session token names. Then calls `finish` under the

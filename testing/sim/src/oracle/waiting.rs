@@ -5,7 +5,9 @@
 
 use std::time::Duration;
 
-use tidemark_crdt::{Change, Dot, Op, Text, Write};
+use tidemark_bucket::ObjectKey;
+use tidemark_bucket::format::{Entry, Segment};
+use tidemark_crdt::{Change, Dot, Op, Position, RowKey, Text, Write};
 use tidemark_replica::Pull;
 
 use super::expiry::purged_row;
@@ -52,6 +54,24 @@ impl Oracle {
         later.any(|later| must_go.iter().all(|it| later.saw(it)))
     }
 
+    /// Whether the bucket has lost a write to `row`, which may have overruled another.
+    fn has_forfeited_write_to(&self, row: &RowKey) -> bool {
+        let mut forfeited = self.sent.iter().enumerate().filter(|it| self.forfeited.contains(it.0));
+        self.tally.forfeited > 0 && forfeited.any(|(_, it)| it.ops.iter().any(|op| op.row == *row))
+    }
+
+    /// The writes up to the end of the last finished drain that the log of `before` had asked for.
+    fn last_drain(&self, before: Position) -> Option<WriteSet> {
+        let headers = || self.tides.iter().map(|tide| &tide.header);
+        self.logs[&before.log].first.range(..before.seq).rev().find_map(|(&seq, bytes)| {
+            let position = Position { seq, ..before };
+            let segment = Segment::decode(ObjectKey::Segment(position), bytes.clone()).ok()?;
+            let asked = segment.wants_drain.then_some(position)?;
+            let asked_in = headers().find(|it| it.vector.includes(asked))?.tide;
+            self.writes_up_to(headers().find(|it| it.drained >= asked_in)?.tide)
+        })
+    }
+
     /// Checks the operations of write `id`, which is stored as `write` at `at`, and has seen `past`.
     pub(super) fn check_waiting(
         &self,
@@ -89,18 +109,18 @@ impl Oracle {
             let is_overruled = op.change != Change::Delete && deletes.any(may_overrule)
                 || register_of(&op.change).and(winner).is_some_and(may_overrule)
                 || self.is_added_again(op, past, may_overrule);
-            // A write that the bucket has lost may have overruled it.
-            let is_any_forfeited = self.tally.forfeited > 0;
-            ensure!(is_overruled || is_any_forfeited, Saved, "write {id} has lost {op:?}");
+            let is_excused = is_overruled || self.has_forfeited_write_to(&op.row);
+            ensure!(is_excused, Saved, "write {id} has lost {op:?}");
         }
 
-        // Only the clocks tell a strong write what was saved before it began. And a write with a
-        // token takes an earlier timestamp in the token's log as covered.
+        // Only the clocks tell a strong write what was saved before it began. And with wrong clocks,
+        // a later delete may share its timestamp with the last write that a token covers.
         let needs_clocks = call.session.is_some() || call.pull == Pull::Strong;
         // A keyed write is not refused in doubt, so it sees the deletes that its drain has brought.
-        if sent.attempts.is_some() && (call.pull == Pull::Strong || sent.if_exists) {
-            return Ok(());
-        }
+        let may_drain = sent.attempts.is_some() && (call.pull == Pull::Strong || sent.if_exists);
+        let is_in_drain = |delete| {
+            may_drain && self.last_drain(at.position).is_some_and(|it| it.contains(delete))
+        };
         for op in write.ops.iter().filter(|op| op.change != Change::Delete) {
             for delete in self.events_of(&op.row, past).filter(|it| it.is_delete()) {
                 let is_later = self.sent[delete.id].asked.at > last + CLOCK_RESOLUTION;
@@ -109,7 +129,7 @@ impl Oracle {
                     && (!needs_clocks || self.clocks.were_always_right());
                 let other = delete.id;
                 ensure!(
-                    !(is_later && is_noticed),
+                    !(is_later && is_noticed) || is_in_drain(other),
                     Stamp,
                     "write {id} undoes the later delete {other}"
                 );

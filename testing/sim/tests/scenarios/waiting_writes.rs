@@ -157,6 +157,107 @@ fn a_remove_that_waits_takes_out_the_adds_that_its_token_covers_and_no_later_add
     });
 }
 
+/// The token's segment is swept while the write waits for its key's home.
+#[test]
+fn a_write_needs_no_segment_and_no_right_clock_to_know_what_its_token_covers() {
+    for skew_ms in [0, 800] {
+        run_scenario(short_timers(), async |world| {
+            all_ready(world).await?;
+            let [us_east, home, sydney] = regions(world);
+            sydney.skew_clock(skew_ms);
+            book(world, "deleted").await;
+            let mut client = world.client();
+            client.timeout = secs(10);
+            client.write(us_east, delete("other")).await.unwrap();
+            let write = world.keyed_write(&client, world.new_key(0, home.home()), older(), false);
+            home.pause();
+            let later = write_after(world, 300, us_east, delete("deleted"));
+            futures::join!(client.send(sydney, &write), later).0.result.unwrap();
+            home.resume();
+
+            assert_eq!(status(world, "deleted").await, None);
+            assert_eq!(status(world, "other").await.as_deref(), Some("older"));
+            assert_eq!(sydney.replica_status().unwrap().overruled_writes, 1);
+            Ok(())
+        });
+    }
+}
+
+/// The tides reach Sydney late and together, when the drain is long over.
+#[test]
+fn a_strong_write_sees_no_more_than_its_drain_brings_however_late_it_gets_the_tides() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [us_east, london, sydney] = regions(world);
+        book(world, "deleted").await;
+        let mut client = world.client();
+        client.write(london, set("first", "write")).await.unwrap();
+        (client.write_pull, client.timeout) = (Pull::Strong, secs(10));
+        let write = world.keyed_write(&client, world.new_key(0, sydney.home()), older(), false);
+        sydney.delay_answers(millis(1500), |it| matches!(it, Request::Get { .. }));
+        let later = async {
+            write_after(world, 900, us_east, newer()).await;
+            sydney.reconnect();
+        };
+        futures::join!(client.send(sydney, &write), later).0.result.unwrap();
+        assert_newer_has_won(world).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_strong_write_does_not_undo_what_is_written_while_a_slow_log_holds_up_its_drain() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [us_east, london, sydney] = regions(world);
+        book(world, "deleted").await;
+        london.pause();
+        let log = london.home().unwrap();
+        let is_probe = move |it: &Request| matches!(it, Request::Get { key: ObjectKey::Segment(at), .. } if at.log == log);
+        world.compactors.iter().for_each(|it| it.delay_answers(millis(1800), is_probe));
+        let mut client = world.client();
+        client.write_pull = Pull::Strong;
+        let write = world.keyed_write(&client, world.new_key(0, sydney.home()), older(), false);
+        let later = write_after(world, 1200, us_east, newer());
+        futures::join!(client.send(sydney, &write), later).0.result.unwrap();
+        world.compactors.iter().for_each(Node::reconnect);
+        london.resume();
+        assert_newer_has_won(world).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_remove_that_waits_does_not_take_out_a_later_add_in_the_log_that_its_token_names() {
+    let op = |change| Op { row: key("S1"), change };
+    let add = |member: &str| op(Change::Add { field: "tags".into(), member: member.into() });
+    let remove = |member: &str| op(Change::Remove { field: "tags".into(), member: member.into() });
+    for at in [0, 2] {
+        run_scenario(Plan::default(), async |world| {
+            all_ready(world).await?;
+            let [us_east, _, sydney] = regions(world);
+            world.compactors.iter().for_each(Node::pause);
+            sleep(millis(500)).await;
+            let mut client = world.client();
+            let again = (at == 0).then(|| add("again"));
+            client
+                .write(us_east, again.into_iter().chain([add("covered")]).collect())
+                .await
+                .unwrap();
+            let later = async {
+                write_after(world, 100, &world.replicas[at], vec![add("again")]).await;
+                world.compactors.iter().for_each(Node::resume);
+            };
+            let removes = ["again", "covered"].map(remove).into();
+            futures::join!(client.write(sydney, removes), later).0.unwrap();
+
+            let mut answer = client.read(us_east, vec![key("S1")], Pull::Strong).await.unwrap();
+            assert_eq!(answer.value.remove(0).expect("a member is left").sets["tags"], ["again"]);
+            Ok(())
+        });
+    }
+}
+
 /// Both deletes are in one tide, which has one timestamp for the two.
 #[test]
 fn a_write_that_waits_for_its_session_is_overruled_by_two_later_deletes() {

@@ -41,7 +41,8 @@ const STORED_OP_OVERHEAD: usize = 16;
 
 /// What became of a stamped write. If the sender is dropped instead, the outcome is unknown.
 pub(crate) enum WriteOutcome {
-    Saved,
+    /// With the highest timestamp in its segment.
+    Saved(Timestamp),
     Refused,
 }
 
@@ -100,7 +101,7 @@ struct OwnSegment {
 }
 
 impl OwnSegment {
-    fn complete(&mut self, outcome: fn() -> WriteOutcome) {
+    fn complete(&mut self, outcome: impl Fn() -> WriteOutcome) {
         for waiter in self.waiters.drain(..) {
             waiter.send(outcome()).ok();
         }
@@ -126,8 +127,8 @@ pub(crate) struct OwnLog {
     covered: Seq,
     /// The last segment that is known to be in the bucket, with all before it.
     saved: Seq,
-    /// The last saved segment that had any writes.
-    last_with_writes: Seq,
+    /// The last saved segment that had any writes, and its highest timestamp.
+    last_with_writes: (Seq, Timestamp),
     overlay: Overlay,
     written: WrittenRows,
     /// The writes before `oldest` that a delete may still overrule.
@@ -152,7 +153,7 @@ impl OwnLog {
             is_awaited: false,
             covered: 0,
             saved: 0,
-            last_with_writes: 0,
+            last_with_writes: (0, 0),
             overlay: Overlay::default(),
             written: WrittenRows::default(),
             summary: Summary::default(),
@@ -292,9 +293,9 @@ impl OwnLog {
         for seq in self.saved + 1..=upto {
             self.saved = seq;
             let segment = self.segment_mut(seq);
-            segment.complete(|| WriteOutcome::Saved);
-            if !segment.writes.is_empty() {
-                self.last_with_writes = seq;
+            if let Some(end) = segment.writes.last().map(|write| write.timestamp) {
+                segment.complete(|| WriteOutcome::Saved(end));
+                self.last_with_writes = (seq, end);
             }
         }
     }
@@ -385,10 +386,10 @@ impl OwnLog {
         self.oldest += 1;
     }
 
-    /// The last segment that reads show on top of the tides, if any.
-    pub fn shown(&self) -> Option<Position> {
-        let seq = self.last_with_writes;
-        (seq > self.covered).then_some(Position { log: self.id, seq })
+    /// The last segment that reads show on top of the tides, if any, and its highest timestamp.
+    pub fn shown(&self) -> Option<(Position, Timestamp)> {
+        let (seq, end) = self.last_with_writes;
+        (seq > self.covered).then_some((Position { log: self.id, seq }, end))
     }
 
     /// What reads show of the row `key` on top of `tide`, the last tide applied.

@@ -37,10 +37,11 @@ use tidemark_crdt::{Batch, Decision, GATHERER_LOG, Op, Position, Receipt, Row, T
 use self::receipt::ReceiptLookup;
 use self::request_hash::request_hash;
 use self::step::Step;
-use super::{OvertakenCheck, Saved, WriteRequest, drain_before_write, when_writable};
+use super::{Saved, WriteRequest, drain_before_write, when_writable};
+use crate::drain::ask_for_drain;
 use crate::shared::Shared;
-use crate::state::State;
-use crate::{Arrival, Error, Outcome, Replica, RequestOptions, WriteError};
+use crate::state::{Drained, State};
+use crate::{Arrival, Error, Outcome, Pull, Replica, RequestOptions, WriteError};
 
 /// The answer to one attempt of a keyed write.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -86,8 +87,7 @@ impl Replica {
             needs_receipt: key.home().is_none(),
             looked_up: None,
             cutoff_tide: None,
-            drained_by: None,
-            overtaken: OvertakenCheck::with_key(),
+            drained: None,
         };
         let answer = attempt.serve(&request).await;
         answer.unwrap_or_else(|failure| KeyedAnswer { result: Err(failure), replayed: false })
@@ -108,9 +108,8 @@ struct KeyedAttempt<'a> {
     looked_up: Option<(Arc<Row>, TideNo)>,
     /// A tide whose clock has ended the key's fast path.
     cutoff_tide: Option<TideNo>,
-    /// A tide by which every write that was saved before this attempt arrived had come.
-    drained_by: Option<TideNo>,
-    overtaken: OvertakenCheck,
+    /// A drain that began after this attempt had arrived.
+    drained: Option<Drained>,
 }
 
 impl KeyedAttempt<'_> {
@@ -124,6 +123,9 @@ impl KeyedAttempt<'_> {
             .require_feature(Features::KEYED_WRITES, deadline)
             .await
             .map_err(WriteError::refused)?;
+        // A strong write must see all that its drain brings, so it asks before any other wait.
+        let is_strong = request.options.pull == Pull::Strong;
+        let asked = is_strong.then(|| ask_for_drain(shared)).flatten();
         let (receipt, replayed) = loop {
             match self.next_step(request).await.map_err(|error| self.failure(error))? {
                 Step::Fast(stamped, receipt) => {
@@ -149,10 +151,9 @@ impl KeyedAttempt<'_> {
                 }
                 Step::Found(receipt) => break (receipt, true),
                 Step::LookUp => self.needs_receipt = true,
-                Step::FetchSegments => self.overtaken.fetch_segments(shared, deadline).await,
                 Step::Drain => {
-                    let drained = drain_before_write(shared, request).await;
-                    self.drained_by = Some(drained.map_err(WriteError::refused)?);
+                    let drained = drain_before_write(shared, request, asked).await;
+                    self.drained = Some(drained.map_err(WriteError::refused)?);
                 }
                 Step::Wait(tide) => {
                     shared.next_tide(tide, deadline).await.ok_or_else(|| self.timed_out())?;

@@ -10,8 +10,8 @@ use tokio::time::Instant;
 
 use super::KeyedAttempt;
 use super::receipt::ReceiptLookup;
-use crate::state::{Stamped, State};
-use crate::write::{WriteRequest, stamp};
+use crate::state::{Overtaken, Stamped, State};
+use crate::write::{WriteRequest, check_overtaken, report_overruled, stamp};
 use crate::{Error, Pull};
 
 /// A home keeps a key in memory until its fast path ends, so it takes none from further ahead.
@@ -30,8 +30,6 @@ pub(super) enum Step {
     Found(Receipt),
     /// The receipt's row must be fetched first.
     LookUp,
-    /// The segments that the session names must be fetched first.
-    FetchSegments,
     /// The attempt must first see every write that is saved.
     Drain,
     /// Nothing can be done until a tide after this one.
@@ -56,7 +54,7 @@ impl KeyedAttempt<'_> {
             Pull::Recent => missing.is_some(),
             Pull::None => false,
         };
-        let drain = (wants_drain && self.drained_by.is_none()).then_some(Step::Drain);
+        let drain = (wants_drain && self.drained.is_none()).then_some(Step::Drain);
         if is_fast {
             if let Some((position, receipt)) = state.recent_keys().in_own_log(key) {
                 return Ok(Step::InOwnLog(position, receipt));
@@ -87,10 +85,10 @@ impl KeyedAttempt<'_> {
         // after this refusal.
         let index_of = |row: &RowKey| self.ops.iter().position(|op| op.row == *row);
         let refusal = missing.and_then(index_of).map(|index| Decision::NoSuchRow(index as u64));
-        let mut ops = Vec::new();
+        let (mut ops, mut overtaken) = (Vec::new(), Overtaken::default());
         if refusal.is_none() {
-            let overtaken = self.overtaken.run(state, request, self.drained_by, &self.ops)?;
-            let Some(overtaken) = overtaken else { return Ok(Step::FetchSegments) };
+            // In doubt the write sees the delete. A refusal would bind only this attempt.
+            overtaken = check_overtaken(state, request, self.drained, &self.ops)?;
             // A proposal's answer may yet be another attempt's, which names one of these rows.
             ops = if is_fast { std::mem::take(&mut self.ops) } else { self.ops.clone() };
             overtaken.remove_from(&mut ops);
@@ -107,6 +105,7 @@ impl KeyedAttempt<'_> {
             is_proposal: !is_fast,
             receipt: Some((key.receipt_row().clone(), receipt_at(dot))),
         })?;
+        report_overruled(state, &overtaken);
         if !is_fast {
             return Ok(Step::Proposed(stamped.dot));
         }
