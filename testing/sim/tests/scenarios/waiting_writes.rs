@@ -258,6 +258,31 @@ fn a_remove_that_waits_does_not_take_out_a_later_add_in_the_log_that_its_token_n
     }
 }
 
+/// Every machine's clock is slow, so the database's clock does not make up the outage.
+#[test]
+fn a_resent_write_is_not_called_misdated_if_the_store_has_reached_its_time() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [_, london, sydney] = regions(world);
+        world.nodes().for_each(|node| node.skew_clock(-120_000));
+        world.nodes().for_each(|node| node.cut_off(Cut::BLACK_HOLE));
+        sleep(secs(50)).await;
+        world.nodes().for_each(Node::reconnect);
+        all_ready(world).await?;
+        let behind_s = (world.true_time_ms() - world.newest_tide().clock_ms) as i64 / 1000;
+        assert!(behind_s > 35, "the clock is only {behind_s} s behind");
+
+        let mut client = world.client();
+        client.timeout = secs(10);
+        let key = world.new_key(-behind_s, london.home());
+        let write = world.keyed_write(&client, key, set("S1", "booked"), false);
+        london.pause();
+        client.send(sydney, &write).await.result.unwrap();
+        london.resume();
+        Ok(())
+    });
+}
+
 /// Both deletes are in one tide, which has one timestamp for the two.
 #[test]
 fn a_write_that_waits_for_its_session_is_overruled_by_two_later_deletes() {

@@ -140,7 +140,10 @@ impl KeyedAttempt<'_> {
             true => MAX_FAST_PATH_AHEAD_MS,
             false => MAX_UNKNOWN_HOME_WAIT_MS,
         };
-        let wait_ms = self.key.fast_until_ms().saturating_sub(self.now_ms(header));
+        // After an outage, slow wall clocks keep the database's behind. The store's alone is enough
+        // here, since waiting is always safe.
+        let now_ms = self.now_ms(header).max(*self.shared.bucket.store_time_ms().start());
+        let wait_ms = self.key.fast_until_ms().saturating_sub(now_ms);
         if wait_ms > limit_ms { Err(future_key_error()) } else { Ok(()) }
     }
 
