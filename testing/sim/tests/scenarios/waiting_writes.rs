@@ -216,7 +216,7 @@ fn a_strong_write_does_not_undo_what_is_written_while_a_slow_log_holds_up_its_dr
         let is_probe = move |it: &Request| matches!(it, Request::Get { key: ObjectKey::Segment(at), .. } if at.log == log);
         world.compactors.iter().for_each(|it| it.delay_answers(millis(1800), is_probe));
         let mut client = world.client();
-        client.write_pull = Pull::Strong;
+        (client.write_pull, client.timeout) = (Pull::Strong, secs(10));
         let write = world.keyed_write(&client, world.new_key(0, sydney.home()), older(), false);
         let later = write_after(world, 1200, us_east, newer());
         futures::join!(client.send(sydney, &write), later).0.result.unwrap();
