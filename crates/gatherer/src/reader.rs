@@ -6,17 +6,24 @@ use std::time::Duration;
 
 use tidemark_bucket::format::{Seal, Segment, TideHeader};
 use tidemark_bucket::log::{
-    Found, FreeSegmentSlot, Log, Tail, TroubleReport, examine_segment_slot,
+    Found, FreeSegmentSlot, Log, PrefetchBudget, Tail, TroubleReport, examine_segment_slot,
 };
 use tidemark_bucket::{Bucket, Error, ObjectKey, Task};
 use tidemark_crdt::{LogId, Op, Position, Seq, TideNo};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep};
 
-/// A reader buffers this many segments that are not in a tide yet. This is its backpressure when
-/// tides cannot be stored.
-const MAX_BUFFERED_SEGMENTS: usize = 32;
-/// Reading also stops when the large segments of all logs have this many bytes of operations.
+/// A reader buffers this many segments that are not in a tide yet, whatever the other readers hold.
+/// Beyond that, its segments count as large.
+const RESERVED_SEGMENTS: usize = 32;
+/// A tide takes at most this many segments of one log.
+const MAX_BUFFERED_SEGMENTS: usize = 1024;
+/// A segment that counts as large counts as at least this many bytes.
+const MIN_SEGMENT_MEMORY: usize = 4 << 10;
+/// The memory for the prefetched segments of all logs.
+const PREFETCH_MEMORY: usize = 32 << 20;
+/// Reading stops when the large segments of all logs have this many bytes of operations. This is
+/// the backpressure when tides cannot be stored.
 const MAX_BUFFERED_BYTES: usize = 64 << 20;
 /// A segment of up to this size is not counted, so that it never waits behind large ones.
 const SMALL_SEGMENT: usize = 32 << 10;
@@ -102,6 +109,7 @@ pub(crate) struct Readers {
     sealing: Arc<Semaphore>,
     /// One permit for each byte of [`MAX_BUFFERED_BYTES`].
     memory: Arc<Semaphore>,
+    prefetch_budget: Arc<PrefetchBudget>,
 }
 
 impl Readers {
@@ -115,6 +123,7 @@ impl Readers {
             probe_limit: MIN_PROBE_LIMIT,
             sealing: Arc::new(Semaphore::new(SEAL_CONCURRENCY)),
             memory: Arc::new(Semaphore::new(MAX_BUFFERED_BYTES)),
+            prefetch_budget: PrefetchBudget::new(PREFETCH_MEMORY),
         };
         header.vector.logs.iter().for_each(|(&log, &included)| readers.add(log, included));
         readers
@@ -125,10 +134,12 @@ impl Readers {
         let (sender, events) = mpsc::channel(MAX_BUFFERED_SEGMENTS);
         let (commands, receiver) = watch::channel(ReaderCommand::default());
         let trouble = TroubleReport::default();
-        let tail = Tail::new(self.bucket.clone(), Log::Replica(log), included + 1, MAX_WINDOW)
-            .with_permits(self.permits.clone())
-            .reporting_to(trouble.clone())
-            .with_slow_start(INITIAL_WINDOW);
+        let budget = self.prefetch_budget.clone();
+        let tail =
+            Tail::new(self.bucket.clone(), Log::Replica(log), included + 1, MAX_WINDOW, budget)
+                .with_permits(self.permits.clone())
+                .reporting_to(trouble.clone())
+                .with_slow_start(INITIAL_WINDOW);
         let (bucket, last_cut) = (self.bucket.clone(), self.last_cut.subscribe());
         let (sealing, memory) = (self.sealing.clone(), self.memory.clone());
         let reader =
@@ -212,7 +223,8 @@ impl ReaderTask {
                 Found::Entry(segment, _) => {
                     let arrived = Instant::now();
                     let event = ReaderEvent::Segment(segment, self.tail.head() - 1, arrived);
-                    let memory = self.reserve(event.size()).await;
+                    let buffered = MAX_BUFFERED_SEGMENTS - events.capacity();
+                    let memory = self.reserve(event.size(), buffered).await;
                     events.send((event, memory)).await.ok()?;
                     if arrived.elapsed() > LONG_WAIT {
                         self.trouble.clear();
@@ -252,13 +264,15 @@ impl ReaderTask {
     }
 
     /// Waits for room for a segment of `size` bytes, and expects the next ones to be as large.
-    async fn reserve(&mut self, size: usize) -> Option<OwnedSemaphorePermit> {
+    /// The log has `buffered` segments before it.
+    async fn reserve(&mut self, size: usize, buffered: usize) -> Option<OwnedSemaphorePermit> {
         self.tail
             .set_max_window((MAX_WINDOW_BYTES / size.max(1)).clamp(2, MAX_WINDOW as usize) as u64);
-        if size <= SMALL_SEGMENT {
+        if size <= SMALL_SEGMENT && buffered < RESERVED_SEGMENTS {
             return None;
         }
-        self.memory.clone().acquire_many_owned(size.min(MAX_BUFFERED_BYTES) as u32).await.ok()
+        let size = size.clamp(MIN_SEGMENT_MEMORY, MAX_BUFFERED_BYTES);
+        self.memory.clone().acquire_many_owned(size as u32).await.ok()
     }
 
     /// Tries to seal the first free slot. Returns that slot instead if the bucket has lost its

@@ -83,6 +83,9 @@ pub(crate) struct Budget {
     pub indexes: usize,
     /// Whole tides, compressed.
     pub tides: usize,
+    /// Tides that were fetched to catch up, or to be folded while no compactor runs. This is part
+    /// of the headroom at all other times.
+    pub backlog: usize,
     /// Decompressed blocks.
     pub blocks: usize,
     /// Lists of the keys in recent tides. Only scans make any.
@@ -102,6 +105,7 @@ impl Budget {
         Self {
             indexes: percent(30),
             tides: percent(22),
+            backlog: percent(12),
             blocks: percent(16),
             key_lists: percent(5),
             rows: percent(10),

@@ -197,6 +197,11 @@ impl Bucket {
         !self.shared.lacks_pool.load(Ordering::Relaxed)
     }
 
+    /// How many connections the process may have for the log that the slot `key` is in.
+    pub(crate) fn connections_for(&self, key: ObjectKey) -> usize {
+        if self.shared.is_http { pool::connections_for(key) } else { usize::MAX }
+    }
+
     /// When a read was last answered, if only with "no such object".
     pub fn last_read(&self) -> Option<Instant> {
         self.shared.sender.monitor().last_read()
@@ -302,6 +307,16 @@ impl Bucket {
         self.fetch(key, GetOptions::default()).await.map(Fetched::found)
     }
 
+    /// A whole object, unless `accepts` rejects its size. Its body is then not downloaded.
+    pub(crate) async fn get_if(
+        &self,
+        key: ObjectKey,
+        accepts: impl Fn(u64) -> bool,
+    ) -> Result<Option<Bytes>> {
+        let fetched = self.fetch_if(key, GetOptions::default(), accepts).await?;
+        Ok(fetched.found().map(|got| got.value))
+    }
+
     /// The size of an object.
     pub async fn head(&self, key: ObjectKey) -> Result<Option<u64>> {
         let path = self.path(key).await?;
@@ -346,6 +361,15 @@ impl Bucket {
     }
 
     async fn fetch(&self, key: ObjectKey, options: GetOptions) -> Result<Fetched> {
+        self.fetch_if(key, options, |_| true).await
+    }
+
+    async fn fetch_if(
+        &self,
+        key: ObjectKey,
+        options: GetOptions,
+        accepts: impl Fn(u64) -> bool,
+    ) -> Result<Fetched> {
         let path = self.path(key).await?;
         let attempt = || async {
             match self.shared.store.get_opts(&path, options.clone()).await {
@@ -362,6 +386,7 @@ impl Bucket {
             let answer = self.read_patiently(ask).await?;
             self.require_date()?;
             match answer {
+                Ok(answer) if !accepts(answer.meta.size) => Ok(Ok(Fetched::Rejected)),
                 Ok(answer) => Ok(self.download(class, answer, ask).await),
                 Err(nothing) => Ok::<_, Error>(Ok(nothing)),
             }
@@ -468,13 +493,14 @@ enum Fetched {
     Found(Versioned<Bytes>),
     Missing,
     Unchanged,
+    Rejected,
 }
 
 impl Fetched {
     fn found(self) -> Option<Versioned<Bytes>> {
         match self {
             Self::Found(found) => Some(found),
-            Self::Missing | Self::Unchanged => None,
+            Self::Missing | Self::Unchanged | Self::Rejected => None,
         }
     }
 }

@@ -114,6 +114,15 @@ pub enum Role {
 }
 
 impl TideHeader {
+    /// How many takeovers lie between `tide` and this one. The lineage lists only the latest, and
+    /// if it has no earlier one, there may have been many more.
+    pub fn takeovers_since(&self, tide: TideNo) -> u64 {
+        match self.lineage.iter().filter(|end| end.tide >= tide).count() {
+            MAX_LINEAGE => 4 * MAX_LINEAGE as u64,
+            listed => listed as u64,
+        }
+    }
+
     /// The header of a new database. Tide 1 is never stored. It stands for the imported data, so
     /// every write has seen that data. `term` has no gatherer, so the first standby takes over.
     pub fn first(term: Nonce) -> Self {

@@ -18,6 +18,7 @@ mod cut_time;
 mod delay;
 mod evidence;
 mod holes;
+mod prefetch;
 mod rollback;
 mod schedule;
 mod seal;
@@ -34,6 +35,7 @@ pub use self::copies::{
 };
 pub use self::evidence::{Witness, last_stored};
 pub use self::holes::{FreeSegmentSlot, FreeSlot, examine_free_slot, examine_segment_slot};
+pub use self::prefetch::PrefetchBudget;
 pub use self::rollback::check_reachable;
 pub use self::seal::{delete_seals, is_exactly_seal, may_be_seal, seal_term};
 pub use self::tail::{Found, Log, Tail, read_slot};

@@ -176,6 +176,10 @@ impl Schedule {
         Some(self.expected_send(self.head)? + self.delay.median()?.start())
     }
 
+    pub fn max_window(&self) -> u64 {
+        self.max_window
+    }
+
     pub fn set_max_window(&mut self, slots: u64) {
         (self.max_window, self.window) = (slots, self.window.min(slots));
     }

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::TroubleReport;
 use super::delay::Ms;
+use super::prefetch::{PrefetchBudget, Prefetched, Prefetcher};
 use super::schedule::{Probe, Schedule};
 use crate::error::twice_if_corrupt;
 use crate::format::{Entry, Seal, Slot};
@@ -70,6 +71,7 @@ pub struct Tail<T> {
     /// The time from which the schedule's milliseconds are counted.
     origin: Instant,
     schedule: Schedule,
+    prefetcher: Prefetcher,
     requests: FuturesUnordered<BoxFuture<'static, (Ms, Answer<T>)>>,
     /// The slots that were fetched and have not been delivered.
     fetched: BTreeMap<u64, Slot<T>>,
@@ -82,9 +84,17 @@ pub struct Tail<T> {
 }
 
 impl<T: Entry> Tail<T> {
-    /// Starts at slot `head`. To catch up, it asks for as many as `max_window` slots at once.
-    pub fn new(bucket: Bucket, log: Log, head: u64, max_window: u64) -> Self {
+    /// Starts at slot `head`. It asks for as many as `max_window` slots at once. If it finds a long
+    /// backlog, it also prefetches within `budget`.
+    pub fn new(
+        bucket: Bucket,
+        log: Log,
+        head: u64,
+        max_window: u64,
+        budget: Arc<PrefetchBudget>,
+    ) -> Self {
         Self {
+            prefetcher: Prefetcher::new(bucket.clone(), log, budget),
             bucket,
             log,
             permits: None,
@@ -113,7 +123,8 @@ impl<T: Entry> Tail<T> {
     }
 
     /// Begins by asking for as many slots at once as `earlier` does, instead of one.
-    pub fn with_window_of(self, earlier: &Self) -> Self {
+    pub fn with_window_of(mut self, earlier: &Self) -> Self {
+        self.prefetcher.continue_from(&earlier.prefetcher);
         Self { schedule: self.schedule.with_window_of(&earlier.schedule), ..self }
     }
 
@@ -130,6 +141,11 @@ impl<T: Entry> Tail<T> {
     /// The first slot not yet returned.
     pub fn head(&self) -> u64 {
         self.schedule.head()
+    }
+
+    /// The most entries of this `size` that the tail can read in one round trip.
+    pub(super) fn entries_per_round_trip(&self, size: u64) -> u64 {
+        self.schedule.max_window() + self.prefetcher.max_window(size)
     }
 
     /// When the probe that found the last entry was sent. A [`Found::Nothing`] may be older, since
@@ -151,7 +167,7 @@ impl<T: Entry> Tail<T> {
     pub(super) fn probe_ahead(&mut self) {
         let now = self.now();
         for probe in self.schedule.probe_ahead(now) {
-            self.requests.push(request(&self.bucket, self.log, &self.permits, probe, now));
+            self.requests.push(request(&self.bucket, self.log, &self.permits, probe, now, None));
         }
     }
 
@@ -174,6 +190,7 @@ impl<T: Entry> Tail<T> {
     pub fn skip_to(&mut self, head: u64) {
         self.requests.clear();
         self.fetched.clear();
+        self.prefetcher.clear();
         self.schedule.skip_to(head);
     }
 
@@ -195,6 +212,10 @@ impl<T: Entry> Tail<T> {
             let (sent, answer) = tokio::select! {
                 biased;
                 Some(answer) = self.requests.next() => answer,
+                Some(filled) = OptionFuture::from(self.prefetcher.search.as_mut()) => {
+                    self.prefetcher.on_search_done(filled);
+                    continue;
+                }
                 () = sleep_until(wake) => continue,
             };
             if let Some(corrupt) = self.on_answer(sent, answer) {
@@ -248,9 +269,13 @@ impl<T: Entry> Tail<T> {
         let floor =
             if self.schedule.is_throttled { self.throttled_interval() } else { Duration::ZERO };
         self.schedule.min_interval = self.quiet_interval.max(floor).as_secs_f64() * 1000.0;
-        let sent = self.now();
+        let (sent, head) = (self.now(), self.head());
         let wake = self.schedule.poll(sent, |probe| {
-            let request = request(&self.bucket, self.log, &self.permits, probe, sent);
+            let prefetched = match probe {
+                Probe::Fetch(slot) => self.prefetcher.take(slot, head),
+                _ => None,
+            };
+            let request = request(&self.bucket, self.log, &self.permits, probe, sent, prefetched);
             self.requests.push(match self.trouble.clone() {
                 Some(trouble) => {
                     let bucket = self.bucket.clone();
@@ -259,6 +284,7 @@ impl<T: Entry> Tail<T> {
                 None => request,
             });
         });
+        self.prefetcher.send_due(head, self.schedule.max_window());
         let wait = wake.map_or(Ms::INFINITY, |wake| wake - sent).clamp(0.001, 1000.0);
         Instant::now() + Duration::from_secs_f64(wait / 1000.0)
     }
@@ -274,6 +300,7 @@ impl<T: Entry> Tail<T> {
             Answer::Fetched { slot, .. } if slot < self.head() => {}
             Answer::Fetched { slot, result: Ok(held) } => {
                 self.record_presence(Probe::Fetch(slot), sent, held.is_some());
+                self.prefetcher.on_answer(slot, held.is_some());
                 self.fetched.extend(held.map(|held| (slot, held)));
             }
             Answer::Fetched { slot, result: Err(error @ Error::Corrupt { key, .. }) }
@@ -336,9 +363,15 @@ fn request<T: Entry>(
     permits: &Option<Arc<Semaphore>>,
     probe: Probe,
     sent: Ms,
+    prefetched: Option<Prefetched>,
 ) -> BoxFuture<'static, (Ms, Answer<T>)> {
     let (bucket, permits) = (bucket.clone(), permits.clone());
     let request = async move {
+        if let Some((bytes, _memory)) = OptionFuture::from(prefetched).await.flatten()
+            && let Ok(held) = Slot::decode(log.slot(probe.slot()), bytes)
+        {
+            return (sent, Answer::Fetched { slot: probe.slot(), result: Ok(Some(held)) });
+        }
         let _permit = OptionFuture::from(permits.map(Semaphore::acquire_owned)).await;
         let answer = match probe {
             Probe::Fetch(slot) => {

@@ -26,7 +26,7 @@ use tokio::time::Instant;
 use super::cut_time::CutTimeBound;
 use super::holes::{check_same_chain, examine_damaged_slot};
 use super::seal::{check_not_fenced, check_seal_unchanged};
-use super::{Found, FreeSlot, Log, Tail, examine_free_slot, read_slot};
+use super::{Found, FreeSlot, Log, PrefetchBudget, Tail, examine_free_slot, read_slot};
 use crate::format::{Manifest, Seal, SendTiming, Tide, TideHeader, TideId, invariants};
 use crate::timing::{
     MAX_FRESH_AGE, MAX_PROBE_INTERVAL, MIN_TIDE_RETENTION, TRUST_404_FOR, VERIFY_404_AFTER,
@@ -42,7 +42,8 @@ const WINDOW_MS: u64 = 1000;
 /// A reader that is behind may also fill its window up to this many bytes. While no compactor is
 /// alive, there may be thousands of small tides to read.
 const REPLAY_WINDOW_BYTES: u64 = 512 << 10;
-/// The manifest is read at least this often, to notice a bucket that was replaced or rolled back.
+/// The manifest is read at least this often, to notice a bucket that was replaced or rolled back,
+/// or a snapshot that is far ahead.
 const MANIFEST_CHECK_INTERVAL: Duration = Duration::from_secs(6);
 /// A check does not start sooner than this after the start of the previous one.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -54,6 +55,11 @@ const MIN_PROBE_AHEAD_INTERVAL: Duration = Duration::from_millis(290);
 const LATE_TIDES: u64 = 4;
 /// While no tide comes, the search for a lost seal starts again this often.
 const FENCE_CHECK_INTERVAL: Duration = Duration::from_secs(4);
+
+/// After each seal, a reader needs about this many round trips to find the next term's backlog.
+const ROUND_TRIPS_PER_TAKEOVER: u64 = 3;
+/// Fewer takeovers are no reason for a resync.
+const MIN_SKIPPED_TAKEOVERS: u64 = 4;
 
 /// What a [`TideReader`] returns.
 pub enum Step {
@@ -87,13 +93,16 @@ pub struct Progress {
     pub sealed_term: Option<Nonce>,
 }
 
-/// When a [`TideReader`] that is behind should resync although its next tides are still there.
+/// How a [`TideReader`] that is behind catches up. It may resync although its next tides are still
+/// there.
 #[derive(Clone, Copy, Debug)]
 pub struct CatchUp {
-    /// The reader considers a resync if it is further behind than this.
+    /// The reader resyncs only if the round trips that this saves would take longer than this.
     pub max_replay: Duration,
-    /// The reader resyncs only if that skips more than this many tides.
+    /// A resync must also skip more than this many tides, or several takeovers.
     pub min_skipped_tides: u64,
+    /// The bytes of memory for prefetched tides.
+    pub memory: usize,
 }
 
 /// The result of checking the reader's position against the bucket and its manifest.
@@ -150,6 +159,7 @@ pub struct TideReader {
     /// began.
     fence_check: Option<(Instant, Task<()>)>,
     catch_up: CatchUp,
+    prefetch_budget: Arc<PrefetchBudget>,
 }
 
 impl TideReader {
@@ -158,15 +168,16 @@ impl TideReader {
         Self::catching_up(
             bucket,
             header,
-            CatchUp { max_replay: Duration::MAX, min_skipped_tides: 0 },
+            CatchUp { max_replay: Duration::MAX, min_skipped_tides: 0, memory: 0 },
         )
     }
 
     /// Starts after the tide with `header`.
     pub fn catching_up(bucket: Bucket, header: Arc<TideHeader>, catch_up: CatchUp) -> Self {
-        let term = header.term;
+        let (term, prefetch_budget) = (header.term, PrefetchBudget::new(catch_up.memory));
         Self {
-            tail: Self::tail(&bucket, term, header.tide + 1),
+            tail: tail(&bucket, term, header.tide + 1, &prefetch_budget),
+            prefetch_budget,
             bucket,
             progress: watch::Sender::new(Progress {
                 header,
@@ -195,10 +206,6 @@ impl TideReader {
     /// Sends extra probes where they are needed to keep the age within [`MAX_FRESH_AGE`].
     pub fn keeping_fresh(self) -> Self {
         Self { next_probe_ahead: Some(Instant::now()), ..self }
-    }
-
-    fn tail(bucket: &Bucket, term: Nonce, head: TideNo) -> Tail<Tide> {
-        Tail::new(bucket.clone(), Log::Term(term), head, *WINDOW_LIMITS.start())
     }
 
     /// Subscribes to the reader's progress.
@@ -265,6 +272,24 @@ impl TideReader {
         to_keep_up.max(to_catch_up).clamp(*WINDOW_LIMITS.start(), *WINDOW_LIMITS.end())
     }
 
+    /// Whether the known snapshot is so far beyond the tide `last` that the reader should resync.
+    /// Tide numbers tell that, whatever the clocks say and however often the gatherer has changed.
+    fn is_resync_quicker(&self, last: &Tide) -> bool {
+        let Some((manifest, _)) = self.bucket.known_manifest() else { return false };
+        let (snapshot, CatchUp { max_replay, min_skipped_tides, .. }) =
+            (&manifest.header, self.catch_up);
+        let tides = snapshot.tide.saturating_sub(last.header.tide);
+        let takeovers = snapshot.takeovers_since(last.header.tide);
+        if tides <= min_skipped_tides && takeovers < MIN_SKIPPED_TAKEOVERS {
+            return false;
+        }
+        let size = last.rows.as_ref().map_or(0, |rows| rows.object().len() as u64);
+        let round_trips = tides.div_ceil(self.tail.entries_per_round_trip(size))
+            + ROUND_TRIPS_PER_TAKEOVER * takeovers;
+        (self.is_behind() || self.verified_at.is_none())
+            && self.bucket.min_rtt().mul_f64(round_trips as f64) >= max_replay
+    }
+
     fn on_found(&mut self, found: Found<Tide>) -> Option<Step> {
         match &found {
             Found::Entry(tide, _) => {
@@ -299,15 +324,15 @@ impl TideReader {
                     self.progress.send_modify(|progress| progress.offer = Some(logs.clone()));
                 }
                 self.tail.set_max_window(self.max_window(&tide));
-                if newest_until.is_some_and(|until| until.elapsed() > self.catch_up.max_replay) {
-                    let min_useful_tide = tide.header.tide + self.catch_up.min_skipped_tides;
-                    self.start_check(check_snapshot_beyond(self.bucket.clone(), min_useful_tide));
+                if self.is_resync_quicker(&tide) {
+                    self.start_check(check_snapshot_beyond(self.bucket.clone(), tide.header.tide));
                 }
                 Some(Step::Tide(tide))
             }
             // A false seal leads to a term that has no tides. The 404 there then leads to a resync.
             Found::Seal(seal) => {
-                let next = Self::tail(&self.bucket, seal.successor, self.tail.head());
+                let next =
+                    tail(&self.bucket, seal.successor, self.tail.head(), &self.prefetch_budget);
                 self.tail = match self.is_behind() {
                     true => next.with_window_of(&self.tail),
                     false => next.with_window(1 + self.tides_in_round_trip()),
@@ -392,7 +417,7 @@ impl TideReader {
     /// Halts the process, and returns `None`, if the snapshot is in another chain than `header`.
     fn check_history(&mut self, header: &TideHeader) -> Option<()> {
         let Some((manifest, read_at)) = self.bucket.known_manifest() else { return Some(()) };
-        if read_at.elapsed() > MANIFEST_CHECK_INTERVAL && self.verified_at.is_some() {
+        if read_at.elapsed() > MANIFEST_CHECK_INTERVAL {
             let bucket = self.bucket.clone();
             self.start_check(async move {
                 bucket.manifest().await.map(|_| ManifestCheck::Inconclusive)
@@ -513,7 +538,8 @@ impl TideReader {
                 if header.term == self.progress.borrow().term && self.verified_at.is_some() {
                     self.tail.skip_to(header.tide + 1);
                 } else {
-                    self.tail = Self::tail(&self.bucket, header.term, header.tide + 1);
+                    self.tail =
+                        tail(&self.bucket, header.term, header.tide + 1, &self.prefetch_budget);
                 }
                 self.move_to(header, SendTiming::default(), None);
                 Some(Step::Resync(manifest))
@@ -539,6 +565,10 @@ impl TideReader {
                 Progress { header, term, send_timing, current_at, silence, offer, sealed_term };
         });
     }
+}
+
+fn tail(bucket: &Bucket, term: Nonce, head: TideNo, budget: &Arc<PrefetchBudget>) -> Tail<Tide> {
+    Tail::new(bucket.clone(), Log::Term(term), head, *WINDOW_LIMITS.start(), budget.clone())
 }
 
 /// Finds out why the next slot of a reader that is `at` some tide was free at `free_at`.

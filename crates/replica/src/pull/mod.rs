@@ -31,12 +31,11 @@ const BYTES_PER_STEP: usize = 1 << 20;
 /// A reader of the tides after the last one applied.
 pub(crate) fn tide_reader(shared: &Shared) -> TideReader {
     // A resync discards the caches, or the whole local snapshot.
-    let catch_up = match shared.config.hold {
-        Hold::Hot => CatchUp { min_skipped_tides: 128, max_replay: Duration::from_secs(10) },
-        Hold::Auto | Hold::All => {
-            CatchUp { min_skipped_tides: 512, max_replay: Duration::from_secs(60) }
-        }
+    let (min_skipped_tides, max_replay) = match shared.config.hold {
+        Hold::Hot => (128, Duration::ZERO),
+        Hold::Auto | Hold::All => (512, Duration::from_secs(3)),
     };
+    let catch_up = CatchUp { min_skipped_tides, max_replay, memory: shared.budget.backlog };
     TideReader::catching_up(shared.bucket.clone(), shared.lock().header().clone(), catch_up)
         .keeping_fresh()
 }

@@ -22,12 +22,16 @@ pub fn open_file_limit() -> usize {
 
 /// How many more connections `class` may open, in a process whose limit is `files`.
 pub fn available(class: PoolClass, files: usize) -> usize {
-    let share = match class {
+    share(class, files).saturating_sub(OPEN[class as usize].load(Ordering::Relaxed))
+}
+
+/// How many connections `class` may have, in a process whose limit is `files`.
+pub fn share(class: PoolClass, files: usize) -> usize {
+    match class {
         PoolClass::Tide => files / 16,
         PoolClass::Segment => files / 8 + files.saturating_sub(LOW_LIMIT) / 4,
         PoolClass::Other => files / 4,
-    };
-    share.saturating_sub(OPEN[class as usize].load(Ordering::Relaxed))
+    }
 }
 
 /// Counts one connection for as long as it exists.

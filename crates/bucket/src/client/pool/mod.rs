@@ -63,7 +63,7 @@ use self::dial::Dialer;
 use self::host::HostPool;
 use self::standard::Standard;
 use super::credentials::CredentialFlags;
-use crate::StoreClock;
+use crate::{ObjectKey, StoreClock};
 
 /// The pool is used only if each of these options has its default value.
 const UNSUPPORTED_OPTIONS: [ClientConfigKey; 6] = [
@@ -74,6 +74,12 @@ const UNSUPPORTED_OPTIONS: [ClientConfigKey; 6] = [
     ClientConfigKey::ProxyUrl,
     ClientConfigKey::ReadTimeout,
 ];
+
+/// How many connections the process may have for the log that the slot `key` is in.
+pub(super) fn connections_for(key: ObjectKey) -> usize {
+    let class = if let ObjectKey::Tide(..) = key { PoolClass::Tide } else { PoolClass::Segment };
+    descriptors::share(class, descriptors::open_file_limit())
+}
 
 /// Makes the HTTP clients that `object_store` asks for.
 #[derive(Debug)]

@@ -1,0 +1,216 @@
+//! Prefetching for a [`Tail`](super::Tail) that is far behind, so that the time to catch up follows
+//! the bytes in the backlog, and not the number of its entries.
+//!
+//! The tail's own window must stay narrow, because at the end of the log all its probes miss. When a
+//! GET deep in that window hits, a few HEADs *search* further ahead. Only slots before one that was
+//! found filled are prefetched. The tail later takes their bytes in place of sending a GET, and
+//! reads the slot as usual if the prefetch got none.
+//!
+//! The number of prefetched slots doubles in each round trip while the answers come promptly. It is
+//! limited by memory and by connections, and is zero while the store throttles.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
+
+use super::Log;
+use crate::{Bucket, Task};
+
+/// A hit this many slots after the head suggests a backlog. A reader that keeps up has fewer GETs
+/// in flight, even from the other side of the world.
+const DEEP_HIT: u64 = 12;
+const MAX_WINDOW: u64 = 1024;
+const INITIAL_WINDOW: u64 = 64;
+/// The memory that a request takes besides its answer, mostly for its connection.
+const REQUEST_MEMORY: u64 = 32 << 10;
+/// A slower answer shows that the link or the store is full, and narrows the window.
+const SLOW_ANSWER: Duration = Duration::from_secs(2);
+/// After a search that found nothing, the next waits this long.
+const SEARCH_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The memory and the requests that the tails of a process may use for prefetching. The tails that
+/// are behind share them equally.
+pub struct PrefetchBudget {
+    bytes: u64,
+    memory: Arc<Semaphore>,
+    /// Has one more reference for each tail that has found a backlog.
+    users: Arc<()>,
+}
+
+impl PrefetchBudget {
+    /// A budget of this many `bytes`.
+    pub fn new(bytes: usize) -> Arc<Self> {
+        let memory = Arc::new(Semaphore::new(bytes));
+        Arc::new(Self { bytes: bytes as u64, memory, users: Arc::new(()) })
+    }
+}
+
+/// A slot's bytes, with the permit for their memory.
+pub(super) type Prefetched = Task<Option<(Bytes, OwnedSemaphorePermit)>>;
+
+/// What the answers have shown so far. The requests' tasks update it.
+struct Estimates {
+    window: AtomicU64,
+    /// A moving average of the entries' sizes.
+    size: AtomicU64,
+}
+
+impl Estimates {
+    fn note_size(&self, size: u64) {
+        let mean = self.size.load(Relaxed);
+        self.size.store(if mean == 0 { size } else { (7 * mean + size) / 8 }, Relaxed);
+    }
+}
+
+pub(super) struct Prefetcher {
+    bucket: Bucket,
+    log: Log,
+    budget: Arc<PrefetchBudget>,
+    estimates: Arc<Estimates>,
+    /// Held while this tail counts among the budget's users.
+    share: Option<Arc<()>>,
+    slots: BTreeMap<u64, Prefetched>,
+    /// The first slot that neither the tail nor the prefetcher has asked for.
+    next: u64,
+    /// The last slot that a search has found filled.
+    filled: u64,
+    /// The slots that the tail has asked for from [`DEEP_HIT`] slots back, and has no answer about.
+    deep_slots: BTreeSet<u64>,
+    suspects_backlog: bool,
+    /// The search that is running. Its result is the last slot that it found filled.
+    pub search: Option<Task<Option<u64>>>,
+    next_search: Instant,
+}
+
+impl Prefetcher {
+    pub fn new(bucket: Bucket, log: Log, budget: Arc<PrefetchBudget>) -> Self {
+        let estimates = Estimates { window: INITIAL_WINDOW.into(), size: 0.into() };
+        Self {
+            bucket,
+            log,
+            budget,
+            estimates: Arc::new(estimates),
+            share: None,
+            slots: BTreeMap::new(),
+            next: 0,
+            filled: 0,
+            deep_slots: BTreeSet::new(),
+            suspects_backlog: false,
+            search: None,
+            next_search: Instant::now(),
+        }
+    }
+
+    /// Goes on at the speed that `earlier` had reached in the log before this one.
+    pub fn continue_from(&mut self, earlier: &Self) {
+        self.estimates = earlier.estimates.clone();
+    }
+
+    /// Forgets all that was prefetched or found.
+    pub fn clear(&mut self) {
+        *self = Self::new(self.bucket.clone(), self.log, self.budget.clone());
+    }
+
+    /// The most slots that may be prefetched, if entries have about this `size`.
+    pub fn max_window(&self, size: u64) -> u64 {
+        let others = Arc::strong_count(&self.budget.users) - 1 - usize::from(self.share.is_some());
+        // A quarter of the connections is left to the process's other requests.
+        let connections = self.bucket.connections_for(self.log.slot(0)) as u64 / 4 * 3;
+        let all = (self.budget.bytes / (size + REQUEST_MEMORY)).min(connections).min(MAX_WINDOW);
+        all / (others as u64 + 1)
+    }
+
+    /// Notes that the tail, which is at `head`, wants `slot`. Returns its prefetch if there is one.
+    pub fn take(&mut self, slot: u64, head: u64) -> Option<Prefetched> {
+        if slot >= head + DEEP_HIT {
+            self.deep_slots.insert(slot);
+        }
+        self.next = self.next.max(slot + 1);
+        self.slots.remove(&slot)
+    }
+
+    /// Notes the answer to the tail's GET for `slot`.
+    pub fn on_answer(&mut self, slot: u64, is_filled: bool) {
+        self.suspects_backlog |= self.deep_slots.remove(&slot) && is_filled;
+    }
+
+    pub fn on_search_done(&mut self, filled: Option<u64>) {
+        self.search = None;
+        match filled {
+            Some(slot) => (self.filled, self.share) = (slot, Some(self.budget.users.clone())),
+            None => self.next_search = Instant::now() + SEARCH_INTERVAL,
+        }
+    }
+
+    /// Sends the requests that are due, for a tail at `head` whose own window has `own` slots.
+    pub fn send_due(&mut self, head: u64, own: u64) {
+        let is_suspected = std::mem::take(&mut self.suspects_backlog);
+        self.share.take_if(|_| head > self.filled);
+        if !is_suspected && self.share.is_none() {
+            return;
+        }
+        if self.bucket.limits_reads() || self.bucket.is_fleet_throttled() {
+            return self.estimates.window.store(INITIAL_WINDOW, Relaxed);
+        }
+        let limit = self.max_window(self.estimates.size.load(Relaxed));
+        let window = self.estimates.window.load(Relaxed).min(limit);
+        self.estimates.window.store(window.max(DEEP_HIT), Relaxed);
+        let may_search = self.search.is_none() && Instant::now() >= self.next_search;
+        if may_search && limit > DEEP_HIT && self.filled < self.next + 2 * limit {
+            self.start_search(own, 2 * limit);
+        }
+        while self.next <= self.filled && self.next < head + own + window {
+            self.slots.insert(self.next, self.fetch(self.next));
+            self.next += 1;
+        }
+    }
+
+    /// Probes at growing distances, from `nearest` to about `furthest`, after the last known slot.
+    fn start_search(&mut self, nearest: u64, furthest: u64) {
+        // The first search may well find nothing, so it has fewer probes.
+        let factor = if self.share.is_some() { 2 } else { 4 };
+        let distances = std::iter::successors(Some(nearest), |it| {
+            Some(it * factor).filter(|&next| next <= furthest)
+        });
+        let probe = |distance| {
+            let slot = self.filled.max(self.next) + distance;
+            let (bucket, key) = (self.bucket.clone(), self.log.slot(slot));
+            let estimates = self.estimates.clone();
+            async move {
+                estimates.note_size(bucket.head(key).await.ok()??);
+                Some(slot)
+            }
+        };
+        let probes = join_all(distances.map(probe));
+        let search = async move { probes.await.into_iter().max().flatten() };
+        self.search = Some(self.bucket.env().spawn(search));
+    }
+
+    /// Each slot has a task of its own, so that no request times out while the tail's owner is busy.
+    fn fetch(&self, slot: u64) -> Prefetched {
+        let (bucket, key) = (self.bucket.clone(), self.log.slot(slot));
+        let (memory, estimates) = (self.budget.memory.clone(), self.estimates.clone());
+        self.bucket.env().spawn(async move {
+            let (sent, permit) = (Instant::now(), Mutex::new(None));
+            // An entry may be far larger than those before it.
+            let fits = |size: u64| {
+                estimates.note_size(size);
+                let size = u32::try_from(size).unwrap_or(u32::MAX);
+                *permit.lock() = memory.clone().try_acquire_many_owned(size).ok();
+                permit.lock().is_some()
+            };
+            let bytes = bucket.get_if(key, fits).await.ok().flatten();
+            let change = if bytes.is_some() && sent.elapsed() < SLOW_ANSWER { 1 } else { -1 };
+            let window = estimates.window.load(Relaxed).saturating_add_signed(change);
+            estimates.window.store(window, Relaxed);
+            bytes.zip(permit.into_inner())
+        })
+    }
+}
