@@ -14,7 +14,7 @@ use tidemark_bucket::timing::MAX_AGE_FOR_WRITES;
 use tidemark_bucket::{Bucket, Nonce};
 use tidemark_crdt::TideNo;
 use tokio::sync::futures::Notified;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::{Instant, timeout_at};
 
 use crate::admission::cpu::CpuLoad;
@@ -44,6 +44,8 @@ pub(crate) struct Shared {
     changed: Notify,
     push_wanted: Notify,
     snapshot_wanted: Notify,
+    /// A snapshot that the next resync wants on the disk, and where to say whether it is there.
+    pub wanted_download: Mutex<Option<(Arc<Manifest>, oneshot::Sender<bool>)>>,
     pub digests: Semaphore,
     /// Held while the manifest is read for a status.
     pub status_refresh: tokio::sync::Mutex<()>,
@@ -75,6 +77,7 @@ impl Shared {
             changed: Notify::new(),
             push_wanted: Notify::new(),
             snapshot_wanted: Notify::new(),
+            wanted_download: Mutex::default(),
             digests: Semaphore::new(DIGEST_CONCURRENCY),
             status_refresh: Default::default(),
         }

@@ -140,7 +140,7 @@ impl Replica {
             tidemark: header.tidemark,
             age_ms: state.pull_age(Instant::now()).map(|age| age.as_millis() as u64),
             round_trip_ms: shared.bucket.round_trip().as_millis() as u64,
-            hold: if state.layers().snapshot().on_disk { Hold::All } else { Hold::Hot },
+            hold: if state.layers().has_every_row() { Hold::All } else { Hold::Hot },
             cached_rows: state.row_cache().len(),
             overruled_writes: state.overruled_writes(),
             gatherer: header.gatherer.clone(),

@@ -5,6 +5,7 @@
 //! are cached here are joined with it, so the work follows this replica's reads and not the fleet's
 //! writes. A small tide is applied in one step, and a large one through `staging`.
 
+mod resync;
 mod staging;
 mod startup;
 
@@ -12,21 +13,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_bucket::Error;
-use tidemark_bucket::format::{Manifest, Tide};
+use tidemark_bucket::format::Tide;
 use tidemark_bucket::log::{CatchUp, Progress, Step, TideReader};
 use tidemark_bucket::sst::{InMemorySst, KeyHash};
 use tidemark_crdt::RowKey;
 use tokio::time::Instant;
 
+use self::resync::resync;
 use self::staging::stage;
 use self::startup::Startup;
 use crate::Hold;
-use crate::cache::{CachedSst, KeySummary, Snapshot};
+use crate::cache::{CachedSst, KeySummary};
 use crate::shared::Shared;
-use crate::state::TideRows;
+use crate::state::{State, TideRows};
 
 /// Other tasks run after this many bytes of decoded blocks. A tide that has more is staged.
 const BYTES_PER_STEP: usize = 1 << 20;
+/// The longest that the next tide waits for a fold into the local snapshot.
+const FOLD_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// A reader of the tides after the last one applied.
 pub(crate) fn tide_reader(shared: &Shared) -> TideReader {
@@ -43,6 +47,7 @@ pub(crate) fn tide_reader(shared: &Shared) -> TideReader {
 pub(crate) async fn run_pull(shared: Arc<Shared>, mut tide_reader: TideReader) {
     let progress = tide_reader.progress();
     let mut startup = Startup::new(&progress.borrow().header.vector);
+    let mut resynced_at = None;
     loop {
         let step = tide_reader.next().await;
         if let Err(error) = check_own_log(&shared, &step) {
@@ -50,7 +55,12 @@ pub(crate) async fn run_pull(shared: Arc<Shared>, mut tide_reader: TideReader) {
         }
         match step {
             Step::Tide(tide) => apply(&shared, tide).await,
-            Step::Resync(manifest) => resync(&shared, &manifest),
+            Step::Resync(manifest) => {
+                // If the last download let the next tides be swept, another would do so too.
+                let has_been_current = progress.borrow().current_at > resynced_at;
+                resync(&shared, &manifest, has_been_current).await;
+                resynced_at = Some(Instant::now());
+            }
             Step::Current => {}
         }
         {
@@ -83,8 +93,22 @@ fn check_own_log(shared: &Shared, step: &Step) -> tidemark_bucket::Result<()> {
     }
 }
 
+/// Waits while the tides that are not in the local snapshot fill their memory. If the oldest were
+/// left to the bucket, their rows could not be read while the replica is cut off.
+async fn wait_for_room(shared: &Shared) {
+    let has_room =
+        |state: &mut State| (!state.layers().awaits_fold(shared.budget.tides)).then_some(());
+    if has_room(&mut shared.lock()).is_none() {
+        shared.request_snapshot_check();
+        if shared.wait_until(Instant::now() + FOLD_TIMEOUT, has_room).await.is_none() {
+            shared.lock().give_up_on_fold();
+        }
+    }
+}
+
 /// Decodes `tide` without the lock, and then applies it.
 async fn apply(shared: &Shared, tide: Tide) {
+    wait_for_room(shared).await;
     let (sst, rows) = match &tide.rows {
         None => (None, TideRows::Decoded(Vec::new())),
         Some(stored) => {
@@ -130,14 +154,4 @@ async fn prepare(
 fn blocks_of_rows(tide: &InMemorySst) -> impl Iterator<Item = usize> {
     let index = tide.index_in_memory();
     (0..index.blocks()).take_while(|&block| index.separator(block)[..] < RowKey::FIRST_RECEIPT[..1])
-}
-
-/// Replaces the state with the snapshot of `manifest`, when the next tides are gone or too many.
-fn resync(shared: &Shared, manifest: &Manifest) {
-    let mut state = shared.lock();
-    let (from, to) = (state.header().tide, manifest.header.tide);
-    tracing::warn!(from, to, "too far behind the tides; resyncing from the snapshot");
-    metrics::counter!("tidemark_resyncs_total").increment(1);
-    let snapshot = Snapshot::in_bucket(manifest, &shared.caches, Some(state.layers().snapshot()));
-    state.resync(manifest.header.clone(), snapshot, Instant::now());
 }

@@ -22,6 +22,7 @@ use super::wants_local_snapshot;
 use crate::Hold;
 use crate::cache::{CachedSst, Snapshot};
 use crate::shared::Shared;
+use crate::state::State;
 
 /// A local snapshot that is more than this many tides behind the bucket's snapshot is discarded at
 /// the start.
@@ -141,11 +142,11 @@ impl LocalSnapshot {
     /// Serves reads from the local snapshot that `base` describes, and folds new tides into it.
     /// Returns when the replica has resynced past it, when it has outgrown the disk, or when it has
     /// failed.
-    pub async fn maintain(&mut self, base: Arc<Manifest>) -> Result<()> {
+    pub async fn maintain(&mut self, mut base: Arc<Manifest>) -> Result<()> {
         let shared = self.shared.clone();
         let (header, runs) = (base.header.clone(), base.runs.clone());
-        let mut tree =
-            Tree::new(self.disk.clone(), LOCAL_EPOCH, header, runs, shared.config.compaction);
+        let options = shared.config.compaction;
+        let mut tree = Tree::new(self.disk.clone(), LOCAL_EPOCH, header, runs, options);
         let (mut fits, mut last_fold) = (self.publish(&base, &tree).await?, Instant::now());
         let mut next_check = Instant::now() + CHECK_INTERVAL;
         while fits {
@@ -171,6 +172,12 @@ impl LocalSnapshot {
                     "a file that it names could not be read",
                 ));
             }
+            if let Some(next) = self.download_for_resync().await {
+                base = next;
+                let (header, runs) = (base.header.clone(), base.runs.clone());
+                tree = Tree::new(self.disk.clone(), LOCAL_EPOCH, header, runs, options);
+                fits = self.publish(&base, &tree).await?;
+            }
             let state = shared.lock();
             let tides = state
                 .layers()
@@ -178,7 +185,8 @@ impl LocalSnapshot {
                 .filter(|_| state.layers().snapshot().on_disk);
             let Some(tides) = tides else { break };
             let due = last_fold.elapsed() >= FOLD_INTERVAL.min(shared.settings.snapshot_every)
-                || tides.size() as usize > shared.budget.tides / 4;
+                || tides.size() as usize > shared.budget.tides / 4
+                || state.layers().awaits_fold(shared.budget.tides);
             // While the replica shuts down, its successor may already be using the disk.
             if due
                 && !state.is_closing()
@@ -192,6 +200,31 @@ impl LocalSnapshot {
         drop(tree);
         self.delete_orphans().await;
         Ok(())
+    }
+
+    /// Downloads the snapshot that a resync is waiting for, if there is one and it is small. Returns
+    /// its manifest once the replica reads from it.
+    async fn download_for_resync(&mut self) -> Option<Arc<Manifest>> {
+        let shared = self.shared.clone();
+        let (manifest, mut reply) = shared.wanted_download.lock().take()?;
+        let missing = || manifest.files().filter(|file| !self.files.contains_key(&file.key()));
+        if missing().count() > 2 * DOWNLOAD_CONCURRENCY
+            || missing().map(File::size).sum::<u64>() > MAX_DOWNLOAD_BATCH_BYTES
+        {
+            reply.send(false).ok();
+            return None;
+        }
+        let download = tokio::select! {
+            biased;
+            () = reply.closed() => return None,
+            download = self.download(&manifest) => download.ok()?,
+        };
+        let is_complete = matches!(download, Download::Complete);
+        reply.send(is_complete).ok().filter(|()| is_complete)?;
+        let has_resynced =
+            |state: &mut State| (state.header().tide >= manifest.header.tide).then_some(());
+        shared.wait_until(Instant::now() + DOWNLOAD_ROUND_DURATION, has_resynced).await?;
+        shared.lock().layers().snapshot().on_disk.then_some(manifest)
     }
 
     /// Switches reads to the tree's current runs. Returns whether the local snapshot can stay in

@@ -164,6 +164,11 @@ impl State {
         self.layers.evict(self.tide_budget, now);
     }
 
+    /// See [`Layers::give_up_on_fold`](super::Layers::give_up_on_fold).
+    pub fn give_up_on_fold(&mut self) {
+        self.layers.give_up_on_fold();
+    }
+
     /// Records a manifest that was just read. Concurrent reads can finish in any order, so an older
     /// manifest is ignored.
     pub fn record_manifest(&mut self, manifest: &Arc<Manifest>, now: Instant) {

@@ -34,6 +34,8 @@ const HISTORY_DIVISOR: usize = 2;
 /// Writes that are waiting keep tides in memory up to this much beyond the budget. A client chooses
 /// how long its write may wait, so there must be a limit.
 const MAX_PINNED_FOR_WRITES: usize = 16 << 20;
+/// However small the budget, tides may take this much memory before the next waits for a fold.
+const MIN_UNFOLDED_MEMORY: usize = 1 << 20;
 
 struct HeldTide {
     number: TideNo,
@@ -66,6 +68,7 @@ pub(crate) struct Layers {
     /// The tides at the end that have no rows. `empty.upto` is the last tide added.
     empty: Span,
     released: usize,
+    is_fold_late: bool,
     memory: usize,
     bytes_received: u64,
     /// The pins of rows that are being fetched.
@@ -113,6 +116,7 @@ impl Layers {
             known_after,
             empty,
             released: 0,
+            is_fold_late: false,
             memory: 0,
             bytes_received: 0,
             pins: Pins::default(),
@@ -142,6 +146,29 @@ impl Layers {
     /// Whether tides that are still needed have outgrown their memory.
     pub fn has_released_tides(&self) -> bool {
         self.released > 0
+    }
+
+    /// Whether every row can be read without the bucket.
+    pub fn has_every_row(&self) -> bool {
+        self.snapshot.on_disk && self.released == 0
+    }
+
+    /// Whether tides stay in memory until the local snapshot has them, even beyond the budget.
+    fn keeps_unfolded_tides(&self) -> bool {
+        self.has_every_row() && !self.is_fold_late
+    }
+
+    /// Whether such tides exceed `budget`, so that no more should be added before a fold.
+    pub fn awaits_fold(&self, budget: usize) -> bool {
+        let limit = budget.max(MIN_UNFOLDED_MEMORY);
+        self.keeps_unfolded_tides()
+            && self.memory > limit
+            && self.unfolded_tides().map(|tide| tide.sst.resident_size()).sum::<usize>() > limit
+    }
+
+    /// Until the next snapshot, leaves the tides that exceed the budget to the bucket.
+    pub fn give_up_on_fold(&mut self) {
+        self.is_fold_late = true;
     }
 
     /// Adds the next tide, with its rows if it has any. Returns the memory that tides now take.
@@ -190,7 +217,7 @@ impl Layers {
                 Some(tides.map(|it| LinkedTide::new(&it.sst, it.filter.clone())).collect())
             });
             self.key_lists.update(snapshot.tide + 1);
-            self.snapshot = snapshot;
+            (self.snapshot, self.is_fold_late) = (snapshot, false);
         }
         fits
     }
@@ -212,7 +239,8 @@ impl Layers {
     }
 
     /// Brings the tides' memory within `budget`: first by forgetting history, then by leaving the
-    /// oldest tides that are still needed to be read from the bucket. Pinned tides stay.
+    /// oldest tides that are still needed to be read from the bucket. Pinned tides stay, and so do
+    /// those that the local snapshot is waiting for.
     pub fn evict(&mut self, budget: usize, now: Instant) {
         let mut pinned_after = self.pins.oldest();
         if self.memory.saturating_sub(budget) <= MAX_PINNED_FOR_WRITES {
@@ -227,6 +255,9 @@ impl Layers {
             self.known_after = oldest.number;
             self.memory -= oldest.sst.resident_size();
             self.released = self.released.saturating_sub(1);
+        }
+        if self.keeps_unfolded_tides() {
+            return;
         }
         while self.memory > budget && self.tides[self.released].number <= pinned_after {
             self.memory -= self.tides[self.released].release();
