@@ -23,5 +23,6 @@ mod process;
 mod status;
 mod sweep;
 
+pub use fold::StandIn;
 pub use process::{Compactor, Config};
 pub use status::{Status, Swept};

@@ -84,4 +84,10 @@ impl Gatherer {
     pub fn is_active(&self) -> bool {
         self.active.load(Ordering::Relaxed)
     }
+
+    /// A function that gives [`Self::is_active`] at the moment of each call.
+    pub fn activity(&self) -> impl Fn() -> bool + use<> {
+        let active = self.active.clone();
+        move || active.load(Ordering::Relaxed)
+    }
 }

@@ -24,7 +24,8 @@
 //!
 //! `admission` has the limits on CPU, memory and fetches, which most of them consult.
 //!
-//! Every replica also stands by to gather, in case no compactor is alive.
+//! Every replica also stands by to gather, in case no compactor is alive. The one that gathers
+//! also folds, once many tides have come since the last snapshot.
 
 mod admission;
 mod cache;
@@ -51,6 +52,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidemark_bucket::format::{GathererInfo, Role};
 use tidemark_bucket::{Bucket, Env, Task};
+use tidemark_compactor::StandIn;
 use tidemark_crdt::LogId;
 use tidemark_folder::FolderLock;
 use tidemark_gatherer::Gatherer;
@@ -86,6 +88,7 @@ pub struct Replica {
 struct Tasks {
     gathering: Gatherer,
     pushing: Mutex<Option<Task<()>>>,
+    _folding: Option<Task<()>>,
     _background: [Task<()>; 5],
 }
 
@@ -148,8 +151,16 @@ impl Replica {
             tide_gap: shared.config.tide_gap,
         };
         let env = bucket.env();
+        let gathering = Gatherer::start(bucket.clone(), tide_reader.progress(), gather);
+        let stand_in = StandIn {
+            bucket: bucket.clone(),
+            progress: tide_reader.progress(),
+            compaction: shared.config.compaction,
+            memory: shared.budget.backlog,
+        };
         let tasks = Tasks {
-            gathering: Gatherer::start(bucket.clone(), tide_reader.progress(), gather),
+            _folding: (!is_reaper).then(|| env.spawn(stand_in.run(gathering.activity()))),
+            gathering,
             pushing: Mutex::new(Some(env.spawn(write::run_logs(shared.clone())))),
             _background: [
                 env.spawn(pull::run_pull(shared.clone(), tide_reader)),

@@ -19,10 +19,20 @@ const MAX_BUFFER_MEMORY: usize = 256 << 20;
 const MAX_BATCH_MEMORY: usize = 128 << 20;
 /// A fold holds a decoded block of each tide, and compares each row with a share of them.
 const MAX_BATCH_TIDES: usize = 1024;
+/// However little memory there is, a batch may have this many tides, so that folding keeps up.
+const MIN_BATCH_TIDES: usize = 128;
+const DECODED_BLOCK_MEMORY: usize = 32 << 10;
+const MIN_BATCH_MEMORY: usize = 1 << 20;
 
 /// The newest tides that the tide reader has read. They are consecutive.
 #[derive(Clone)]
-pub(crate) struct TideBuffer(Arc<Mutex<Window>>);
+pub(crate) struct TideBuffer(Arc<Mutex<Window>>, BatchLimits);
+
+#[derive(Clone, Copy)]
+struct BatchLimits {
+    memory: usize,
+    tides: usize,
+}
 
 struct Window {
     tides: VecDeque<Tide>,
@@ -36,12 +46,25 @@ pub(super) struct Batch {
     /// The header of the last tide.
     pub header: Arc<TideHeader>,
     memory: usize,
+    limits: BatchLimits,
 }
 
 impl TideBuffer {
     pub fn new(header: &TideHeader) -> Self {
         let window = Window { tides: VecDeque::new(), memory: 0, newest: header.tide };
-        Self(Arc::new(Mutex::new(window)))
+        let limits = BatchLimits { memory: MAX_BATCH_MEMORY, tides: MAX_BATCH_TIDES };
+        Self(Arc::new(Mutex::new(window)), limits)
+    }
+
+    /// A buffer that gets no tides. Every batch is read from the bucket, and with its fold takes
+    /// about `memory` bytes.
+    pub(super) fn always_empty(memory: usize) -> Self {
+        let window = Window { tides: VecDeque::new(), memory: 0, newest: TideNo::MAX - 1 };
+        let limits = BatchLimits {
+            memory: (memory / 2).clamp(MIN_BATCH_MEMORY, MAX_BATCH_MEMORY),
+            tides: (memory / 2 / DECODED_BLOCK_MEMORY).clamp(MIN_BATCH_TIDES, MAX_BATCH_TIDES),
+        };
+        Self(Arc::new(Mutex::new(window)), limits)
     }
 
     pub fn push(&self, tide: Tide) {
@@ -76,7 +99,8 @@ impl TideBuffer {
         bucket: Bucket,
         header: Arc<TideHeader>,
     ) -> Result<Batch> {
-        let mut batch = Batch { tides: TideInterval::after(header.tide), header, memory: 0 };
+        let mut batch =
+            Batch { tides: TideInterval::after(header.tide), header, memory: 0, limits: self.1 };
         if !self.fill(&mut batch) {
             batch.read(&bucket).await?;
         }
@@ -119,7 +143,7 @@ impl Window {
 impl Batch {
     /// Whether the batch has reached its limit, so that more tides may be waiting.
     pub fn is_full(&self) -> bool {
-        self.memory >= MAX_BATCH_MEMORY || self.tides.layers().len() >= MAX_BATCH_TIDES
+        self.memory >= self.limits.memory || self.tides.layers().len() >= self.limits.tides
     }
 
     fn push(&mut self, tide: &Tide) {

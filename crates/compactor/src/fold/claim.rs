@@ -44,7 +44,7 @@ impl FoldTask {
                     }
                     let is_quiet = asked - since >= takeover_timeout(&manifest.value) + extra_wait;
                     if asked >= not_before && is_quiet {
-                        let next = self.next_epoch(&manifest.value, since.elapsed());
+                        let next = next_epoch(&manifest.value, &self.name, since.elapsed());
                         let claim = Manifest { claim: nonce, ..next };
                         claimed_generation = Some(claim.generation);
                         if let Ok(Some(won)) = self.bucket.swap_manifest(&manifest, claim).await {
@@ -72,18 +72,19 @@ impl FoldTask {
             sleep(POLL_INTERVAL).await;
         }
     }
+}
 
-    /// The claim that follows `old`, which has been the manifest for at least `age`.
-    fn next_epoch(&self, old: &Manifest, age: Duration) -> Manifest {
-        let (generation, epoch) = (old.generation + 1, old.epoch + 1);
-        let (compactor, compactor_understands) = (self.name.clone(), Features::known());
-        let retention = old.retention.after(age);
-        Manifest { generation, epoch, compactor, compactor_understands, retention, ..old.clone() }
-    }
+/// The claim of the compactor `name` that follows `old`, which has been the manifest for at least
+/// `age`.
+pub(super) fn next_epoch(old: &Manifest, name: &str, age: Duration) -> Manifest {
+    let (generation, epoch) = (old.generation + 1, old.epoch + 1);
+    let (compactor, compactor_understands) = (name.to_owned(), Features::known());
+    let retention = old.retention.after(age);
+    Manifest { generation, epoch, compactor, compactor_understands, retention, ..old.clone() }
 }
 
 /// How long `manifest` must stay unchanged before its compactor is presumed dead.
-fn takeover_timeout(manifest: &Manifest) -> Duration {
+pub(super) fn takeover_timeout(manifest: &Manifest) -> Duration {
     if manifest.is_vacant() {
         Duration::ZERO
     } else {

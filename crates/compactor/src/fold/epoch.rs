@@ -75,12 +75,15 @@ impl<'a> Epoch<'a> {
             Tree::new(background_bucket.clone(), *epoch, header.clone(), runs.clone(), *compaction);
         Self {
             process,
-            sweeper: Sweeper::start(
-                background_bucket,
-                claimed.value.clone(),
-                tree.live_files(),
-                status,
-            ),
+            sweeper: match process.name.is_empty() {
+                true => Sweeper::idle(claimed.value.clone()),
+                false => Sweeper::start(
+                    background_bucket,
+                    claimed.value.clone(),
+                    tree.live_files(),
+                    status,
+                ),
+            },
             published: claimed,
             tree,
             counted: Totals::default(),

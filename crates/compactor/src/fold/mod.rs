@@ -9,11 +9,13 @@
 //! - `epoch` is one epoch's work: folding and publishing at each tick.
 //! - `backlog` supplies the tides, from memory when it can.
 //! - `stall` decides when to give up the epoch, because folds, merges or sweeps keep failing.
+//! - `stand_in` lets the replica that gathers fold while no compactor does.
 
 mod backlog;
 mod claim;
 mod epoch;
 mod stall;
+mod stand_in;
 
 use tidemark_bucket::Bucket;
 use tidemark_bucket::format::Manifest;
@@ -25,6 +27,7 @@ use tracing::Instrument;
 pub(crate) use self::backlog::TideBuffer;
 use self::epoch::{End, Epoch};
 use self::stall::Stall;
+pub use self::stand_in::StandIn;
 use crate::status::StatusTracker;
 
 /// The task that stands by for an epoch, and folds while it holds one.
@@ -33,6 +36,7 @@ pub(crate) struct FoldTask {
     pub bucket: Bucket,
     /// The client for tides, SSTs and sweeping, which is used from the background threads.
     pub background_bucket: Bucket,
+    /// Empty for a [`StandIn`].
     pub name: String,
     pub compaction: CompactionOptions,
     pub tide_buffer: TideBuffer,

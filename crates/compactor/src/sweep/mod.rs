@@ -54,7 +54,7 @@ const BACKOFF: Backoff = Backoff::from_millis(1000);
 pub(crate) struct Sweeper {
     tracker: watch::Sender<RetentionTracker>,
     failures: Failures,
-    _tasks: [Task<()>; 5],
+    _tasks: Vec<Task<()>>,
 }
 
 /// The folders whose current or latest sweep has had a failure.
@@ -88,7 +88,7 @@ impl Sweeper {
             live_files,
             status: status.clone(),
         };
-        let tasks = [
+        let tasks = vec![
             spawn(bucket, task.clone().sweep_logs()),
             spawn(bucket, task.clone().sweep_requests_and_garbage(Prefix::Joins)),
             spawn(bucket, task.clone().sweep_requests_and_garbage(Prefix::Copies)),
@@ -96,6 +96,12 @@ impl Sweeper {
             spawn(bucket, task.sweep_superseded(Prefix::Snapshots)),
         ];
         Self { tracker, failures, _tasks: tasks }
+    }
+
+    /// A sweeper that deletes nothing, and only keeps the retention periods for a later epoch.
+    pub fn idle(claimed: Arc<Manifest>) -> Self {
+        let tracker = watch::Sender::new(RetentionTracker::new(claimed, Instant::now()));
+        Self { tracker, failures: Failures::default(), _tasks: Vec::new() }
     }
 
     /// Whether the current or latest sweep of any folder has had a failure.

@@ -3,6 +3,7 @@
 //! The oracle checks every answer in every scenario, so a scenario asserts only what is particular
 //! to it.
 
+mod absences;
 mod clocks;
 mod cold_reads;
 mod compactors;

@@ -1,0 +1,113 @@
+//! Folding by the replica that gathers, while no compactor does.
+//!
+//! A replica that starts or returns must read every tide after the snapshot. With no compactor,
+//! that would take ever longer. So once the backlog is long, the gathering replica claims an epoch,
+//! and folds as a compactor does. There are two differences:
+//!
+//! - Its manifests name no compactor. So a compactor claims the next epoch at once, and tools and
+//!   alerts still say that none runs.
+//! - It does not sweep, and so needs no right to delete. The next compactor does that.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_bucket::format::{Manifest, TideHeader};
+use tidemark_bucket::log::Progress;
+use tidemark_bucket::{Bucket, Versioned};
+use tidemark_lsm::CompactionOptions;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+use super::claim::{next_epoch, takeover_timeout};
+use super::epoch::{End, Epoch};
+use super::stall::Stall;
+use super::{FoldTask, TideBuffer};
+use crate::status::StatusTracker;
+
+/// A backlog of this many tides, or of this many takeovers, takes a far replica a few seconds.
+const LONG_BACKLOG_TIDES: u64 = 1536;
+const LONG_BACKLOG_TAKEOVERS: u64 = 4;
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// After an epoch that could fold nothing, or a claim that failed, the replica waits this long.
+const RETRY_INTERVAL: Duration = Duration::from_secs(10);
+
+/// What a replica needs in order to fold in place of a compactor.
+pub struct StandIn {
+    /// The replica's client. The stand-in relies on its regular reads of the manifest.
+    pub bucket: Bucket,
+    /// How far the replica's tide reader has got.
+    pub progress: watch::Receiver<Progress>,
+    /// The resources for folding and merging.
+    pub compaction: CompactionOptions,
+    /// The bytes of memory for the input of a fold.
+    pub memory: usize,
+}
+
+impl StandIn {
+    /// Folds whenever the backlog has become long, for as long as `is_gathering`. It sends no
+    /// request before that.
+    pub async fn run(self, is_gathering: impl Fn() -> bool) {
+        let mut stall = Stall::default();
+        loop {
+            let Some(claimed) = self.claim(&is_gathering).await else {
+                sleep(RETRY_INTERVAL).await;
+                continue;
+            };
+            let epoch = claimed.value.epoch;
+            tracing::warn!(epoch, "no compactor is folding; this replica stands in");
+            let task = FoldTask {
+                bucket: self.bucket.clone(),
+                background_bucket: self.bucket.clone(),
+                name: String::new(),
+                compaction: self.compaction,
+                tide_buffer: TideBuffer::always_empty(self.memory),
+                status: StatusTracker::new(String::new(), &claimed.value),
+            };
+            task.store_manifest_copy(&claimed.value).await;
+            let (stop, mut stopping) = watch::channel(false);
+            let stop_with_term = async {
+                while is_gathering() {
+                    sleep(CHECK_INTERVAL).await;
+                }
+                stop.send_replace(true);
+                std::future::pending().await
+            };
+            let end = tokio::select! {
+                biased;
+                end = Epoch::new(&task, claimed, &mut stall).run(&mut stopping) => end,
+                end = stop_with_term => end,
+            };
+            tracing::info!(epoch, ?end, "no longer folding");
+            if end == End::Stalled {
+                sleep(RETRY_INTERVAL).await;
+            }
+        }
+    }
+
+    /// Waits until this replica should fold, and tries once to claim an epoch. A claim that took
+    /// effect without a clear answer is only followed by another.
+    async fn claim(&self, is_gathering: impl Fn() -> bool) -> Option<Versioned<Arc<Manifest>>> {
+        let mut unchanged: Option<(u64, Instant)> = None;
+        loop {
+            sleep(CHECK_INTERVAL).await;
+            let Some((known, read_at)) = self.bucket.known_manifest() else { continue };
+            unchanged.take_if(|(generation, _)| *generation != known.generation);
+            let (_, since) = *unchanged.get_or_insert((known.generation, read_at));
+            let is_long = is_backlog_long(&known.header, &self.progress.borrow().header);
+            if !is_long || since.elapsed() < takeover_timeout(&known) || !is_gathering() {
+                continue;
+            }
+            let old = self.bucket.manifest().await.ok()?;
+            if old.value.generation == known.generation {
+                let claim = Manifest { claim: None, ..next_epoch(&known, "", since.elapsed()) };
+                return self.bucket.swap_manifest(&old, claim).await.ok()?;
+            }
+        }
+    }
+}
+
+fn is_backlog_long(snapshot: &TideHeader, newest: &TideHeader) -> bool {
+    // The takeover that ended the compactor's own term is in every backlog.
+    newest.tide >= snapshot.tide + LONG_BACKLOG_TIDES
+        || newest.takeovers_since(snapshot.tide) > LONG_BACKLOG_TAKEOVERS
+}
