@@ -24,8 +24,8 @@
 //!
 //! `admission` has the limits on CPU, memory and fetches, which most of them consult.
 //!
-//! Every replica also stands by to gather, in case no compactor is alive. The one that gathers
-//! also folds, once many tides have come since the last snapshot.
+//! Every replica also stands by to gather, in case no compactor is alive. One replica also
+//! folds, once many tides have come since the last snapshot.
 
 mod admission;
 mod cache;
@@ -158,8 +158,10 @@ impl Replica {
             compaction: shared.config.compaction,
             memory: shared.budget.backlog,
         };
+        let (is_gathering, replica) = (gathering.activity(), shared.clone());
+        let should_fold = move || is_gathering() || replica.lock().is_first_after_compactors();
         let tasks = Tasks {
-            _folding: (!is_reaper).then(|| env.spawn(stand_in.run(gathering.activity()))),
+            _folding: (!is_reaper).then(|| env.spawn(stand_in.run(should_fold))),
             gathering,
             pushing: Mutex::new(Some(env.spawn(write::run_logs(shared.clone())))),
             _background: [

@@ -1,8 +1,8 @@
 //! Prefetching for a [`Tail`](super::Tail) that is far behind, so that the time to catch up follows
 //! the bytes in the backlog, and not the number of its entries.
 //!
-//! The tail's own window must stay narrow, because at the end of the log all its probes miss. When a
-//! GET deep in that window hits, a few HEADs *search* further ahead. Only slots before one that was
+//! The tail's own window must stay narrow, because at the end of the log all its probes miss. When
+//! GETs deep in that window keep hitting, a few HEADs *search* further ahead. Only slots before one that was
 //! found filled are prefetched. The tail later takes their bytes in place of sending a GET, and
 //! reads the slot as usual if the prefetch got none.
 //!
@@ -26,6 +26,9 @@ use crate::{Bucket, Task};
 /// A hit this many slots after the head suggests a backlog. A reader that keeps up has fewer GETs
 /// in flight, even from the other side of the world.
 const DEEP_HIT: u64 = 12;
+/// A search begins after this many such hits in a row. By then a store that cannot serve the
+/// readers' own windows has begun to throttle.
+const DEEP_HITS_FOR_SEARCH: u32 = 24;
 const MAX_WINDOW: u64 = 1024;
 const INITIAL_WINDOW: u64 = 64;
 /// The memory that a request takes besides its answer, mostly for its connection.
@@ -83,7 +86,8 @@ pub(super) struct Prefetcher {
     filled: u64,
     /// The slots that the tail has asked for from [`DEEP_HIT`] slots back, and has no answer about.
     deep_slots: BTreeSet<u64>,
-    suspects_backlog: bool,
+    /// How many of those have hit since one missed, or since the last search.
+    deep_hits: u32,
     /// The search that is running. Its result is the last slot that it found filled.
     pub search: Option<Task<Option<u64>>>,
     next_search: Instant,
@@ -102,7 +106,7 @@ impl Prefetcher {
             next: 0,
             filled: 0,
             deep_slots: BTreeSet::new(),
-            suspects_backlog: false,
+            deep_hits: 0,
             search: None,
             next_search: Instant::now(),
         }
@@ -138,11 +142,13 @@ impl Prefetcher {
 
     /// Notes the answer to the tail's GET for `slot`.
     pub fn on_answer(&mut self, slot: u64, is_filled: bool) {
-        self.suspects_backlog |= self.deep_slots.remove(&slot) && is_filled;
+        if self.deep_slots.remove(&slot) {
+            self.deep_hits = if is_filled { self.deep_hits.saturating_add(1) } else { 0 };
+        }
     }
 
     pub fn on_search_done(&mut self, filled: Option<u64>) {
-        self.search = None;
+        (self.search, self.deep_hits) = (None, 0);
         match filled {
             Some(slot) => (self.filled, self.share) = (slot, Some(self.budget.users.clone())),
             None => self.next_search = Instant::now() + SEARCH_INTERVAL,
@@ -151,9 +157,8 @@ impl Prefetcher {
 
     /// Sends the requests that are due, for a tail at `head` whose own window has `own` slots.
     pub fn send_due(&mut self, head: u64, own: u64) {
-        let is_suspected = std::mem::take(&mut self.suspects_backlog);
         self.share.take_if(|_| head > self.filled);
-        if !is_suspected && self.share.is_none() {
+        if self.deep_hits < DEEP_HITS_FOR_SEARCH && self.share.is_none() {
             return;
         }
         if self.bucket.limits_reads() || self.bucket.is_fleet_throttled() {

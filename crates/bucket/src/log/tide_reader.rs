@@ -286,8 +286,10 @@ impl TideReader {
         let size = last.rows.as_ref().map_or(0, |rows| rows.object().len() as u64);
         let round_trips = tides.div_ceil(self.tail.entries_per_round_trip(size))
             + ROUND_TRIPS_PER_TAKEOVER * takeovers;
+        // The usual time of a GET may still include an outage.
+        let round_trip = self.bucket.round_trip().min(2 * self.bucket.min_rtt());
         (self.is_behind() || self.verified_at.is_none())
-            && self.bucket.min_rtt().mul_f64(round_trips as f64) >= max_replay
+            && round_trip.mul_f64(round_trips as f64) >= max_replay
     }
 
     fn on_found(&mut self, found: Found<Tide>) -> Option<Step> {

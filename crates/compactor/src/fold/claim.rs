@@ -26,6 +26,8 @@ impl FoldTask {
         extra_wait: Duration,
     ) -> Versioned<Arc<Manifest>> {
         let mut unchanged: Option<(u64, Instant)> = None;
+        // A stand-in publishes vacant manifests, which must not keep a compactor waiting.
+        let mut vacant_since = None;
         let nonce = Some(Nonce(self.bucket.env().random()));
         let mut claimed_generation = None;
         loop {
@@ -42,7 +44,10 @@ impl FoldTask {
                         self.store_manifest_copy(&manifest.value).await;
                         return manifest;
                     }
-                    let is_quiet = asked - since >= takeover_timeout(&manifest.value) + extra_wait;
+                    vacant_since =
+                        manifest.value.is_vacant().then(|| vacant_since.unwrap_or(since));
+                    let is_quiet = asked - vacant_since.unwrap_or(since)
+                        >= takeover_timeout(&manifest.value) + extra_wait;
                     if asked >= not_before && is_quiet {
                         let next = next_epoch(&manifest.value, &self.name, since.elapsed());
                         let claim = Manifest { claim: nonce, ..next };

@@ -9,7 +9,7 @@
 //! - `epoch` is one epoch's work: folding and publishing at each tick.
 //! - `backlog` supplies the tides, from memory when it can.
 //! - `stall` decides when to give up the epoch, because folds, merges or sweeps keep failing.
-//! - `stand_in` lets the replica that gathers fold while no compactor does.
+//! - `stand_in` lets a replica fold while no compactor does.
 
 mod backlog;
 mod claim;

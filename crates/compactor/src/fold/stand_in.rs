@@ -1,7 +1,7 @@
-//! Folding by the replica that gathers, while no compactor does.
+//! Folding by a replica, while no compactor does.
 //!
 //! A replica that starts or returns must read every tide after the snapshot. With no compactor,
-//! that would take ever longer. So once the backlog is long, the gathering replica claims an epoch,
+//! that would take ever longer. So once the backlog is long, one replica claims an epoch,
 //! and folds as a compactor does. There are two differences:
 //!
 //! - Its manifests name no compactor. So a compactor claims the next epoch at once, and tools and
@@ -44,12 +44,12 @@ pub struct StandIn {
 }
 
 impl StandIn {
-    /// Folds whenever the backlog has become long, for as long as `is_gathering`. It sends no
-    /// request before that.
-    pub async fn run(self, is_gathering: impl Fn() -> bool) {
+    /// Folds whenever the backlog has become long, and sends no request before that.
+    /// `is_chosen` should be true of one replica at a time. Rivals are safe, but waste work.
+    pub async fn run(self, is_chosen: impl Fn() -> bool) {
         let mut stall = Stall::default();
         loop {
-            let Some(claimed) = self.claim(&is_gathering).await else {
+            let Some(claimed) = self.claim(&is_chosen).await else {
                 sleep(RETRY_INTERVAL).await;
                 continue;
             };
@@ -65,8 +65,8 @@ impl StandIn {
             };
             task.store_manifest_copy(&claimed.value).await;
             let (stop, mut stopping) = watch::channel(false);
-            let stop_with_term = async {
-                while is_gathering() {
+            let stop_when_replaced = async {
+                while is_chosen() {
                     sleep(CHECK_INTERVAL).await;
                 }
                 stop.send_replace(true);
@@ -75,7 +75,7 @@ impl StandIn {
             let end = tokio::select! {
                 biased;
                 end = Epoch::new(&task, claimed, &mut stall).run(&mut stopping) => end,
-                end = stop_with_term => end,
+                end = stop_when_replaced => end,
             };
             tracing::info!(epoch, ?end, "no longer folding");
             if end == End::Stalled {
@@ -86,7 +86,7 @@ impl StandIn {
 
     /// Waits until this replica should fold, and tries once to claim an epoch. A claim that took
     /// effect without a clear answer is only followed by another.
-    async fn claim(&self, is_gathering: impl Fn() -> bool) -> Option<Versioned<Arc<Manifest>>> {
+    async fn claim(&self, is_chosen: impl Fn() -> bool) -> Option<Versioned<Arc<Manifest>>> {
         let mut unchanged: Option<(u64, Instant)> = None;
         loop {
             sleep(CHECK_INTERVAL).await;
@@ -94,7 +94,7 @@ impl StandIn {
             unchanged.take_if(|(generation, _)| *generation != known.generation);
             let (_, since) = *unchanged.get_or_insert((known.generation, read_at));
             let is_long = is_backlog_long(&known.header, &self.progress.borrow().header);
-            if !is_long || since.elapsed() < takeover_timeout(&known) || !is_gathering() {
+            if !is_long || since.elapsed() < takeover_timeout(&known) || !is_chosen() {
                 continue;
             }
             let old = self.bucket.manifest().await.ok()?;

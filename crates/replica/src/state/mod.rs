@@ -36,7 +36,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_bucket::Env;
-use tidemark_bucket::format::{Manifest, TideHeader};
+use tidemark_bucket::format::{Manifest, Role, TideHeader};
 use tidemark_bucket::sst::KeyRange;
 use tidemark_crdt::{LogId, Position, Row, RowKey, Seq, TideNo};
 use tokio::time::Instant;
@@ -174,6 +174,15 @@ impl State {
     /// The log that takes writes, unless the replica is waiting to be admitted.
     pub fn own_log(&self) -> Option<&OwnLog> {
         self.own.as_ref()
+    }
+
+    /// Whether a compactor gathers, and this replica has the oldest live log. It then stands in if
+    /// nobody folds, as happens while compactors keep crashing.
+    pub fn is_first_after_compactors(&self) -> bool {
+        // A reaper has no region.
+        let oldest = self.header.owners.iter().find(|(_, owner)| !owner.join.region.is_empty());
+        self.header.gatherer.role == Role::Compactor
+            && oldest.zip(self.own.as_ref()).is_some_and(|((&log, _), own)| log == own.id())
     }
 
     pub fn recent_keys(&self) -> &RecentKeys {

@@ -12,6 +12,8 @@ use tokio::time::sleep;
 
 use crate::{all_ready, check_each, expect, gatherer, key, millis, secs, set};
 
+const RESET: Cut = Cut { silent: false, ..Cut::BLACK_HOLE };
+
 /// Two replicas near the bucket, and then one in Sydney for each of `far`.
 fn plan(compactors: usize, far: &[Hold]) -> Plan {
     let near = [ReplicaPlan::roomy(Region::UsEast, Hold::Hot); 2];
@@ -56,7 +58,7 @@ fn return_after(absence: Duration, compactors: usize, takeovers: u32) {
         let [writer, _, cut_all, cut_hot, old, empty] = &world.replicas[..] else { panic!() };
         let clients = keep_writing(world, writer, 2, millis(20));
         sleep(secs(15)).await;
-        [cut_all, cut_hot].iter().for_each(|it| it.cut_off(Cut::Drop));
+        [cut_all, cut_hot].iter().for_each(|it| it.cut_off(Cut::BLACK_HOLE));
         [old, empty].iter().for_each(|it| it.kill());
         empty.wipe_disk();
         for _ in 0..takeovers {
@@ -151,7 +153,7 @@ async fn reconnect_briefly(world: &World, replica: &Node) {
     while replica.replica_status().unwrap().tide < wanted {
         sleep(millis(5)).await;
     }
-    replica.cut_off(Cut::Reset);
+    replica.cut_off(RESET);
     sleep(secs(4)).await;
 }
 
@@ -166,7 +168,7 @@ fn a_replica_that_holds_all_still_does_if_its_link_returns_only_briefly() {
             let _clients = keep_writing(world, writer, 2, millis(20));
             sleep(secs(15)).await;
             holds_all(world, holder).await?;
-            holder.cut_off(Cut::Reset);
+            holder.cut_off(RESET);
             sleep(secs(100)).await;
             reconnect_briefly(world, holder).await;
             let read = world.client().read(holder, vec![key("old")], Pull::None).await;
@@ -183,7 +185,7 @@ fn a_replica_that_holds_all_still_does_after_more_tides_than_fit_in_its_memory()
     run(plan, async |world| {
         let (writer, holder) = (&world.replicas[0], &world.replicas[2]);
         holds_all(world, holder).await?;
-        holder.cut_off(Cut::Reset);
+        holder.cut_off(RESET);
         let rows: Vec<_> = (0..40).map(|row| key(&format!("row{row}"))).collect();
         for row in &rows {
             world.client().write(writer, large_write(row, 300_000, world.rng())).await.unwrap();
