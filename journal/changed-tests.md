@@ -626,3 +626,8 @@ A second reader found the old rule wrong and the new one sound, and that of tort
 
 A second reader found these three changes sound. Two other checks are still weaker than they were. In `a_timer_that_jumps…`, every replica may refuse writes for a moment, and
 not only the one whose clock jumped. And once a run has forfeited a write, the oracle accepts any operation that a later write leaves out.
+
+## A replica may write snapshot files
+
+`no_role_can_do_more` required that the replica's policy forbids a PUT under `snapshots/`. A replica now
+[folds while no compactor does](bugs/start_without_compactor_is_slow.md), so the test tries `scratch/` instead. A replica still may not delete a file.

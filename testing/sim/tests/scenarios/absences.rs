@@ -103,7 +103,6 @@ fn a_far_gatherer_reads_five_minutes_of_segments_in_seconds() {
         sleep(secs(300)).await;
         drop(clients);
         world.heal();
-        sleep(secs(5)).await;
         world.converge().await
     });
 }
