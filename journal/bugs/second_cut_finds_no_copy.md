@@ -4,7 +4,7 @@
 
 **Cause.** It resynced after 60 s, and a resync stopped using the local snapshot before there was another.
 
-**Fix.** It reads the tides if [that takes under 3 s](far_replica_replays_too_long.md). If it must resync, it first downloads the new snapshot, and
+**Fix.** It reads the tides if [that takes under 5 s](far_replica_replays_too_long.md). If it must resync, it first downloads the new snapshot, and
 keeps the old one if the link fails meanwhile (`replica/pull/resync.rs`).
 
 **Test.** `a_replica_that_holds_all_still_does_if_its_link_returns_only_briefly`, which fails without the fix.

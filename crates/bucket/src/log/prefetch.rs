@@ -10,6 +10,7 @@
 //! limited by memory and by connections, and is zero while the store throttles.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -29,8 +30,12 @@ const DEEP_HIT: u64 = 12;
 /// A search begins after this many such hits in a row. By then a store that cannot serve the
 /// readers' own windows has begun to throttle.
 const DEEP_HITS_FOR_SEARCH: u32 = 24;
+/// Only one process reads a replica's log, and a takeover has left it little time.
+const HITS_FOR_SEARCH_IN_NEW_LOG: u32 = 8;
 const MAX_WINDOW: u64 = 1024;
-const INITIAL_WINDOW: u64 = 64;
+/// The first window holds this many bytes, within the range of [`INITIAL_WINDOWS`].
+const INITIAL_BYTES: u64 = 1 << 20;
+const INITIAL_WINDOWS: RangeInclusive<u64> = 64..=256;
 /// The memory that a request takes besides its answer, mostly for its connection.
 const REQUEST_MEMORY: u64 = 32 << 10;
 /// A slower answer shows that the link or the store is full, and narrows the window.
@@ -60,6 +65,7 @@ pub(super) type Prefetched = Task<Option<(Bytes, OwnedSemaphorePermit)>>;
 
 /// What the answers have shown so far. The requests' tasks update it.
 struct Estimates {
+    /// How many slots to prefetch. It is 0 until a search has shown the entries' size.
     window: AtomicU64,
     /// A moving average of the entries' sizes.
     size: AtomicU64,
@@ -86,7 +92,9 @@ pub(super) struct Prefetcher {
     filled: u64,
     /// The slots that the tail has asked for from [`DEEP_HIT`] slots back, and has no answer about.
     deep_slots: BTreeSet<u64>,
-    /// How many of those have hit since one missed, or since the last search.
+    /// A gatherer's tails start slowly, so all their hits count as deep until the first miss.
+    is_new_replica_log: bool,
+    /// How many deep GETs have hit since one missed, or since the last search.
     deep_hits: u32,
     /// The search that is running. Its result is the last slot that it found filled.
     pub search: Option<Task<Option<u64>>>,
@@ -95,7 +103,7 @@ pub(super) struct Prefetcher {
 
 impl Prefetcher {
     pub fn new(bucket: Bucket, log: Log, budget: Arc<PrefetchBudget>) -> Self {
-        let estimates = Estimates { window: INITIAL_WINDOW.into(), size: 0.into() };
+        let estimates = Estimates { window: 0.into(), size: 0.into() };
         Self {
             bucket,
             log,
@@ -106,6 +114,7 @@ impl Prefetcher {
             next: 0,
             filled: 0,
             deep_slots: BTreeSet::new(),
+            is_new_replica_log: matches!(log, Log::Replica(_)),
             deep_hits: 0,
             search: None,
             next_search: Instant::now(),
@@ -133,7 +142,7 @@ impl Prefetcher {
 
     /// Notes that the tail, which is at `head`, wants `slot`. Returns its prefetch if there is one.
     pub fn take(&mut self, slot: u64, head: u64) -> Option<Prefetched> {
-        if slot >= head + DEEP_HIT {
+        if slot >= head + DEEP_HIT || self.is_new_replica_log {
             self.deep_slots.insert(slot);
         }
         self.next = self.next.max(slot + 1);
@@ -142,13 +151,14 @@ impl Prefetcher {
 
     /// Notes the answer to the tail's GET for `slot`.
     pub fn on_answer(&mut self, slot: u64, is_filled: bool) {
+        self.is_new_replica_log &= is_filled;
         if self.deep_slots.remove(&slot) {
             self.deep_hits = if is_filled { self.deep_hits.saturating_add(1) } else { 0 };
         }
     }
 
     pub fn on_search_done(&mut self, filled: Option<u64>) {
-        (self.search, self.deep_hits) = (None, 0);
+        (self.search, self.deep_hits, self.is_new_replica_log) = (None, 0, false);
         match filled {
             Some(slot) => (self.filled, self.share) = (slot, Some(self.budget.users.clone())),
             None => self.next_search = Instant::now() + SEARCH_INTERVAL,
@@ -158,19 +168,30 @@ impl Prefetcher {
     /// Sends the requests that are due, for a tail at `head` whose own window has `own` slots.
     pub fn send_due(&mut self, head: u64, own: u64) {
         self.share.take_if(|_| head > self.filled);
-        if self.deep_hits < DEEP_HITS_FOR_SEARCH && self.share.is_none() {
+        let needed =
+            if self.is_new_replica_log { HITS_FOR_SEARCH_IN_NEW_LOG } else { DEEP_HITS_FOR_SEARCH };
+        if self.deep_hits < needed && self.share.is_none() {
             return;
         }
         if self.bucket.limits_reads() || self.bucket.is_fleet_throttled() {
-            return self.estimates.window.store(INITIAL_WINDOW, Relaxed);
+            return self.estimates.window.store(0, Relaxed);
         }
-        let limit = self.max_window(self.estimates.size.load(Relaxed));
-        let window = self.estimates.window.load(Relaxed).min(limit);
-        self.estimates.window.store(window.max(DEEP_HIT), Relaxed);
+        let size = self.estimates.size.load(Relaxed);
+        let limit = self.max_window(size);
         let may_search = self.search.is_none() && Instant::now() >= self.next_search;
         if may_search && limit > DEEP_HIT && self.filled < self.next + 2 * limit {
             self.start_search(own, 2 * limit);
         }
+        if self.next > self.filled {
+            return;
+        }
+        let window = match self.estimates.window.load(Relaxed) {
+            0 => (INITIAL_BYTES / size.max(1))
+                .clamp(*INITIAL_WINDOWS.start(), *INITIAL_WINDOWS.end()),
+            window => window,
+        };
+        let window = window.min(limit);
+        self.estimates.window.store(window.max(1), Relaxed);
         while self.next <= self.filled && self.next < head + own + window {
             self.slots.insert(self.next, self.fetch(self.next));
             self.next += 1;
@@ -213,8 +234,8 @@ impl Prefetcher {
             };
             let bytes = bucket.get_if(key, fits).await.ok().flatten();
             let change = if bytes.is_some() && sent.elapsed() < SLOW_ANSWER { 1 } else { -1 };
-            let window = estimates.window.load(Relaxed).saturating_add_signed(change);
-            estimates.window.store(window, Relaxed);
+            let changed = |old: u64| (old > 0).then(|| old.saturating_add_signed(change).max(1));
+            estimates.window.fetch_update(Relaxed, Relaxed, changed).ok();
             bytes.zip(permit.into_inner())
         })
     }

@@ -56,8 +56,10 @@ const LATE_TIDES: u64 = 4;
 /// While no tide comes, the search for a lost seal starts again this often.
 const FENCE_CHECK_INTERVAL: Duration = Duration::from_secs(4);
 
+/// A reader needs about this many round trips to find a backlog, and to open its connections.
+const ROUND_TRIPS_TO_WIDEN: u64 = 6;
 /// After each seal, a reader needs about this many round trips to find the next term's backlog.
-const ROUND_TRIPS_PER_TAKEOVER: u64 = 3;
+const ROUND_TRIPS_PER_TAKEOVER: u64 = 4;
 /// Fewer takeovers are no reason for a resync.
 const MIN_SKIPPED_TAKEOVERS: u64 = 4;
 
@@ -284,7 +286,8 @@ impl TideReader {
             return false;
         }
         let size = last.rows.as_ref().map_or(0, |rows| rows.object().len() as u64);
-        let round_trips = tides.div_ceil(self.tail.entries_per_round_trip(size))
+        let round_trips = ROUND_TRIPS_TO_WIDEN
+            + tides.div_ceil(self.tail.entries_per_round_trip(size))
             + ROUND_TRIPS_PER_TAKEOVER * takeovers;
         // The usual time of a GET may still include an outage.
         let round_trip = self.bucket.round_trip().min(2 * self.bucket.min_rtt());

@@ -35,11 +35,12 @@ const FOLD_TIMEOUT: Duration = Duration::from_secs(4);
 /// A reader of the tides after the last one applied.
 pub(crate) fn tide_reader(shared: &Shared) -> TideReader {
     // A resync discards the caches, or the whole local snapshot.
-    let (min_skipped_tides, max_replay) = match shared.config.hold {
-        Hold::Hot => (128, Duration::ZERO),
-        Hold::Auto | Hold::All => (512, Duration::from_secs(3)),
+    let max_replay = match shared.config.hold {
+        Hold::Hot => Duration::ZERO,
+        Hold::Auto => Duration::from_secs(3),
+        Hold::All => Duration::from_secs(5),
     };
-    let catch_up = CatchUp { min_skipped_tides, max_replay, memory: shared.budget.backlog };
+    let catch_up = CatchUp { min_skipped_tides: 128, max_replay, memory: shared.budget.backlog };
     TideReader::catching_up(shared.bucket.clone(), shared.lock().header().clone(), catch_up)
         .keeping_fresh()
 }
