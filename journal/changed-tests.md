@@ -616,6 +616,15 @@ For two writes that were in flight at one replica together, these checkers now d
 outside. The simulator's oracle knows that order, and checks those cases. The audit and the check of the promises never used the order in a log.
 A second reader found the old rule wrong and the new one sound, and that of torture about as strict as an outside checker can be.
 
+## The oracle: writes that wait
+
+| Test | Change | Reason |
+|---|---|---|
+| `oracle/waiting.rs` | A keyed write that drains was spared from "no later delete is undone". Now it is spared only for the deletes up to the end of its log's last drain. | Stricter. The rest is [still open](bugs/keyed_strong_write_revives_row.md). |
+| `oracle/waiting.rs` | Any forfeited write excused every operation that was left out. Now it excuses only those on its own rows. | Stricter. |
+| The planted bug `only_deletes_move` | It follows the code. | An add has a timestamp. |
+| The fixtures `v3-tide`, `v3-upper-file` and `v3-manifest` | Written again. | The same. |
+
 ## The scripts of the open bugs
 
 | Test | Change | Reason |
@@ -626,6 +635,12 @@ A second reader found the old rule wrong and the new one sound, and that of tort
 
 A second reader found these three changes sound. Two other checks are still weaker than they were. In `a_timer_that_jumps…`, every replica may refuse writes for a moment, and
 not only the one whose clock jumped. And once a run has forfeited a write, the oracle accepts any operation that a later write leaves out.
+
+## A request that was sent before a cut
+
+| Test | Change | Reason |
+|---|---|---|
+| `a_replica_that_cannot_catch_up_with_a_session_says_so` | It waits 1 s between the cut and the write. | A cut stops only new requests. With seed 3, a GET that was on its way fetched the write's tide, and the replica rightly answered. |
 
 ## The copy of a tide is stored first
 
@@ -647,3 +662,8 @@ and the others must save at once. One other check is still weaker than it was: o
 After the store and a machine were both ahead, a run waits until the highest timestamp's time has come, and then checks the order of writes. It assumed
 that the database's clock keeps running. But a clock that is up to 2 s ahead of the store's waits for it, so run 630002789 checked 2 s before that time, when no order is promised.
 It now also waits for the rest, for at most 3 s. The check is the same.
+
+## A replica may write snapshot files
+
+`no_role_can_do_more` required that the replica's policy forbids a PUT under `snapshots/`. A replica now
+[folds while no compactor does](bugs/start_without_compactor_is_slow.md), so the test tries `scratch/` instead. A replica still may not delete a file.

@@ -24,7 +24,8 @@
 //!
 //! `admission` has the limits on CPU, memory and fetches, which most of them consult.
 //!
-//! Every replica also stands by to gather, in case no compactor is alive.
+//! Every replica also stands by to gather, in case no compactor is alive. One replica also
+//! folds, once many tides have come since the last snapshot.
 
 mod admission;
 mod cache;
@@ -45,12 +46,13 @@ mod watch;
 mod write;
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_bucket::format::{GathererInfo, Role};
 use tidemark_bucket::{Bucket, Env, Task};
+use tidemark_compactor::StandIn;
 use tidemark_crdt::LogId;
 use tidemark_folder::FolderLock;
 use tidemark_gatherer::Gatherer;
@@ -80,12 +82,13 @@ const MAX_INLINE_ANSWER: usize = 4 << 20;
 pub struct Replica {
     shared: Arc<Shared>,
     tasks: Arc<Tasks>,
-    _folder: Option<Arc<FolderLock>>,
+    _folder: Option<Arc<OnceLock<FolderLock>>>,
 }
 
 struct Tasks {
     gathering: Gatherer,
     pushing: Mutex<Option<Task<()>>>,
+    _folding: Option<Task<()>>,
     _background: [Task<()>; 5],
 }
 
@@ -93,7 +96,7 @@ impl Replica {
     /// Starts a replica of the database at `bucket_url`, with its caches in the folder `data`.
     ///
     /// No other replica can open that folder until the last clone of this one is dropped. If the
-    /// folder is in use, this blocks for up to 2 s and then fails.
+    /// folder is in use, this waits for up to 2 s and then fails.
     ///
     /// It keeps trying while the bucket is unreachable, and returns before the replica has caught
     /// up: see [`Self::ready`].
@@ -107,10 +110,11 @@ impl Replica {
             let data = data.display();
             tidemark_bucket::Error::Misconfigured(format!("cannot keep data in {data}: {why}"))
         };
-        let (lock, disk) = cache::lock_and_open(data).map_err(|why| unusable(&why))?;
+        let (lock, disk) =
+            cache::open_disk(data, env.clone()).await.map_err(|why| unusable(&why))?;
         let disk = Bucket::local(Arc::new(disk), env.clone());
-        let replica = Self::start(Bucket::connect(bucket_url, env)?, disk, config).await?;
-        Ok(Self { _folder: Some(Arc::new(lock)), ..replica })
+        let replica = Self::launch(Bucket::connect(bucket_url, env)?, disk, config, false).await?;
+        Ok(Self { _folder: Some(lock), ..replica })
     }
 
     /// As [`Self::open`], with any store for a bucket and any for a disk.
@@ -119,7 +123,9 @@ impl Replica {
         disk: Bucket,
         config: Config,
     ) -> tidemark_bucket::Result<Self> {
-        Self::launch(bucket, disk, config, false).await
+        let timed =
+            |store| cache::TimedDisk::new(Arc::new(OnceLock::from(store)), disk.env().clone());
+        Self::launch(bucket, disk.wrap_local(|store| Arc::new(timed(store))), config, false).await
     }
 
     async fn launch(
@@ -148,8 +154,18 @@ impl Replica {
             tide_gap: shared.config.tide_gap,
         };
         let env = bucket.env();
+        let gathering = Gatherer::start(bucket.clone(), tide_reader.progress(), gather);
+        let stand_in = StandIn {
+            bucket: bucket.clone(),
+            progress: tide_reader.progress(),
+            compaction: shared.config.compaction,
+            memory: shared.budget.backlog,
+        };
+        let (is_gathering, replica) = (gathering.activity(), shared.clone());
+        let should_fold = move || is_gathering() || replica.lock().is_first_after_compactors();
         let tasks = Tasks {
-            gathering: Gatherer::start(bucket.clone(), tide_reader.progress(), gather),
+            _folding: (!is_reaper).then(|| env.spawn(stand_in.run(should_fold))),
+            gathering,
             pushing: Mutex::new(Some(env.spawn(write::run_logs(shared.clone())))),
             _background: [
                 env.spawn(pull::run_pull(shared.clone(), tide_reader)),

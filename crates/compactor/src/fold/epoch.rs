@@ -76,12 +76,15 @@ impl<'a> Epoch<'a> {
                 .with_ages(*ages);
         Self {
             process,
-            sweeper: Sweeper::start(
-                background_bucket,
-                claimed.value.clone(),
-                tree.live_files(),
-                status,
-            ),
+            sweeper: match process.name.is_empty() {
+                true => Sweeper::idle(claimed.value.clone()),
+                false => Sweeper::start(
+                    background_bucket,
+                    claimed.value.clone(),
+                    tree.live_files(),
+                    status,
+                ),
+            },
             published: claimed,
             tree,
             counted: Totals::default(),

@@ -122,6 +122,7 @@ impl State {
             self.retired = Some(own);
         }
         self.clock.observe(&header);
+        self.drain_marks.note(&header, self.own.as_ref().map(OwnLog::id));
         if let Some(own) = &mut self.own {
             own.on_tide_applied(&header);
             own.limit_remembered(self.covered_writes_budget);
@@ -162,6 +163,11 @@ impl State {
     /// Brings the tides' memory within its budget, as far as pins allow.
     pub fn evict_tides(&mut self, now: Instant) {
         self.layers.evict(self.tide_budget, now);
+    }
+
+    /// See [`Layers::give_up_on_fold`](super::Layers::give_up_on_fold).
+    pub fn give_up_on_fold(&mut self) {
+        self.layers.give_up_on_fold();
     }
 
     /// Records a manifest that was just read. Concurrent reads can finish in any order, so an older
