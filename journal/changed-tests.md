@@ -616,6 +616,15 @@ For two writes that were in flight at one replica together, these checkers now d
 outside. The simulator's oracle knows that order, and checks those cases. The audit and the check of the promises never used the order in a log.
 A second reader found the old rule wrong and the new one sound, and that of torture about as strict as an outside checker can be.
 
+## The oracle: writes that wait
+
+| Test | Change | Reason |
+|---|---|---|
+| `oracle/waiting.rs` | A keyed write that drains was spared from "no later delete is undone". Now it is spared only for the deletes up to the end of its log's last drain. | Stricter. The rest is [still open](bugs/keyed_strong_write_revives_row.md). |
+| `oracle/waiting.rs` | Any forfeited write excused every operation that was left out. Now it excuses only those on its own rows. | Stricter. |
+| The planted bug `only_deletes_move` | It follows the code. | An add has a timestamp. |
+| The fixtures `v3-tide`, `v3-upper-file` and `v3-manifest` | Written again. | The same. |
+
 ## The scripts of the open bugs
 
 | Test | Change | Reason |
@@ -626,3 +635,35 @@ A second reader found the old rule wrong and the new one sound, and that of tort
 
 A second reader found these three changes sound. Two other checks are still weaker than they were. In `a_timer_that_jumps…`, every replica may refuse writes for a moment, and
 not only the one whose clock jumped. And once a run has forfeited a write, the oracle accepts any operation that a later write leaves out.
+
+## A request that was sent before a cut
+
+| Test | Change | Reason |
+|---|---|---|
+| `a_replica_that_cannot_catch_up_with_a_session_says_so` | It waits 1 s between the cut and the write. | A cut stops only new requests. With seed 3, a GET that was on its way fetched the write's tide, and the replica rightly answered. |
+
+## The copy of a tide is stored first
+
+| Test | Change | Reason |
+|---|---|---|
+| `gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any` | If the large tide's copy is already stored when its gatherer dies, the 2 s until the seal grow by the time to download and upload that copy, and the rounds end. Otherwise it is unchanged. | No seal may take a slot that has a copy. Before, the copy shared the link with its tide, and neither was finished by then. |
+| `sydney_follows_a_takeover_without_needless_round_trips` | The limit is 2.5 s, from 2 s. It measures 2.0 to 2.4 s. | The slowest write now waits for four more PUTs in a row, and Sydney for the old term's last tides. That is the cost of the fix. |
+| `a_seal_gets_its_successor_back…` | It deletes the seal's copy before the case that needs none. | `repair` now stores one. |
+| `a_seal_that_has_grown_is_not_replaced_by_the_tide_that_it_kept_out` | It no longer asserts that the tide has a copy. | The seal holds that key. |
+| Three scenarios that paused a standby before its seal's copy | They pause it once its seal is sent to the slot. | That is the same point: the seal is in its slot, and its term has no tide. |
+| `a_late_tide_in_the_slot_of_a_lost_seal_is_not_continued` | Replaced by tests that no late tide gets there, and that a copy does not overrule a slot. | The state that it built cannot arise. |
+| The oracle | Stricter: a tide or seal may be lost at any time, a lost slot is spared from a rival only if its copy was lost too, and ages are checked after losses. It allows a seal's copy to stay, and a swap of the manifest that changes nothing. | The causes of those exceptions are gone. |
+
+A second reader found these three changes sound. In `a_timer_that_jumps…`, every replica could refuse writes for a moment. Now only the one whose clock jumped may,
+and the others must save at once. One other check is still weaker than it was: once a run has forfeited a write, the oracle accepts any operation that a later write leaves out.
+
+## The wait for a timestamp that is ahead, in random runs of the kind `clocks`
+
+After the store and a machine were both ahead, a run waits until the highest timestamp's time has come, and then checks the order of writes. It assumed
+that the database's clock keeps running. But a clock that is up to 2 s ahead of the store's waits for it, so run 630002789 checked 2 s before that time, when no order is promised.
+It now also waits for the rest, for at most 3 s. The check is the same.
+
+## A replica may write snapshot files
+
+`no_role_can_do_more` required that the replica's policy forbids a PUT under `snapshots/`. A replica now
+[folds while no compactor does](bugs/start_without_compactor_is_slow.md), so the test tries `scratch/` instead. A replica still may not delete a file.

@@ -156,17 +156,23 @@ and **neither is fixed**. On the code before the redesign these two seeds pass, 
 
 | Run | What the trace shows |
 |---|---|
-| `restore` 132002232 | **A saved write is lost.** The bucket was rolled back under a paused gatherer, which resumed and continued its own chain. A restarted replica sealed the older end of the log, and began a second chain. Both chains gave out log 5, so a write was saved in a slot that the first chain had swept. `verify` found nothing. |
+| `restore` 132002232 | **A saved write is lost.** The bucket was rolled back under a paused gatherer, which resumed and continued its own chain. A restarted replica sealed the older end of the log, and began a second chain. Both chains gave out log 5, so a write was saved in a slot that the first chain had swept. `verify` found nothing. Now the scenario `a_swap_of_the_manifest_that_was_checked_before_a_rollback…`; see [the fix](bugs/rollback_loses_later_writes_late.md). |
 | `keyed` 132000638 | A keyed write with `if_exists` timed out three times in a row after the faults had ended. 68 writes were sent again at once, to a lone replica with 2,000 bytes of memory that was also the gatherer. No answer was wrong. It was not traced further. |
 
 ## After the fixes to clocks, waiting writes and takeovers
 
-At `7464f69`, 1,000 new runs of each of the eight kinds, from seed 500000000, had three failures. None is fixed.
+At `7464f69`, 1,000 new runs of each of the eight kinds, from seed 500000000, had three failures.
 
 | Run | What the trace shows |
 |---|---|
-| `keyed-mixed` 500000623 | With no fault, a keyed write waited for 1.1 s, and then saw a delete that was sent after it had arrived. Probably the segment that its token names had been swept. That leaves the order in doubt, and a keyed write then goes on, as in the known issue `keyed_strong_write_revives_row`. |
-| `keyed-mixed` 500000184 | After the store and most machines had been years ahead, a register write lost to an earlier one. Not traced. |
-| `clocks` 500000579 | With three wrong timers and two wrong dates, a write was stamped 1.3 s ahead. Not traced. |
+| `keyed-mixed` 500000623 | With no fault, a keyed write waited for 1.1 s, and then saw a delete that was sent after it had arrived. Probably the segment that its token names had been swept, which left the order in doubt. [That cause is fixed](bugs/waiting_write_undoes_later_changes.md). |
+| `keyed-mixed` 500000184 | After the store and most machines had been years ahead, a register write lost to an earlier one. The later replica's wall clock stood at 0 and its answers were late, so nothing confirmed its timer, and it stamped with an old time. Fixed: such a replica goes by its timer, for at most 3 s. `clocks` 610000254 was the same. |
+| `clocks` 500000579 | With three wrong timers and two wrong dates, a write was stamped 1.3 s ahead. While a wrong date waited to be confirmed, it lifted the limit on the lower bound of the store's clock, and a fast timer raised that bound. Fixed: such dates count only for the time that they, or the wall clock, show to have passed. |
+
+Of 3,000 more runs of `clocks`, from seed 610000000, three failed in another way (610000710, 610001287 and 610002611). The reaper reads no wall clock for its
+timestamps, which was taken for one that stands at 0. So a jump of its timer put a delete 3 s ahead. It now stamps by the last tide alone. Each of the three causes has a scenario.
+
+One run is open. In `clocks` 630000179 a replica's wall clock stands at 0, its timer runs twice as fast, and its answers are late. It has no right source of time, and stamps
+just over 1 s ahead. A real process whose clock is before 1970 takes no writes.
 
 Earlier commits had two more failures of `clocks`, 3873 and 3958, and about 0.2% of the runs of `partial` failed. Their seeds now take another course, which is no fix.

@@ -5,8 +5,10 @@
 //!
 //! 1. Find the slot after the last tide free for longer than a timeout.
 //! 2. Check that this slot is the end of the log, and not a tide that the bucket has lost.
-//! 3. Put a seal in the slot, with create-if-absent. The seal names a new, random term.
+//! 3. Put a seal in the slot's copy and then in the slot, with create-if-absent. The seal names a
+//!    new, random term.
 //! 4. Check that the seal is true: a manifest that is read afterwards must not cover its slot.
+//!    Swap that manifest for itself, so that no swap from before a rollback can still succeed.
 //! 5. Gather in the new term, starting from the last tide's header.
 //!
 //! ```text
@@ -39,22 +41,23 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use tidemark_bucket::format::{Role, SendTiming, TideId};
+use tidemark_bucket::format::{Role, SendTiming, Slot, Tide, TideId, invariants};
 use tidemark_bucket::log::{FreeSlot, Progress, examine_free_slot, seal_term, store_from_copies};
 use tidemark_bucket::timing::{
     COMPACTOR_HEAD_START, COMPACTOR_TAKEOVER_TIMEOUT, HEARTBEAT_TIDE_INTERVAL, MAX_FRESH_AGE,
     MAX_TAKEOVER_STAGGER, MIN_REPLICA_SILENCE, MIN_TIDE_GAP, REPLICA_TAKEOVER_TIMEOUT,
 };
 use tidemark_bucket::{Bucket, Nonce, ObjectKey};
-use tidemark_crdt::TideNo;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tracing::Instrument;
 
 use crate::Config;
-use crate::fitness::{Fitness, MAX_OFFERED_LOGS, StayOut, can_read};
+use crate::fitness::{Fitness, MAX_OFFERED_LOGS, StayOut, can_read, can_write};
 use crate::joins::{JoinWatcher, watch_joins};
-use crate::liveness::{Detector, HEARTBEAT_INTERVAL, Signals, count_false_takeover};
+use crate::liveness::{
+    Detector, FalseTakeovers, HEARTBEAT_INTERVAL, Signals, count_false_takeover,
+};
 use crate::reader::Readers;
 use crate::term::{Ending, Term};
 
@@ -69,8 +72,6 @@ const STAGGER_PER_LOG: Duration = Duration::from_millis(50);
 const MIN_TAKEOVER_STAGGER: Duration = Duration::from_millis(500);
 /// Hundreds of replicas may be reading the gatherer's heartbeats, so each does it less often.
 const REPLICA_POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// The time for this process to read the tides that it has just stored from their copies.
-const READ_BACK_TIMEOUT: Duration = Duration::from_secs(3);
 /// How often a compactor repeats its request that a gathering replica step down.
 const HANDOVER_REQUEST_INTERVAL: Duration = Duration::from_secs(2);
 /// The most that a replica's distance adds to its [stagger](Standby::stagger).
@@ -132,8 +133,8 @@ pub(crate) struct Takeover {
     pub after: Progress,
     /// The readers of the replicas' logs, if they were started early.
     pub readers: Option<Readers>,
-    /// How often false takeovers have doubled the timeouts.
-    pub doublings: u32,
+    /// The false takeovers since a term last caught up.
+    pub false_takeovers: FalseTakeovers,
 }
 
 /// When a standby starts to read the replicas' logs.
@@ -152,20 +153,34 @@ impl Standby {
         let mut watch = Watch::default();
         loop {
             // Steps 1 and 2.
-            let takeover = match self.wait_for_occasion(&mut watch).await {
+            let occasion = self.wait_for_occasion(&mut watch).await;
+            let is_long_silence =
+                matches!(occasion, Occasion::Silence(_)) && self.rank() == Role::Replica;
+            let takeover = match occasion {
                 Occasion::Silence(silence) => self.wait_for_timeout(silence).await,
                 Occasion::Offer(at) => {
                     let end = self.find_end(at).await;
-                    end.map(|after| Takeover { after, readers: None, doublings: 0 })
+                    let false_takeovers = FalseTakeovers::default();
+                    end.map(|after| Takeover { after, readers: None, false_takeovers })
                 }
             };
-            let Some(takeover) = takeover else { continue };
+            let Some(mut takeover) = takeover else { continue };
 
             // Steps 3 and 4. Finding the join requests takes as long, so it starts now.
             let term = Nonce(self.bucket.env().random());
             let joins = watch_joins(&self.bucket, term, self.progress.clone());
             let fitness = Fitness::new(self.bucket.env());
-            if !seal_term(&self.bucket, &takeover.after, term).await {
+            let mut is_sealed = seal_term(&self.bucket, &takeover.after, term).await;
+            // A slow gatherer's copies may have come since step 2. They would otherwise beat every
+            // seal, and restart the silence each time.
+            if !is_sealed
+                && is_long_silence
+                && let Some(end) = self.find_end_beyond(takeover.after.clone()).await
+            {
+                (takeover.after, takeover.readers) = (end, None);
+                is_sealed = seal_term(&self.bucket, &takeover.after, term).await;
+            }
+            if !is_sealed {
                 watch.not_begun = Some(term);
                 continue;
             }
@@ -176,8 +191,8 @@ impl Standby {
             if ending.has_failed {
                 self.stay_out.begin();
             }
-            if let Some(caught_up) = ending.caught_up_when_replaced {
-                let count = count_false_takeover(self.bucket.clone(), caught_up, ending.was_busy);
+            if let Some((caught_up, cause)) = ending.false_takeover {
+                let count = count_false_takeover(self.bucket.clone(), caught_up, cause);
                 _counting = Some(self.bucket.env().spawn(count));
             }
         }
@@ -214,7 +229,7 @@ impl Standby {
             }
             if self.stay_out.may_end() && Instant::now() >= next_request {
                 next_request = Instant::now() + HANDOVER_REQUEST_INTERVAL;
-                if self.can_read_some_logs(&at).await {
+                if self.can_read_some_logs(&at).await && can_write(&self.bucket, &at.header).await {
                     self.stay_out.end();
                 }
             }
@@ -223,7 +238,8 @@ impl Standby {
             if self.wants_handover(&at) && is_current && Instant::now() >= next_request {
                 next_request = Instant::now() + HANDOVER_REQUEST_INTERVAL;
                 // A replica that does its work does not give way to a compactor that could not.
-                if watch.offers.is_some() || self.can_read_some_logs(&at).await {
+                let reads_well = watch.offers.is_some() || self.can_read_some_logs(&at).await;
+                if reads_well && can_write(&self.bucket, &at.header).await {
                     // A seal rarely wins a slot in a busy log, so the log's owner is asked to stop.
                     watch.asked = Some(at.term);
                     self.bucket.put(ObjectKey::Handover(at.term), "step down".into()).await.ok();
@@ -307,7 +323,7 @@ impl Standby {
             // The readers have been dropped, so that they leave the link free for the coming tide.
             Err(()) => self.wait_for_extended_timeout(&silent, &mut detector).await?,
         };
-        Some(Takeover { after, readers, doublings: detector.doublings() })
+        Some(Takeover { after, readers, false_takeovers: detector.false_takeovers() })
     }
 
     /// As [`Self::prepare`], for a gatherer whose signals may move the deadline again and again.
@@ -376,16 +392,16 @@ impl Standby {
             };
             match found {
                 FreeSlot::End => return Some(at),
-                // These tides have copies, but nothing shows whether their slots were ever filled.
-                // Storing them is right in both cases, and a seal would be wrong if they were lost.
-                FreeSlot::Unconfirmed(tides) => {
-                    let filled = store_from_copies(&self.bucket, &tides).await.ok()?;
-                    // The term ends at the first tide that has no intact copy and is in no slot.
-                    let slots = tides.iter().zip(filled).zip(at.header.tide + 1..);
-                    let stored =
-                        slots.take_while(|&((id, filled), tide)| filled && id.tide == tide);
-                    let Some((_, last)) = stored.last() else { return Some(at) };
-                    at = self.read_back(&at, last).await?;
+                // These slots have copies, so nothing else may be put in them.
+                FreeSlot::Unconfirmed(slots) => {
+                    let held = store_from_copies(&self.bucket, &slots).await.ok()?;
+                    let first = at.header.tide + 1;
+                    at = self.pass_tides(at, slots.iter().zip(held))?;
+                    // Later copies may show that the bucket has lost the slot between.
+                    let passed = (at.header.tide + 1 - first) as usize;
+                    if passed == 0 || passed == slots.len() {
+                        return Some(at);
+                    }
                 }
                 // The term has continued, or this process is behind. Its tide reader will go on.
                 FreeSlot::Filled | FreeSlot::Restored | FreeSlot::Covered(_) => return None,
@@ -395,17 +411,41 @@ impl Standby {
         }
     }
 
-    /// Waits until the tide reader has gone from `before` to the tide `last`, and has found a free
-    /// slot again. Returns its progress then, unless that shows a live gatherer.
-    async fn read_back(&self, before: &Progress, last: TideNo) -> Option<Progress> {
-        let mut progress = self.progress.clone();
-        let is_at_end = |now: &Progress| now.header.tide >= last && now.silence.is_some();
-        let now =
-            timeout(READ_BACK_TIMEOUT, progress.wait_for(is_at_end)).await.ok()?.ok()?.clone();
-        // Later tides may have been waiting behind the free slot. Only one that was cut after that
-        // slot was filled shows that the gatherer is alive.
-        let is_silent = now.term == before.term && now.header.acknowledged <= before.header.tide;
-        is_silent.then_some(now)
+    /// Step 2 again, after a tide has won the slot that follows `at`.
+    async fn find_end_beyond(&self, at: Progress) -> Option<Progress> {
+        let slots = [TideId { term: at.term, tide: at.header.tide + 1 }];
+        let held = store_from_copies(&self.bucket, &slots).await.ok()?;
+        let at = self.pass_tides(at, slots.iter().zip(held))?;
+        if at.header.id() == slots[0] { self.find_end(at).await } else { None }
+    }
+
+    /// Moves `at` over the tides that follow it without a gap in these `slots`. Returns `None` if
+    /// the term is sealed there, or its gatherer is alive.
+    fn pass_tides<'a>(
+        &self,
+        mut at: Progress,
+        slots: impl Iterator<Item = (&'a TideId, Option<Slot<Tide>>)>,
+    ) -> Option<Progress> {
+        let silent_after = at.header.tide;
+        for (id, held) in slots {
+            let Some(held) = held.filter(|_| id.tide == at.header.tide + 1) else { break };
+            let Slot::Filled(Tide { header, announcements, .. }) = held else { return None };
+            invariants::check_monotonic(&at.header, &header).ok()?;
+            let send_timing = announcements.send_timing;
+            // A compactor prepares so early that it can meet the next tide of an idle gatherer
+            // between its two PUTs.
+            let pause =
+                Duration::from_millis(send_timing.at_ms.saturating_sub(at.send_timing.at_ms));
+            let was_idle = self.rank() == Role::Compactor
+                && !at.send_timing.steady
+                && pause > HEARTBEAT_TIDE_INTERVAL / 2;
+            // A tide that was cut after the free slot was filled also shows that it is alive.
+            if was_idle || header.acknowledged > silent_after {
+                return None;
+            }
+            at = Progress { header, send_timing, sealed_term: None, ..at };
+        }
+        Some(at)
     }
 
     /// Step 5: runs `term`, whose seal has been shown to be true, until it ends.
@@ -444,7 +484,7 @@ impl Standby {
     }
 
     /// The role by which this process waits. One that stays out waits as the last replica.
-    fn rank(&self) -> Role {
+    pub fn rank(&self) -> Role {
         if self.stay_out.is_in_force() { Role::Replica } else { self.config.gatherer.role }
     }
 

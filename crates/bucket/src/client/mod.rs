@@ -48,7 +48,7 @@ pub use self::date::StoreClock;
 use self::hedge::Sender;
 pub use self::list::Listing;
 use self::patience::Patience;
-pub use self::upload::note_upload_progress;
+pub use self::upload::{UploadWatch, note_upload_progress};
 use crate::timing::SLOW_READ;
 use crate::{Env, Error, ObjectKey, Result};
 
@@ -98,6 +98,8 @@ struct Shared {
     /// Set once a request has been sent by the standard HTTP client, in place of the pool.
     lacks_pool: Arc<AtomicBool>,
     is_http: bool,
+    /// What [`Bucket::connect`] was given.
+    url: Option<String>,
     sharing_replicas: AtomicUsize,
 }
 
@@ -134,9 +136,16 @@ impl Bucket {
         is_local: bool,
     ) -> Self {
         let sender = Sender::new(env.clone(), is_local);
-        let (lacks_pool, sharing_replicas) = (Arc::default(), AtomicUsize::new(1));
-        let shared =
-            Shared { store, env, sender, clock, lacks_pool, is_http: false, sharing_replicas };
+        let shared = Shared {
+            store,
+            env,
+            sender,
+            clock,
+            lacks_pool: Arc::default(),
+            is_http: false,
+            url: None,
+            sharing_replicas: 1.into(),
+        };
         Self { shared: Arc::new(shared), database: Arc::default(), patience: Patience::Usual }
     }
 
@@ -219,9 +228,23 @@ impl Bucket {
         !self.shared.lacks_pool.load(Ordering::Relaxed)
     }
 
+    /// How many connections the process may have for the log that the slot `key` is in.
+    pub(crate) fn connections_for(&self, key: ObjectKey) -> usize {
+        match key {
+            _ if !self.shared.is_http => usize::MAX,
+            ObjectKey::Tide(..) => pool::connections_for(key).min(self.catch_up_connections()),
+            _ => pool::connections_for(key),
+        }
+    }
+
     /// When a read was last answered, if only with "no such object".
     pub fn last_read(&self) -> Option<Instant> {
         self.shared.sender.monitor().last_read()
+    }
+
+    /// When a write was last answered, if only with "it exists already".
+    pub fn last_write(&self) -> Option<Instant> {
+        self.shared.sender.monitor().last_write()
     }
 
     /// Whether this process limits its reads, or an attempt to read a log has just failed.
@@ -246,9 +269,9 @@ impl Bucket {
         self.shared.sender.monitor().was_delete_slow
     }
 
-    /// Whether a large tide has been sent repeatedly since `time`, and had no answer.
-    pub fn has_lost_tide_uploads_since(&self, time: Instant) -> bool {
-        self.shared.sender.monitor().tide_upload_lost_at() > Some(time)
+    /// How long the last large upload showed no progress before it was answered.
+    pub fn upload_quiet_time(&self) -> Duration {
+        self.shared.sender.monitor().upload_quiet_time
     }
 
     /// Whether the bucket is so far away that this process is among the last to see a write. An
@@ -324,6 +347,16 @@ impl Bucket {
         self.fetch(key, GetOptions::default()).await.map(Fetched::found)
     }
 
+    /// A whole object, unless `accepts` rejects its size. Its body is then not downloaded.
+    pub(crate) async fn get_if(
+        &self,
+        key: ObjectKey,
+        accepts: impl Fn(u64) -> bool,
+    ) -> Result<Option<Bytes>> {
+        let fetched = self.fetch_if(key, GetOptions::default(), accepts).await?;
+        Ok(fetched.found().map(|got| got.value))
+    }
+
     /// The size of an object.
     pub async fn head(&self, key: ObjectKey) -> Result<Option<u64>> {
         let path = self.path(key).await?;
@@ -368,6 +401,15 @@ impl Bucket {
     }
 
     async fn fetch(&self, key: ObjectKey, options: GetOptions) -> Result<Fetched> {
+        self.fetch_if(key, options, |_| true).await
+    }
+
+    async fn fetch_if(
+        &self,
+        key: ObjectKey,
+        options: GetOptions,
+        accepts: impl Fn(u64) -> bool,
+    ) -> Result<Fetched> {
         let path = self.path(key).await?;
         let attempt = || async {
             match self.shared.store.get_opts(&path, options.clone()).await {
@@ -384,6 +426,7 @@ impl Bucket {
             let answer = self.read_patiently(ask).await?;
             self.require_date()?;
             match answer {
+                Ok(answer) if !accepts(answer.meta.size) => Ok(Ok(Fetched::Rejected)),
                 Ok(answer) => Ok(self.download(class, answer, ask).await),
                 Err(nothing) => Ok::<_, Error>(Ok(nothing)),
             }
@@ -413,6 +456,16 @@ impl Bucket {
         old: &Revision,
     ) -> Result<Option<Revision>> {
         self.store(key, body, PutMode::Update(old.0.clone())).await
+    }
+
+    /// Sends one PUT of `body` to `key`, on a condition that cannot hold. It stores nothing however
+    /// late it lands, and shows whether this process can write there. `key` must be unused.
+    pub async fn rehearse_put(&self, key: ObjectKey, body: &Bytes) -> Result<()> {
+        let manifest = self.database.manifest.lock().as_ref().map(|(it, _)| it.revision.clone());
+        let Some(Revision(of_another_key)) = manifest else { return Ok(()) };
+        self.shared.sender.count_requests(RequestClass::write_of(key), 1);
+        let put = self.store_once(key, body, PutMode::Update(of_another_key));
+        self.shared.sender.with_timeout(body.len(), put).await?.map(drop)
     }
 
     async fn store(&self, key: ObjectKey, body: Bytes, mode: PutMode) -> Result<Option<Revision>> {
@@ -490,13 +543,14 @@ enum Fetched {
     Found(Versioned<Bytes>),
     Missing,
     Unchanged,
+    Rejected,
 }
 
 impl Fetched {
     fn found(self) -> Option<Versioned<Bytes>> {
         match self {
             Self::Found(found) => Some(found),
-            Self::Missing | Self::Unchanged => None,
+            Self::Missing | Self::Unchanged | Self::Rejected => None,
         }
     }
 }

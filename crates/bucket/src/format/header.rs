@@ -26,6 +26,11 @@ impl TideId {
     pub fn key(self) -> ObjectKey {
         ObjectKey::Tide(self.term, self.tide)
     }
+
+    /// The key of that slot's copy.
+    pub fn copy_key(self) -> ObjectKey {
+        ObjectKey::TideCopy(self.tide, self.term)
+    }
 }
 
 /// All that a reader or a new gatherer needs in order to continue from a tide.
@@ -45,10 +50,13 @@ pub struct TideHeader {
     pub next_may_be_large: bool,
     /// The database's clock, in milliseconds since 1970. It never goes back (rule T1).
     pub clock_ms: u64,
+    /// How far the clock is ahead of [`Self::confirmed_clock_ms`].
+    pub clock_unconfirmed_ms: u64,
     /// Whether the clock is known to have made up the last outage. If so, a wall clock that is far
     /// ahead of it is wrong.
     pub clock_is_current: bool,
-    /// If it is not, the step by which it is about to make that up, unless a replica objects.
+    /// The step by which it is about to make up lost time, unless a replica objects. A large step
+    /// is announced only while the clock is not current.
     pub clock_step_ms: u64,
     /// Which idempotency keys the database knows about.
     pub keys: KeyWindow,
@@ -114,6 +122,21 @@ pub enum Role {
 }
 
 impl TideHeader {
+    /// How many takeovers lie between `tide` and this one. The lineage lists only the latest, and
+    /// if it has no earlier one, there may have been many more.
+    pub fn takeovers_since(&self, tide: TideNo) -> u64 {
+        match self.lineage.iter().filter(|end| end.tide >= tide).count() {
+            MAX_LINEAGE => 4 * MAX_LINEAGE as u64,
+            listed => listed as u64,
+        }
+    }
+
+    /// The database's clock without the recent steps that only some machines have confirmed. Rows
+    /// and keys expire by this time.
+    pub fn confirmed_clock_ms(&self) -> u64 {
+        self.clock_ms.saturating_sub(self.clock_unconfirmed_ms)
+    }
+
     /// The header of a new database. Tide 1 is never stored. It stands for the imported data, so
     /// every write has seen that data. `term` has no gatherer, so the first standby takes over.
     pub fn first(term: Nonce) -> Self {
@@ -125,6 +148,7 @@ impl TideHeader {
             acknowledged: 1,
             next_may_be_large: false,
             clock_ms: 0,
+            clock_unconfirmed_ms: 0,
             clock_is_current: false,
             clock_step_ms: 0,
             keys: KeyWindow::new(KeyWindow::DEFAULT_REMEMBER),

@@ -18,6 +18,8 @@ mod cut_time;
 mod delay;
 mod evidence;
 mod holes;
+mod overdue;
+mod prefetch;
 mod rollback;
 mod schedule;
 mod seal;
@@ -30,10 +32,12 @@ use bytes::Bytes;
 
 pub use self::chain::{slots_from, tides_after};
 pub use self::copies::{
-    read_confirmed, read_tide_copy, restore_slot, store_from_copies, store_seal_copy,
+    claim_copy, claim_slot, read_confirmed, read_copy, read_tide_copy, restore_slot,
+    store_from_copies,
 };
 pub use self::evidence::{Witness, last_stored};
 pub use self::holes::{FreeSegmentSlot, FreeSlot, examine_free_slot, examine_segment_slot};
+pub use self::prefetch::PrefetchBudget;
 pub use self::rollback::check_reachable;
 pub use self::seal::{delete_seals, is_exactly_seal, may_be_seal, seal_term};
 pub use self::tail::{Found, Log, Tail, read_slot};
@@ -65,7 +69,7 @@ pub async fn put_slot(bucket: &Bucket, key: ObjectKey, bytes: Bytes) -> PutOutco
 }
 
 /// As [`put_slot`], and calls `on_failure` before each retry.
-pub async fn put_slot_reporting(
+async fn put_slot_reporting(
     bucket: &Bucket,
     key: ObjectKey,
     bytes: Bytes,

@@ -3,6 +3,7 @@
 //! The oracle checks every answer in every scenario, so a scenario asserts only what is particular
 //! to it.
 
+mod absences;
 mod clocks;
 mod cold_reads;
 mod compactors;
@@ -133,4 +134,10 @@ fn regions(world: &World) -> &[Node; 3] {
 /// The node that wrote the newest tide.
 fn gatherer(world: &World) -> &Node {
     world.nodes().find(|node| node.name() == world.newest_tide().gatherer.name).unwrap()
+}
+
+/// Whether `request` puts a seal in a slot of the tides, and not in that slot's copy.
+fn seals_term(request: &tidemark_sim::Request) -> bool {
+    use tidemark_bucket::ObjectKey::Tide;
+    request.is_seal() && matches!(request, tidemark_sim::Request::Put { key: Tide(..), .. })
 }

@@ -87,6 +87,41 @@ fn small_segments_do_not_hide_that_no_gatherer_lasts_long_enough_for_the_large_o
 }
 
 #[test]
+fn a_gatherer_that_dies_after_others_stalled_in_their_computation_is_replaced_in_time() {
+    run_scenario(Plan { compactors: 8, ..Plan::default() }, async |world| {
+        all_ready(world).await?;
+        let (mut current, mut stalled) = (gatherer(world), Vec::new());
+        let first_wakes = Instant::now() + secs(20);
+        // Each stalls as it takes office, before it has caught up. They wake one after another.
+        for round in 0..7 {
+            let per_step = first_wakes + millis(300 * round) - Instant::now();
+            current.set_cpu_cost(CpuCost { per_step, ..CpuCost::default() });
+            sleep(millis(60)).await;
+            current.set_cpu_cost(CpuCost::default());
+            if round == 0 {
+                world.replicas.iter().for_each(Node::pause);
+            }
+            stalled.push(current.name());
+            let is_next = |node: &&Node| {
+                !stalled.contains(&node.name())
+                    && node.compactor_status().is_some_and(|it| it.gathering)
+            };
+            while !world.compactors.iter().any(|it| is_next(&it)) {
+                assert!(Instant::now() < first_wakes, "no takeover in round {round}");
+                sleep(millis(2)).await;
+            }
+            current = world.compactors.iter().find(is_next).unwrap();
+        }
+        current.kill();
+        sleep(first_wakes - Instant::now()).await;
+        world.replicas.iter().for_each(Node::resume);
+        sleep(secs(3)).await;
+        world.client().write(&world.replicas[0], set("S1", "booked")).await.unwrap();
+        world.catches_up_within(secs(10)).await
+    });
+}
+
+#[test]
 fn gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any() {
     run_large_with_seeds(48, 2, async |world| {
         world.compactors.iter().for_each(|node| node.set_bandwidth(Some(1_500_000)));
@@ -96,14 +131,26 @@ fn gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any() {
 
         save(world, &world.replicas[1], 4_000_000).await;
         for _ in 0..5 {
-            // The download takes 2 s, and the upload of the tide and its copy 4 s more.
+            // The download takes 2 s, and the uploads of the copy and the tide 2 s each.
             sleep(millis(3_500)).await;
             let is_gathering =
                 |node: &&Node| node.compactor_status().is_some_and(|it| it.gathering);
             let terms = world.tally().terms;
             world.compactors.iter().find(is_gathering).expect("a compactor gathers").restart();
             let is_sealed = || world.tally().terms > terms;
-            expect(world, secs(2), "the term is sealed", is_sealed).await?;
+            // If the large copy is stored already, a standby must first download it and store it in
+            // its slot. No long upload is left after that.
+            let limit = millis(1_700);
+            sleep(secs(2) - limit).await;
+            let last = world.newest_tide();
+            let size = |ahead| world.size_of(ObjectKey::TideCopy(last.tide + ahead, last.term));
+            let copy = (1..=24).map_while(size).max().unwrap_or(0);
+            if copy > 1 << 20 {
+                let transfers = millis(2 * copy / 1_500);
+                expect(world, limit + transfers, "the term is sealed", is_sealed).await?;
+                break;
+            }
+            expect(world, limit, "the term is sealed", is_sealed).await?;
         }
         world.catches_up_within(secs(60)).await
     });
@@ -215,7 +262,8 @@ fn sydney_follows_a_takeover_without_needless_round_trips() {
         };
         let (times, ()) = tokio::join!(join_all((0..600).map(session)), fault);
         let slowest = times.into_iter().max().unwrap();
-        assert!(slowest < secs(2), "a write took {slowest:?} to show");
+        // This includes the PUTs of the old term's last tides, and the copies of the seal and of two tides.
+        assert!(slowest < millis(2_500), "a write took {slowest:?} to show");
         Ok(())
     });
 }
