@@ -41,6 +41,8 @@ pub(crate) struct HeaderBuilder {
     /// The nonces of recently retired logs, each with the time since its retirement.
     retired: BTreeMap<Nonce, Duration>,
     drain: Option<Drain>,
+    /// The last tide in which a segment may have asked for a drain, as a strong read does.
+    strong_asked: TideNo,
     clock: DatabaseClock,
     uptime: Stopwatch,
     pub homes: AwaitedHomes,
@@ -76,6 +78,7 @@ impl HeaderBuilder {
             admitted: last.owners.values().map(|owner| owner.nonce).collect(),
             retired: BTreeMap::new(),
             drain: None,
+            strong_asked: last.drain_asked,
             homes: AwaitedHomes::default(),
             clock: DatabaseClock::new(last.clock_ms, now),
             uptime: Stopwatch::start(now),
@@ -115,6 +118,7 @@ impl HeaderBuilder {
         self.next.max_timestamp = timestamps.fold(self.next.max_timestamp, u64::max);
         if segment.wants_drain {
             self.next.drain_asked = self.next.tide;
+            self.strong_asked = self.next.tide;
         }
         let is_live = |home: &&LogId| self.next.owners.contains_key(home);
         segment.awaited_homes.iter().filter(is_live).for_each(|&home| self.homes.name(home));
@@ -179,6 +183,12 @@ impl HeaderBuilder {
         let older = self.next.owners.iter().filter(|(_, owner)| owner.floor < after);
         self.drain = Some(Drain { after, unread: older.map(|(&log, _)| log).collect() });
         Some(after)
+    }
+
+    /// Whether a strong read may be waiting for a drain. Otherwise only new replicas are, which do
+    /// not wait for the writes behind a hole (rule R6).
+    pub fn has_strong_read(&self) -> bool {
+        self.strong_asked > self.next.drained
     }
 
     /// Notes that `log` was read to its end, by a probe sent after tide `after` was cut.

@@ -28,6 +28,8 @@
 
 mod backpressure;
 mod clock;
+mod drain;
+mod ending;
 mod fitness;
 mod header_builder;
 mod homes;

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_bucket::format::{Seal, Segment, TideHeader};
-use tidemark_bucket::log::{
-    Found, FreeSegmentSlot, Log, Tail, TroubleReport, examine_segment_slot,
-};
+use tidemark_bucket::log::{Found, Log, LogEnd, Tail, TroubleReport};
 use tidemark_bucket::{Bucket, Error, ObjectKey, Task};
 use tidemark_crdt::{LogId, Op, Position, Seq, TideNo};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep};
+
+use crate::drain::{Drained, LogDrain, MAX_DRAIN_LISTINGS};
+use crate::ending::LogEnding;
 
 /// A reader buffers this many segments that are not in a tide yet. This is its backpressure when
 /// tides cannot be stored.
@@ -82,6 +83,8 @@ type Buffered = (ReaderEvent, Option<OwnedSemaphorePermit>);
 struct ReaderCommand {
     /// Find the end of the log, now that this tide has been cut.
     drain_after: TideNo,
+    /// A strong read waits for that, so a hole must not be taken for the end.
+    is_drain_strong: bool,
     /// Seal the log at its first free slot.
     seal: bool,
     /// The least time between two probes while the log is quiet.
@@ -100,6 +103,8 @@ pub(crate) struct Readers {
     probe_limit: usize,
     /// Limits the attempts to seal a log. Each takes one permit.
     sealing: Arc<Semaphore>,
+    /// Limits the listings of a drain.
+    listings: Arc<Semaphore>,
     /// One permit for each byte of [`MAX_BUFFERED_BYTES`].
     memory: Arc<Semaphore>,
 }
@@ -114,6 +119,7 @@ impl Readers {
             permits: Arc::new(Semaphore::new(MIN_PROBE_LIMIT)),
             probe_limit: MIN_PROBE_LIMIT,
             sealing: Arc::new(Semaphore::new(SEAL_CONCURRENCY)),
+            listings: Arc::new(Semaphore::new(MAX_DRAIN_LISTINGS)),
             memory: Arc::new(Semaphore::new(MAX_BUFFERED_BYTES)),
         };
         header.vector.logs.iter().for_each(|(&log, &included)| readers.add(log, included));
@@ -130,9 +136,17 @@ impl Readers {
             .reporting_to(trouble.clone())
             .with_slow_start(INITIAL_WINDOW);
         let (bucket, last_cut) = (self.bucket.clone(), self.last_cut.subscribe());
-        let (sealing, memory) = (self.sealing.clone(), self.memory.clone());
-        let reader =
-            ReaderTask { bucket, log, tail, trouble: trouble.clone(), last_cut, sealing, memory };
+        let reader = ReaderTask {
+            drain: LogDrain::new(bucket.clone(), self.listings.clone()),
+            ending: LogEnding::new(bucket, self.sealing.clone()),
+            log,
+            tail,
+            trouble: trouble.clone(),
+            last_cut,
+            memory: self.memory.clone(),
+            seal: None,
+            lost_slot: None,
+        };
         let task = self.bucket.env().spawn(reader.run(receiver, sender));
         self.by_log.insert(log, Reader { trouble, events, commands, _task: task });
         let more = (PROBES_PER_LOG * self.by_log.len()).saturating_sub(self.probe_limit);
@@ -153,8 +167,8 @@ impl Reader {
         self.events.try_recv().ok().map(|(event, _)| event)
     }
 
-    pub fn drain(&self, after: TideNo) {
-        self.commands.send_modify(|commands| commands.drain_after = after);
+    pub fn drain(&self, after: TideNo, is_strong: bool) {
+        self.commands.send_modify(|it| (it.drain_after, it.is_drain_strong) = (after, is_strong));
     }
 
     pub fn set_command(&self, seal: bool, quiet_interval: Duration) {
@@ -166,13 +180,17 @@ impl Reader {
 }
 
 struct ReaderTask {
-    bucket: Bucket,
     log: LogId,
     tail: Tail<Segment>,
     trouble: TroubleReport,
     last_cut: watch::Receiver<Arc<TideHeader>>,
-    sealing: Arc<Semaphore>,
     memory: Arc<Semaphore>,
+    drain: LogDrain,
+    ending: LogEnding,
+    /// The seal that the tail has found at its head, while `ending` examines it.
+    seal: Option<Seal>,
+    /// The last slot that was found to be a hole.
+    lost_slot: Option<Seq>,
 }
 
 impl ReaderTask {
@@ -182,24 +200,35 @@ impl ReaderTask {
         mut commands: watch::Receiver<ReaderCommand>,
         events: mpsc::Sender<Buffered>,
     ) -> Option<()> {
-        let (mut drain_after, mut draining_since) = (0, None);
-        let (mut next_seal, mut lost_slot) = (Instant::now(), None);
+        let (mut next_seal, mut is_quiet) = (Instant::now(), false);
         loop {
             let found = tokio::select! {
                 biased;
                 changed = commands.changed() => {
                     changed.ok()?;
-                    self.tail.set_quiet_interval(commands.borrow().quiet_interval);
-                    let wanted = commands.borrow().drain_after;
-                    if std::mem::replace(&mut drain_after, wanted) != wanted {
-                        draining_since = Some(self.tail.find_end());
+                    let command = *commands.borrow();
+                    self.tail.set_quiet_interval(command.quiet_interval);
+                    if self.drain.after != command.drain_after {
+                        self.begin_drain(command, is_quiet);
                     }
                     continue;
                 }
-                found = self.tail.next() => found,
+                drained = self.drain.outcome() => {
+                    self.on_drained(drained, &events).await?;
+                    continue;
+                }
+                found = self.ending.outcome() => {
+                    if self.seal.is_some() && matches!(found, Ok(LogEnd::End)) {
+                        return self.report_sealed(&events).await;
+                    }
+                    next_seal = self.on_examined(found.ok(), &events).await?;
+                    continue;
+                }
+                found = self.tail.next(), if self.seal.is_none() => found,
             };
+            is_quiet = matches!(found, Found::Nothing(_));
             match &found {
-                Found::Entry(..) => {}
+                Found::Entry(..) => self.ending.stop(),
                 Found::Nothing(asked) => self.trouble.read_up_to(*asked),
                 Found::Seal(_) | Found::Corrupt(_) => self.trouble.clear(),
             }
@@ -207,43 +236,40 @@ impl ReaderTask {
                 Found::Entry(segment, _) if self.last_cut.borrow().rules_out(segment.applied) => {
                     events.send((ReaderEvent::Damaged, None)).await.ok()?;
                     self.reject_last_segment().await?;
-                    draining_since = draining_since.map(|_| self.tail.find_end());
+                    self.search_again();
                 }
                 Found::Entry(segment, _) => {
-                    let arrived = Instant::now();
+                    let (arrived, floor) = (Instant::now(), segment.floor);
                     let event = ReaderEvent::Segment(segment, self.tail.head() - 1, arrived);
                     let memory = self.reserve(event.size()).await;
                     events.send((event, memory)).await.ok()?;
+                    // All later writes were stamped after the drain began. A busy log may never
+                    // be found at its end otherwise.
+                    if self.drain.is_active() && floor >= self.drain.after {
+                        self.on_drained(Drained::ToEnd, &events).await?;
+                    }
                     if arrived.elapsed() > LONG_WAIT {
                         self.trouble.clear();
                     }
                 }
-                // This seal needs no check (rule L6). If it is false, then a snapshot covers a slot
-                // that this gatherer has not read. So a later gatherer has replaced this one, and
-                // no further tide of this term counts.
-                Found::Seal(_) => {
-                    // A header does not list retired logs. So the tide that retires a log takes
-                    // none of its segments, and the tide before says where it ended.
-                    events.send((ReaderEvent::ReadToEnd(TideNo::MAX), None)).await.ok()?;
-                    let last = Position { log: self.log, seq: self.tail.head() - 1 };
-                    self.last_cut.wait_for(|header| header.vector.includes(last)).await.ok()?;
-                    return events.send((ReaderEvent::Sealed, None)).await.ok();
+                // This seal need not be shown to be true (rule L6). If it is false, then a snapshot
+                // covers a slot that this gatherer has not read. So a later gatherer has replaced
+                // this one, and no further tide of this term counts.
+                Found::Seal(seal) => {
+                    self.seal = Some(seal);
+                    self.ending.start(self.head(), self.seal);
+                    self.note_end(Instant::now());
                 }
                 Found::Nothing(asked) => {
-                    let head = self.tail.head();
-                    if lost_slot == Some(head) {
+                    if self.is_at_hole() {
                         events.send((ReaderEvent::Damaged, None)).await.ok()?;
-                    } else if draining_since.take_if(|since| asked >= *since).is_some() {
-                        events.send((ReaderEvent::ReadToEnd(drain_after), None)).await.ok()?;
                     }
-                    if commands.borrow().seal && Instant::now() >= next_seal {
-                        lost_slot = self.seal_unless_lost().await.unwrap_or(lost_slot);
-                        let pause = if lost_slot.is_some() {
-                            DAMAGE_RECHECK_INTERVAL
-                        } else {
-                            SEAL_INTERVAL
-                        };
-                        next_seal = Instant::now() + pause;
+                    self.note_end(asked);
+                    if commands.borrow().seal
+                        && !self.ending.is_busy()
+                        && Instant::now() >= next_seal
+                    {
+                        self.ending.start(self.head(), None);
                     }
                 }
                 Found::Corrupt(_) => events.send((ReaderEvent::Damaged, None)).await.ok()?,
@@ -261,24 +287,102 @@ impl ReaderTask {
         self.memory.clone().acquire_many_owned(size.min(MAX_BUFFERED_BYTES) as u32).await.ok()
     }
 
-    /// Tries to seal the first free slot. Returns that slot instead if the bucket has lost its
-    /// segment (rule X2 in `docs/protocol.md`).
-    async fn seal_unless_lost(&mut self) -> tidemark_bucket::Result<Option<Seq>> {
-        let position = Position { log: self.log, seq: self.tail.head() };
-        let key = ObjectKey::Segment(position);
-        let _permit = self.sealing.acquire().await;
-        match examine_segment_slot(&self.bucket, position).await? {
-            // Whether the seal or the owner's segment wins the slot, the tail will see it.
-            FreeSegmentSlot::End => {
-                self.bucket.create(key, Seal::FINAL.encode(key)).await.map(|_| None)
-            }
-            // A seal could win this slot only if the bucket lost the segment meanwhile.
-            FreeSegmentSlot::Filled => Ok(None),
-            FreeSegmentSlot::Lost => {
-                Error::lost(key).raise_alarm();
-                Ok(Some(position.seq))
-            }
+    /// The first slot that has not been read.
+    fn head(&self) -> Position {
+        Position { log: self.log, seq: self.tail.head() }
+    }
+
+    fn live_logs(&self) -> usize {
+        self.last_cut.borrow().vector.logs.len()
+    }
+
+    fn is_at_hole(&self) -> bool {
+        self.lost_slot == Some(self.tail.head())
+    }
+
+    /// Raises an alarm, and reports the damage, if the hole in `slot` is still the head.
+    async fn report_hole(&mut self, slot: Seq, events: &mpsc::Sender<Buffered>) -> Option<()> {
+        if slot == self.tail.head() {
+            self.lost_slot = Some(slot);
+            Error::lost(ObjectKey::Segment(self.head())).raise_alarm();
+            events.send((ReaderEvent::Damaged, None)).await.ok()?;
         }
+        Some(())
+    }
+
+    fn begin_drain(&mut self, command: ReaderCommand, is_quiet: bool) {
+        (self.drain.after, self.drain.is_strong) = (command.drain_after, command.is_drain_strong);
+        let since = self.tail.find_end();
+        self.drain.start(since);
+        if self.seal.is_some() {
+            self.note_end(since);
+        } else if is_quiet && !self.is_at_hole() {
+            // The head will probably be found free again.
+            self.drain.examine(self.head(), None, self.live_logs());
+        }
+    }
+
+    /// Tells the drain that the head was free or sealed when it was `asked` for.
+    fn note_end(&mut self, asked: Instant) {
+        if !self.is_at_hole() {
+            self.drain.found_end(self.head(), self.seal, asked, self.live_logs());
+        }
+    }
+
+    /// Begins the drain's search again, if a drain waits for this log.
+    fn search_again(&mut self) {
+        if self.drain.is_active() {
+            self.drain.start(self.tail.find_end());
+        }
+    }
+
+    async fn on_drained(
+        &mut self,
+        drained: Drained,
+        events: &mpsc::Sender<Buffered>,
+    ) -> Option<()> {
+        match drained {
+            Drained::ToEnd => {
+                self.drain.stop();
+                events.send((ReaderEvent::ReadToEnd(self.drain.after), None)).await.ok()?;
+            }
+            Drained::ToHole(slot) => self.report_hole(slot, events).await?,
+            Drained::NotYet => {}
+        }
+        self.search_again();
+        Some(())
+    }
+
+    /// Acts on what `ending` has `found` at the head, where the log does not end yet. Returns when
+    /// to try the next seal.
+    async fn on_examined(
+        &mut self,
+        found: Option<LogEnd>,
+        events: &mpsc::Sender<Buffered>,
+    ) -> Option<Instant> {
+        match found {
+            Some(LogEnd::Lost) => self.report_hole(self.tail.head(), events).await?,
+            Some(LogEnd::End) => self.lost_slot = None,
+            Some(LogEnd::Filled) | None => {}
+        }
+        let pause = if self.is_at_hole() { DAMAGE_RECHECK_INTERVAL } else { SEAL_INTERVAL };
+        // The owner or `repair` replaces a seal that has landed in a hole.
+        if self.seal.take().is_some() {
+            sleep(pause).await;
+            self.tail.skip_to(self.tail.head());
+            self.search_again();
+        }
+        Some(Instant::now() + pause)
+    }
+
+    /// Reports that the log ends at the seal in its head.
+    async fn report_sealed(&mut self, events: &mpsc::Sender<Buffered>) -> Option<()> {
+        // A header does not list retired logs. So the tide that retires a log takes none of its
+        // segments, and the tide before says where it ended.
+        events.send((ReaderEvent::ReadToEnd(TideNo::MAX), None)).await.ok()?;
+        let last = Position { log: self.log, seq: self.tail.head() - 1 };
+        self.last_cut.wait_for(|header| header.vector.includes(last)).await.ok()?;
+        events.send((ReaderEvent::Sealed, None)).await.ok()
     }
 
     /// Goes back to the segment just read, which was stamped after tides that are not in this

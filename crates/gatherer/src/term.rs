@@ -409,7 +409,8 @@ impl<'a> Term<'a> {
             self.cut(tick, input, offer);
         }
         if let Some(after) = self.header_builder.begin_drain() {
-            self.readers.by_log.values().for_each(|reader| reader.drain(after));
+            let is_strong = self.header_builder.has_strong_read();
+            self.readers.by_log.values().for_each(|reader| reader.drain(after, is_strong));
         }
     }
 

@@ -15,8 +15,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
-use tidemark_bucket::format::{Segment, Slot, TideHeader};
-use tidemark_bucket::log::read_slot;
+use tidemark_bucket::format::{Seal, Segment, Slot, TideHeader};
+use tidemark_bucket::log::{Witness, last_stored, read_slot};
 use tidemark_bucket::{Bucket, Error as BucketError, ObjectKey, Prefix};
 use tidemark_crdt::{KeyWindow, LogId, Position, Seq, VersionVector, Write};
 
@@ -47,7 +47,7 @@ type Slots = BTreeMap<Position, Found>;
 
 enum Found {
     Segment(Segment),
-    Seal,
+    Seal(Seal),
     Free,
     Corrupt(String),
 }
@@ -142,24 +142,28 @@ impl Listing {
                     Ancestry::Foreign => Problem::new(key, Damage::Foreign),
                 },
                 Some(Found::Corrupt(why)) => Problem::corrupt(key, why),
-                Some(Found::Free) if self.was_filled(position, slots) => {
+                Some(Found::Free | Found::Seal(_)) if self.was_filled(position, slots) => {
                     Problem::new(key, Damage::Missing)
                 }
-                Some(Found::Free | Found::Seal) | None => return,
+                Some(Found::Free | Found::Seal(_)) | None => return,
             };
             return ungathered.damage.push(problem);
         }
     }
 
-    /// Whether the slot `free` was filled before it was read. A later segment alone does not show
-    /// that, because several are stored at once (rule X2 in `docs/protocol.md`).
-    fn was_filled(&self, free: Position, slots: &Slots) -> bool {
-        let log = free.log;
-        self.0[&log].range(free.seq..).any(|&seq| match &slots[&Position { log, seq }] {
-            Found::Segment(later) => later.acknowledged >= free.seq,
-            Found::Seal => true,
-            Found::Free | Found::Corrupt(_) => seq == free.seq,
-        })
+    /// Whether the slot `end`, which is free or sealed, held a segment before it was read. A later
+    /// segment alone does not show that, because several are stored at once (rule X2 in
+    /// `docs/protocol.md`).
+    fn was_filled(&self, end: Position, slots: &Slots) -> bool {
+        let log = end.log;
+        let witness = |&seq| match &slots[&Position { log, seq }] {
+            Found::Segment(later) => Some(Witness::Acknowledged(later.acknowledged)),
+            Found::Seal(seal) => Some(Witness::of_log_seal(*seal, seq)),
+            // The listing had an object there.
+            Found::Free if seq == end.seq => Some(Witness::Acknowledged(seq)),
+            Found::Free | Found::Corrupt(_) => None,
+        };
+        last_stored(self.0[&log].range(end.seq..).filter_map(witness)) >= end.seq
     }
 }
 
@@ -172,7 +176,7 @@ async fn read_all(bucket: &Bucket, slots: Vec<Position>) -> Result<Vec<(Position
 async fn read(bucket: Bucket, position: Position) -> Result<(Position, Found)> {
     let found = match read_slot(&bucket, ObjectKey::Segment(position)).await {
         Ok(Some(Slot::Filled(segment))) => Found::Segment(segment),
-        Ok(Some(Slot::Sealed(_))) => Found::Seal,
+        Ok(Some(Slot::Sealed(seal))) => Found::Seal(seal),
         Ok(None) => Found::Free,
         Err(BucketError::Corrupt { why, .. }) => Found::Corrupt(why),
         Err(error) => return Err(error.into()),

@@ -10,7 +10,7 @@ use tidemark_bucket::{Bucket, ObjectKey, Prefix};
 use tidemark_crdt::{LogId, Position, Seq, VersionVector};
 use tokio::time::{Instant, sleep};
 
-use super::segment::is_intact;
+use super::segment::is_mended;
 use super::{Remedy, Round};
 use crate::Result;
 use crate::verify::Damage;
@@ -114,5 +114,5 @@ impl Watched {
 
 async fn is_back(bucket: &Bucket, gathered: &VersionVector, slot: Position) -> Result<bool> {
     let key = ObjectKey::Segment(slot);
-    Ok(gathered.includes(slot) || bucket.get(key).await?.is_some_and(|bytes| is_intact(key, bytes)))
+    Ok(gathered.includes(slot) || bucket.get(key).await?.is_some_and(|bytes| is_mended(key, bytes)))
 }

@@ -14,7 +14,7 @@ use tidemark_bucket::log::{FreeSlot, examine_free_slot, read_slot, store_from_co
 use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey};
 use tidemark_crdt::Position;
 
-use super::segment::is_intact;
+use super::segment::{is_intact, is_mended};
 use super::{LostWrites, Outcome, Remedy, Round, replace};
 use crate::verify::{Content, Damage};
 use crate::walk::Walk;
@@ -44,6 +44,7 @@ impl Round<'_> {
         let old = bucket.get_versioned(key).await?;
         let is_repaired = match &old {
             Some(_) if *damage == Damage::Foreign => false,
+            Some(old) if *damage == Damage::Missing => is_mended(key, old.value.clone()),
             Some(old) => is_intact(key, old.value.clone()),
             None => bucket.manifest().await?.value.header.vector.includes(slot),
         };
@@ -52,7 +53,7 @@ impl Round<'_> {
         }
         let remedy = Remedy::Retire(lost);
         self.announce(key, &remedy);
-        Ok((remedy, replace(bucket, key, old, Seal::FINAL.encode(key)).await?))
+        Ok((remedy, replace(bucket, key, old, Seal::BY_REPAIR.encode(key)).await?))
     }
 
     /// Begins to count the writes from `slot` on, with none read yet.
@@ -85,6 +86,10 @@ impl Round<'_> {
                     lost.unreadable.push(seq..=last_missing);
                     seq = last_missing;
                 }
+                // This seal has landed in a hole.
+                Ok(Some(Slot::Sealed(Seal::FINAL))) if seq <= stored => {
+                    lost.unreadable.push(seq..=seq);
+                }
                 Ok(Some(Slot::Sealed(_))) => return Ok(None),
                 Ok(Some(Slot::Filled(segment))) => {
                     lost.writes += segment.writes.len();
@@ -103,7 +108,7 @@ impl Round<'_> {
         for _ in 0..MAX_SEAL_ATTEMPTS {
             let Some(free) = self.read_to_end(lost).await? else { return Ok(()) };
             // Whether the seal or the owner's segment wins the slot, the next read will tell.
-            self.bucket.create(free, Seal::FINAL.encode(free)).await?;
+            self.bucket.create(free, Seal::BY_REPAIR.encode(free)).await?;
         }
         Err(Error::TooSlow("the replica that owns the damaged log is still writing; stop it first"))
     }

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
-use tidemark_bucket::format::{Entry, Segment, Slot};
+use tidemark_bucket::format::{Entry, Seal, Segment, Slot};
 use tidemark_bucket::log::may_be_seal;
 use tidemark_bucket::{Bucket, ObjectKey};
 use tidemark_crdt::{LogId, Position, Seq, TideNo};
@@ -81,8 +81,13 @@ impl Round<'_> {
             return Ok((reason, false));
         }
         self.announce(ObjectKey::Segment(first), &remedy);
-        let empty = Segment { floor: owner.floor, ..Segment::empty(head.id()) };
-        let fill = |slot| fill_unless_intact(bucket, ObjectKey::Segment(slot), empty.encode(slot));
+        // Each passes on the evidence for the slots before it, so that none of them is sealed.
+        let stored = self.history.last_stored_segment(first.log, first.seq - 1);
+        let fill = |slot: Position| {
+            let acknowledged = stored.min(slot.seq - 1);
+            let empty = Segment { floor: owner.floor, acknowledged, ..Segment::empty(head.id()) };
+            fill_unless_intact(bucket, ObjectKey::Segment(slot), empty.encode(slot))
+        };
         let fills =
             futures::stream::iter(slots.to_vec()).map(fill).buffer_unordered(MAX_CONCURRENT_WRITES);
         fills.try_collect::<()>().await?;
@@ -155,10 +160,16 @@ pub(super) fn is_intact(key: ObjectKey, bytes: Bytes) -> bool {
     Slot::<Segment>::decode(key, bytes).is_ok()
 }
 
+/// Whether `bytes` may stay in a slot that has held a segment. An ordinary seal may not.
+pub(super) fn is_mended(key: ObjectKey, bytes: Bytes) -> bool {
+    let slot = Slot::<Segment>::decode(key, bytes);
+    matches!(slot, Ok(Slot::Filled(_) | Slot::Sealed(Seal::BY_REPAIR)))
+}
+
 /// The write is conditional, so it never replaces a segment that the owner has written again.
 async fn fill_unless_intact(bucket: &Bucket, key: ObjectKey, empty: Bytes) -> Result<()> {
     match bucket.get_versioned(key).await? {
-        Some(old) if is_intact(key, old.value.clone()) => Ok(()),
+        Some(old) if is_mended(key, old.value.clone()) => Ok(()),
         old => replace(bucket, key, old, empty).await.map(drop),
     }
 }

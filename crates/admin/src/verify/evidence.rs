@@ -7,7 +7,7 @@
 //!   lineage;
 //! - for a seal of the tide log, its copy, or any object of a later term.
 
-use tidemark_bucket::format::{TideHeader, TideId};
+use tidemark_bucket::format::{Seal, TideHeader, TideId};
 use tidemark_bucket::log::{Witness, last_stored};
 use tidemark_bucket::{Nonce, ObjectKey};
 use tidemark_crdt::{LogId, Position, Seq, TideNo};
@@ -31,11 +31,24 @@ impl History {
     pub fn last_stored_segment(&self, log: LogId, included: Seq) -> Seq {
         let witnesses =
             self.slots_after(log, included).filter_map(|(seq, content)| match content {
-                Content::Seal { .. } => Some(Witness::Seal(seq)),
+                &Content::Seal { successor } => Some(Witness::of_log_seal(Seal { successor }, seq)),
                 Content::Segment { acknowledged, .. } => Some(Witness::Acknowledged(*acknowledged)),
                 _ => None,
             });
         last_stored(witnesses).max(included)
+    }
+
+    /// The slots of live logs in which a seal has taken the place of a lost segment.
+    pub fn sealed_holes(&self) -> Vec<ObjectKey> {
+        let of_log = |(&log, &included): (&LogId, &Seq)| {
+            let stored = self.last_stored_segment(log, included);
+            let filled = self.slots_after(log, included).take_while(move |&(seq, _)| seq <= stored);
+            let sealed = filled.filter(|(_, content)| {
+                matches!(content, &&Content::Seal { successor } if Seal { successor } != Seal::BY_REPAIR)
+            });
+            sealed.map(move |(seq, _)| ObjectKey::Segment(Position { log, seq }))
+        };
+        self.walk.head.vector.logs.iter().flat_map(of_log).collect()
     }
 
     /// The headers beyond the end of the walk that may continue its chain.

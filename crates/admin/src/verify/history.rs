@@ -71,6 +71,9 @@ impl History {
         let mut history = Self { walk, tides, copies, segments, problems };
         history.check_end();
         let manifest = history.find_missing(bucket, &included, assumed).await?;
+        for key in history.sealed_holes() {
+            history.segments.insert(key, Content::Damaged(Damage::Missing));
+        }
         let foreign = history.find_foreign(bucket, &manifest).await?;
         history.report(&joins, &foreign);
         Ok(history)

@@ -43,7 +43,7 @@ async fn a_log_is_retired_at_what_may_have_been_a_seal_and_its_paused_owner_can_
     let next = ObjectKey::Segment(Position { log: 2, seq: 5 });
     assert_eq!(
         put_slot(&db.bucket, next, "a segment".into()).await,
-        PutOutcome::Sealed(Seal::FINAL)
+        PutOutcome::Sealed(Seal::BY_REPAIR)
     );
     // A paused gatherer may have read the segment while it was intact, and is fenced off too.
     let tide = ObjectKey::Tide(db.header.term, db.header.tide + 1);

@@ -51,6 +51,9 @@ impl Seal {
     pub const SIZE: u64 = frame::OVERHEAD as u64 + 8;
     /// The seal of a replica's log, which has no successor.
     pub const FINAL: Self = Self { successor: Nonce(0) };
+    /// The seal with which `repair` ends a replica's log. Unlike [`Self::FINAL`], it does so even if
+    /// later segments show that its slot once held a segment.
+    pub const BY_REPAIR: Self = Self { successor: Nonce(1) };
 
     /// The object to store at `key`.
     pub fn encode(self, key: ObjectKey) -> Bytes {

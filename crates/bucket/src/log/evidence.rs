@@ -23,18 +23,33 @@ const HEADER_READ_SIZE: u64 = 128 << 10;
 pub enum Witness {
     /// The object is an entry, whose writer knew that the slots up to this one held entries.
     Acknowledged(u64),
-    /// The object is a seal in this slot. Whoever seals a log has read every slot before the seal.
+    /// The object is a term's seal in this slot. Whoever seals a log has read every slot before the
+    /// seal. Nothing after it counts.
     Seal(u64),
+    /// The same in a replica's log. There a seal may have landed in a hole, so later objects count.
+    LogSeal(u64),
+    /// The object is a seal by `repair`, which also seals behind slots that it cannot read. It shows
+    /// nothing, and nothing after it counts.
+    RepairSeal,
+}
+
+impl Witness {
+    /// What `seal` shows, in this `slot` of a replica's log.
+    pub fn of_log_seal(seal: Seal, slot: u64) -> Self {
+        if seal == Seal::BY_REPAIR { Self::RepairSeal } else { Self::LogSeal(slot) }
+    }
 }
 
 /// The last slot that `witnesses` show to have held an entry that counts, or 0. Witnesses from the
-/// log itself must come in slot order, since nothing after a seal counts.
+/// log itself must come in slot order, since some seals hide what follows them.
 pub fn last_stored(witnesses: impl IntoIterator<Item = Witness>) -> u64 {
     let mut last = 0;
     for witness in witnesses {
         match witness {
             Witness::Acknowledged(slot) => last = last.max(slot),
             Witness::Seal(slot) => return last.max(slot.saturating_sub(1)),
+            Witness::LogSeal(slot) => last = last.max(slot.saturating_sub(1)),
+            Witness::RepairSeal => break,
         }
     }
     last
@@ -61,7 +76,15 @@ impl<'a, K: Fn(u64) -> ObjectKey> LaterObjects<'a, K> {
         later.probe_more(distances).await.map(|()| later)
     }
 
-    async fn probe_more(&mut self, distances: Vec<u64>) -> Result<()> {
+    /// Adds the slots that a listing has found, each with the size of its object.
+    pub fn add(&mut self, listed: Vec<(u64, u64)>) {
+        self.probed.retain(|(probed, _)| listed.iter().all(|(slot, _)| slot != probed));
+        self.probed.extend(listed.into_iter().map(|(slot, size)| (slot, Some(size))));
+        self.probed.sort_unstable();
+    }
+
+    /// Probes the slots at these `distances` too, unless that has been done.
+    pub async fn probe_more(&mut self, distances: Vec<u64>) -> Result<()> {
         let mut slots = Vec::from_iter(distances.into_iter().map(|distance| self.slot + distance));
         slots.retain(|slot| self.probed.iter().all(|(probed, _)| probed != slot));
         let heads: Vec<_> = slots.iter().map(|&it| self.bucket.head((self.key_of)(it))).collect();
@@ -89,7 +112,8 @@ impl<'a, K: Fn(u64) -> ObjectKey> LaterObjects<'a, K> {
         // The last entry, if intact, acknowledges all that the earlier ones do. Then only those
         // that may be seals need to be read.
         let last = read(last).await?;
-        earlier.retain(|&(_, size)| last.is_none() || may_be_seal(size));
+        let shows_nothing = matches!(last, None | Some(Witness::RepairSeal));
+        earlier.retain(|&(_, size)| shows_nothing || may_be_seal(size));
         let earlier = try_join_all(Vec::from_iter(earlier.into_iter().map(read))).await?;
         Ok(last_stored(earlier.into_iter().flatten().chain(last)) >= self.slot)
     }
@@ -109,13 +133,13 @@ async fn read_witness(
         _ => None,
     };
     let decode = |bytes: Bytes| match tide_key {
-        _ if may_be_seal(bytes.len() as u64) => {
+        Some(_) if may_be_seal(bytes.len() as u64) => {
             Seal::decode(key, &bytes).map(|_| Witness::Seal(slot))
         }
         Some(key) => Ok(Witness::Acknowledged(Tide::decode_header(key, &bytes)?.0.acknowledged)),
         None => Slot::<Segment>::decode(key, bytes).map(|segment| match segment {
             Slot::Filled(segment) => Witness::Acknowledged(segment.acknowledged),
-            Slot::Sealed(_) => Witness::Seal(slot),
+            Slot::Sealed(seal) => Witness::of_log_seal(seal, slot),
         }),
     };
     // Every reader does this while no tide comes, so the rows of a large tide are not fetched.
@@ -179,5 +203,12 @@ mod tests {
         assert_eq!(last_stored([]), 0);
         assert_eq!(last_stored([Acknowledged(4), Acknowledged(3)]), 4);
         assert_eq!(last_stored([Acknowledged(4), Seal(8), Acknowledged(9), Seal(11)]), 7);
+    }
+
+    #[test]
+    fn a_seal_of_a_replicas_log_hides_nothing_unless_repair_stored_it() {
+        assert_eq!(last_stored([Acknowledged(4), LogSeal(8), Acknowledged(6)]), 7);
+        assert_eq!(last_stored([LogSeal(8), Acknowledged(9)]), 9);
+        assert_eq!(last_stored([Acknowledged(4), RepairSeal, Acknowledged(9)]), 4);
     }
 }

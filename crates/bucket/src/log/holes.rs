@@ -1,4 +1,4 @@
-//! Hole detection: tells the end of a log from a slot whose object the bucket has lost.
+//! Hole detection: tells the end of the tides from a slot whose object the bucket has lost.
 //!
 //! A free slot normally means that nothing has been stored there yet. If the bucket has lost an
 //! object, the slot looks the same, and a seal there would drop or fork all that came after it. So
@@ -7,11 +7,9 @@
 
 use std::sync::Arc;
 
-use tidemark_crdt::Position;
-
 use super::copies::restore_slot;
 use super::evidence::LaterObjects;
-use super::{Log, may_be_seal, read_slot};
+use super::{may_be_seal, read_slot};
 use crate::format::{Manifest, Slot, Tide, TideHeader, TideId};
 use crate::timing::EVIDENCE_WINDOW;
 use crate::{Bucket, Error, Nonce, ObjectKey, Result};
@@ -19,37 +17,6 @@ use crate::{Bucket, Error, Nonce, ObjectKey, Result};
 /// Which slots after a free slot of the tides are probed. Every reader probes them whenever no tide
 /// comes, so they are few. The far probes find a log that continues after a long hole.
 const TIDE_PROBE_DISTANCES: [u64; 4] = [1, 4, 16, 64];
-/// Segments have no copies, so every slot that can have been in flight is probed, and also the
-/// slots at these distances.
-const FAR_SEGMENT_PROBE_DISTANCES: [u64; 2] = [64, 256];
-
-/// What is known about a slot of a replica's log that was found free.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum FreeSegmentSlot {
-    /// Nothing shows that the slot has held a segment. Only such a slot may be sealed.
-    End,
-    /// The slot has been filled since it was found free, or its segment has been swept.
-    Filled,
-    /// The slot once held a segment that no snapshot covers.
-    Lost,
-}
-
-/// Examines the slot at `position`, which was found free.
-///
-/// If an owner died before its last few PUTs were acknowledged, those segments leave no evidence.
-pub async fn examine_segment_slot(bucket: &Bucket, position: Position) -> Result<FreeSegmentSlot> {
-    let bucket = &bucket.persistent();
-    let key_of = |seq| Log::Replica(position.log).slot(seq);
-    let distances = (1..=EVIDENCE_WINDOW).chain(FAR_SEGMENT_PROBE_DISTANCES).collect();
-    let mut later = LaterObjects::probe(bucket, key_of, position.seq, distances).await?;
-    if !later.show_stored().await? {
-        return Ok(FreeSegmentSlot::End);
-    }
-    // The order matters: the segment may have been stored, or swept, since its last 404.
-    let is_lost = bucket.head(ObjectKey::Segment(position)).await?.is_none()
-        && !bucket.manifest().await?.value.header.vector.includes(position);
-    Ok(if is_lost { FreeSegmentSlot::Lost } else { FreeSegmentSlot::Filled })
-}
 
 /// What is known about a slot of the tide log that was found free or damaged.
 #[derive(Clone, Debug)]

@@ -8,7 +8,7 @@
 //!
 //! A 404 for a slot can mean three things. The slot may not be filled yet. It may have been swept,
 //! which only a manifest read after the 404 can tell. Or the bucket may have lost the object, which
-//! `holes` rules out before anyone seals the slot.
+//! `holes` (for tides) and `log_end` (for segments) rule out before anyone seals the slot.
 //!
 //! A [`Tail`] reads one log in order. A [`TideReader`] reads the tides, from term to term.
 
@@ -18,6 +18,7 @@ mod cut_time;
 mod delay;
 mod evidence;
 mod holes;
+mod log_end;
 mod rollback;
 mod schedule;
 mod seal;
@@ -33,7 +34,8 @@ pub use self::copies::{
     read_confirmed, read_tide_copy, restore_slot, store_from_copies, store_seal_copy,
 };
 pub use self::evidence::{Witness, last_stored};
-pub use self::holes::{FreeSegmentSlot, FreeSlot, examine_free_slot, examine_segment_slot};
+pub use self::holes::{FreeSlot, examine_free_slot};
+pub use self::log_end::{Examined, LogEnd, Search, examine_log_end};
 pub use self::rollback::check_reachable;
 pub use self::seal::{delete_seals, is_exactly_seal, may_be_seal, seal_term};
 pub use self::tail::{Found, Log, Tail, read_slot};

@@ -35,14 +35,22 @@ pub(super) async fn run_segment_repair(
 /// Makes sure that the saved segment at `position` still has its `bytes`.
 async fn repair_segment(bucket: &Bucket, position: Position, bytes: Bytes) -> Result<()> {
     let key = ObjectKey::Segment(position);
-    match bucket.get_versioned(key).await? {
-        Some(held) if held.value == bytes || Seal::decode(key, &held.value).is_ok() => {}
-        Some(held) => {
+    let held = bucket.get_versioned(key).await?;
+    let seal = held.as_ref().and_then(|held| Seal::decode(key, &held.value).ok());
+    match held {
+        Some(held) if held.value == bytes || seal == Some(Seal::BY_REPAIR) => {}
+        Some(held) if seal.is_none() => {
             tracing::warn!(%key, "writing a damaged segment again");
             bucket.swap(key, bytes, &held.revision).await?;
         }
         // This replica is behind the tides, and the segment has been swept.
-        None if bucket.manifest().await?.value.header.vector.includes(position) => {}
+        _ if bucket.manifest().await?.value.header.vector.includes(position) => {}
+        // The segment had won this slot, so the seal has landed in a hole, and stops nobody.
+        Some(held) => {
+            Error::lost(key).raise_alarm();
+            tracing::warn!(%key, "writing a lost segment again, in place of a seal");
+            bucket.swap(key, bytes, &held.revision).await?;
+        }
         None => {
             Error::lost(key).raise_alarm();
             tracing::warn!(%key, "writing a lost segment again");

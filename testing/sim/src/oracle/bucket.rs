@@ -26,14 +26,19 @@ pub(super) struct Log {
     /// Whether the slot after `segments` holds a seal.
     pub sealed: bool,
     pub owner: Option<Arc<Process>>,
-    /// The last slot that any stored segment says was filled.
-    pub acknowledged: Seq,
+    /// For each slot, when a segment first said that it was filled.
+    pub attested_at: Vec<Instant>,
     pub replaced: Option<Replaced>,
 }
 
 impl Log {
     pub fn next_slot(&self) -> Seq {
         self.segments.len() as Seq + 1
+    }
+
+    /// The last slot that any segment says was filled.
+    pub fn acknowledged(&self) -> Seq {
+        self.attested_at.len() as Seq
     }
 
     /// The slot after the last segment that tides may include.
@@ -124,9 +129,10 @@ impl Oracle {
     ) -> Result<(), Violation> {
         let is_slot = matches!(key, ObjectKey::Segment(_) | ObjectKey::Tide(..));
         self.tally.late_puts += u64::from(is_slot && self.swept.contains(&key));
-        let was_lost = self.losses.missing.remove(&key);
+        let was_lost = self.losses.missing.remove(&key)
+            || matches!(key, ObjectKey::Segment(at) if self.is_sealed_hole(at));
         if was_lost {
-            self.refilled(key, bytes, sender)?;
+            self.refilled(key, bytes)?;
             if let ObjectKey::Segment(position) = key
                 && &*sender.name == OPERATOR
                 && let Ok(Slot::Filled(segment)) = Slot::<Segment>::decode(key, bytes.clone())
@@ -168,7 +174,8 @@ impl Oracle {
             {
                 Slot::Filled(segment) => {
                     log.segments.push(Vec::new());
-                    log.acknowledged = log.acknowledged.max(segment.acknowledged);
+                    let attested = log.acknowledged().max(segment.acknowledged);
+                    log.attested_at.resize(attested as usize, Instant::now());
                     for (index, write) in segment.writes.into_iter().enumerate() {
                         let dot = Dot { position, index };
                         match write.is_proposal() {

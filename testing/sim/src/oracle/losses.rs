@@ -7,13 +7,13 @@
 //! | A tide and its copy | Readers wait there until a snapshot covers it, `repair` rebuilds it with the same writes, or it is put back. |
 //! | The manifest | Every process stops until `repair` has put it back. No write is lost. |
 //! | A snapshot file | Reads of its rows fail until it is put back. |
-//! | A segment that no tide includes | Strong reads may miss the writes from there on while it is missing. `repair` may put an empty segment there, which loses its own writes. Or its log may end there, and lose them all. |
+//! | A segment that no tide includes | Strong reads may miss the writes from there on while it is missing, but only until a later segment says that it was stored. `repair` may put an empty segment there, which loses its own writes. Or its log may end there, and lose them all. |
 //! | A log's seal | The writes that its owner stores from there on may be lost although they were reported saved. |
 //!
 //! The writes that a log loses in either way are *forfeited*. Each one that was reported saved
 //! must be in a report of `repair`, which may not give up a segment whose owner could write it
 //! again. There is one exception: a log may end without `repair` if nothing in the bucket showed
-//! that the slot had been filled when its sealer found it free. Its owner must then raise an alarm,
+//! that the slot had been filled when the seal landed. Its owner must then raise an alarm,
 //! if it is still alive.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -37,9 +37,6 @@ pub(super) struct Losses {
     pub missing: BTreeSet<ObjectKey>,
     /// Every lost slot of a log, and when it was filled again.
     holes: BTreeMap<Position, Option<Instant>>,
-    /// Who has found which slot free, and whether a later segment attested it at the last such
-    /// time.
-    found_free: BTreeMap<(Position, String), bool>,
     /// The slots that were missing when their owner last listed its log.
     pub hidden_from_owner: BTreeSet<Position>,
     /// Whether the manifest has ever been lost.
@@ -54,8 +51,7 @@ pub(super) struct Losses {
 #[derive(Clone, Copy)]
 pub(super) struct Replaced {
     pub seq: Seq,
-    /// Whether a later segment showed, when the sealer found the slot free, that the slot had been
-    /// filled.
+    /// Whether a later segment showed, when the seal landed, that the slot had been filled.
     was_attested: bool,
     /// Whether the log was retired at the seal.
     pub ended_log: bool,
@@ -78,14 +74,6 @@ impl Oracle {
     /// Records that an operator has put `key` back as it was.
     pub fn found(&mut self, key: ObjectKey) {
         self.losses.missing.remove(&key);
-    }
-
-    /// Records that `reader` was told that there is no object at `key`.
-    pub fn found_free(&mut self, key: ObjectKey, reader: &Process) {
-        if let ObjectKey::Segment(at) = key {
-            let is_attested = self.logs.get(&at.log).is_some_and(|log| log.acknowledged >= at.seq);
-            self.losses.found_free.insert((at, reader.name.to_string()), is_attested);
-        }
     }
 
     /// Records that `reader` has listed the objects whose names start with `prefix`.
@@ -131,7 +119,7 @@ impl Oracle {
             (ObjectKey::Segment(at), _) => {
                 let log = self.logs.get(&at.log);
                 self.newest_tide().vector.includes(at)
-                    || log.is_some_and(|log| log.acknowledged >= at.seq)
+                    || log.is_some_and(|log| log.acknowledged() >= at.seq)
             }
             (ObjectKey::Tide(_, tide), _) if tide <= self.manifest().header.tide => true,
             (ObjectKey::Tide(term, tide), Some(TideSlot::Sealed(_))) => {
@@ -170,9 +158,9 @@ impl Oracle {
 
     /// Whether the log has an owner who is alive and has not been stopped by a seal.
     pub fn can_rewrite(&self, log: LogId) -> bool {
-        self.logs
-            .get(&log)
-            .is_some_and(|log| log.has_live_owner() && !log.sealed && log.replaced.is_none())
+        self.logs.get(&log).is_some_and(|log| {
+            log.has_live_owner() && !log.sealed && log.replaced.is_none_or(|it| it.was_attested)
+        })
     }
 
     /// Whether `sender` is about to fork the tides at the lost slot `key`, and was already running
@@ -210,12 +198,7 @@ impl Oracle {
     }
 
     /// Records that `bytes` were stored in place of the lost object `key`.
-    pub(super) fn refilled(
-        &mut self,
-        key: ObjectKey,
-        bytes: &Bytes,
-        sender: &Process,
-    ) -> Result<(), Violation> {
+    pub(super) fn refilled(&mut self, key: ObjectKey, bytes: &Bytes) -> Result<(), Violation> {
         ensure!(!self.would_fork(key, bytes), Loss, "{key} was lost, and now holds something else");
         if let ObjectKey::Tide(term, number) = key
             && let Ok(Slot::Filled(new)) = Slot::<Tide>::decode(key, bytes.clone())
@@ -226,9 +209,16 @@ impl Oracle {
         }
         if let ObjectKey::Segment(at) = key {
             self.losses.holes.entry(at).and_modify(|filled| *filled = Some(Instant::now()));
-            self.refilled_segment(at, bytes, sender);
+            self.refilled_segment(at, bytes);
         }
         Ok(())
+    }
+
+    /// Whether a seal has landed in the hole at `at`, and the log has not been retired there.
+    pub(super) fn is_sealed_hole(&self, at: Position) -> bool {
+        let slot = self.logs.get(&at.log).and_then(|log| log.replaced);
+        slot.is_some_and(|slot| slot.seq == at.seq && !slot.ended_log)
+            && self.losses.holes.get(&at) == Some(&None)
     }
 
     /// Records that `repair` has put an empty segment in place of the lost one at `at`.
@@ -245,14 +235,17 @@ impl Oracle {
         Ok(())
     }
 
-    fn refilled_segment(&mut self, at: Position, bytes: &Bytes, sender: &Process) {
+    fn refilled_segment(&mut self, at: Position, bytes: &Bytes) {
         let vector = self.newest_tide().vector.clone();
         let log = self.logs.entry(at.log).or_default();
         let (seq, by_seal) = (at.seq, bytes.len() as u64 == Seal::SIZE);
         if by_seal && seq < log.next_slot() && !vector.includes(at) {
-            // A sealer that has never looked at the slot is judged by what the bucket shows now.
-            let at_last_look = self.losses.found_free.get(&(at, sender.name.to_string()));
-            let was_attested = at_last_look.copied().unwrap_or(log.acknowledged >= seq);
+            let was_attested = log.acknowledged() >= seq;
+            // The segment is still lost, and its owner or `repair` must replace the seal.
+            if was_attested {
+                self.losses.missing.insert(ObjectKey::Segment(at));
+            }
+            self.losses.holes.entry(at).and_modify(|filled| *filled = None);
             log.replaced = Some(Replaced { seq, was_attested, ended_log: false });
         } else if !by_seal && log.sealed && seq == log.next_slot() {
             let ended_log = vector.is_retired(at.log);
@@ -281,10 +274,17 @@ impl Oracle {
         self.tally.forfeited += 1;
     }
 
-    /// The writes at or behind a slot that has been a hole at some time `since` then.
-    pub(super) fn behind_holes(&self, since: Instant) -> WriteSet {
-        let holes =
-            self.losses.holes.iter().filter(|(_, filled)| filled.is_none_or(|at| at >= since));
+    /// The writes at or behind a slot that has been a hole at some time `since` then, although no
+    /// later segment said by then that the slot had been filled.
+    pub(super) fn behind_unattested_holes(&self, since: Instant) -> WriteSet {
+        let was_attested = |hole: &Position| {
+            let log = self.logs.get(&hole.log);
+            log.and_then(|log| log.attested_at.get(hole.seq as usize - 1))
+                .is_some_and(|&at| at <= since)
+        };
+        let holes = self.losses.holes.iter();
+        let holes = holes
+            .filter(|(hole, filled)| filled.is_none_or(|at| at >= since) && !was_attested(hole));
         let hides = |write: &Counted, hole: &Position| {
             hole.log == write.dot.position.log && *hole <= write.dot.position
         };

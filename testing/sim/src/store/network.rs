@@ -132,9 +132,6 @@ impl Network {
                 self.oracle.check(|oracle| oracle.stored(*key, bytes, sender, &objects));
                 self.delayed_writes.lock().remove(key);
             }
-            (Request::Get { key, .. }, Response::Missing) => {
-                self.oracle.lock().found_free(*key, sender);
-            }
             (Request::List(prefix), Response::Listed(_)) => {
                 self.oracle.lock().listed(prefix, sender);
             }

@@ -200,8 +200,13 @@ impl World {
 
     /// Seals a replica's log from outside, as a gatherer that thinks it overdue does.
     pub fn seal(&self, log: LogId) {
-        tracing::info!("FAULT: log {log} is sealed");
         let key = self.context.oracle.lock().end_of(log);
+        self.seal_slot(key);
+    }
+
+    /// Lets a seal land in the slot `key` of a replica's log, if that is free.
+    pub fn seal_slot(&self, key: ObjectKey) {
+        tracing::info!("FAULT: {key} is sealed");
         self.context.network.land(&self.context.simulator, &Request::seal(key, Seal::FINAL));
     }
 

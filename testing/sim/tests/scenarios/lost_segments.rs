@@ -191,11 +191,10 @@ fn an_owner_who_saved_behind_a_lost_seal_raises_an_alarm_although_its_log_is_sea
         let last = world.client().write(us_east, set("earlier", "booked")).await.unwrap().position;
         sleep(millis(500)).await;
         let seal = ObjectKey::Segment(Position { seq: last.seq + 1, ..last });
-        let reads_slot =
-            move |it: &Request| matches!(it, Request::Get { key, head: false, .. } if *key == seal);
-        compactor.pause_at(true, reads_slot).await;
-        // That request finds the seal, and the gatherer gets its answer when it resumes.
         world.seal(last.log);
+        // The gatherer finds the seal and nothing behind it, and gets that answer when it resumes.
+        let lists_log = move |it: &Request| matches!(it, Request::List(prefix) if *prefix == format!("logs/{}/", last.log));
+        compactor.pause_at(true, lists_log).await;
         sleep(millis(200)).await;
         world.lose(seal);
         let behind = world.client().write(us_east, set("S1", "booked")).await.unwrap().position;

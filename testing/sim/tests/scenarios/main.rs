@@ -13,6 +13,7 @@ mod gathering;
 mod half_working;
 mod heavy_traffic;
 mod histories;
+mod holes;
 mod keyed;
 mod large_tides;
 mod lost_segments;

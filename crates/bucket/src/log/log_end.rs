@@ -1,0 +1,140 @@
+//! Tells the end of a replica's log from a *hole*: a slot whose segment the bucket has lost.
+//!
+//! A hole is free, or holds a seal that arrived after the loss. Either looks like the end of the
+//! log, and only the `evidence` in later slots shows the difference (rule X2 in
+//! `docs/protocol.md`).
+
+use std::time::Duration;
+
+use tidemark_crdt::Position;
+use tokio::time::timeout;
+
+use super::evidence::LaterObjects;
+use super::{Log, read_slot};
+use crate::format::{Seal, Segment, Slot};
+use crate::timing::EVIDENCE_WINDOW;
+use crate::{Bucket, ObjectKey, Prefix, Result};
+
+/// Nothing may depend on LIST, so after this long the probes decide.
+const LIST_TIMEOUT: Duration = Duration::from_secs(1);
+/// The same for [`Search::Listing`], which a read waits for, besides two round trips.
+const PROMPT_LIST_TIMEOUT: Duration = Duration::from_millis(400);
+/// Enough to reach a segment that was sent after the slot was acknowledged.
+const MAX_LISTED: usize = 2 * EVIDENCE_WINDOW as usize;
+/// Before a slot is sealed, every slot that can have been in flight is probed, and those at these
+/// distances, whatever a listing shows.
+const FAR_DISTANCES: [u64; 2] = [64, 256];
+/// Without a listing, every so many slots are probed, as far as the last of [`FAR_DISTANCES`].
+const FAR_PROBE_STRIDE: usize = 4;
+
+/// How far to look for later objects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Search {
+    /// Probe the next slot. That finds a hole of one slot.
+    NextSlot,
+    /// Also list the log. If LIST works, that finds a hole of any length.
+    Listing,
+    /// Also probe many slots, and more if LIST does not work. This is for the decisions that end a log.
+    Thorough,
+}
+
+/// What is known about a slot at which a replica's log seemed to end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LogEnd {
+    /// Nothing shows that the slot has held a segment. Only such a slot may be sealed, and only
+    /// such a seal ends the log.
+    End,
+    /// The slot must be read again: it has been filled since, or its segment has been swept.
+    Filled,
+    /// The slot once held a segment that no snapshot covers.
+    Lost,
+}
+
+/// The result of [`examine_log_end`].
+#[derive(Clone, Copy, Debug)]
+pub struct Examined {
+    /// What is known about the slot.
+    pub found: LogEnd,
+    /// Whether the log was to be listed, and LIST failed or was too slow.
+    pub has_list_failed: bool,
+}
+
+/// Examines the slot at `position`, which was found to hold `seal`, or else to be free.
+///
+/// If an owner died before its last few PUTs were acknowledged, those segments leave no evidence.
+pub async fn examine_log_end(
+    bucket: &Bucket,
+    position: Position,
+    seal: Option<Seal>,
+    search: Search,
+) -> Result<Examined> {
+    // `repair` has reported all that lies behind its seal as lost.
+    if seal == Some(Seal::BY_REPAIR) {
+        return Ok(Examined { found: LogEnd::End, has_list_failed: false });
+    }
+    let (bucket, key) = (&bucket.persistent(), ObjectKey::Segment(position));
+    let key_of = |seq| Log::Replica(position.log).slot(seq);
+    let list = async {
+        match search {
+            Search::NextSlot => Some(Vec::new()),
+            Search::Listing => {
+                list_after(bucket, position, PROMPT_LIST_TIMEOUT + 2 * bucket.min_rtt()).await
+            }
+            Search::Thorough => list_after(bucket, position, LIST_TIMEOUT).await,
+        }
+    };
+    let distances = match (search, seal) {
+        (Search::Thorough, None) => (1..=EVIDENCE_WINDOW).chain(FAR_DISTANCES).collect(),
+        _ => vec![1],
+    };
+    let (later, listed) =
+        futures::join!(LaterObjects::probe(bucket, key_of, position.seq, distances), list);
+    let (mut later, has_list_failed) = (later?, listed.is_none());
+    later.add(listed.unwrap_or_default());
+    if has_list_failed && search == Search::Thorough && !bucket.limits_reads() {
+        later.probe_more((1..=EVIDENCE_WINDOW).collect()).await?;
+        let far = (EVIDENCE_WINDOW..=FAR_DISTANCES[1]).step_by(FAR_PROBE_STRIDE);
+        later.probe_more(far.collect()).await?;
+    }
+
+    let has_changed = async || -> Result<bool> {
+        Ok(match seal {
+            None => bucket.head(key).await?.is_some(),
+            Some(seal) => {
+                let held = read_slot::<Segment>(bucket, key).await?;
+                !matches!(held, Some(Slot::Sealed(held)) if held == seal)
+            }
+        })
+    };
+    let found = if later.found().is_empty() {
+        LogEnd::End
+    } else if has_changed().await? {
+        // The usual case in a busy log, which so costs no search for evidence.
+        LogEnd::Filled
+    } else if !later.show_stored().await? {
+        LogEnd::End
+    } else if has_changed().await?
+        || bucket.manifest().await?.value.header.vector.includes(position)
+    {
+        // The order matters: the segment may have been stored, or swept, since the last look.
+        LogEnd::Filled
+    } else {
+        LogEnd::Lost
+    };
+    Ok(Examined { found, has_list_failed })
+}
+
+/// The first few occupied slots after `position`, each with its size, if LIST answers in time.
+async fn list_after(
+    bucket: &Bucket,
+    position: Position,
+    limit: Duration,
+) -> Option<Vec<(u64, u64)>> {
+    let (log, key) = (Prefix::Log(position.log), ObjectKey::Segment(position));
+    let listed = timeout(limit, bucket.list_after(log, key, MAX_LISTED)).await.ok()?.ok()?;
+    let slots = listed.into_iter().filter_map(|object| match object.key {
+        ObjectKey::Segment(at) if at.seq > position.seq => Some((at.seq, object.size)),
+        _ => None,
+    });
+    Some(slots.collect())
+}

@@ -1,0 +1,59 @@
+//! The two steps that end a replica's log: storing a seal, and accepting a seal as the end.
+//!
+//! Each first looks for a hole (rule X2 in `docs/protocol.md`). That may have to wait for a LIST, so
+//! it runs beside the log's reader, which goes on answering drains.
+
+use std::sync::Arc;
+
+use tidemark_bucket::format::Seal;
+use tidemark_bucket::log::{LogEnd, Search, examine_log_end};
+use tidemark_bucket::{Bucket, ObjectKey, Result, Task};
+use tidemark_crdt::Position;
+use tokio::sync::Semaphore;
+
+/// Runs one step at a time for one log.
+pub(crate) struct LogEnding {
+    bucket: Bucket,
+    /// Limits the steps of all logs. Each takes one permit.
+    permits: Arc<Semaphore>,
+    step: Option<Task<Result<LogEnd>>>,
+}
+
+impl LogEnding {
+    pub fn new(bucket: Bucket, permits: Arc<Semaphore>) -> Self {
+        Self { bucket, permits, step: None }
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.step.is_some()
+    }
+
+    /// Begins to examine `slot`, which holds `seal`, or else is free and is to be sealed.
+    pub fn start(&mut self, slot: Position, seal: Option<Seal>) {
+        let (bucket, permits) = (self.bucket.clone(), self.permits.clone());
+        let step = async move {
+            let _permit = permits.acquire().await;
+            let found = examine_log_end(&bucket, slot, seal, Search::Thorough).await?.found;
+            // A slot that is filled could get the seal only if the bucket lost the segment meanwhile.
+            if seal.is_none() && found == LogEnd::End {
+                // Whether the seal or the owner's segment wins the slot, the reader will see it.
+                let key = ObjectKey::Segment(slot);
+                bucket.create(key, Seal::FINAL.encode(key)).await?;
+            }
+            Ok(found)
+        };
+        self.step = Some(self.bucket.env().spawn(step));
+    }
+
+    pub fn stop(&mut self) {
+        self.step = None;
+    }
+
+    /// Waits for what the step has found in its slot. Safe to cancel.
+    pub async fn outcome(&mut self) -> Result<LogEnd> {
+        let Some(step) = &mut self.step else { return std::future::pending().await };
+        let found = step.await;
+        self.stop();
+        found
+    }
+}

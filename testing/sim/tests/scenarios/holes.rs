@@ -1,0 +1,159 @@
+//! A lost segment looks like the end of its log, but saved writes lie behind it.
+
+use tidemark_bucket::ObjectKey;
+use tidemark_crdt::Position;
+use tidemark_replica::Pull;
+use tidemark_sim::{Failure, Node, PartialFault, Plan, RequestKind, Violation, World};
+use tokio::time::sleep;
+
+use crate::{
+    all_ready, expect, gatherer, key, regions, run_scenario, secs, set, short_timers, shows,
+};
+
+const LIST_OUTAGES: [Option<Failure>; 3] = [None, Some(Failure::Error), Some(Failure::Hang)];
+
+/// Has US-East save `lost` segments that the bucket loses, and then `kept` more, of which the last
+/// has the row "behind". No gatherer runs until [`gather`]. Returns the first lost slot.
+async fn make_hole(world: &World, lost: u64, kept: u64) -> Result<Position, Violation> {
+    let [us_east, london, sydney] = regions(world);
+    all_ready(world).await?;
+    world.compactors.iter().chain([london, sydney]).for_each(Node::pause);
+    us_east.impair(PartialFault::denying(RequestKind::Put, "tides/"));
+    // The requests that they had already sent must not find a segment.
+    sleep(secs(1) / 5).await;
+    let mut slots = Vec::new();
+    for number in 1..=lost + kept {
+        let name = if number == lost + kept { "behind".into() } else { format!("S{number}") };
+        slots.push(world.client().write(us_east, set(&name, "booked")).await.unwrap().position);
+    }
+    // A hedged PUT that is still on its way would store a segment again.
+    sleep(secs(1) / 5).await;
+    for seq in slots[0].seq..slots[lost as usize].seq {
+        world.lose(ObjectKey::Segment(Position { seq, ..slots[0] }));
+    }
+    Ok(slots[0])
+}
+
+fn gather(world: &World) {
+    world.nodes().for_each(Node::reconnect);
+    world.nodes().for_each(Node::resume);
+}
+
+fn fail_lists(world: &World, outage: Option<Failure>) {
+    outage.into_iter().for_each(|failure| world.fail_requests(RequestKind::List, failure));
+}
+
+async fn repair_keeps_the_write_behind(world: &World, lost: u64) -> Result<(), Violation> {
+    world.serve_all_requests();
+    world.recover_from_losses().await?;
+    world.quiesce().await?;
+    assert!(shows(world, &regions(world)[1], "behind").await);
+    assert_eq!(world.tally().forfeited, lost);
+    world.nothing_was_lost_silently()
+}
+
+#[test]
+fn a_strong_read_does_not_pass_over_a_hole() {
+    let one_slot = LIST_OUTAGES.map(|outage| (1, outage));
+    for (lost, outage) in one_slot.into_iter().chain([(3, None)]) {
+        run_scenario(Plan::default(), async |world| {
+            let [us_east, london, _] = regions(world);
+            let hole = make_hole(world, lost, 1).await?;
+            us_east.kill();
+            fail_lists(world, outage);
+            gather(world);
+
+            sleep(secs(2)).await;
+            let strong = world.client().read(london, vec![key("behind")], Pull::Strong).await;
+            assert!(strong.is_err(), "a strong read passes over a hole");
+            assert!(world.has_alarm_about(ObjectKey::Segment(hole)));
+            repair_keeps_the_write_behind(world, lost).await
+        });
+    }
+}
+
+#[test]
+fn a_strong_read_does_not_pass_over_a_hole_after_a_takeover() {
+    run_scenario(Plan::default(), async |world| {
+        let [us_east, london, _] = regions(world);
+        make_hole(world, 1, 1).await?;
+        us_east.kill();
+        gather(world);
+        sleep(secs(4)).await;
+
+        let mut client = world.client();
+        client.timeout = secs(10);
+        let take_over = async {
+            sleep(secs(2)).await;
+            gatherer(world).kill();
+        };
+        let (strong, ()) =
+            futures::join!(client.read(london, vec![key("behind")], Pull::Strong), take_over);
+        assert!(strong.is_err(), "a strong read passes over a hole");
+        repair_keeps_the_write_behind(world, 1).await
+    });
+}
+
+#[test]
+fn a_strong_read_waits_until_the_owner_has_filled_a_hole() {
+    run_scenario(Plan::default(), async |world| {
+        make_hole(world, 1, 1).await?;
+        gather(world);
+        let mut client = world.client();
+        client.timeout = secs(20);
+        sleep(secs(1) / 2).await;
+        client.read(&regions(world)[1], vec![key("behind")], Pull::Strong).await.unwrap();
+        world.quiesce().await
+    });
+}
+
+#[test]
+fn the_owner_replaces_a_seal_that_has_landed_in_a_hole() {
+    run_scenario(Plan::default(), async |world| {
+        let hole = make_hole(world, 1, 1).await?;
+        world.seal_slot(ObjectKey::Segment(hole));
+        gather(world);
+
+        let is_gathered = || world.newest_tide().vector.logs.get(&hole.log) > Some(&hole.seq);
+        expect(world, secs(10), "the log goes on", is_gathered).await?;
+        world.quiesce().await?;
+        assert_eq!(world.tally().forfeited, 0);
+        world.is_intact().await
+    });
+}
+
+#[test]
+fn a_seal_in_a_hole_of_a_dead_owners_log_waits_for_repair() {
+    for (lost, outage) in [1, 3].into_iter().flat_map(|lost| LIST_OUTAGES.map(|it| (lost, it))) {
+        run_scenario(short_timers(), async |world| {
+            let hole = make_hole(world, lost, 1).await?;
+            regions(world)[0].kill();
+            world.seal_slot(ObjectKey::Segment(hole));
+            fail_lists(world, outage);
+            gather(world);
+
+            sleep(secs(10)).await;
+            assert!(!world.newest_tide().vector.is_retired(hole.log));
+            assert!(world.has_alarm_about(ObjectKey::Segment(hole)));
+            repair_keeps_the_write_behind(world, lost).await
+        });
+    }
+}
+
+#[test]
+fn a_long_hole_is_not_sealed() {
+    // Without LIST, only every fourth slot is probed that far.
+    for (outage, kept) in LIST_OUTAGES.into_iter().zip([1, 4, 4]) {
+        run_scenario(short_timers(), async |world| {
+            let hole = make_hole(world, 37, kept).await?;
+            regions(world)[0].kill();
+            fail_lists(world, outage);
+            gather(world);
+
+            sleep(secs(15)).await;
+            assert!(!world.is_seal(ObjectKey::Segment(hole)));
+            assert!(world.has_alarm_about(ObjectKey::Segment(hole)));
+            repair_keeps_the_write_behind(world, 37).await
+        });
+    }
+}
