@@ -76,6 +76,9 @@ pub enum ObjectKey {
     /// How many live gatherers were replaced while the tides had this `caught_up`. It is also
     /// stored among the copies.
     FalseTakeovers(TideNo),
+    /// What `repair` was about to give up, as text. It is stored among the copies, which an operator
+    /// may write, and is never swept.
+    LossReport(Nonce),
     /// A snapshot file.
     File(FileName),
     /// Not part of the database: an object that tests the store, or a page of a disk cache.
@@ -104,6 +107,7 @@ impl ObjectKey {
                 ["seal", tide, term] => Self::SealCopy(tide.parse().ok()?, Nonce::parse(term)?),
                 ["manifest", generation] => Self::ManifestCopy(generation.parse().ok()?),
                 ["alive", tide, term] => Self::Heartbeat(tide.parse().ok()?, Nonce::parse(term)?),
+                ["accepted", "loss", id] => Self::LossReport(Nonce::parse(id)?),
                 ["false", "takeovers", caught_up] => Self::FalseTakeovers(caught_up.parse().ok()?),
                 _ => return None,
             },
@@ -161,6 +165,7 @@ impl fmt::Display for ObjectKey {
             Self::ManifestCopy(generation) => write!(f, "copies/manifest-{generation:012}"),
             Self::Heartbeat(tide, term) => write!(f, "copies/alive-{tide:012}-{term}"),
             Self::FalseTakeovers(caught_up) => write!(f, "copies/false-takeovers-{caught_up:012}"),
+            Self::LossReport(id) => write!(f, "copies/accepted-loss-{id}"),
             Self::File(FileName { epoch, id }) => {
                 write!(f, "snapshots/{:02x}/{epoch}/{id}", id.0 >> 56)
             }

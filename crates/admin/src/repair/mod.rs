@@ -19,7 +19,8 @@
 //! `truncate` gives a tide's number a new meaning, so it refuses while any process uses the old
 //! one.
 //!
-//! Each loss is announced before it is applied. A repair that finds more damage behind a repaired
+//! Each loss is printed, and stored in the bucket, before it is applied.
+//! A repair that finds more damage behind a repaired
 //! tide gives up only what the plan had shown, and leaves the rest for another run.
 
 mod finding;
@@ -190,12 +191,16 @@ impl<'a> Round<'a> {
         self.act && is_shown && (walk.damage.is_none() || key == walk.end())
     }
 
-    /// Tells the operator what is about to be lost, since the repair may not get to its end.
-    fn announce(&self, key: ObjectKey, remedy: &Remedy) {
+    /// Tells the operator what is about to be lost, since the repair may not get to its end. The
+    /// text is stored in the bucket too, since the output may be lost with the operator's machine.
+    async fn announce(&self, key: ObjectKey, remedy: &Remedy) -> Result<()> {
         let database = Some(self.history.walk.manifest.database);
         let problem = Problem { database, ..self.problem(key).clone() };
         let finding = Finding { problem, remedy: remedy.clone(), applied: false };
-        self.progress.announce(&finding.to_string());
+        let (text, id) = (finding.to_string(), Nonce(self.bucket.env().random()));
+        self.progress.announce(&text);
+        self.bucket.put(ObjectKey::LossReport(id), format!("{text}\n").into()).await?;
+        Ok(())
     }
 
     fn problem(&self, key: ObjectKey) -> &Problem {
@@ -258,7 +263,7 @@ impl<'a> Round<'a> {
         let remedy = Remedy::Discard { objects: keys.len(), writes, rows };
         let act = self.may_give_up(first);
         if act {
-            self.announce(first, &remedy);
+            self.announce(first, &remedy).await?;
             self.bucket.delete(&keys).await?;
         }
         handled.extend(keys);

@@ -6,6 +6,9 @@
 //!   and go on acknowledging writes after the seal. The *end* of the log is therefore sealed too.
 //! - A gatherer may have read the segment while it was intact, and be about to put it in a tide. The
 //!   log would then go on beyond our seal.
+//!
+//! Both seals are marked ([`Seal::BY_REPAIR`]). So the gatherer does not take the first for one that
+//! has landed in a hole, and a later repair does not take the second for evidence.
 
 use std::time::Duration;
 
@@ -52,7 +55,7 @@ impl Round<'_> {
             return Ok((Remedy::AlreadyRepaired, false));
         }
         let remedy = Remedy::Retire(lost);
-        self.announce(key, &remedy);
+        self.announce(key, &remedy).await?;
         Ok((remedy, replace(bucket, key, old, Seal::BY_REPAIR.encode(key)).await?))
     }
 

@@ -80,7 +80,7 @@ impl Round<'_> {
         if let Some(reason) = self.wait_for_owner(slots).await? {
             return Ok((reason, false));
         }
-        self.announce(ObjectKey::Segment(first), &remedy);
+        self.announce(ObjectKey::Segment(first), &remedy).await?;
         // Each passes on the evidence for the slots before it, so that none of them is sealed.
         let stored = self.history.last_stored_segment(first.log, first.seq - 1);
         let fill = |slot: Position| {
@@ -130,7 +130,7 @@ impl Round<'_> {
         if !self.may_give_up(ObjectKey::Segment(first)) {
             return Ok((remedy, false));
         }
-        self.announce(ObjectKey::Segment(first), &remedy);
+        self.announce(ObjectKey::Segment(first), &remedy).await?;
         // If the owner is only paused, it must not go on saving writes in the lost history.
         self.seal_end(&mut self.lost_from(last)).await?;
         // After an interruption, the next repair does not know that tides were replayed, and lowers

@@ -73,7 +73,7 @@ impl Round<'_> {
             return Ok((Remedy::Blocked(why), false));
         }
 
-        self.announce(walk.end(), &remedy);
+        self.announce(walk.end(), &remedy).await?;
         // In this order a crash leaves only more later tides, which the next repair deletes.
         let header = self.admit_lost_logs(match replay {
             Some(_) => TideHeader { tide: kept.tide + 1, acknowledged: kept.tide, ..kept.clone() },

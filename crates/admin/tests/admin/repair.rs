@@ -24,6 +24,22 @@ async fn repair_one(db: &TestDb, key: ObjectKey) -> Finding {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_seal_of_an_interrupted_repair_is_no_evidence_for_the_next() {
+    let mut db = TestDb::in_use().await;
+    let bad = db.push(2, vec![incr("unknown", 1)]).await;
+    db.pipelined = true;
+    db.push(2, vec![incr("never-saved", 1)]).await;
+    db.truncate(bad, Seal::SIZE as usize).await;
+    let damaged = db.bytes(bad).await;
+    let first = repair_one(&db, bad).await;
+    assert!(matches!(first.remedy, Remedy::Retire(_)), "{first}");
+
+    // As if it had stopped after sealing the end of the log.
+    db.bucket.put(bad, damaged).await.unwrap();
+    assert_eq!(repair_one(&db, bad).await.remedy, first.remedy);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_log_is_retired_at_what_may_have_been_a_seal_and_its_paused_owner_can_save_no_more() {
     let mut db = TestDb::in_use().await;
     db.push(2, vec![incr("kept", 1)]).await;

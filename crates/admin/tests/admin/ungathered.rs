@@ -62,6 +62,22 @@ async fn a_corrupt_or_lost_segment_fails_the_export() {
 }
 
 #[tokio::test]
+async fn a_seal_in_a_hole_fails_the_export_unless_repair_stored_it() {
+    let mut db = TestDb::in_use().await;
+    let hole = db.push(1, vec![incr("lost", 1)]).await;
+    let also_lost = db.push(1, vec![incr("lost", 1)]).await;
+    db.push(1, vec![incr("behind", 1)]).await;
+    db.bucket.delete(&[hole, also_lost]).await.unwrap();
+    assert_fails_at(&db, hole).await;
+
+    db.bucket.put(hole, Seal::FINAL.encode(hole)).await.unwrap();
+    assert_fails_at(&db, hole).await;
+
+    db.bucket.put(hole, Seal::BY_REPAIR.encode(hole)).await.unwrap();
+    assert!(!db.export().await.unwrap().contains("behind"));
+}
+
+#[tokio::test]
 async fn a_lost_tide_that_a_saved_write_depends_on_fails_the_export() {
     for from_new_log in [false, true] {
         let mut db = TestDb::in_use().await;

@@ -74,7 +74,9 @@ impl<'a> SweepRules<'a> {
             ObjectKey::File(_) => Verdict::Superseded,
             ObjectKey::Join(nonce) if self.admitted.contains(&nonce) => Verdict::Garbage,
             ObjectKey::Join(_) | ObjectKey::Mailbox(_) | ObjectKey::Handover(_) => Verdict::Request,
-            ObjectKey::Manifest | ObjectKey::Scratch(_) => Verdict::Needed,
+            ObjectKey::Manifest | ObjectKey::LossReport(_) | ObjectKey::Scratch(_) => {
+                Verdict::Needed
+            }
         }
     }
 }

@@ -144,6 +144,10 @@ impl Oracle {
         match key {
             ObjectKey::Segment(position) => self.stored_segment(position, bytes, sender),
             ObjectKey::Tide(..) => self.stored_tide(key, bytes),
+            ObjectKey::LossReport(_) => {
+                self.reported(&String::from_utf8_lossy(bytes));
+                Ok(())
+            }
             ObjectKey::Manifest => {
                 self.published(Manifest::decode(bytes).map_err(undecodable)?, was_lost, objects)
             }

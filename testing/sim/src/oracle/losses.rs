@@ -11,7 +11,7 @@
 //! | A log's seal | The writes that its owner stores from there on may be lost although they were reported saved. |
 //!
 //! The writes that a log loses in either way are *forfeited*. Each one that was reported saved
-//! must be in a report of `repair`, which may not give up a segment whose owner could write it
+//! must be in a report that `repair` has stored, which may not give up a segment whose owner could write it
 //! again. There is one exception: a log may end without `repair` if nothing in the bucket showed
 //! that the slot had been filled when the seal landed. Its owner must then raise an alarm,
 //! if it is still alive.
@@ -230,6 +230,7 @@ impl Oracle {
             Loss,
             "{at:?} is emptied after a tide has it"
         );
+        ensure!(self.is_reported(at.log, at.seq), Loss, "{at:?} is emptied without a report");
         self.losses.skipped.insert(at);
         writes.into_iter().for_each(|write| self.forfeit(write));
         Ok(())
@@ -291,9 +292,19 @@ impl Oracle {
         self.writes_where(|write| holes.clone().any(|(hole, _)| hides(write, hole)))
     }
 
-    /// Records that `repair` has given up the `slots` of `log`.
-    pub fn repaired(&mut self, log: LogId, slots: RangeInclusive<Seq>) {
-        self.losses.reported.push((log, slots));
+    /// Records the slots that a `report` of `repair` gives up, if it names any.
+    pub(super) fn reported(&mut self, report: &str) {
+        // For example "Lost: slots 3 to 4 of log 2, from sydney".
+        let parse = |line: &str| {
+            let (slots, rest) = line.trim().strip_prefix("Lost: ")?.split_once(" of log ")?;
+            let slots: Vec<Seq> = slots.split(' ').filter_map(|word| word.parse().ok()).collect();
+            Some((rest.split(',').next()?.parse().ok()?, *slots.first()?..=*slots.last()?))
+        };
+        self.losses.reported.extend(report.lines().filter_map(parse));
+    }
+
+    fn is_reported(&self, log: LogId, seq: Seq) -> bool {
+        self.losses.reported.iter().any(|(of, slots)| *of == log && slots.contains(&seq))
     }
 
     /// Checks that no object was called corrupt or lost in a run in which none can have been.
@@ -308,16 +319,10 @@ impl Oracle {
     /// Checks that no saved write was lost silently. `alarms` are the objects named in alarms.
     pub fn check_losses(&self, alarms: &[ObjectKey]) -> Result<(), Violation> {
         let saved = self.saved();
-        let is_reported = |log, seq| {
-            self.losses.reported.iter().any(|(of, slots)| *of == log && slots.contains(&seq))
-        };
-        for at in &self.losses.skipped {
-            ensure!(is_reported(at.log, at.seq), Loss, "{at:?} was emptied without a report");
-        }
         for (&id, log) in &self.logs {
             let Some(slot) = log.replaced.filter(|slot| slot.ended_log) else { continue };
             let unreported = (slot.seq..log.next_slot())
-                .filter(|&seq| !is_reported(id, seq))
+                .filter(|&seq| !self.is_reported(id, seq))
                 .flat_map(|seq| &log.segments[seq as usize - 1])
                 .find(|&&write| saved.contains(write));
             let Some(write) = unreported else { continue };

@@ -47,7 +47,10 @@ pub(super) async fn scenario(world: &World) -> Result<(), Violation> {
 
     super::heal(world);
     sleep(SELF_REPAIR_TIMEOUT).await;
-    world.recover_from_losses().await?;
+    match rng.pick(&[0, 0, 1, 2, 3, 4]) {
+        0 => world.recover_from_losses().await?,
+        puts => world.recover_despite_interruption(puts).await?,
+    }
     drop(clients);
     world.converge().await?;
     world.sweep().await?;

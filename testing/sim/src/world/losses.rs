@@ -74,6 +74,15 @@ impl World {
     /// Does what the runbook says about the losses that the processes cannot overcome by
     /// themselves: puts objects back, and runs `repair`. All faults must have ended.
     pub async fn recover_from_losses(&self) -> Result<(), Violation> {
+        self.recover(None).await
+    }
+
+    /// As [`Self::recover_from_losses`], but a first `repair` is killed after this many `puts`.
+    pub async fn recover_despite_interruption(&self, puts: u64) -> Result<(), Violation> {
+        self.recover(Some(puts)).await
+    }
+
+    async fn recover(&self, interruption: Option<u64>) -> Result<(), Violation> {
         ensure!(self.verify_names_losses().await?, Loss, "verify fails on a healthy store");
         if let losses @ [_, _, ..] = &self.needed_losses()[..]
             && losses.contains(&ObjectKey::Manifest)
@@ -100,6 +109,12 @@ impl World {
             let can_rewrite = self.context.oracle.lock().can_rewrite(at.log);
             ensure!(!can_rewrite, Loss, "the owner of {key} is alive, and has not stored it again");
         }
+        let mut may_have_rebuilt = false;
+        if let Some(puts) = interruption {
+            let plan = self.plan_repair().await.unwrap_or_default();
+            may_have_rebuilt = plan.iter().any(|finding| finding.remedy == Remedy::Rebuild);
+            self.interrupt_repair(puts).await;
+        }
         let mut findings = self.repair().await;
         // A loss that the plan could not show, because it lay behind a lost tide, takes another run.
         if let Ok(first) = &mut findings
@@ -113,7 +128,9 @@ impl World {
             .is_ok_and(|findings| findings.iter().all(|finding| !finding.is_open()));
         ensure!(is_repaired, Loss, "repair does not overcome the loss of {losses:?}: {findings:?}");
         // A replica may still be reading parts of the lost tide, whose bytes were different.
-        if findings.iter().flatten().any(|finding| finding.remedy == Remedy::Rebuild) {
+        if may_have_rebuilt
+            || findings.iter().flatten().any(|finding| finding.remedy == Remedy::Rebuild)
+        {
             self.replicas.iter().for_each(Node::restart);
         }
         Ok(())

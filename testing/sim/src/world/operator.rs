@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidemark_admin::configure::{Configured, set_remember};
-use tidemark_admin::repair::{Finding, Remedy, repair};
+use tidemark_admin::repair::{Finding, repair};
 use tidemark_admin::verify::{Problem, verify};
 use tidemark_bucket::Bucket;
 use tokio::time::{Duration, Instant, sleep};
@@ -12,7 +12,7 @@ use super::{OPERATOR, World};
 use crate::machine::{Process, WallClock};
 use crate::oracle::{Oracle, ensure};
 use crate::store::{NodeLink, Objects};
-use crate::{Region, Violation};
+use crate::{Region, Request, Violation};
 
 /// On a healthy network, every request has landed this long after it was sent.
 const DRAIN_TIME: Duration = Duration::from_secs(2);
@@ -46,21 +46,32 @@ impl World {
         self.run_command(|bucket| async move { repair(&bucket, false, Arc::new(())).await }).await
     }
 
-    /// Runs the real `repair --accept-loss`, and tells the oracle what it has given up.
+    /// Runs the real `repair --accept-loss`.
     pub async fn repair(&self) -> tidemark_admin::Result<Vec<Finding>> {
         let command = |bucket| async move { repair(&bucket, true, Arc::new(())).await };
         let findings = self.run_command(command).await;
         tracing::info!("repair reports {findings:?}");
-        for finding in findings.iter().flatten().filter(|finding| finding.applied) {
-            let mut oracle = self.context.oracle.lock();
-            oracle.tally.repairs += 1;
-            match &finding.remedy {
-                Remedy::Retire(lost) => oracle.repaired(lost.log, lost.first..=lost.last),
-                Remedy::Skip { log, slots, .. } => oracle.repaired(*log, slots.clone()),
-                _ => {}
-            }
-        }
+        let applied = findings.iter().flatten().filter(|finding| finding.applied);
+        self.context.oracle.lock().tally.repairs += applied.count() as u64;
         findings
+    }
+
+    /// Runs the real `repair --accept-loss`, and kills it just after it has sent this many `puts`,
+    /// unless it ends first.
+    pub async fn interrupt_repair(&self, mut puts: u64) {
+        let (process, link, bucket) = self.start_operator();
+        let has_sent = link.set_pause_trigger(true, move |request| {
+            puts -= u64::from(matches!(request, Request::Put { .. }));
+            puts == 0
+        });
+        let run = process.env().spawn(async move { repair(&bucket, true, Arc::new(())).await });
+        tokio::select! {
+            biased;
+            _ = has_sent => tracing::info!("FAULT: repair is killed"),
+            findings = run => tracing::info!("repair reports {findings:?}"),
+        }
+        process.kill();
+        sleep(DRAIN_TIME).await;
     }
 
     /// Runs the real `configure`.
@@ -74,10 +85,16 @@ impl World {
     where
         F: Future<Output: Send + 'static> + Send + 'static,
     {
+        let (process, _, bucket) = self.start_operator();
+        process.env().spawn(command(bucket)).await
+    }
+
+    fn start_operator(&self) -> (Arc<Process>, Arc<NodeLink>, Bucket) {
         let (scheduler, rng) = (self.context.scheduler.clone(), self.context.rng.fork());
         let process = Process::start(OPERATOR, scheduler, WallClock::new(), rng);
-        let bucket = self.context.connect(&process, &Arc::new(NodeLink::new(Region::UsEast)));
-        process.env().spawn(command(bucket)).await
+        let link = Arc::new(NodeLink::new(Region::UsEast));
+        let bucket = self.context.connect(&process, &link);
+        (process, link, bucket)
     }
 
     /// Copies the bucket.

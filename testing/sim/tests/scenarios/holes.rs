@@ -157,3 +157,18 @@ fn a_long_hole_is_not_sealed() {
         });
     }
 }
+
+#[test]
+fn an_interrupted_repair_leaves_a_report_and_a_hole_that_is_not_sealed() {
+    for puts in [1, 2, 20] {
+        run_scenario(short_timers(), async |world| {
+            make_hole(world, 70, 1).await?;
+            regions(world)[0].kill();
+            gather(world);
+            sleep(secs(10)).await;
+
+            world.recover_despite_interruption(puts).await?;
+            repair_keeps_the_write_behind(world, 70).await
+        });
+    }
+}
