@@ -626,3 +626,12 @@ A second reader found the old rule wrong and the new one sound, and that of tort
 
 A second reader found these three changes sound. Two other checks are still weaker than they were. In `a_timer_that_jumps…`, every replica may refuse writes for a moment, and
 not only the one whose clock jumped. And once a run has forfeited a write, the oracle accepts any operation that a later write leaves out.
+
+## Holes in replicas' logs
+
+| Test | Change | Reason |
+|---|---|---|
+| The simulator's oracle | A strong read may miss the writes behind a lost segment only if no later segment said, when the read began, that it was stored. A log may end at a hole only if none said so when the seal landed. A loss counts as reported only if `repair` has stored the report before. | Stricter: the causes of the wider excuses are gone. |
+| The random runs `loss` | Two in three of those that need `repair` kill a first one. What that one had repaired counts in `repairs`. | Stricter. |
+| `an_owner_who_saved_behind_a_lost_seal_raises_an_alarm…` | The gatherer is paused when it has looked behind the seal, and not when it has read the seal. The demands are the same. | At the earlier point the write is no longer lost, so there is no alarm to test. |
+| `a_log_is_retired_at_what_may_have_been_a_seal…` | It expects the marked seal. | `repair` marks its seals. |

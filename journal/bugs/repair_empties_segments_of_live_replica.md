@@ -10,3 +10,6 @@ added and nothing gathered. If a log moves for 30 s and its next hole stays, `re
 **The tests** are `no_segment_is_given_up_while_its_owner_stores_them_again_one_by_one` and `no_segment_is_given_up_while_its_log_grows`.
 
 **The cost.** Repairing the log of a dead replica takes 16 s in place of 4 s, by the timers. A replica that is paused or cut off for all that time counts as dead.
+
+**Its own seal.** A repair that was interrupted after it had sealed the end of a log took that seal, in its next run, for evidence that every earlier slot had held
+a segment. Its seals are now marked, and show nothing. The test is `the_seal_of_an_interrupted_repair_is_no_evidence_for_the_next`.

@@ -7,7 +7,8 @@ And with the manifest lost too, the plan said "Lost: nothing", and `--accept-los
 
 **The fix.** Each loss is printed before it is applied, on stderr if stdout fails. The plan looks behind a lost manifest by assuming its copy, and names
 the segments that are at risk behind a lost tide. A loss that shows only after the tide is repaired is printed, and left for another run.
-The losses are not recorded in the bucket.
+The same text is stored in the bucket first, and if that fails nothing is given up. The simulator's oracle takes only those objects for reports, and two in three
+of the random runs that need `repair` kill a first one at one of its first PUTs. The scenario is `an_interrupted_repair_leaves_a_report_and_a_hole_that_is_not_sealed`.
 
 **The tests** are `a_loss_is_announced_before_it_is_applied`, `the_plan_shows_the_losses_behind_a_lost_manifest_and_a_lost_tide` and
 `a_loss_that_the_plan_could_not_show_is_left_for_another_run`.

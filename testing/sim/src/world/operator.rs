@@ -60,6 +60,7 @@ impl World {
     /// unless it ends first.
     pub async fn interrupt_repair(&self, mut puts: u64) {
         let (process, link, bucket) = self.start_operator();
+        let losses = self.needed_losses().len();
         let has_sent = link.set_pause_trigger(true, move |request| {
             puts -= u64::from(matches!(request, Request::Put { .. }));
             puts == 0
@@ -72,6 +73,8 @@ impl World {
         }
         process.kill();
         sleep(DRAIN_TIME).await;
+        let repaired = losses.saturating_sub(self.needed_losses().len());
+        self.context.oracle.lock().tally.repairs += repaired as u64;
     }
 
     /// Runs the real `configure`.
