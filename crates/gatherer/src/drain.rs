@@ -19,7 +19,7 @@ pub(crate) const MAX_DRAIN_LISTINGS: usize = 16;
 /// A LIST costs as much as a dozen GETs. So the drains list a log again only after this long for
 /// each live log, which bounds the rate for a fleet of any size.
 const LIST_GAP_PER_LOG: Duration = Duration::from_millis(20);
-/// A LIST that gets no answer delays its drain, so the drains then do without for this long.
+/// A LIST that gets no answer delays its drain, so for this long probes take its place.
 const LIST_GAP_AFTER_FAILURE: Duration = Duration::from_secs(5);
 
 /// How far a log has been read.
@@ -44,6 +44,8 @@ pub(crate) struct LogDrain {
     has_found_end: bool,
     /// The earliest time for the next listing.
     next_listing: Instant,
+    /// When a LIST last failed or was too slow.
+    list_failed_at: Option<Instant>,
     /// The gap after the listing that is under way, if there is one.
     list_gap: Option<Duration>,
     /// The tide after which the latest drain began.
@@ -61,6 +63,7 @@ impl LogDrain {
             examination: None,
             has_found_end: false,
             next_listing: Instant::now(),
+            list_failed_at: None,
             list_gap: None,
             after: 0,
             is_strong: false,
@@ -87,9 +90,13 @@ impl LogDrain {
             return;
         }
         let bucket = self.bucket.clone();
-        let may_list = Instant::now() >= self.next_listing && !bucket.limits_reads();
-        let permit = self.listings.clone().try_acquire_owned().ok().filter(|_| may_list);
-        let search = if permit.is_some() { Search::Listing } else { Search::NextSlot };
+        let is_due = Instant::now() >= self.next_listing && !bucket.limits_reads();
+        let permit = self.listings.clone().try_acquire_owned().ok().filter(|_| is_due);
+        let search = match self.list_failed_at {
+            _ if permit.is_none() => Search::NextSlot,
+            Some(at) if at.elapsed() < LIST_GAP_AFTER_FAILURE => Search::NearSlots,
+            _ => Search::Listing,
+        };
         self.list_gap = permit.is_some().then_some(LIST_GAP_PER_LOG * live_logs as u32);
         let examine = async move {
             let _permit = permit;
@@ -120,8 +127,10 @@ impl LogDrain {
         }
         let Some((seq, task)) = &mut self.examination else { return Drained::ToEnd };
         let Ok(Examined { found, has_list_failed }) = task.await else { return Drained::NotYet };
+        if has_list_failed {
+            self.list_failed_at = Some(Instant::now());
+        }
         if let (LogEnd::End, Some(gap)) = (found, self.list_gap) {
-            let gap = if has_list_failed { gap.max(LIST_GAP_AFTER_FAILURE) } else { gap };
             self.next_listing = Instant::now() + gap;
         }
         match found {

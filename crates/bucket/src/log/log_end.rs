@@ -21,6 +21,8 @@ const LIST_TIMEOUT: Duration = Duration::from_secs(1);
 const PROMPT_LIST_TIMEOUT: Duration = Duration::from_millis(400);
 /// Enough to reach a segment that was sent after the slot was acknowledged.
 const MAX_LISTED: usize = 2 * EVIDENCE_WINDOW as usize;
+/// These probes cost about as much as a LIST.
+const NEAR_DISTANCES: [u64; 12] = [1, 2, 3, 4, 5, 6, 7, 8, 12, 16, 24, 32];
 /// Before a slot is sealed, every slot that can have been in flight is probed, and those at these
 /// distances, whatever a listing shows.
 const FAR_DISTANCES: [u64; 2] = [64, 256];
@@ -32,9 +34,11 @@ const FAR_PROBE_STRIDE: usize = 4;
 pub enum Search {
     /// Probe the next slot. That finds a hole of one slot.
     NextSlot,
-    /// Also list the log. If LIST works, that finds a hole of any length.
+    /// Probe a dozen slots.
+    NearSlots,
+    /// List the log, which finds a hole of any length. If LIST does not work, probe a dozen slots.
     Listing,
-    /// Also probe many slots, and more if LIST does not work. This is for the decisions that end a log.
+    /// List the log and probe many slots, and more if LIST does not work. This is for the decisions that end a log.
     Thorough,
 }
 
@@ -76,7 +80,7 @@ pub async fn examine_log_end(
     let key_of = |seq| Log::Replica(position.log).slot(seq);
     let list = async {
         match search {
-            Search::NextSlot => Some(Vec::new()),
+            Search::NextSlot | Search::NearSlots => Some(Vec::new()),
             Search::Listing => {
                 list_after(bucket, position, PROMPT_LIST_TIMEOUT + 2 * bucket.min_rtt()).await
             }
@@ -85,13 +89,17 @@ pub async fn examine_log_end(
     };
     let distances = match (search, seal) {
         (Search::Thorough, None) => (1..=EVIDENCE_WINDOW).chain(FAR_DISTANCES).collect(),
+        (Search::NearSlots, _) => NEAR_DISTANCES.into(),
         _ => vec![1],
     };
     let (later, listed) =
         futures::join!(LaterObjects::probe(bucket, key_of, position.seq, distances), list);
-    let (mut later, has_list_failed) = (later?, listed.is_none());
+    let mut later = later?;
+    let has_list_failed = listed.is_none();
     later.add(listed.unwrap_or_default());
-    if has_list_failed && search == Search::Thorough && !bucket.limits_reads() {
+    if has_list_failed && search == Search::Listing {
+        later.probe_more(NEAR_DISTANCES.into()).await?;
+    } else if has_list_failed && search == Search::Thorough && !bucket.limits_reads() {
         later.probe_more((1..=EVIDENCE_WINDOW).collect()).await?;
         let far = (EVIDENCE_WINDOW..=FAR_DISTANCES[1]).step_by(FAR_PROBE_STRIDE);
         later.probe_more(far.collect()).await?;

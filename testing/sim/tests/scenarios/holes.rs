@@ -54,8 +54,7 @@ async fn repair_keeps_the_write_behind(world: &World, lost: u64) -> Result<(), V
 
 #[test]
 fn a_strong_read_does_not_pass_over_a_hole() {
-    let one_slot = LIST_OUTAGES.map(|outage| (1, outage));
-    for (lost, outage) in one_slot.into_iter().chain([(3, None)]) {
+    for (lost, outage) in [1, 3].into_iter().flat_map(|lost| LIST_OUTAGES.map(|it| (lost, it))) {
         run_scenario(Plan::default(), async |world| {
             let [us_east, london, _] = regions(world);
             let hole = make_hole(world, lost, 1).await?;
