@@ -52,6 +52,8 @@ pub(crate) struct LogDrain {
     pub after: TideNo,
     /// Whether a strong read waits for that drain.
     pub is_strong: bool,
+    /// Whether it is this reader's first. A takeover waits for that one, so it does not use LIST.
+    pub is_first: bool,
 }
 
 impl LogDrain {
@@ -67,6 +69,7 @@ impl LogDrain {
             list_gap: None,
             after: 0,
             is_strong: false,
+            is_first: true,
         }
     }
 
@@ -94,6 +97,7 @@ impl LogDrain {
         let permit = self.listings.clone().try_acquire_owned().ok().filter(|_| is_due);
         let search = match self.list_failed_at {
             _ if permit.is_none() => Search::NextSlot,
+            _ if self.is_first => Search::NearSlots,
             Some(at) if at.elapsed() < LIST_GAP_AFTER_FAILURE => Search::NearSlots,
             _ => Search::Listing,
         };
@@ -126,7 +130,10 @@ impl LogDrain {
             return std::future::pending().await;
         }
         let Some((seq, task)) = &mut self.examination else { return Drained::ToEnd };
-        let Ok(Examined { found, has_list_failed }) = task.await else { return Drained::NotYet };
+        let Ok(Examined { found, has_list_failed }) = task.await else {
+            return Drained::NotYet;
+        };
+
         if has_list_failed {
             self.list_failed_at = Some(Instant::now());
         }

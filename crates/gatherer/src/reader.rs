@@ -311,6 +311,7 @@ impl ReaderTask {
     }
 
     fn begin_drain(&mut self, command: ReaderCommand, is_quiet: bool) {
+        self.drain.is_first = self.drain.after == 0;
         (self.drain.after, self.drain.is_strong) = (command.drain_after, command.is_drain_strong);
         let since = self.tail.find_end();
         self.drain.start(since);
