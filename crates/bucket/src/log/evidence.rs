@@ -109,11 +109,12 @@ impl<'a, K: Fn(u64) -> ObjectKey> LaterObjects<'a, K> {
         let read = |(slot, size)| read_witness(self.bucket, (self.key_of)(slot), slot, size);
         let mut earlier = self.found();
         let Some(last) = earlier.pop() else { return Ok(false) };
-        // The last entry, if intact, acknowledges all that the earlier ones do. Then only those
-        // that may be seals need to be read.
+        // The last entry, if intact, acknowledges all that the earlier ones do, unless a seal hides it.
         let last = read(last).await?;
-        let shows_nothing = matches!(last, None | Some(Witness::RepairSeal));
-        earlier.retain(|&(_, size)| shows_nothing || may_be_seal(size));
+        let has_seal = earlier.iter().any(|&(_, size)| may_be_seal(size));
+        if !has_seal && !matches!(last, None | Some(Witness::RepairSeal)) {
+            earlier.clear();
+        }
         let earlier = try_join_all(Vec::from_iter(earlier.into_iter().map(read))).await?;
         Ok(last_stored(earlier.into_iter().flatten().chain(last)) >= self.slot)
     }
@@ -196,6 +197,22 @@ mod tests {
         store.config_mut(|config| config.wait_get_per_call = round_trip);
         assert!(!later.show_stored().await.unwrap());
         assert!(began.elapsed() < 3 * round_trip, "{:?}", began.elapsed());
+    }
+
+    #[tokio::test]
+    async fn a_segment_behind_a_seal_of_repair_hides_no_witness_before_that_seal() {
+        let bucket = Bucket::new(Arc::new(InMemory::new()), Env::system(0));
+        crate::init(&bucket, Default::default()).await.unwrap();
+        let at = |seq| tidemark_crdt::Position { log: 1, seq };
+        let key_of = |seq| ObjectKey::Segment(at(seq));
+        let applied = TideHeader::first(Nonce(1)).id();
+        let witness = Segment { acknowledged: 1, ..Segment::empty(applied) };
+        for seq in [2, 4] {
+            bucket.put(key_of(seq), witness.encode(at(seq))).await.unwrap();
+        }
+        bucket.put(key_of(3), crate::format::Seal::BY_REPAIR.encode(key_of(3))).await.unwrap();
+        let mut later = LaterObjects::probe(&bucket, key_of, 1, vec![1]).await.unwrap();
+        assert!(later.show_stored().await.unwrap());
     }
 
     #[test]
