@@ -4,23 +4,23 @@
 //! have lost that segment. So for a strong read the slots after it are examined too, while the reader
 //! goes on. The same holds for a seal, which may have landed in a hole.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_bucket::format::Seal;
-use tidemark_bucket::log::{Examined, LogEnd, Search, examine_log_end};
+use tidemark_bucket::log::{LogEnd, Search, examine_log_end};
 use tidemark_bucket::{Bucket, Result, Task};
 use tidemark_crdt::{Position, Seq, TideNo};
-use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-/// The most logs that a drain lists at once. It does not wait to list the others.
-pub(crate) const MAX_DRAIN_LISTINGS: usize = 16;
+/// In a fleet of up to this many live logs, every drain for a strong read lists them all.
+const SMALL_FLEET: usize = 8;
 /// A LIST costs as much as a dozen GETs. So the drains list a log again only after this long for
-/// each live log, which bounds the rate for a fleet of any size.
+/// each further log, which bounds the rate for a fleet of any size.
 const LIST_GAP_PER_LOG: Duration = Duration::from_millis(20);
-/// A LIST that gets no answer delays its drain, so for this long probes take its place.
-const LIST_GAP_AFTER_FAILURE: Duration = Duration::from_secs(5);
+/// If LIST does not work, the logs share this many probes in its place.
+const PROBES_WITHOUT_LIST: usize = 400;
+/// But each log gets at least this many.
+const MIN_PROBES_WITHOUT_LIST: usize = 4;
 
 /// How far a log has been read.
 pub(crate) enum Drained {
@@ -34,43 +34,48 @@ pub(crate) enum Drained {
 /// The search for the end of one log.
 pub(crate) struct LogDrain {
     bucket: Bucket,
-    /// One permit for each of [`MAX_DRAIN_LISTINGS`], shared by all logs.
-    listings: Arc<Semaphore>,
     /// Only a probe that was sent after this time counts. `None` while no drain waits for this log.
     since: Option<Instant>,
     /// The examination of a slot, which began after `since`.
-    examination: Option<(Seq, Task<Result<Examined>>)>,
+    examination: Option<(Seq, Task<Result<LogEnd>>)>,
     /// Whether a probe that counts has found that slot free or sealed.
     has_found_end: bool,
     /// The earliest time for the next listing.
     next_listing: Instant,
-    /// When a LIST last failed or was too slow.
-    list_failed_at: Option<Instant>,
-    /// The gap after the listing that is under way, if there is one.
-    list_gap: Option<Duration>,
     /// The tide after which the latest drain began.
-    pub after: TideNo,
-    /// Whether a strong read waits for that drain.
-    pub is_strong: bool,
-    /// Whether it is this reader's first. A takeover waits for that one, so it does not use LIST.
-    pub is_first: bool,
+    after: TideNo,
+    /// How that drain looks for a hole. `None` if no strong read waits for it.
+    search: Option<Search>,
 }
 
 impl LogDrain {
-    pub fn new(bucket: Bucket, listings: Arc<Semaphore>) -> Self {
+    pub fn new(bucket: Bucket) -> Self {
         Self {
             bucket,
-            listings,
             since: None,
             examination: None,
             has_found_end: false,
             next_listing: Instant::now(),
-            list_failed_at: None,
-            list_gap: None,
             after: 0,
-            is_strong: false,
-            is_first: true,
+            search: None,
         }
+    }
+
+    pub fn after(&self) -> TideNo {
+        self.after
+    }
+
+    /// Decides how the drain that follows the tide `after` will look for a hole.
+    pub fn plan(&mut self, after: TideNo, is_strong: bool, live_logs: usize) {
+        self.after = after;
+        self.search = is_strong.then(|| {
+            if Instant::now() < self.next_listing {
+                return Search::NextSlot;
+            }
+            let gap = LIST_GAP_PER_LOG * live_logs.saturating_sub(SMALL_FLEET) as u32;
+            self.next_listing = Instant::now() + gap;
+            Search::Listing((PROBES_WITHOUT_LIST / live_logs.max(1)).max(MIN_PROBES_WITHOUT_LIST))
+        });
     }
 
     pub fn is_active(&self) -> bool {
@@ -88,38 +93,20 @@ impl LogDrain {
     }
 
     /// Begins to examine `slot`, at which the log probably ends, unless that has begun already.
-    pub fn examine(&mut self, slot: Position, seal: Option<Seal>, live_logs: usize) {
-        if !self.is_strong || self.examination.as_ref().is_some_and(|(seq, _)| *seq == slot.seq) {
-            return;
+    pub fn examine(&mut self, slot: Position, seal: Option<Seal>) {
+        let Some(search) = self.search else { return };
+        if self.examination.as_ref().is_none_or(|(seq, _)| *seq != slot.seq) {
+            let bucket = self.bucket.clone();
+            let examine = async move { examine_log_end(&bucket, slot, seal, search).await };
+            self.examination = Some((slot.seq, self.bucket.env().spawn(examine)));
         }
-        let bucket = self.bucket.clone();
-        let is_due = Instant::now() >= self.next_listing && !bucket.limits_reads();
-        let permit = self.listings.clone().try_acquire_owned().ok().filter(|_| is_due);
-        let search = match self.list_failed_at {
-            _ if permit.is_none() => Search::NextSlot,
-            _ if self.is_first => Search::NearSlots,
-            Some(at) if at.elapsed() < LIST_GAP_AFTER_FAILURE => Search::NearSlots,
-            _ => Search::Listing,
-        };
-        self.list_gap = permit.is_some().then_some(LIST_GAP_PER_LOG * live_logs as u32);
-        let examine = async move {
-            let _permit = permit;
-            examine_log_end(&bucket, slot, seal, search).await
-        };
-        self.examination = Some((slot.seq, self.bucket.env().spawn(examine)));
     }
 
     /// Notes that a probe which was sent at `asked` has found `seal` in `slot`, or else nothing.
-    pub fn found_end(
-        &mut self,
-        slot: Position,
-        seal: Option<Seal>,
-        asked: Instant,
-        live_logs: usize,
-    ) {
+    pub fn found_end(&mut self, slot: Position, seal: Option<Seal>, asked: Instant) {
         if !self.has_found_end && self.since.is_some_and(|since| asked >= since) {
             self.has_found_end = true;
-            self.examine(slot, seal, live_logs);
+            self.examine(slot, seal);
         }
     }
 
@@ -130,20 +117,71 @@ impl LogDrain {
             return std::future::pending().await;
         }
         let Some((seq, task)) = &mut self.examination else { return Drained::ToEnd };
-        let Ok(Examined { found, has_list_failed }) = task.await else {
-            return Drained::NotYet;
-        };
+        match task.await {
+            Ok(LogEnd::End) => Drained::ToEnd,
+            Ok(LogEnd::Lost) => Drained::ToHole(*seq),
+            Ok(LogEnd::Filled) | Err(_) => Drained::NotYet,
+        }
+    }
+}
 
-        if has_list_failed {
-            self.list_failed_at = Some(Instant::now());
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+    use tidemark_bucket::format::{Segment, TideHeader};
+    use tidemark_bucket::{Env, Nonce, ObjectKey};
+    use tidemark_crdt::LogId;
+    use tokio::time::sleep;
+
+    use super::*;
+    use crate::reader::{ReaderEvent, Readers};
+
+    const ROUND_TRIP: Duration = Duration::from_millis(20);
+
+    /// Reads this many empty `logs`. The last has `lost` its first segments, and has one more.
+    async fn read_logs(logs: LogId, lost: Seq, list_time: Duration) -> Readers {
+        let store = Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default()));
+        let bucket = Bucket::new(store.clone(), Env::system(0));
+        tidemark_bucket::init(&bucket, Default::default()).await.unwrap();
+        let mut header = TideHeader::first(Nonce(1));
+        header.vector.logs.extend((1..=logs).map(|log| (log, 0)));
+        let at = Position { log: logs, seq: lost + 1 };
+        let behind = Segment { acknowledged: lost, ..Segment::empty(header.id()) };
+        bucket.put(ObjectKey::Segment(at), behind.encode(at)).await.unwrap();
+        store.config_mut(|it| {
+            (it.wait_get_per_call, it.wait_list_per_call) = (ROUND_TRIP, list_time)
+        });
+        let readers = Readers::start(&bucket, &Arc::new(header));
+        sleep(Duration::from_secs(5)).await;
+        readers
+    }
+
+    /// Runs a drain for a second. Returns the logs that it has not read to their end.
+    async fn drain(readers: &mut Readers, after: TideNo, is_strong: bool) -> Vec<LogId> {
+        readers.by_log.values().for_each(|reader| reader.drain(after, is_strong));
+        sleep(Duration::from_secs(1)).await;
+        let unread = readers.by_log.iter_mut().filter_map(|(&log, reader)| {
+            let events = Vec::from_iter(std::iter::from_fn(|| reader.take()));
+            (!events.iter().any(|it| matches!(it, ReaderEvent::ReadToEnd(_)))).then_some(log)
+        });
+        unread.collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_drain_finds_a_hole_in_any_log_of_a_large_fleet() {
+        for (lost, list_time) in [(1000, ROUND_TRIP), (3, Duration::from_secs(3600))] {
+            let mut readers = read_logs(300, lost, list_time).await;
+            drain(&mut readers, 2, false).await;
+            assert_eq!(drain(&mut readers, 3, true).await, [300]);
         }
-        if let (LogEnd::End, Some(gap)) = (found, self.list_gap) {
-            self.next_listing = Instant::now() + gap;
-        }
-        match found {
-            LogEnd::End => Drained::ToEnd,
-            LogEnd::Filled => Drained::NotYet,
-            LogEnd::Lost => Drained::ToHole(*seq),
-        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_first_drain_of_a_gatherer_finds_a_long_hole() {
+        let mut readers = read_logs(3, 1000, ROUND_TRIP).await;
+        assert_eq!(drain(&mut readers, 2, true).await, [3]);
     }
 }

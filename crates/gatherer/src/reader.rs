@@ -11,7 +11,7 @@ use tidemark_crdt::{LogId, Op, Position, Seq, TideNo};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep};
 
-use crate::drain::{Drained, LogDrain, MAX_DRAIN_LISTINGS};
+use crate::drain::{Drained, LogDrain};
 use crate::ending::LogEnding;
 
 /// A reader buffers this many segments that are not in a tide yet. This is its backpressure when
@@ -103,8 +103,6 @@ pub(crate) struct Readers {
     probe_limit: usize,
     /// Limits the attempts to seal a log. Each takes one permit.
     sealing: Arc<Semaphore>,
-    /// Limits the listings of a drain.
-    listings: Arc<Semaphore>,
     /// One permit for each byte of [`MAX_BUFFERED_BYTES`].
     memory: Arc<Semaphore>,
 }
@@ -119,7 +117,6 @@ impl Readers {
             permits: Arc::new(Semaphore::new(MIN_PROBE_LIMIT)),
             probe_limit: MIN_PROBE_LIMIT,
             sealing: Arc::new(Semaphore::new(SEAL_CONCURRENCY)),
-            listings: Arc::new(Semaphore::new(MAX_DRAIN_LISTINGS)),
             memory: Arc::new(Semaphore::new(MAX_BUFFERED_BYTES)),
         };
         header.vector.logs.iter().for_each(|(&log, &included)| readers.add(log, included));
@@ -137,7 +134,7 @@ impl Readers {
             .with_slow_start(INITIAL_WINDOW);
         let (bucket, last_cut) = (self.bucket.clone(), self.last_cut.subscribe());
         let reader = ReaderTask {
-            drain: LogDrain::new(bucket.clone(), self.listings.clone()),
+            drain: LogDrain::new(bucket.clone()),
             ending: LogEnding::new(bucket, self.sealing.clone()),
             log,
             tail,
@@ -200,7 +197,7 @@ impl ReaderTask {
         mut commands: watch::Receiver<ReaderCommand>,
         events: mpsc::Sender<Buffered>,
     ) -> Option<()> {
-        let (mut next_seal, mut is_quiet) = (Instant::now(), false);
+        let mut next_seal = Instant::now();
         loop {
             let found = tokio::select! {
                 biased;
@@ -208,8 +205,8 @@ impl ReaderTask {
                     changed.ok()?;
                     let command = *commands.borrow();
                     self.tail.set_quiet_interval(command.quiet_interval);
-                    if self.drain.after != command.drain_after {
-                        self.begin_drain(command, is_quiet);
+                    if self.drain.after() != command.drain_after {
+                        self.begin_drain(command);
                     }
                     continue;
                 }
@@ -226,7 +223,6 @@ impl ReaderTask {
                 }
                 found = self.tail.next(), if self.seal.is_none() => found,
             };
-            is_quiet = matches!(found, Found::Nothing(_));
             match &found {
                 Found::Entry(..) => self.ending.stop(),
                 Found::Nothing(asked) => self.trouble.read_up_to(*asked),
@@ -245,7 +241,7 @@ impl ReaderTask {
                     events.send((event, memory)).await.ok()?;
                     // All later writes were stamped after the drain began. A busy log may never
                     // be found at its end otherwise.
-                    if self.drain.is_active() && floor >= self.drain.after {
+                    if self.drain.is_active() && floor >= self.drain.after() {
                         self.on_drained(Drained::ToEnd, &events).await?;
                     }
                     if arrived.elapsed() > LONG_WAIT {
@@ -292,10 +288,6 @@ impl ReaderTask {
         Position { log: self.log, seq: self.tail.head() }
     }
 
-    fn live_logs(&self) -> usize {
-        self.last_cut.borrow().vector.logs.len()
-    }
-
     fn is_at_hole(&self) -> bool {
         self.lost_slot == Some(self.tail.head())
     }
@@ -310,23 +302,23 @@ impl ReaderTask {
         Some(())
     }
 
-    fn begin_drain(&mut self, command: ReaderCommand, is_quiet: bool) {
-        self.drain.is_first = self.drain.after == 0;
-        (self.drain.after, self.drain.is_strong) = (command.drain_after, command.is_drain_strong);
+    fn begin_drain(&mut self, command: ReaderCommand) {
+        let live_logs = self.last_cut.borrow().vector.logs.len();
+        self.drain.plan(command.drain_after, command.is_drain_strong, live_logs);
         let since = self.tail.find_end();
         self.drain.start(since);
         if self.seal.is_some() {
             self.note_end(since);
-        } else if is_quiet && !self.is_at_hole() {
-            // The head will probably be found free again.
-            self.drain.examine(self.head(), None, self.live_logs());
+        } else if !self.is_at_hole() {
+            // If the head is found free, this saves the drain a round trip.
+            self.drain.examine(self.head(), None);
         }
     }
 
     /// Tells the drain that the head was free or sealed when it was `asked` for.
     fn note_end(&mut self, asked: Instant) {
         if !self.is_at_hole() {
-            self.drain.found_end(self.head(), self.seal, asked, self.live_logs());
+            self.drain.found_end(self.head(), self.seal, asked);
         }
     }
 
@@ -345,7 +337,7 @@ impl ReaderTask {
         match drained {
             Drained::ToEnd => {
                 self.drain.stop();
-                events.send((ReaderEvent::ReadToEnd(self.drain.after), None)).await.ok()?;
+                events.send((ReaderEvent::ReadToEnd(self.drain.after()), None)).await.ok()?;
             }
             Drained::ToHole(slot) => self.report_hole(slot, events).await?,
             Drained::NotYet => {}

@@ -21,24 +21,23 @@ const LIST_TIMEOUT: Duration = Duration::from_secs(1);
 const PROMPT_LIST_TIMEOUT: Duration = Duration::from_millis(400);
 /// Enough to reach a segment that was sent after the slot was acknowledged.
 const MAX_LISTED: usize = 2 * EVIDENCE_WINDOW as usize;
-/// These probes cost about as much as a LIST.
-const NEAR_DISTANCES: [u64; 12] = [1, 2, 3, 4, 5, 6, 7, 8, 12, 16, 24, 32];
 /// Before a slot is sealed, every slot that can have been in flight is probed, and those at these
 /// distances, whatever a listing shows.
 const FAR_DISTANCES: [u64; 2] = [64, 256];
 /// Without a listing, every so many slots are probed, as far as the last of [`FAR_DISTANCES`].
 const FAR_PROBE_STRIDE: usize = 4;
+const MAX_PROBES_AT_ONCE: usize = 44;
 
 /// How far to look for later objects.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Search {
     /// Probe the next slot. That finds a hole of one slot.
     NextSlot,
-    /// Probe a dozen slots.
-    NearSlots,
-    /// List the log, which finds a hole of any length. If LIST does not work, probe a dozen slots.
-    Listing,
-    /// List the log and probe many slots, and more if LIST does not work. This is for the decisions that end a log.
+    /// List the log, which finds a hole of any length. If LIST does not work, probe at most this
+    /// many slots, the nearest first.
+    Listing(usize),
+    /// List the log and probe many slots, and more if LIST does not work. This is for the decisions
+    /// that end a log.
     Thorough,
 }
 
@@ -54,15 +53,6 @@ pub enum LogEnd {
     Lost,
 }
 
-/// The result of [`examine_log_end`].
-#[derive(Clone, Copy, Debug)]
-pub struct Examined {
-    /// What is known about the slot.
-    pub found: LogEnd,
-    /// Whether the log was to be listed, and LIST failed or was too slow.
-    pub has_list_failed: bool,
-}
-
 /// Examines the slot at `position`, which was found to hold `seal`, or else to be free.
 ///
 /// If an owner died before its last few PUTs were acknowledged, those segments leave no evidence.
@@ -71,17 +61,17 @@ pub async fn examine_log_end(
     position: Position,
     seal: Option<Seal>,
     search: Search,
-) -> Result<Examined> {
+) -> Result<LogEnd> {
     // `repair` has reported all that lies behind its seal as lost.
     if seal == Some(Seal::BY_REPAIR) {
-        return Ok(Examined { found: LogEnd::End, has_list_failed: false });
+        return Ok(LogEnd::End);
     }
     let (bucket, key) = (&bucket.persistent(), ObjectKey::Segment(position));
     let key_of = |seq| Log::Replica(position.log).slot(seq);
     let list = async {
         match search {
-            Search::NextSlot | Search::NearSlots => Some(Vec::new()),
-            Search::Listing => {
+            Search::NextSlot => Some(Vec::new()),
+            Search::Listing(_) => {
                 list_after(bucket, position, PROMPT_LIST_TIMEOUT + 2 * bucket.min_rtt()).await
             }
             Search::Thorough => list_after(bucket, position, LIST_TIMEOUT).await,
@@ -89,7 +79,6 @@ pub async fn examine_log_end(
     };
     let distances = match (search, seal) {
         (Search::Thorough, None) => (1..=EVIDENCE_WINDOW).chain(FAR_DISTANCES).collect(),
-        (Search::NearSlots, _) => NEAR_DISTANCES.into(),
         _ => vec![1],
     };
     let (later, listed) =
@@ -97,12 +86,13 @@ pub async fn examine_log_end(
     let mut later = later?;
     let has_list_failed = listed.is_none();
     later.add(listed.unwrap_or_default());
-    if has_list_failed && search == Search::Listing {
-        later.probe_more(NEAR_DISTANCES.into()).await?;
-    } else if has_list_failed && search == Search::Thorough && !bucket.limits_reads() {
-        later.probe_more((1..=EVIDENCE_WINDOW).collect()).await?;
+    if has_list_failed {
         let far = (EVIDENCE_WINDOW..=FAR_DISTANCES[1]).step_by(FAR_PROBE_STRIDE);
-        later.probe_more(far.collect()).await?;
+        let most = if let Search::Listing(most) = search { most } else { usize::MAX };
+        let distances = Vec::from_iter((1..EVIDENCE_WINDOW).chain(far).take(most));
+        for some in distances.chunks(MAX_PROBES_AT_ONCE) {
+            later.probe_more(some.to_vec()).await?;
+        }
     }
 
     let has_changed = async || -> Result<bool> {
@@ -114,7 +104,7 @@ pub async fn examine_log_end(
             }
         })
     };
-    let found = if later.found().is_empty() {
+    Ok(if later.found().is_empty() {
         LogEnd::End
     } else if has_changed().await? {
         // The usual case in a busy log, which so costs no search for evidence.
@@ -128,8 +118,7 @@ pub async fn examine_log_end(
         LogEnd::Filled
     } else {
         LogEnd::Lost
-    };
-    Ok(Examined { found, has_list_failed })
+    })
 }
 
 /// The first few occupied slots after `position`, each with its size, if LIST answers in time.

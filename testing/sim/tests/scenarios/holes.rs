@@ -3,7 +3,7 @@
 use tidemark_bucket::ObjectKey;
 use tidemark_crdt::Position;
 use tidemark_replica::Pull;
-use tidemark_sim::{Failure, Node, PartialFault, Plan, RequestKind, Violation, World};
+use tidemark_sim::{Failure, Node, PartialFault, Partition, Plan, RequestKind, Violation, World};
 use tokio::time::sleep;
 
 use crate::{
@@ -67,6 +67,25 @@ fn a_strong_read_does_not_pass_over_a_hole() {
             assert!(strong.is_err(), "a strong read passes over a hole");
             assert!(world.has_alarm_about(ObjectKey::Segment(hole)));
             repair_keeps_the_write_behind(world, lost).await
+        });
+    }
+}
+
+#[test]
+fn a_strong_read_does_not_pass_over_a_long_hole() {
+    // Without LIST, only every fourth slot is probed that far.
+    for (outage, kept) in LIST_OUTAGES.into_iter().zip([1, 4, 4]) {
+        run_scenario(Plan::default(), async |world| {
+            let [us_east, london, _] = regions(world);
+            make_hole(world, 37, kept).await?;
+            us_east.kill();
+            fail_lists(world, outage);
+            gather(world);
+
+            sleep(secs(2)).await;
+            let strong = world.client().read(london, vec![key("behind")], Pull::Strong).await;
+            assert!(strong.is_err(), "a strong read passes over a hole");
+            repair_keeps_the_write_behind(world, 37).await
         });
     }
 }
@@ -137,6 +156,24 @@ fn a_seal_in_a_hole_of_a_dead_owners_log_waits_for_repair() {
             repair_keeps_the_write_behind(world, lost).await
         });
     }
+}
+
+#[test]
+fn a_throttled_gatherer_that_cannot_list_retires_no_log_at_a_seal_in_a_hole() {
+    run_scenario(Plan::default(), async |world| {
+        let hole = make_hole(world, 3, 1).await?;
+        regions(world)[0].kill();
+        world.throttle(Partition { writes: 1000, reads: 60 });
+        fail_lists(world, Some(Failure::Hang));
+        gather(world);
+        sleep(secs(10)).await;
+        world.seal_slot(ObjectKey::Segment(hole));
+
+        sleep(secs(30)).await;
+        assert!(!world.newest_tide().vector.is_retired(hole.log));
+        world.throttle(Partition { writes: 10_000, reads: 10_000 });
+        repair_keeps_the_write_behind(world, 3).await
+    });
 }
 
 #[test]
