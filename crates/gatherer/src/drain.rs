@@ -25,6 +25,8 @@ const MIN_PROBES_WITHOUT_LIST: usize = 4;
 /// How far a log has been read.
 pub(crate) enum Drained {
     ToEnd,
+    /// To a free or sealed slot, which is still being examined.
+    ToSeemingEnd,
     /// The bucket has lost the segment in this slot.
     ToHole(Seq),
     /// The log has grown, or a request has failed.
@@ -40,6 +42,8 @@ pub(crate) struct LogDrain {
     examination: Option<(Seq, Task<Result<LogEnd>>)>,
     /// Whether a probe that counts has found that slot free or sealed.
     has_found_end: bool,
+    /// Whether the latest drain has been told of such a slot.
+    has_reported_end: bool,
     /// The earliest time for the next listing.
     next_listing: Instant,
     /// The tide after which the latest drain began.
@@ -55,6 +59,7 @@ impl LogDrain {
             since: None,
             examination: None,
             has_found_end: false,
+            has_reported_end: false,
             next_listing: Instant::now(),
             after: 0,
             search: None,
@@ -67,7 +72,7 @@ impl LogDrain {
 
     /// Decides how the drain that follows the tide `after` will look for a hole.
     pub fn plan(&mut self, after: TideNo, is_strong: bool, live_logs: usize) {
-        self.after = after;
+        (self.after, self.has_reported_end) = (after, false);
         self.search = is_strong.then(|| {
             if Instant::now() < self.next_listing {
                 return Search::NextSlot;
@@ -111,12 +116,16 @@ impl LogDrain {
     }
 
     /// Waits until a slot has been found free or sealed, and has been examined if that is needed.
-    /// The caller must then stop the search or begin it again. Safe to cancel.
+    /// Except after [`Drained::ToSeemingEnd`], the caller must then stop the search or begin it
+    /// again. Safe to cancel.
     pub async fn outcome(&mut self) -> Drained {
         if !self.has_found_end {
             return std::future::pending().await;
         }
         let Some((seq, task)) = &mut self.examination else { return Drained::ToEnd };
+        if !std::mem::replace(&mut self.has_reported_end, true) {
+            return Drained::ToSeemingEnd;
+        }
         match task.await {
             Ok(LogEnd::End) => Drained::ToEnd,
             Ok(LogEnd::Lost) => Drained::ToHole(*seq),

@@ -53,6 +53,8 @@ struct Drain {
     /// The round began after this tide was cut.
     after: TideNo,
     unread: BTreeSet<LogId>,
+    /// Those of `unread` in which no free or sealed slot has been reached yet.
+    behind: BTreeSet<LogId>,
 }
 
 impl HeaderBuilder {
@@ -164,16 +166,20 @@ impl HeaderBuilder {
             || self.homes.is_overdue(log)
     }
 
-    /// The next tide's `caught_up`. It rises once the drain has read all logs but the damaged ones.
+    /// The next tide's `caught_up`. It rises once the drain has reached what seems to be the end of
+    /// all logs but the damaged ones. It does not wait for the search for holes, which may use LIST.
     fn caught_up(&self) -> TideNo {
-        let drain = self.drain.as_ref().filter(|it| it.unread.is_subset(&self.next.damaged_logs));
+        let drain = self.drain.as_ref().filter(|it| it.behind.is_subset(&self.next.damaged_logs));
         drain.map_or(self.next.caught_up, |drain| drain.after)
     }
 
     /// Begins a drain if one is wanted and none is in progress. A drain that waits only for damage
     /// to be repaired is replaced. Returns the last tide that was cut, if a drain has begun.
     pub fn begin_drain(&mut self) -> Option<TideNo> {
-        let is_under_way = self.drain.as_ref().is_some_and(|it| it.after > self.next.caught_up);
+        let is_stuck =
+            |it: &Drain| !it.unread.is_empty() && it.unread.is_subset(&self.next.damaged_logs);
+        let is_under_way =
+            self.drain.as_ref().is_some_and(|it| it.after > self.next.caught_up || !is_stuck(it));
         if is_under_way || self.next.drain_asked <= self.next.caught_up {
             return None;
         }
@@ -181,7 +187,8 @@ impl HeaderBuilder {
         // If a log's floor has reached `after`, its unread writes were all stamped after that tide
         // was cut, so the drain skips the log. This is always so for a log that `after` admitted.
         let older = self.next.owners.iter().filter(|(_, owner)| owner.floor < after);
-        self.drain = Some(Drain { after, unread: older.map(|(&log, _)| log).collect() });
+        let unread = BTreeSet::from_iter(older.map(|(&log, _)| log));
+        self.drain = Some(Drain { after, behind: unread.clone(), unread });
         Some(after)
     }
 
@@ -195,6 +202,14 @@ impl HeaderBuilder {
     pub fn read_to_end(&mut self, log: LogId, after: TideNo) {
         if let Some(drain) = self.drain.as_mut().filter(|drain| drain.after <= after) {
             drain.unread.remove(&log);
+            drain.behind.remove(&log);
+        }
+    }
+
+    /// As [`Self::read_to_end`], but what seems to be the end may yet turn out to be a hole.
+    pub fn reached_end(&mut self, log: LogId, after: TideNo) {
+        if let Some(drain) = self.drain.as_mut().filter(|drain| drain.after <= after) {
+            drain.behind.remove(&log);
         }
     }
 

@@ -52,6 +52,8 @@ pub(crate) enum ReaderEvent {
     Segment(Segment, Seq, Instant),
     /// Every segment that was saved before the tide with this number was cut has been reported.
     ReadToEnd(TideNo),
+    /// The same, unless the bucket has lost a segment. The search for that goes on.
+    ReachedEnd(TideNo),
     /// The next segment is lost or unusable, so the log cannot be read to its end.
     Damaged,
     /// The log is sealed, and earlier tides include all its segments, so it can be retired.
@@ -338,6 +340,9 @@ impl ReaderTask {
             Drained::ToEnd => {
                 self.drain.stop();
                 events.send((ReaderEvent::ReadToEnd(self.drain.after()), None)).await.ok()?;
+            }
+            Drained::ToSeemingEnd => {
+                return events.send((ReaderEvent::ReachedEnd(self.drain.after()), None)).await.ok();
             }
             Drained::ToHole(slot) => self.report_hole(slot, events).await?,
             Drained::NotYet => {}

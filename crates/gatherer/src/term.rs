@@ -517,6 +517,7 @@ impl<'a> Term<'a> {
                     input.writes.extend(dots.zip(segment.writes));
                 }
                 ReaderEvent::ReadToEnd(after) => self.header_builder.read_to_end(log, after),
+                ReaderEvent::ReachedEnd(after) => self.header_builder.reached_end(log, after),
                 ReaderEvent::Damaged => self.header_builder.note_damage(log),
                 ReaderEvent::Sealed => {
                     tracing::info!(log, "retiring a log");
