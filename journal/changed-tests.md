@@ -636,6 +636,12 @@ not only the one whose clock jumped. And once a run has forfeited a write, the o
 | `an_owner_who_saved_behind_a_lost_seal_raises_an_alarm…` | The gatherer is paused when it has looked behind the seal, and not when it has read the seal. The demands are the same. | At the earlier point the write is no longer lost, so there is no alarm to test. |
 | `a_log_is_retired_at_what_may_have_been_a_seal…` | It expects the marked seal. | `repair` marks its seals. |
 
+## A request that was sent before a cut
+
+| Test | Change | Reason |
+|---|---|---|
+| `a_replica_that_cannot_catch_up_with_a_session_says_so` | It waits 1 s between the cut and the write. | A cut stops only new requests. With seed 3, a GET that was on its way fetched the write's tide, and the replica rightly answered. |
+
 A second reader found these three changes sound. In `a_timer_that_jumps…`, every replica could refuse writes for a moment. Now only the one whose clock jumped may,
 and the others must save at once. One other check is still weaker than it was: once a run has forfeited a write, the oracle accepts any operation that a later write leaves out.
 
