@@ -33,7 +33,6 @@ The tide gap's dependence on the number of logs is left out, since that number i
 | Fleet throttling has gone. A smaller fetch rate (18) is back, and stretched gaps (16) count the reports of throttling too. | 19 | [throttling](throttling.md#each-replica-limits-itself-and-the-fleet-votes-on-the-gaps) |
 | The shared start has come, since a cold start of 300 replicas collapsed without it. So the aim of 19 is missed by one. | 20 | [overload](overload.md#the-cold-start-at-full-size) |
 | The freshness probe has come, since a replica's age no longer rests on probe timing. | 21 | [a fresh answer that was old](bugs/fresh_answer_is_seconds_old.md) |
-| Listings in a drain have come, so that a LIST which hangs does not delay every strong read. | 22 | [a strong read behind a lost segment](bugs/strong_read_misses_behind_lost_segment.md) |
 
 Two rules that remain have become simpler. CPU shortage (20) has one signal where it had two, and warm-ups (12)
 no longer measure whether slow start matters.

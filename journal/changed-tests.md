@@ -624,8 +624,8 @@ A second reader found the old rule wrong and the new one sound, and that of tort
 | `rollback_loses_later_writes` | Its variant `MODE=late` is the default. | That is the one which still shows the bug. |
 | All of them | Running out of time exits with 2, and not with 1. | It must not count as the expected failure. |
 
-A second reader found these three changes sound. Two other checks are still weaker than they were. In `a_timer_that_jumps…`, every replica may refuse writes for a moment, and
-not only the one whose clock jumped. And once a run has forfeited a write, the oracle accepts any operation that a later write leaves out.
+A second reader found these three changes sound. In `a_timer_that_jumps…`, every replica could refuse writes for a moment. Now only the one whose clock jumped may,
+and the others must save at once. One other check is still weaker than it was: once a run has forfeited a write, the oracle accepts any operation that a later write leaves out.
 
 ## Holes in replicas' logs
 
@@ -642,8 +642,12 @@ not only the one whose clock jumped. And once a run has forfeited a write, the o
 |---|---|---|
 | `a_replica_that_cannot_catch_up_with_a_session_says_so` | It waits 1 s between the cut and the write. | A cut stops only new requests. With seed 3, a GET that was on its way fetched the write's tide, and the replica rightly answered. |
 
-A second reader found these three changes sound. In `a_timer_that_jumps…`, every replica could refuse writes for a moment. Now only the one whose clock jumped may,
-and the others must save at once. One other check is still weaker than it was: once a run has forfeited a write, the oracle accepts any operation that a later write leaves out.
+A second reader checked each:
+
+- The oracle is stricter in all three points. It also takes a stored report for enough when that run of `repair` did not apply it, which is what the runbook promises.
+- The count `repairs` had become easier to reach, since a killed `repair` added one for each object, and a finished one adds one for each remedy. A killed one now adds at most one.
+- `an_owner_who_saved_behind_a_lost_seal…` is as strict, but nothing tested the earlier point any more. Now `a_write_that_took_the_slot_of_a_lost_seal…` does.
+- `a_log_is_retired_at_what_may_have_been_a_seal…` is as strict. So is the check of what the sweeper leaves, which now allows the reports of `repair`.
 
 ## The wait for a timestamp that is ahead, in random runs of the kind `clocks`
 

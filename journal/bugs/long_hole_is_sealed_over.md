@@ -9,4 +9,8 @@ every fourth slot up to the 256th. The search runs beside the log's reader, so t
 
 **The tests** are the scenarios `a_long_hole_is_not_sealed`, with LIST working, failing and hanging, and `an_interrupted_repair_leaves_a_report_and_a_hole_that_is_not_sealed`.
 
+**Found in review.** A gatherer whose reads were throttled left out those probes, and so retired a log at a seal in a hole of two slots. It now always sends them
+(`a_throttled_gatherer_that_cannot_list_retires_no_log_at_a_seal_in_a_hole`). And a segment behind a seal of `repair` hid the evidence before that seal
+(`a_segment_behind_a_seal_of_repair_hides_no_witness_before_that_seal`).
+
 **The cost.** A LIST for each attempt to seal. Without LIST, retiring a log takes up to 2 s longer and about 140 more probes. Not measured.

@@ -73,8 +73,8 @@ impl World {
         }
         process.kill();
         sleep(DRAIN_TIME).await;
-        let repaired = losses.saturating_sub(self.needed_losses().len());
-        self.context.oracle.lock().tally.repairs += repaired as u64;
+        let has_repaired = self.needed_losses().len() < losses;
+        self.context.oracle.lock().tally.repairs += u64::from(has_repaired);
     }
 
     /// Runs the real `configure`.

@@ -213,6 +213,31 @@ fn is_log_seal(world: &World, key: ObjectKey) -> bool {
 }
 
 #[test]
+fn a_write_that_took_the_slot_of_a_lost_seal_is_kept_if_the_gatherer_has_yet_to_look_behind_it() {
+    run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
+        let ([us_east, london, _], compactor) = (regions(world), &world.compactors[0]);
+        all_ready(world).await?;
+        let last = world.client().write(us_east, set("earlier", "booked")).await.unwrap().position;
+        sleep(millis(500)).await;
+        let seal = ObjectKey::Segment(Position { seq: last.seq + 1, ..last });
+        let reads_slot =
+            move |it: &Request| matches!(it, Request::Get { key, head: false, .. } if *key == seal);
+        compactor.pause_at(true, reads_slot).await;
+        // That request finds the seal, and the gatherer gets its answer when it resumes.
+        world.seal(last.log);
+        sleep(millis(200)).await;
+        world.lose(seal);
+        world.client().write(us_east, set("S1", "booked")).await.unwrap();
+        world.seal(last.log);
+        compactor.resume();
+
+        sleep(secs(5)).await;
+        assert!(shows(world, london, "S1").await);
+        world.nothing_was_lost_silently()
+    });
+}
+
+#[test]
 fn verify_names_a_lost_segment_of_a_log_that_the_gatherer_found_sealed() {
     let settings = Settings { snapshot_every: secs(120), ..Settings::DEFAULT };
     run_scenario(Plan { settings, ..Plan::default() }, async |world| {
