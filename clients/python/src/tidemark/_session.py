@@ -10,6 +10,7 @@ import threading
 from functools import lru_cache
 from typing import NamedTuple
 
+from ._model import Saved, Version
 from ._process import PerProcess
 
 # Room for a token from each of 300 replicas, joined, and well below a replica's limit on headers.
@@ -47,6 +48,15 @@ class Position(NamedTuple):
     seq: int = 0
 
 
+def is_covered(token: str | None, version: Version) -> bool:
+    """Whether a read at `version` reflects all that `token` names."""
+    positions = filter(None, map(decode, token.split(".") if token else []))
+    return all(
+        tide <= version.tide and (not log or version.includes(Saved(log, seq)))
+        for tide, log, seq in positions
+    )
+
+
 def _covering(tokens: set[str]) -> list[str]:
     """The token with the latest tide, and for each log the one with the latest segment."""
     positions = {token: position for token in tokens if (position := decode(token))}
@@ -67,7 +77,7 @@ def decode(token: str) -> Position | None:
     match _varints(fields):
         case [tide, 0]:
             return Position(tide)
-        case [tide, 1, log, seq] if log:
+        case [tide, 1, log, seq, *_] if log:
             return Position(tide, log, seq)
     return None
 

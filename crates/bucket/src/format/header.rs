@@ -117,6 +117,15 @@ pub enum Role {
 }
 
 impl TideHeader {
+    /// How many takeovers lie between `tide` and this one. The lineage lists only the latest, and
+    /// if it has no earlier one, there may have been many more.
+    pub fn takeovers_since(&self, tide: TideNo) -> u64 {
+        match self.lineage.iter().filter(|end| end.tide >= tide).count() {
+            MAX_LINEAGE => 4 * MAX_LINEAGE as u64,
+            listed => listed as u64,
+        }
+    }
+
     /// The database's clock without the recent steps that only some machines have confirmed. Rows
     /// and keys expire by this time.
     pub fn confirmed_clock_ms(&self) -> u64 {
