@@ -34,6 +34,7 @@ The tide gap's dependence on the number of logs is left out, since that number i
 | The shared start has come, since a cold start of 300 replicas collapsed without it. So the aim of 19 is missed by one. | 20 | [overload](overload.md#the-cold-start-at-full-size) |
 | The freshness probe has come, since a replica's age no longer rests on probe timing. | 21 | [a fresh answer that was old](bugs/fresh_answer_is_seconds_old.md) |
 | The prefetch window has come, since the time to catch up followed the number of tides. | one more | [a far replica](bugs/far_replica_replays_too_long.md) |
+| Listings in a drain have come. Without them, a far gatherer's strong reads took 2 s while LIST hung. | 22 | [a strong read behind a lost segment](bugs/strong_read_misses_behind_lost_segment.md) |
 
 Two rules that remain have become simpler. CPU shortage (20) has one signal where it had two, and warm-ups (12)
 no longer measure whether slow start matters.

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use tidemark_bucket::format::Seal;
-use tidemark_bucket::log::{LogEnd, Search, examine_log_end};
+use tidemark_bucket::log::{Examined, LogEnd, Search, examine_log_end};
 use tidemark_bucket::{Bucket, Result, Task};
 use tidemark_crdt::{Position, Seq, TideNo};
 use tokio::time::Instant;
@@ -17,6 +17,8 @@ const SMALL_FLEET: usize = 8;
 /// A LIST costs as much as a dozen GETs. So the drains list a log again only after this long for
 /// each further log, which bounds the rate for a fleet of any size.
 const LIST_GAP_PER_LOG: Duration = Duration::from_millis(20);
+/// A LIST that gets no answer delays its drain, so for this long after that the drains hardly wait.
+const HASTE_AFTER_FAILURE: Duration = Duration::from_secs(5);
 /// If LIST does not work, the logs share this many probes in its place.
 const PROBES_WITHOUT_LIST: usize = 400;
 /// But each log gets at least this many.
@@ -39,13 +41,15 @@ pub(crate) struct LogDrain {
     /// Only a probe that was sent after this time counts. `None` while no drain waits for this log.
     since: Option<Instant>,
     /// The examination of a slot, which began after `since`.
-    examination: Option<(Seq, Task<Result<LogEnd>>)>,
+    examination: Option<(Seq, Task<Result<Examined>>)>,
     /// Whether a probe that counts has found that slot free or sealed.
     has_found_end: bool,
     /// Whether the latest drain has been told of such a slot.
     has_reported_end: bool,
     /// The earliest time for the next listing.
     next_listing: Instant,
+    /// When a drain last waited for LIST in vain.
+    list_failed_at: Option<Instant>,
     /// The tide after which the latest drain began.
     after: TideNo,
     /// How that drain looks for a hole. `None` if no strong read waits for it.
@@ -61,6 +65,7 @@ impl LogDrain {
             has_found_end: false,
             has_reported_end: false,
             next_listing: Instant::now(),
+            list_failed_at: None,
             after: 0,
             search: None,
         }
@@ -72,6 +77,9 @@ impl LogDrain {
 
     /// Decides how the drain that follows the tide `after` will look for a hole.
     pub fn plan(&mut self, after: TideNo, is_strong: bool, live_logs: usize) {
+        // A read that the first drain is for has already waited for a takeover.
+        let is_hasty = self.after == 0
+            || self.list_failed_at.is_some_and(|at| at.elapsed() < HASTE_AFTER_FAILURE);
         (self.after, self.has_reported_end) = (after, false);
         self.search = is_strong.then(|| {
             if Instant::now() < self.next_listing {
@@ -79,7 +87,8 @@ impl LogDrain {
             }
             let gap = LIST_GAP_PER_LOG * live_logs.saturating_sub(SMALL_FLEET) as u32;
             self.next_listing = Instant::now() + gap;
-            Search::Listing((PROBES_WITHOUT_LIST / live_logs.max(1)).max(MIN_PROBES_WITHOUT_LIST))
+            let probes = (PROBES_WITHOUT_LIST / live_logs.max(1)).max(MIN_PROBES_WITHOUT_LIST);
+            if is_hasty { Search::Hasty(probes) } else { Search::Listing(probes) }
         });
     }
 
@@ -126,10 +135,14 @@ impl LogDrain {
         if !std::mem::replace(&mut self.has_reported_end, true) {
             return Drained::ToSeemingEnd;
         }
-        match task.await {
-            Ok(LogEnd::End) => Drained::ToEnd,
-            Ok(LogEnd::Lost) => Drained::ToHole(*seq),
-            Ok(LogEnd::Filled) | Err(_) => Drained::NotYet,
+        let Ok(Examined { found, has_list_failed }) = task.await else { return Drained::NotYet };
+        if has_list_failed && matches!(self.search, Some(Search::Listing(_))) {
+            self.list_failed_at = Some(Instant::now());
+        }
+        match found {
+            LogEnd::End => Drained::ToEnd,
+            LogEnd::Filled => Drained::NotYet,
+            LogEnd::Lost => Drained::ToHole(*seq),
         }
     }
 }

@@ -33,7 +33,7 @@ impl LogEnding {
         let (bucket, permits) = (self.bucket.clone(), self.permits.clone());
         let step = async move {
             let _permit = permits.acquire().await;
-            let found = examine_log_end(&bucket, slot, seal, Search::Thorough).await?;
+            let found = examine_log_end(&bucket, slot, seal, Search::Thorough).await?.found;
             // A slot that is filled could get the seal only if the bucket lost the segment meanwhile.
             if seal.is_none() && found == LogEnd::End {
                 // Whether the seal or the owner's segment wins the slot, the reader will see it.

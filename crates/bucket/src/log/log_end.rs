@@ -19,6 +19,8 @@ use crate::{Bucket, ObjectKey, Prefix, Result};
 const LIST_TIMEOUT: Duration = Duration::from_secs(1);
 /// The same for [`Search::Listing`], which a read waits for, besides two round trips.
 const PROMPT_LIST_TIMEOUT: Duration = Duration::from_millis(400);
+/// The same for [`Search::Hasty`], besides one round trip.
+const HASTY_LIST_TIMEOUT: Duration = Duration::from_millis(100);
 /// Enough to reach a segment that was sent after the slot was acknowledged.
 const MAX_LISTED: usize = 2 * EVIDENCE_WINDOW as usize;
 /// Before a slot is sealed, every slot that can have been in flight is probed, and those at these
@@ -26,7 +28,6 @@ const MAX_LISTED: usize = 2 * EVIDENCE_WINDOW as usize;
 const FAR_DISTANCES: [u64; 2] = [64, 256];
 /// Without a listing, every so many slots are probed, as far as the last of [`FAR_DISTANCES`].
 const FAR_PROBE_STRIDE: usize = 4;
-const MAX_PROBES_AT_ONCE: usize = 44;
 
 /// How far to look for later objects.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +37,8 @@ pub enum Search {
     /// List the log, which finds a hole of any length. If LIST does not work, probe at most this
     /// many slots, the nearest first.
     Listing(usize),
+    /// The same, but the probes go out with the LIST, which gets little more time than they take.
+    Hasty(usize),
     /// List the log and probe many slots, and more if LIST does not work. This is for the decisions
     /// that end a log.
     Thorough,
@@ -53,6 +56,15 @@ pub enum LogEnd {
     Lost,
 }
 
+/// The result of [`examine_log_end`].
+#[derive(Clone, Copy, Debug)]
+pub struct Examined {
+    /// What is known about the slot.
+    pub found: LogEnd,
+    /// Whether the log was to be listed, and LIST failed or was too slow.
+    pub has_list_failed: bool,
+}
+
 /// Examines the slot at `position`, which was found to hold `seal`, or else to be free.
 ///
 /// If an owner died before its last few PUTs were acknowledged, those segments leave no evidence.
@@ -61,10 +73,10 @@ pub async fn examine_log_end(
     position: Position,
     seal: Option<Seal>,
     search: Search,
-) -> Result<LogEnd> {
+) -> Result<Examined> {
     // `repair` has reported all that lies behind its seal as lost.
     if seal == Some(Seal::BY_REPAIR) {
-        return Ok(LogEnd::End);
+        return Ok(Examined { found: LogEnd::End, has_list_failed: false });
     }
     let (bucket, key) = (&bucket.persistent(), ObjectKey::Segment(position));
     let key_of = |seq| Log::Replica(position.log).slot(seq);
@@ -74,11 +86,15 @@ pub async fn examine_log_end(
             Search::Listing(_) => {
                 list_after(bucket, position, PROMPT_LIST_TIMEOUT + 2 * bucket.min_rtt()).await
             }
+            Search::Hasty(_) => {
+                list_after(bucket, position, HASTY_LIST_TIMEOUT + bucket.min_rtt()).await
+            }
             Search::Thorough => list_after(bucket, position, LIST_TIMEOUT).await,
         }
     };
     let distances = match (search, seal) {
         (Search::Thorough, None) => (1..=EVIDENCE_WINDOW).chain(FAR_DISTANCES).collect(),
+        (Search::Hasty(most), _) => distances_without_list(most),
         _ => vec![1],
     };
     let (later, listed) =
@@ -86,13 +102,16 @@ pub async fn examine_log_end(
     let mut later = later?;
     let has_list_failed = listed.is_none();
     later.add(listed.unwrap_or_default());
-    if has_list_failed {
-        let far = (EVIDENCE_WINDOW..=FAR_DISTANCES[1]).step_by(FAR_PROBE_STRIDE);
-        let most = if let Search::Listing(most) = search { most } else { usize::MAX };
-        let distances = Vec::from_iter((1..EVIDENCE_WINDOW).chain(far).take(most));
-        for some in distances.chunks(MAX_PROBES_AT_ONCE) {
-            later.probe_more(some.to_vec()).await?;
+    match search {
+        Search::Listing(most) if has_list_failed => {
+            later.probe_more(distances_without_list(most)).await?;
         }
+        // In two rounds, since many logs may be ending at once.
+        Search::Thorough if has_list_failed => {
+            later.probe_more((1..=EVIDENCE_WINDOW).collect()).await?;
+            later.probe_more(distances_without_list(usize::MAX)).await?;
+        }
+        _ => {}
     }
 
     let has_changed = async || -> Result<bool> {
@@ -104,7 +123,7 @@ pub async fn examine_log_end(
             }
         })
     };
-    Ok(if later.found().is_empty() {
+    let found = if later.found().is_empty() {
         LogEnd::End
     } else if has_changed().await? {
         // The usual case in a busy log, which so costs no search for evidence.
@@ -118,7 +137,14 @@ pub async fn examine_log_end(
         LogEnd::Filled
     } else {
         LogEnd::Lost
-    })
+    };
+    Ok(Examined { found, has_list_failed })
+}
+
+/// The nearest of the slots that are probed in place of a listing, at `most` so many.
+fn distances_without_list(most: usize) -> Vec<u64> {
+    let far = (EVIDENCE_WINDOW..=FAR_DISTANCES[1]).step_by(FAR_PROBE_STRIDE);
+    (1..EVIDENCE_WINDOW).chain(far).take(most).collect()
 }
 
 /// The first few occupied slots after `position`, each with its size, if LIST answers in time.
