@@ -656,6 +656,7 @@ A second reader checked each:
 - The oracle is stricter in all three points. It also takes a stored report for enough when that run of `repair` did not apply it, which is what the runbook promises.
 - The count `repairs` had become easier to reach, since a killed `repair` added one for each object, and a finished one adds one for each remedy. A killed one now adds at most one.
 - `an_owner_who_saved_behind_a_lost_seal…` is as strict, but nothing tested the earlier point any more. Now `a_write_that_took_the_slot_of_a_lost_seal…` does.
+- The two new tests of `repair` and `export` were seen to fail without their fixes.
 - `a_log_is_retired_at_what_may_have_been_a_seal…` is as strict. So is the check of what the sweeper leaves, which now allows the reports of `repair`.
 
 ## The wait for a timestamp that is ahead, in random runs of the kind `clocks`
