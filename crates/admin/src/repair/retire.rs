@@ -13,7 +13,7 @@
 use std::time::Duration;
 
 use tidemark_bucket::format::{Seal, Segment, Slot, TideId};
-use tidemark_bucket::log::{FreeSlot, examine_free_slot, read_slot, store_from_copies};
+use tidemark_bucket::log::{FreeSlot, claim_copy, examine_free_slot, read_slot, store_from_copies};
 use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey};
 use tidemark_crdt::Position;
 
@@ -153,14 +153,14 @@ async fn seal_unless_lost(bucket: &Bucket, walk: &Walk) -> Result<()> {
     match examine_free_slot(bucket, &walk.head, slot.term).await? {
         FreeSlot::End => {}
         FreeSlot::Unconfirmed(tides) => {
-            if store_from_copies(bucket, &tides).await?[0] {
+            if store_from_copies(bucket, &tides).await?[0].is_some() {
                 return Ok(());
             }
         }
         FreeSlot::Filled | FreeSlot::Restored | FreeSlot::Covered(_) => return Ok(()),
         FreeSlot::Lost => return Err(BucketError::lost(key).into()),
     }
-    // The standby that follows this seal stores its copy.
-    bucket.create(key, Seal { successor: Nonce(bucket.env().random()) }.encode(key)).await?;
+    let seal = Seal { successor: Nonce(bucket.env().random()) }.encode(key);
+    bucket.create(key, claim_copy(bucket, slot, &seal).await?).await?;
     Ok(())
 }

@@ -134,7 +134,7 @@ async fn read_witness(
         _ => None,
     };
     let decode = |bytes: Bytes| match tide_key {
-        Some(_) if may_be_seal(bytes.len() as u64) => {
+        Some(key) if may_be_seal(bytes.len() as u64) => {
             Seal::decode(key, &bytes).map(|_| Witness::Seal(slot))
         }
         Some(key) => Ok(Witness::Acknowledged(Tide::decode_header(key, &bytes)?.0.acknowledged)),
