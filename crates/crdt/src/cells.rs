@@ -99,9 +99,11 @@ impl<V: FnMut(Range<usize>, &[(Range<usize>, Number)])> Parser<'_, V> {
     }
 
     fn add(&mut self) -> Option<()> {
-        let is_stable = self.integer()? == 0;
-        if !is_stable {
-            self.origin()?;
+        // These are the variants of `Add`: stable, written and proposed.
+        match self.integer()? {
+            0 => {}
+            1 => self.origin().and_then(|()| self.number(Number::Timestamp))?,
+            _ => self.origin()?,
         }
         self.end_cell();
         Some(())
