@@ -93,6 +93,13 @@ pub const OFFER_AFTER: Duration = Duration::from_millis(2500);
 /// The share by which a sound timer may run fast or slow. A time that must not be too late runs
 /// this much slower than the timer.
 pub const MAX_TIMER_DRIFT: f64 = 0.01;
+/// How much of the time that a timer has counted is believed if nothing else confirms it: half,
+/// since the timer may run fast. A replica that takes writes has had a recent answer, so a long
+/// time is a jump of the timer, and counts for nothing.
+pub fn surely_elapsed(by_timer: Duration) -> Duration {
+    let is_jump = by_timer >= MAX_AGE_FOR_WRITES + HEARTBEAT_TIDE_INTERVAL;
+    if is_jump { Duration::ZERO } else { by_timer / 2 }
+}
 /// The database's clock makes a step up to this size on the word of the store and one machine. It
 /// covers the time that a takeover loses, so a takeover waits for no replica's report.
 pub const MAX_SMALL_CLOCK_STEP: Duration = Duration::from_secs(12);

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::Env;
-use crate::timing::{MAX_SMALL_CLOCK_STEP, MAX_TIMER_DRIFT};
+use crate::timing::{MAX_SMALL_CLOCK_STEP, MAX_TIMER_DRIFT, surely_elapsed};
 
 /// An answer that is further ahead of the bounds shows a jump, or has a wrong date.
 const MAX_CORRECTION_MS: u64 = 1000;
@@ -63,6 +63,11 @@ impl StoreClock {
     /// date.
     pub(super) fn now_ms(&self) -> Option<RangeInclusive<u64>> {
         self.state.lock().map(|state| state.range_ms(self.env.timer(), self.env.wall_clock_ms()))
+    }
+
+    /// See [`crate::Bucket::sure_store_time_ms`].
+    pub(super) fn sure_ms(&self) -> Option<u64> {
+        self.state.lock().map(|state| state.believed.sure_ms(self.env.timer()))
     }
 
     /// See [`crate::Bucket::credible_wall_clock_ms`].
@@ -139,6 +144,8 @@ struct Bounds {
     earliest: (u64, Instant),
     /// A time in milliseconds, and an instant at which the store's clock had not passed that time.
     latest: (u64, Instant),
+    /// The same as `earliest`, at the last answer, but true even if the timer is wrong.
+    sure: (u64, Instant),
     /// The highest date of the answers.
     date_ms: u64,
     /// This machine's wall clock when the last answer's request was sent.
@@ -149,7 +156,13 @@ impl Bounds {
     fn of_answer(sent: Instant, answered: Instant, seconds: u64, wall_ms: u64) -> Self {
         let date_ms = seconds * 1000;
         let wall_ms = wall_ms.saturating_sub((answered - sent).as_millis() as u64);
-        Self { earliest: (date_ms, answered), latest: (date_ms + 1000, sent), date_ms, wall_ms }
+        let earliest = (date_ms, answered);
+        Self { earliest, latest: (date_ms + 1000, sent), sure: earliest, date_ms, wall_ms }
+    }
+
+    fn sure_ms(&self, now: Instant) -> u64 {
+        let (ms, at) = self.sure;
+        ms + surely_elapsed(now - at).as_millis() as u64
     }
 
     fn earliest_ms(&self, now: Instant) -> u64 {
@@ -171,6 +184,7 @@ impl Bounds {
         let both = Self {
             earliest: std::cmp::max_by_key(self, answer, |it| it.earliest_ms(now)).earliest,
             latest: std::cmp::min_by_key(self, answer, |it| it.latest_ms(now)).latest,
+            sure: (self.sure_ms(now).max(answer.date_ms), now),
             date_ms: self.date_ms.max(answer.date_ms),
             wall_ms: answer.wall_ms,
         };

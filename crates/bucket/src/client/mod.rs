@@ -166,6 +166,12 @@ impl Bucket {
         clock.now_ms().unwrap_or(0..=u64::MAX)
     }
 
+    /// A time that the store's clock has reached, even if this machine's timer is wrong.
+    pub fn sure_store_time_ms(&self) -> u64 {
+        let clock = self.shared.clock.as_ref();
+        clock.map_or_else(|| self.env().wall_clock_ms(), |it| it.sure_ms().unwrap_or(0))
+    }
+
     /// This machine's wall clock, as a witness for the database's clock (rule T1). It is 0 from when
     /// a tide shows it to be far behind until it agrees with the store. After an outage, the
     /// gatherer could not tell such a clock from the only correct one.

@@ -10,6 +10,7 @@ use std::time::Duration;
 use tidemark_bucket::format::TideHeader;
 use tidemark_bucket::timing::{
     HEARTBEAT_TIDE_INTERVAL, MAX_AGE_FOR_WRITES, MAX_SMALL_CLOCK_STEP, MAX_TIMER_DRIFT,
+    surely_elapsed,
 };
 use tidemark_bucket::{Bucket, Env, allowed_step_ms};
 use tidemark_crdt::{HybridClock, LogId, Position, Timestamp};
@@ -36,6 +37,8 @@ pub(crate) struct ClockReadings {
     /// The bounds on the store's clock.
     store_earliest_ms: u64,
     store_latest_ms: u64,
+    /// A lower bound that holds even if this machine's timer is wrong.
+    store_sure_ms: u64,
 }
 
 impl ClockReadings {
@@ -43,7 +46,8 @@ impl ClockReadings {
         let wall_ms = bucket.env().wall_clock_ms();
         let (store_earliest_ms, latest_ms) = bucket.store_time_ms().into_inner();
         let store_latest_ms = latest_ms.min(store_earliest_ms + MAX_STORE_UNCERTAINTY_MS);
-        Self { wall_ms, store_earliest_ms, store_latest_ms }
+        let store_sure_ms = bucket.sure_store_time_ms();
+        Self { wall_ms, store_earliest_ms, store_latest_ms, store_sure_ms }
     }
 }
 
@@ -144,17 +148,27 @@ impl StampClock {
         let limit = (clocks.store_latest_ms.checked_sub(self.tide_clock_ms))
             .map_or(MAX_AGE_FOR_WRITES, Duration::from_millis)
             .clamp(HEARTBEAT_TIDE_INTERVAL, MAX_AGE_FOR_WRITES);
-        // A replica that takes writes has had a recent answer, so a larger gap is a jump of the timer.
-        let is_timer_plausible =
-            by_timer < by_store + MAX_AGE_FOR_WRITES || clocks.store_latest_ms < self.tide_clock_ms;
-        let by_wall = match clocks.wall_ms {
-            // A wall clock before 1970 stands at 0. Then only the timer is left.
-            0 if is_timer_plausible && clocks != ClockReadings::default() => limit,
-            wall_ms => since(wall_ms, self.tide_applied_at_wall_ms).min(limit),
+        let by_wall = match clocks.wall_ms == self.tide_applied_at_wall_ms {
+            true => self.max_elapsed_without_wall_clock(clocks).min(limit),
+            false => since(clocks.wall_ms, self.tide_applied_at_wall_ms).min(limit),
         };
         let elapsed = by_timer.min(by_store.max(by_wall));
         let now_ms = self.tide_clock_ms.saturating_add(elapsed.as_millis() as u64);
         now_ms.saturating_add(self.step_ms).min(clocks.store_earliest_ms).max(now_ms)
+    }
+
+    /// The most time that counts since the last tide while the wall clock stands still. Nothing
+    /// confirms the timer then, so it may add only a second to a time that has surely come.
+    fn max_elapsed_without_wall_clock(&self, clocks: ClockReadings) -> Duration {
+        if clocks == ClockReadings::default() {
+            return Duration::ZERO;
+        }
+        let skew = Duration::from_millis(MAX_SKEW_MS);
+        if clocks.store_latest_ms < self.tide_clock_ms {
+            return surely_elapsed(self.env.timer() - self.tide_applied_at) + skew;
+        }
+        (Duration::from_millis(clocks.store_sure_ms) + skew)
+            .saturating_sub(Duration::from_millis(self.tide_clock_ms))
     }
 
     /// The timestamp of a write that would have had `on_arrival`, had it not waited. The result is
@@ -173,7 +187,7 @@ impl StampClock {
 
     /// The timestamp of a write to `log` that has seen `header`.
     pub fn stamp(&mut self, log: LogId, clocks: ClockReadings, header: &TideHeader) -> Timestamp {
-        let ClockReadings { wall_ms, store_earliest_ms, store_latest_ms } = clocks;
+        let ClockReadings { wall_ms, store_earliest_ms, store_latest_ms, .. } = clocks;
         if self.log.replace(log) != Some(log) {
             self.hybrid = HybridClock::default();
         }

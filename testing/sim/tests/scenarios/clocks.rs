@@ -568,6 +568,28 @@ fn a_replica_whose_wall_clock_stands_still_stamps_by_its_timer_while_answers_are
     });
 }
 
+/// Found by the random runs `clocks` 16 and 630000179. The oracle checks the timestamps.
+#[test]
+fn a_replica_whose_wall_clock_stands_still_does_not_stamp_far_ahead_by_a_wrong_timer() {
+    for (jump, rate) in [(Duration::ZERO, 2.0), (secs(4), 1.0)] {
+        run_scenario(Plan::default(), async |world| {
+            let [us_east, ..] = regions(world);
+            us_east.skew_clock(-10 * TEN_YEARS_MS);
+            all_ready(world).await?;
+            for round in 0..20 {
+                sleep(millis(3_000 + 70 * round)).await;
+                us_east.delay_answers(secs(3), |it| matches!(it, Request::Get { .. }));
+                us_east.disturb_timer(jump, rate);
+                sleep(millis(100 * round)).await;
+                world.client().write(us_east, set("other", "booked")).await.unwrap();
+                us_east.disturb_timer(Duration::ZERO, 1.0);
+                us_east.reconnect();
+            }
+            Ok(())
+        });
+    }
+}
+
 /// Found by the random run `clocks` 500000579.
 #[test]
 fn a_wrong_date_does_not_let_a_fast_timer_raise_a_timestamp() {
