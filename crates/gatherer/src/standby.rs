@@ -5,8 +5,10 @@
 //!
 //! 1. Find the slot after the last tide free for longer than a timeout.
 //! 2. Check that this slot is the end of the log, and not a tide that the bucket has lost.
-//! 3. Put a seal in the slot, with create-if-absent. The seal names a new, random term.
+//! 3. Put a seal in the slot's copy and then in the slot, with create-if-absent. The seal names a
+//!    new, random term.
 //! 4. Check that the seal is true: a manifest that is read afterwards must not cover its slot.
+//!    Swap that manifest for itself, so that no swap from before a rollback can still succeed.
 //! 5. Gather in the new term, starting from the last tide's header.
 //!
 //! ```text
@@ -39,14 +41,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use tidemark_bucket::format::{Role, SendTiming, TideId};
+use tidemark_bucket::format::{Role, SendTiming, Slot, Tide, TideId, invariants};
 use tidemark_bucket::log::{FreeSlot, Progress, examine_free_slot, seal_term, store_from_copies};
 use tidemark_bucket::timing::{
     COMPACTOR_HEAD_START, COMPACTOR_TAKEOVER_TIMEOUT, HEARTBEAT_TIDE_INTERVAL, MAX_FRESH_AGE,
     MAX_TAKEOVER_STAGGER, MIN_REPLICA_SILENCE, MIN_TIDE_GAP, REPLICA_TAKEOVER_TIMEOUT,
 };
 use tidemark_bucket::{Bucket, Nonce, ObjectKey};
-use tidemark_crdt::TideNo;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tracing::Instrument;
@@ -71,8 +72,6 @@ const STAGGER_PER_LOG: Duration = Duration::from_millis(50);
 const MIN_TAKEOVER_STAGGER: Duration = Duration::from_millis(500);
 /// Hundreds of replicas may be reading the gatherer's heartbeats, so each does it less often.
 const REPLICA_POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// The time for this process to read the tides that it has just stored from their copies.
-const READ_BACK_TIMEOUT: Duration = Duration::from_secs(3);
 /// How often a compactor repeats its request that a gathering replica step down.
 const HANDOVER_REQUEST_INTERVAL: Duration = Duration::from_secs(2);
 /// The most that a replica's distance adds to its [stagger](Standby::stagger).
@@ -154,7 +153,10 @@ impl Standby {
         let mut watch = Watch::default();
         loop {
             // Steps 1 and 2.
-            let takeover = match self.wait_for_occasion(&mut watch).await {
+            let occasion = self.wait_for_occasion(&mut watch).await;
+            let is_long_silence =
+                matches!(occasion, Occasion::Silence(_)) && self.rank() == Role::Replica;
+            let takeover = match occasion {
                 Occasion::Silence(silence) => self.wait_for_timeout(silence).await,
                 Occasion::Offer(at) => {
                     let end = self.find_end(at).await;
@@ -162,13 +164,23 @@ impl Standby {
                     end.map(|after| Takeover { after, readers: None, false_takeovers })
                 }
             };
-            let Some(takeover) = takeover else { continue };
+            let Some(mut takeover) = takeover else { continue };
 
             // Steps 3 and 4. Finding the join requests takes as long, so it starts now.
             let term = Nonce(self.bucket.env().random());
             let joins = watch_joins(&self.bucket, term, self.progress.clone());
             let fitness = Fitness::new(self.bucket.env());
-            if !seal_term(&self.bucket, &takeover.after, term).await {
+            let mut is_sealed = seal_term(&self.bucket, &takeover.after, term).await;
+            // A slow gatherer's copies may have come since step 2. They would otherwise beat every
+            // seal, and restart the silence each time.
+            if !is_sealed
+                && is_long_silence
+                && let Some(end) = self.find_end_beyond(takeover.after.clone()).await
+            {
+                (takeover.after, takeover.readers) = (end, None);
+                is_sealed = seal_term(&self.bucket, &takeover.after, term).await;
+            }
+            if !is_sealed {
                 watch.not_begun = Some(term);
                 continue;
             }
@@ -380,16 +392,16 @@ impl Standby {
             };
             match found {
                 FreeSlot::End => return Some(at),
-                // These tides have copies, but nothing shows whether their slots were ever filled.
-                // Storing them is right in both cases, and a seal would be wrong if they were lost.
-                FreeSlot::Unconfirmed(tides) => {
-                    let filled = store_from_copies(&self.bucket, &tides).await.ok()?;
-                    // The term ends at the first tide that has no intact copy and is in no slot.
-                    let slots = tides.iter().zip(filled).zip(at.header.tide + 1..);
-                    let stored =
-                        slots.take_while(|&((id, filled), tide)| filled && id.tide == tide);
-                    let Some((_, last)) = stored.last() else { return Some(at) };
-                    at = self.read_back(&at, last).await?;
+                // These slots have copies, so nothing else may be put in them.
+                FreeSlot::Unconfirmed(slots) => {
+                    let held = store_from_copies(&self.bucket, &slots).await.ok()?;
+                    let first = at.header.tide + 1;
+                    at = self.pass_tides(at, slots.iter().zip(held))?;
+                    // Later copies may show that the bucket has lost the slot between.
+                    let passed = (at.header.tide + 1 - first) as usize;
+                    if passed == 0 || passed == slots.len() {
+                        return Some(at);
+                    }
                 }
                 // The term has continued, or this process is behind. Its tide reader will go on.
                 FreeSlot::Filled | FreeSlot::Restored | FreeSlot::Covered(_) => return None,
@@ -399,17 +411,41 @@ impl Standby {
         }
     }
 
-    /// Waits until the tide reader has gone from `before` to the tide `last`, and has found a free
-    /// slot again. Returns its progress then, unless that shows a live gatherer.
-    async fn read_back(&self, before: &Progress, last: TideNo) -> Option<Progress> {
-        let mut progress = self.progress.clone();
-        let is_at_end = |now: &Progress| now.header.tide >= last && now.silence.is_some();
-        let now =
-            timeout(READ_BACK_TIMEOUT, progress.wait_for(is_at_end)).await.ok()?.ok()?.clone();
-        // Later tides may have been waiting behind the free slot. Only one that was cut after that
-        // slot was filled shows that the gatherer is alive.
-        let is_silent = now.term == before.term && now.header.acknowledged <= before.header.tide;
-        is_silent.then_some(now)
+    /// Step 2 again, after a tide has won the slot that follows `at`.
+    async fn find_end_beyond(&self, at: Progress) -> Option<Progress> {
+        let slots = [TideId { term: at.term, tide: at.header.tide + 1 }];
+        let held = store_from_copies(&self.bucket, &slots).await.ok()?;
+        let at = self.pass_tides(at, slots.iter().zip(held))?;
+        if at.header.id() == slots[0] { self.find_end(at).await } else { None }
+    }
+
+    /// Moves `at` over the tides that follow it without a gap in these `slots`. Returns `None` if
+    /// the term is sealed there, or its gatherer is alive.
+    fn pass_tides<'a>(
+        &self,
+        mut at: Progress,
+        slots: impl Iterator<Item = (&'a TideId, Option<Slot<Tide>>)>,
+    ) -> Option<Progress> {
+        let silent_after = at.header.tide;
+        for (id, held) in slots {
+            let Some(held) = held.filter(|_| id.tide == at.header.tide + 1) else { break };
+            let Slot::Filled(Tide { header, announcements, .. }) = held else { return None };
+            invariants::check_monotonic(&at.header, &header).ok()?;
+            let send_timing = announcements.send_timing;
+            // A compactor prepares so early that it can meet the next tide of an idle gatherer
+            // between its two PUTs.
+            let pause =
+                Duration::from_millis(send_timing.at_ms.saturating_sub(at.send_timing.at_ms));
+            let was_idle = self.rank() == Role::Compactor
+                && !at.send_timing.steady
+                && pause > HEARTBEAT_TIDE_INTERVAL / 2;
+            // A tide that was cut after the free slot was filled also shows that it is alive.
+            if was_idle || header.acknowledged > silent_after {
+                return None;
+            }
+            at = Progress { header, send_timing, sealed_term: None, ..at };
+        }
+        Some(at)
     }
 
     /// Step 5: runs `term`, whose seal has been shown to be true, until it ends.

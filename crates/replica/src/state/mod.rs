@@ -20,6 +20,7 @@
 
 mod arrival;
 mod cache_steps;
+mod drains;
 mod empty_ranges;
 mod health;
 mod layers;
@@ -36,13 +37,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_bucket::Env;
-use tidemark_bucket::format::{Manifest, TideHeader};
+use tidemark_bucket::format::{Manifest, Role, TideHeader};
 use tidemark_bucket::sst::KeyRange;
 use tidemark_crdt::{LogId, Position, Row, RowKey, Seq, TideNo};
 use tokio::time::Instant;
 
 pub use self::arrival::Arrival;
 pub(crate) use self::arrival::{Awaited, Overtaken, Past};
+use self::drains::DrainMarks;
+pub(crate) use self::drains::Drained;
 pub(crate) use self::empty_ranges::EmptyRanges;
 use self::health::Health;
 use self::layers::Layers;
@@ -86,6 +89,7 @@ pub(crate) struct State {
     /// How many writes have arrived, and the highest of their numbers that has been stamped.
     arrivals: u64,
     last_stamped_arrival: u64,
+    drain_marks: DrainMarks,
     keys: RecentKeys,
     health: Health,
     /// The newest manifest seen. It may be ahead of `header`, or behind `layers`.
@@ -133,6 +137,7 @@ impl State {
             clock: StampClock::new(&manifest.header, env),
             arrivals: 0,
             last_stamped_arrival: 0,
+            drain_marks: DrainMarks::default(),
             keys: RecentKeys::default(),
             health: Health::new(now),
             manifest,
@@ -174,6 +179,15 @@ impl State {
     /// The log that takes writes, unless the replica is waiting to be admitted.
     pub fn own_log(&self) -> Option<&OwnLog> {
         self.own.as_ref()
+    }
+
+    /// Whether a compactor gathers, and this replica has the oldest live log. It then stands in if
+    /// nobody folds, as happens while compactors keep crashing.
+    pub fn is_first_after_compactors(&self) -> bool {
+        // A reaper has no region.
+        let oldest = self.header.owners.iter().find(|(_, owner)| !owner.join.region.is_empty());
+        self.header.gatherer.role == Role::Compactor
+            && oldest.zip(self.own.as_ref()).is_some_and(|((&log, _), own)| log == own.id())
     }
 
     pub fn recent_keys(&self) -> &RecentKeys {
@@ -248,11 +262,12 @@ impl State {
 
     /// What a read would reflect now.
     pub fn version(&self) -> Version {
-        let own_segment = match &self.ended {
+        let shown = match &self.ended {
             Some(ended) => Some(ended.shown()),
             None => self.own.as_ref().and_then(OwnLog::shown),
         };
-        Version { header: self.header.clone(), own_segment }
+        let (own_segment, own_timestamp) = shown.map_or((None, 0), |(at, end)| (Some(at), end));
+        Version { header: self.header.clone(), own_segment, own_timestamp }
     }
 
     /// The own writes to the row `key` that reads show on top of the tides, if there are any.
