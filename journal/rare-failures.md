@@ -172,7 +172,6 @@ At `7464f69`, 1,000 new runs of each of the eight kinds, from seed 500000000, ha
 Of 3,000 more runs of `clocks`, from seed 610000000, three failed in another way (610000710, 610001287 and 610002611). The reaper reads no wall clock for its
 timestamps, which was taken for one that stands at 0. So a jump of its timer put a delete 3 s ahead. It now stamps by the last tide alone. Each of the three causes has a scenario.
 
-One run is open. In `clocks` 630000179 a replica's wall clock stands at 0, its timer runs twice as fast, and its answers are late. It has no right source of time, and stamps
-just over 1 s ahead. A real process whose clock is before 1970 takes no writes.
+The fix for 500000184 made `clocks` 16 and 630000179 fail, because it trusted a timer that ran twice as fast. That is [fixed too](bugs/lone_fast_timer_stamps_ahead.md).
 
 Earlier commits had two more failures of `clocks`, 3873 and 3958, and about 0.2% of the runs of `partial` failed. Their seeds now take another course, which is no fix.
