@@ -663,6 +663,10 @@ After the store and a machine were both ahead, a run waits until the highest tim
 that the database's clock keeps running. But a clock that is up to 2 s ahead of the store's waits for it, so run 630002789 checked 2 s before that time, when no order is promised.
 It now also waits for the rest, for at most 3 s. The check is the same.
 
+**A second reader** finds that the test was wrong, and not the system. Order is promised only once the time that was shown has come, and by neither clock had it.
+A database clock that did not wait for the store would keep its lead, which is worse. But the new wait was wider than its reason. It also applied to a clock that is
+years ahead and waits for nothing, whenever the newest tide was a moment old. It now applies only if that clock is at most 3 s ahead of the true time.
+
 ## A replica may write snapshot files
 
 `no_role_can_do_more` required that the replica's policy forbids a PUT under `snapshots/`. A replica now

@@ -24,6 +24,8 @@ const ERRORS_MS: [i64; 6] = [4_000, 55_000, 600_000, YEAR_MS, 10 * YEAR_MS, 100 
 const GAP: Duration = Duration::from_millis(1_500);
 /// A timestamp that is up to this far ahead is waited for before the order is checked.
 const MAX_AWAITED_LEAD: Duration = Duration::from_secs(60);
+/// The database's clock stands still while it is ahead of the store's by up to this much.
+const MAX_WAIT_FOR_STORE_MS: u64 = 3_000;
 
 /// Whose clocks go wrong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,9 +69,11 @@ pub(super) async fn scenario(world: &World) -> Result<(), Violation> {
         // The database's clock may run 1% slow, and waits for a store that is up to 2 s behind it.
         let shown_ms = world.newest_tide().max_timestamp;
         sleep(lead + lead / 50).await;
-        let now_ms = world.newest_tide().clock_ms.max(world.true_time_ms());
-        if wrong == Wrong::Both && shown_ms > now_ms {
-            sleep(Duration::from_millis(shown_ms - now_ms).min(Duration::from_secs(3))).await;
+        let (clock_ms, true_ms) = (world.newest_tide().clock_ms, world.true_time_ms());
+        let now_ms = clock_ms.max(true_ms);
+        let may_have_waited = clock_ms <= true_ms + MAX_WAIT_FOR_STORE_MS;
+        if wrong == Wrong::Both && may_have_waited && shown_ms > now_ms {
+            sleep(Duration::from_millis((shown_ms - now_ms).min(MAX_WAIT_FOR_STORE_MS))).await;
         }
         for (index, later) in world.replicas.iter().enumerate() {
             let earlier = &world.replicas[(index + 1) % world.replicas.len()];
