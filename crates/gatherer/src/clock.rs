@@ -8,6 +8,7 @@
 //!   steps only to a time that every machine has reported. So one correct machine prevents a large
 //!   step, and a series of small ones too. The confirmed time is in the header, so a takeover does
 //!   not renew the 12 s.
+//! - Rows and keys expire by the [agreed time](crate::agreed_time), which is never later than that.
 //!
 //! A machine that is far behind the confirmed time is known to be wrong, and prevents nothing.
 
@@ -16,8 +17,10 @@ use std::time::Duration;
 use tidemark_bucket::format::TideHeader;
 use tidemark_bucket::timing::{MAX_SMALL_CLOCK_STEP, MAX_TIMER_DRIFT};
 use tidemark_bucket::{Bucket, allowed_step_ms, is_credible};
-use tidemark_crdt::TideNo;
+use tidemark_crdt::{LogId, TideNo};
 use tokio::time::Instant;
+
+use crate::agreed_time::AgreedTime;
 
 const MAX_SMALL_STEP_MS: u64 = MAX_SMALL_CLOCK_STEP.as_millis() as u64;
 /// The confirmed time runs this much faster than the timer. A machine without NTP loses less, so it
@@ -119,6 +122,7 @@ pub(crate) struct DatabaseClock {
     time: Duration,
     /// The confirmed time. It is not later than `time`, and at most a small step earlier.
     confirmed: Duration,
+    pub agreed: AgreedTime,
     stopwatch: Stopwatch,
     /// The reports since the last tide.
     reports: Vec<Report>,
@@ -134,9 +138,13 @@ pub(crate) struct DatabaseClock {
 impl DatabaseClock {
     /// Continues from the tide with the header `last`.
     pub fn new(last: &TideHeader, now: Readings) -> Self {
+        // The header has only the agreed time, which may be further behind.
+        let agreed_ms = last.confirmed_clock_ms();
+        let confirmed_ms = agreed_ms.max(last.clock_ms.saturating_sub(MAX_SMALL_STEP_MS));
         Self {
             time: Duration::from_millis(last.clock_ms),
-            confirmed: Duration::from_millis(last.confirmed_clock_ms()),
+            confirmed: Duration::from_millis(confirmed_ms),
+            agreed: AgreedTime::new(agreed_ms),
             stopwatch: Stopwatch::start(now),
             reports: Vec::new(),
             poll: None,
@@ -146,8 +154,9 @@ impl DatabaseClock {
         }
     }
 
-    /// Notes a wall clock that a replica read after tide `after` was cut.
-    pub fn report(&mut self, wall_ms: u64, after: TideNo) {
+    /// Notes a wall clock that the owner of `log` read after tide `after` was cut.
+    pub fn report(&mut self, log: LogId, wall_ms: u64, after: TideNo) {
+        self.agreed.report(log, wall_ms, after);
         self.reports.push(Report { wall_ms, after });
     }
 
@@ -166,7 +175,7 @@ impl DatabaseClock {
         self.confirmed = self.confirmed.min(self.time);
 
         header.clock_ms = self.ms();
-        header.clock_unconfirmed_ms = self.ms() - self.confirmed_ms();
+        header.clock_unconfirmed_ms = self.ms() - self.agreed.cut(header.tide, self.confirmed);
         self.is_current |= now.store_latest_ms <= header.clock_ms + MAX_SMALL_STEP_MS;
         // This machine may be behind by the length of an outage, so it outweighs only the store alone.
         let is_store_alone = now.wall_ms.abs_diff(header.clock_ms) <= MAX_SMALL_STEP_MS
@@ -213,7 +222,10 @@ impl DatabaseClock {
         let target_ms = poll.target_ms.map(|ms| self.allowed_by(slowest_ms, ms));
         let is_over = poll.is_over(header);
         if is_over {
-            self.confirmed = self.confirmed.max(Duration::from_millis(slowest_ms));
+            let step = Duration::from_millis(slowest_ms).saturating_sub(self.confirmed);
+            self.confirmed += step;
+            // Without a credible wall clock, nothing has confirmed any time.
+            self.agreed.end_poll(if slowest_ms == u64::MAX { Duration::ZERO } else { step });
         }
         let may_step = |ms: &u64| *ms <= self.confirmed_ms().saturating_add(MAX_SMALL_STEP_MS);
         poll.target_ms = target_ms;
@@ -249,7 +261,7 @@ impl DatabaseClock {
         let store_is_behind =
             self.time > Duration::from_millis(now.store_latest_ms) + MAX_UNCONFIRMED;
         self.time = if store_is_behind { time } else { time.min(store).max(self.time) };
-        self.confirmed += elapsed.mul_f64((1.0 + MAX_WALL_CLOCK_DRIFT) / (1.0 - MAX_TIMER_DRIFT));
+        self.run_confirmed(elapsed.mul_f64((1.0 + MAX_WALL_CLOCK_DRIFT) / (1.0 - MAX_TIMER_DRIFT)));
         let ran_ms = self.ms() - before_ms;
         if let Some(poll) = &mut self.poll {
             poll.slowest_ms = poll.slowest_ms.saturating_add(ran_ms);
@@ -267,8 +279,13 @@ impl DatabaseClock {
         // The time that the step has made up must not be added again.
         let counted = self.stopwatch.unconfirmed.min(step);
         self.stopwatch.unconfirmed -= counted;
-        self.confirmed += counted;
+        self.run_confirmed(counted);
         true
+    }
+
+    fn run_confirmed(&mut self, elapsed: Duration) {
+        self.confirmed += elapsed;
+        self.agreed.run(elapsed);
     }
 
     fn confirmed_ms(&self) -> u64 {

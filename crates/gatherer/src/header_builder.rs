@@ -96,7 +96,7 @@ impl HeaderBuilder {
         self.floor_age.insert(log, None);
         // A replica that has just started answers nothing until this drain is over.
         self.next.drain_asked = self.next.tide;
-        self.clock.report(wall_clock_ms, self.next.tide);
+        self.clock.report(log, wall_clock_ms, self.next.tide);
         Some(log)
     }
 
@@ -110,7 +110,7 @@ impl HeaderBuilder {
             self.homes.forget(log);
             self.floor_age.insert(log, None);
         }
-        self.clock.report(segment.wall_clock_ms, segment.floor);
+        self.clock.report(log, segment.wall_clock_ms, segment.floor);
         let timestamps = segment.writes.iter().map(|write| write.timestamp);
         self.next.max_timestamp = timestamps.fold(self.next.max_timestamp, u64::max);
         if segment.wants_drain {
@@ -144,7 +144,8 @@ impl HeaderBuilder {
     pub fn tide_stored(&mut self, elapsed: Duration, now: Readings) {
         let elapsed = elapsed.min(MAX_COUNTED_GAP);
         self.next.acknowledged += 1;
-        self.next.keys.uptime += self.uptime.lap(now, MAX_COUNTED_GAP);
+        let confirmed = self.uptime.lap(now, MAX_COUNTED_GAP);
+        self.next.keys.uptime += self.clock.agreed.uptime_in(confirmed);
         self.homes.tide_stored(elapsed);
         for age in self.floor_age.values_mut() {
             *age = Some(age.map_or(Duration::ZERO, |age| age + elapsed));

@@ -26,6 +26,7 @@
 //!   for.
 //! - `schedule` decides when tides are cut, and `backpressure` when the fleet must slow down.
 
+mod agreed_time;
 mod backpressure;
 mod clock;
 mod fitness;

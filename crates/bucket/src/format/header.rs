@@ -131,8 +131,8 @@ impl TideHeader {
         }
     }
 
-    /// The database's clock without the recent steps that only some machines have confirmed. Rows
-    /// and keys expire by this time.
+    /// The database's clock without the recent steps that only some machines have confirmed, and
+    /// without a drift that most replicas do not share. Rows and keys expire by this time.
     pub fn confirmed_clock_ms(&self) -> u64 {
         self.clock_ms.saturating_sub(self.clock_unconfirmed_ms)
     }

@@ -407,6 +407,90 @@ fn one_correct_machine_keeps_the_store_and_all_others_from_creeping_ahead() {
 }
 
 #[test]
+fn most_replicas_keep_a_store_and_compactors_that_run_fast_from_expiring_anything_early() {
+    for takeovers in [false, true] {
+        run_scenario(expiring(), async |world| {
+            all_ready(world).await?;
+            let [us_east, london, sydney] = regions(world);
+            let deadline = world.true_time_ms() / 1000 + 900;
+            world.client().write(us_east, expires_at("S1", deadline)).await.unwrap();
+            let wrong = || world.compactors.iter().chain([london]);
+            wrong().for_each(|node| node.disturb_timer(secs(0), 1.04));
+            for second in 1..895 {
+                wrong().for_each(|node| node.skew_clock(40 * second));
+                world.skew_store_clock(40 * second);
+                if takeovers && second % 45 == 0 {
+                    crate::gatherer(world).restart();
+                }
+                sleep(secs(1)).await;
+                // The clocks gain up to a second during a poll. The oracle checks the uptime.
+                let (keys, now) = (world.newest_tide().keys, world.true_time_ms() / 1000);
+                assert!(keys.horizon <= now + 4 - keys.remember.as_secs(), "at {second} s");
+            }
+            assert!(world.true_time_ms() / 1000 < deadline && shows(world, sydney, "S1").await);
+            sleep(secs(70)).await;
+            assert!(!shows(world, sydney, "S1").await);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn one_replica_that_runs_slow_does_not_delay_expiry() {
+    run_scenario(expiring(), async |world| {
+        all_ready(world).await?;
+        let [_, london, _] = regions(world);
+        london.disturb_timer(secs(0), 0.9);
+        for second in 1..400 {
+            london.skew_clock(-100 * second);
+            sleep(secs(1)).await;
+            assert!(world.newest_tide().confirmed_clock_ms() + 3_000 > world.true_time_ms());
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn the_dead_logs_of_many_takeovers_do_not_hold_expiry_back() {
+    run_scenario(expiring(), async |world| {
+        all_ready(world).await?;
+        for _ in 0..30 {
+            let last = crate::gatherer(world);
+            last.kill();
+            world.replicas[0].restart();
+            sleep(secs(12)).await;
+            last.start();
+            let lag_ms = world.true_time_ms() - world.newest_tide().confirmed_clock_ms();
+            assert!(lag_ms < 30_000, "{lag_ms} ms");
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn extensions_that_are_made_in_time_hold_while_many_files_are_visited_at_once() {
+    run_scenario(expiring(), async |world| {
+        all_ready(world).await?;
+        let ([us_east, _, sydney], mut client) = (regions(world), world.client());
+        let deadline = world.true_time_ms() / 1000 + 100;
+        let names = Vec::from_iter((0..3_000).map(|n| format!("S{n}")));
+        for names in names.chunks(500) {
+            let ops = names.iter().flat_map(|name| expires_at(name, deadline)).collect();
+            client.write(us_east, ops).await.unwrap();
+        }
+        sleep(crate::millis(deadline * 1000 - 500 - world.true_time_ms())).await;
+        let extend = names.iter().step_by(10).flat_map(|it| expires_at(it, deadline + 1_000));
+        pause_while_saving(&mut client, sydney, extend.collect()).await;
+        sleep(secs(25)).await;
+        sydney.resume();
+        sleep(secs(60)).await;
+        let rows = world.client().digest(us_east, Pull::Strong).await.unwrap().value.rows;
+        assert_eq!(rows, 300 + 1, "the extended rows and the counter of write ids are left");
+        Ok(())
+    });
+}
+
+#[test]
 fn due_rows_in_many_files_do_not_wait_for_a_tide_for_each_file() {
     run_scenario(expiring(), async |world| {
         all_ready(world).await?;
