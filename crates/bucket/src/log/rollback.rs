@@ -15,10 +15,9 @@ use std::time::Duration;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tokio::time::{Instant, timeout_at};
 
-use super::copies::read_seal_copy;
+use super::copies::{read_confirmed, read_seal_copy};
 use super::holes::later_slots;
 use super::may_be_seal;
-use super::read_slot;
 use crate::format::{Slot, Tide, TideHeader, TideId};
 use crate::{Bucket, Error, Nonce, ObjectKey, Prefix, Result};
 
@@ -100,7 +99,7 @@ async fn find_next(bucket: &Bucket, mut term: Nonce, expected: TideId) -> Result
             return Ok(Next::Blocked);
         }
         let slot = TideId { term, ..expected };
-        term = match read_slot::<Tide>(bucket, slot.key()).await {
+        term = match read_slot(bucket, slot.key()).await {
             Ok(Some(Slot::Sealed(seal))) => seal.successor,
             // A seal that has a copy will be restored, even in place of a late tide.
             Ok(_) => match read_seal_copy(bucket, slot).await? {
@@ -114,7 +113,7 @@ async fn find_next(bucket: &Bucket, mut term: Nonce, expected: TideId) -> Result
     match bucket.head(expected.key()).await? {
         Some(size) if !may_be_seal(size) => return Ok(Next::Expected),
         // The size alone does not tell a seal from a truncated tide.
-        Some(_) => match read_slot::<Tide>(bucket, expected.key()).await {
+        Some(_) => match read_slot(bucket, expected.key()).await {
             Ok(Some(Slot::Filled(_))) => return Ok(Next::Expected),
             Ok(Some(Slot::Sealed(_))) => return Ok(Next::Other),
             Ok(None) => {}
@@ -128,4 +127,44 @@ async fn find_next(bucket: &Bucket, mut term: Nonce, expected: TideId) -> Result
     }
     let is_known_lost = later_slots(bucket, expected).await?.show_stored().await?;
     Ok(if is_known_lost { Next::Blocked } else { Next::Other })
+}
+
+/// A damaged slot lets the check pass, so damage in transit must not be taken for one.
+async fn read_slot(bucket: &Bucket, key: ObjectKey) -> Result<Option<Slot<Tide>>> {
+    let read = read_confirmed(bucket, key, |bytes| Slot::decode(key, bytes)).await?;
+    Ok(read.map(|(slot, _)| slot))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+    use tokio::time::sleep;
+
+    use super::*;
+    use crate::Env;
+    use crate::format::Seal;
+
+    #[tokio::test(start_paused = true)]
+    async fn two_damaged_answers_do_not_hide_the_seal_of_another_chain() {
+        let store = Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default()));
+        let bucket = Bucket::new(store.clone(), Env::system(0));
+        crate::init(&bucket, Default::default()).await.unwrap();
+        let snapshot = bucket.manifest().await.unwrap().value.header.clone();
+        let last = TideHeader { tide: 2, ..TideHeader::clone(&snapshot) };
+        let (key, round_trip) = (last.id().key(), Duration::from_millis(20));
+        store.config_mut(|config| config.wait_get_per_call = round_trip);
+        // The probe and two reads each get other bytes, and the next read gets the seal.
+        let answers = async {
+            for byte in 0..7 {
+                bucket.put(key, vec![byte; Seal::SIZE as usize].into()).await.unwrap();
+                sleep(round_trip / 2).await;
+            }
+            bucket.put(key, Seal { successor: Nonce(7) }.encode(key)).await.unwrap();
+        };
+        let ((), checked) = futures::join!(answers, check_reachable(&bucket, &snapshot, &last));
+        assert!(matches!(checked, Err(Error::Diverged(_))), "{checked:?}");
+    }
 }
