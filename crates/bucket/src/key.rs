@@ -69,6 +69,8 @@ pub enum ObjectKey {
     TideCopy(TideNo, Nonce),
     /// A second copy of the manifest of this generation.
     ManifestCopy(u64),
+    /// The generation of the manifest's newest copy, for a starting process whose LIST fails.
+    NewestCopy,
     /// A heartbeat, which a gatherer overwrites while it uploads this tide. It holds the
     /// milliseconds since the previous tide was stored. It is stored among the copies, which the
     /// sweeper lists anyway.
@@ -103,6 +105,7 @@ impl ObjectKey {
                 ["tide", tide, term] => Self::TideCopy(tide.parse().ok()?, Nonce::parse(term)?),
                 ["seal", tide, term] => Self::SealCopy(tide.parse().ok()?, Nonce::parse(term)?),
                 ["manifest", generation] => Self::ManifestCopy(generation.parse().ok()?),
+                ["newest"] => Self::NewestCopy,
                 ["alive", tide, term] => Self::Heartbeat(tide.parse().ok()?, Nonce::parse(term)?),
                 ["false", "takeovers", caught_up] => Self::FalseTakeovers(caught_up.parse().ok()?),
                 _ => return None,
@@ -159,6 +162,7 @@ impl fmt::Display for ObjectKey {
             Self::TideCopy(tide, term) => write!(f, "copies/tide-{tide:012}-{term}"),
             Self::SealCopy(tide, term) => write!(f, "copies/seal-{tide:012}-{term}"),
             Self::ManifestCopy(generation) => write!(f, "copies/manifest-{generation:012}"),
+            Self::NewestCopy => write!(f, "copies/newest"),
             Self::Heartbeat(tide, term) => write!(f, "copies/alive-{tide:012}-{term}"),
             Self::FalseTakeovers(caught_up) => write!(f, "copies/false-takeovers-{caught_up:012}"),
             Self::File(FileName { epoch, id }) => {

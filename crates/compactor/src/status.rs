@@ -153,7 +153,7 @@ impl StatusTracker {
                 | ObjectKey::Heartbeat(..)
                 | ObjectKey::FalseTakeovers(_),
             ) => (&mut swept.copies, "copy"),
-            Some(ObjectKey::Manifest | ObjectKey::Scratch(_)) | None => return,
+            Some(ObjectKey::Manifest | ObjectKey::NewestCopy | ObjectKey::Scratch(_)) | None => return,
         };
         *total += keys.len() as u64;
         counter!("tidemark_swept_objects_total", "kind" => kind).increment(keys.len() as u64);

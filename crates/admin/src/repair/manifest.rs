@@ -7,9 +7,9 @@ use futures::{StreamExt, TryStreamExt};
 use tidemark_bucket::format::{Manifest, invariants};
 use tidemark_bucket::{Bucket, Error as BucketError, ObjectKey, Prefix, Versioned};
 
-use super::{Outcome, Remedy, Round, replace};
+use super::{Finding, Outcome, Remedy, replace};
 use crate::Result;
-use crate::verify::Content;
+use crate::verify::{Content, History, Problem};
 
 /// Added to the generation and the epoch of the copy, because later ones may have been published
 /// and never copied. If an epoch were claimed twice, its first compactor could resume and sweep the
@@ -50,24 +50,30 @@ pub(super) async fn restore_lost(
     Ok(((Remedy::RestoreManifest { generation: copy.generation }, applied), Some(new)))
 }
 
-impl Round<'_> {
-    /// Gets past lost tides with a snapshot that has them, if an older manifest was put over it.
-    pub(super) async fn restore_later_manifest(&self) -> Result<Option<Outcome>> {
-        let (bucket, head) = (self.bucket, &self.history.walk.head);
-        let mut newest_first = self.history.copies.values().rev();
-        let Some(Content::Manifest(copy)) = newest_first.next() else { return Ok(None) };
-        if copy.header.tide <= head.tide {
-            return Ok(None);
-        }
-        let old =
-            bucket.get_versioned(ObjectKey::Manifest).await?.ok_or(BucketError::NoDatabase)?;
-        let is_ahead = copy.generation > Manifest::decode(&old.value)?.generation;
-        if !is_ahead || copy.header.diverges_from(head) || !has_all_files(bucket, copy).await? {
-            return Ok(None);
-        }
-        let applied = self.act && publish(bucket, Some(old), &successor_of(copy)).await?;
-        Ok(Some((Remedy::RestoreManifest { generation: copy.generation }, applied)))
+/// Puts the newest copy back if an older manifest was put over it, unless the tides have taken
+/// another course since, or its files are gone. All other damage may only follow from that.
+pub(super) async fn restore_later(
+    bucket: &Bucket,
+    history: &History,
+    act: bool,
+) -> Result<Option<Finding>> {
+    let walk = &history.walk;
+    let Some(Content::Manifest(copy)) = history.copies.values().next_back() else {
+        return Ok(None);
+    };
+    if copy.generation <= walk.manifest.generation || copy.header.diverges_from(&walk.head) {
+        return Ok(None);
     }
+    let old = bucket.get_versioned(ObjectKey::Manifest).await?.ok_or(BucketError::NoDatabase)?;
+    let is_ahead = copy.generation > Manifest::decode(&old.value)?.generation;
+    if !is_ahead || !has_all_files(bucket, copy).await? {
+        return Ok(None);
+    }
+    Ok(Some(Finding {
+        problem: Problem::corrupt(ObjectKey::Manifest, "it is older than its newest copy"),
+        remedy: Remedy::RestoreManifest { generation: copy.generation },
+        applied: act && publish(bucket, Some(old), &successor_of(copy)).await?,
+    }))
 }
 
 async fn publish(bucket: &Bucket, old: Option<Versioned<Bytes>>, new: &Manifest) -> Result<bool> {

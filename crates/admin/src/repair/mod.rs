@@ -78,6 +78,16 @@ pub async fn repair(
     // read.
     loop {
         let history = History::check(bucket, &*progress).await?;
+        if let Some(finding) = manifest::restore_later(bucket, &history, accept_loss).await? {
+            let is_restored = finding.applied;
+            findings.push(finding);
+            if !is_restored {
+                return Ok(findings);
+            }
+            // The plan could not show what is lost behind the restored manifest.
+            shown.get_or_insert_default();
+            continue;
+        }
         let round = Round::new(bucket, &history, accept_loss, &findings, &*progress);
         let mut round = Round { shown: shown.as_ref(), ..round }.repair_all(&findings).await?;
         shown.get_or_insert_with(|| shown_by(&round, &history));

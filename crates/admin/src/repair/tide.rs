@@ -37,10 +37,7 @@ impl Round<'_> {
         if let Some((remedy, bytes)) = self.recover_slot(damaged, held_tide).await? {
             return Ok((remedy, self.act && replace(bucket, key, old, bytes).await?));
         }
-        match self.restore_later_manifest().await? {
-            Some(outcome) => Ok(outcome),
-            None => self.truncate(old).await,
-        }
+        self.truncate(old).await
     }
 
     fn has_walked(&self, term: Nonce) -> bool {

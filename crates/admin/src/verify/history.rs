@@ -163,6 +163,9 @@ impl History {
         // tide.
         let is_blocked = self.walk.damage.is_some();
         let is_foreign = |(&key, content): (&ObjectKey, &Content)| match (key, content) {
+            (_, Content::Manifest(copy)) if copy.generation == manifest.generation => {
+                !copy.is_same_snapshot(manifest)
+            }
             (ObjectKey::ManifestCopy(generation), _) => generation > manifest.generation,
             (ObjectKey::Segment(slot), _) if slot.log >= head.vector.next_log => !is_blocked,
             (_, Content::Segment { applied, .. }) if is_blocked => {

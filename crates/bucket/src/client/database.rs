@@ -25,6 +25,8 @@ pub(super) struct Database {
     pub manifest: Mutex<Option<(Versioned<Arc<Manifest>>, Instant)>>,
     /// Whether the latest tide said that the store is throttling the fleet.
     pub is_throttled: AtomicBool,
+    /// Whether a listing has shown that no copy is newer than the manifest.
+    pub has_listed_copies: AtomicBool,
     halted: SetOnce<Error>,
 }
 

@@ -79,13 +79,6 @@ impl Bucket {
         }
     }
 
-    /// Stores a second copy of `manifest`, which must have been published. If the manifest is ever
-    /// lost, `repair` restores the newest copy, so nothing that a copy needs may be swept before a
-    /// later copy is stored.
-    pub async fn store_manifest_copy(&self, manifest: &Manifest) -> Result<()> {
-        self.put(ObjectKey::ManifestCopy(manifest.generation), manifest.encode()).await
-    }
-
     /// Publishes `new`, as the generation after `old`, if `old` is still the manifest.
     ///
     /// `None` does not prove failure: an earlier attempt may have taken effect, or may do so later.
@@ -102,7 +95,8 @@ impl Bucket {
     }
 
     /// The manifest, once it is marked as [`Manifest::opened`]. Every replica and compactor
-    /// starts here, and waits for as long as the bucket cannot be reached.
+    /// starts here, and waits for as long as the bucket cannot be reached. Fails with
+    /// [`Error::Diverged`] if the manifest is older than one of its copies.
     pub async fn open_manifest(&self) -> Result<Arc<Manifest>> {
         loop {
             match self.mark_opened().await {
@@ -118,6 +112,7 @@ impl Bucket {
     async fn mark_opened(&self) -> Result<Versioned<Arc<Manifest>>> {
         loop {
             let manifest = self.manifest().await?;
+            self.check_is_newest(&manifest.value).await?;
             if manifest.value.opened {
                 return Ok(manifest);
             }

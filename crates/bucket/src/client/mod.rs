@@ -12,6 +12,7 @@
 //! - `patience` repeats and paces the reads of checks while the store throttles.
 //! - `connect` builds the store, with `credentials` and the connection `pool`.
 //! - `database` ties a client to one database. `manifest` and `list` have the larger operations.
+//! - `manifest_copy` stores the manifest's copies, and notices a manifest that is older than one.
 //! - `date` bounds the store's clock, and `clock` checks this machine's.
 
 mod class;
@@ -24,6 +25,7 @@ mod download;
 mod hedge;
 mod list;
 mod manifest;
+mod manifest_copy;
 mod monitor;
 mod patience;
 mod pool;

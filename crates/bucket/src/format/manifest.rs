@@ -180,6 +180,13 @@ impl Manifest {
         files.zip(deadlines).for_each(|(file, ms)| file.meta.earliest_deadline_ms = ms);
         Ok(manifest)
     }
+
+    /// Whether `other` has the same epoch, tide and files. Extensions are not compared, since a
+    /// program that does not know one leaves it out of a copy.
+    pub fn is_same_snapshot(&self, other: &Self) -> bool {
+        (self.epoch, self.header.id()) == (other.epoch, other.header.id())
+            && self.files().map(File::key).eq(other.files().map(File::key))
+    }
 }
 
 impl File {

@@ -68,6 +68,10 @@ impl FoldTask {
     /// The sweeper may act on a manifest only once that manifest has a second copy.
     pub(super) async fn store_manifest_copy(&self, manifest: &Manifest) {
         while let Err(error) = self.bucket.store_manifest_copy(manifest).await {
+            if error.is_fatal() {
+                // The process is about to exit, and the sweeper can send no more requests.
+                return;
+            }
             tracing::warn!(%error, "cannot store the manifest's second copy");
             sleep(POLL_INTERVAL).await;
         }

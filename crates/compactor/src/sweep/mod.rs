@@ -264,15 +264,20 @@ impl SweepTask {
 
     /// Every page of `folder`. A page that fails is reported, and retried until it succeeds.
     fn pages(&self, folder: Prefix) -> impl Stream<Item = Vec<Listed>> + use<> {
-        let start = (self.bucket.listing(folder), self.bucket.env().clone(), self.failures.clone());
-        stream::unfold(start, move |(mut listing, env, failures)| async move {
+        let start = (self.bucket.listing(folder), self.bucket.clone(), self.failures.clone());
+        stream::unfold(start, move |(mut listing, bucket, failures)| async move {
             loop {
                 match listing.next_page().await {
-                    Ok(page) => return Some((page?, (listing, env, failures))),
+                    Ok(page) => {
+                        // This process may have been paused while the manifest went on and came
+                        // back. If the check fails, the next listing repeats it.
+                        bucket.check_listed_copies(page.as_ref()?).await.ok();
+                        return Some((page?, (listing, bucket, failures)));
+                    }
                     Err(error) => report_failure("list", &error),
                 }
                 failures.set(folder, true);
-                BACKOFF.wait(&env).await;
+                BACKOFF.wait(bucket.env()).await;
             }
         })
     }
@@ -307,13 +312,15 @@ impl SweepTask {
         batch
     }
 
-    /// Returns `Ok` once the bucket's manifest is known to be this epoch's own.
+    /// Returns `Ok` once the bucket's manifest is known to be this epoch's own, and not an old one
+    /// that was put back.
     ///
     /// The read fails if the bucket was rolled back or replaced. But a restored bucket may since
     /// have gone past this epoch's last manifest, on the same tides and with other files. So a
     /// later generation counts only if this epoch then turns out to have published it. If it has
     /// not, the epoch is over and this task is stopped.
     async fn check_manifest(&self) -> Result<()> {
+        self.bucket.require_listed_copies().await?;
         let found = self.bucket.manifest().await?.value.generation;
         let (_turn, mut tracker) = (self.manifest_wait.lock().await, self.tracker.clone());
         if tracker.wait_for(|tracker| tracker.manifest.generation >= found).await.is_err() {

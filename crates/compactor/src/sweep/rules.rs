@@ -74,7 +74,7 @@ impl<'a> SweepRules<'a> {
             ObjectKey::File(_) => Verdict::Superseded,
             ObjectKey::Join(nonce) if self.admitted.contains(&nonce) => Verdict::Garbage,
             ObjectKey::Join(_) | ObjectKey::Mailbox(_) | ObjectKey::Handover(_) => Verdict::Request,
-            ObjectKey::Manifest | ObjectKey::Scratch(_) => Verdict::Needed,
+            ObjectKey::Manifest | ObjectKey::NewestCopy | ObjectKey::Scratch(_) => Verdict::Needed,
         }
     }
 }

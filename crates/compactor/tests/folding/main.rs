@@ -1,6 +1,7 @@
 //! Folding, merging and sweeping, on a store in memory and a paused clock.
 
 mod exactly_once;
+mod histories;
 mod history;
 mod large_rows;
 mod oracle;

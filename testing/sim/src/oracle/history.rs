@@ -5,6 +5,7 @@
 //! | Emptied and initialised again | The old database. Its processes must stop, and may change nothing in the new one. |
 //! | Rolled back, with every process stopped | The writes that the backup lacks. |
 //! | Rolled back under live processes | Those writes, and what the old processes save or delete before they stop. The oracle cannot follow this, so the scenario checks it from outside. |
+//! | Given an older manifest, and nothing else | Nothing. It counts as a lost manifest. |
 //!
 //! In the first two cases every promise holds from then on for the processes that start
 //! afterwards, whatever their disks hold. A session token of the lost history may be rejected.

@@ -1,4 +1,5 @@
-//! Random runs in which the bucket is rolled back to a backup, or emptied and initialised again.
+//! Random runs in which the bucket is rolled back to a backup, or emptied and initialised again,
+//! or in which only its manifest goes back.
 //!
 //! Replicas keep their disks and clients their tokens. `oracle::history` says what each may cost.
 
@@ -25,8 +26,9 @@ pub(super) async fn scenario(world: &World) -> Result<(), Violation> {
     sleep(rng.long_or_short()).await;
     drop(faults);
 
-    let is_new_database = rng.chance(1.0 / 3.0);
-    if is_new_database {
+    if rng.chance(0.25) {
+        put_back_old_manifest(world, &backup).await?;
+    } else if rng.chance(1.0 / 3.0) {
         let paused = kill_or_pause_some(world);
         world.empty_bucket();
         sleep(rng.pick(&[Duration::ZERO, rng.millis(1..=3_000)])).await;
@@ -60,6 +62,25 @@ async fn roll_back_under_live_processes(world: &World, backup: &Backup) -> Resul
     resume(world, paused).await;
     world.heal();
     canary.check_rows_kept_or_reported().await
+}
+
+/// Only the manifest goes back. That may stop every process until `repair`, but may cost no write.
+async fn put_back_old_manifest(world: &World, backup: &Backup) -> Result<(), Violation> {
+    // Every process must have seen a later manifest, or start afresh: see `docs/lost-objects.md`.
+    super::heal(world);
+    let old = world.manifest().generation;
+    sleep(3 * world.plan().settings.snapshot_every + HALT_TIMEOUT).await;
+    if world.manifest().generation <= old {
+        return Ok(());
+    }
+    world.put_back_old_manifest(backup);
+    let faults = world.spawn(faults::inject_faults(world.clone(), Omit::DamagedObjects));
+    let paused = kill_or_pause_some(world);
+    resume(world, paused).await;
+    sleep(world.rng().millis(1_000..=20_000)).await;
+    drop(faults);
+    super::heal(world);
+    world.recover_from_old_manifest().await
 }
 
 /// Kills some nodes and pauses others. Returns the paused ones.

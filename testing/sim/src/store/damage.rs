@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tidemark_bucket::ObjectKey;
 
-use super::{Damage, Network};
+use super::{Damage, Network, Objects};
 use crate::machine::Process;
 
 impl Network {
@@ -33,6 +33,12 @@ impl Network {
         tracing::info!("FAULT: {key} is lost");
         self.lost.lock().insert(key, object);
         self.oracle.lock().lost(key);
+    }
+
+    /// Loses the manifest, and leaves that of `old` in its place.
+    pub fn replace_manifest(&self, old: &Objects) {
+        self.lose(ObjectKey::Manifest);
+        self.objects.lock().0.insert(ObjectKey::Manifest, old.0[&ObjectKey::Manifest].clone());
     }
 
     /// Undoes the loss of a slot of the tides, if `sender` may still be competing for that slot.

@@ -199,7 +199,7 @@ impl World {
         let is_seal = self.context.network.objects.lock().size_of(key) == Some(Seal::SIZE);
         let oracle = self.context.oracle.lock();
         match key {
-            ObjectKey::Manifest => true,
+            ObjectKey::Manifest | ObjectKey::NewestCopy => true,
             ObjectKey::File(_) => oracle.manifest().files().any(|file| file.key() == key),
             ObjectKey::Tide(..) => is_seal,
             ObjectKey::Segment(position) => is_seal && oracle.may_leave_seal(position),

@@ -2,7 +2,7 @@
 //!
 //! `oracle::losses` says what each kind of loss may cost.
 
-use tidemark_admin::repair::Remedy;
+use tidemark_admin::repair::{Finding, Remedy};
 use tidemark_bucket::ObjectKey;
 
 use super::{Node, World};
@@ -116,6 +116,17 @@ impl World {
         if findings.iter().flatten().any(|finding| finding.remedy == Remedy::Rebuild) {
             self.replicas.iter().for_each(Node::restart);
         }
+        Ok(())
+    }
+
+    /// Checks that `verify` notices an old manifest, and that `repair` overcomes it with no loss.
+    pub async fn recover_from_old_manifest(&self) -> Result<(), Violation> {
+        let problems = self.verify().await;
+        ensure!(problems.is_ok_and(|all| !all.is_empty()), Loss, "verify trusts an old manifest");
+        let findings = self.repair().await;
+        let is_free = |it: &Finding| !it.is_open() && !it.remedy.loses_anything();
+        let is_repaired = findings.as_ref().is_ok_and(|all| all.iter().all(is_free));
+        ensure!(is_repaired, Loss, "repair does not overcome an old manifest: {findings:?}");
         Ok(())
     }
 

@@ -100,6 +100,13 @@ impl World {
         self.context.oracle.lock().suspend();
     }
 
+    /// Puts the manifest of `backup` over the present one, and changes nothing else. The oracle
+    /// takes that for the loss of the manifest, which may cost no write.
+    pub fn put_back_old_manifest(&self, backup: &Backup) {
+        tracing::info!("FAULT: an old manifest is put back");
+        self.context.network.replace_manifest(&backup.objects);
+    }
+
     fn roll_back(&self, backup: &Backup) {
         tracing::info!("FAULT: the bucket is rolled back");
         *self.context.network.objects.lock() = backup.objects.clone();

@@ -3,7 +3,7 @@
 use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::Settings;
 use tidemark_replica::{Error, Pull};
-use tidemark_sim::{Cut, Node, Plan, Promise, Request, Violation, Workload, World};
+use tidemark_sim::{Cut, Failure, Node, Plan, Promise, Request, RequestKind, Violation, Workload, World};
 use tokio::time::sleep;
 
 use crate::{
@@ -105,6 +105,40 @@ fn compactor_resumes_after_a_rollback(hinder: fn(&Node)) {
         assert!(shows(world, london, "after").await && !shows(world, london, "undone").await);
         Ok(())
     });
+}
+
+#[test]
+fn processes_that_start_on_an_old_manifest_stop_and_destroy_nothing() {
+    restart_on_an_old_manifest(|_| ());
+    restart_on_an_old_manifest(|world| world.lose(ObjectKey::NewestCopy));
+    restart_on_an_old_manifest(|world| world.fail_requests(RequestKind::List, Failure::Hang));
+}
+
+fn restart_on_an_old_manifest(hinder: fn(&World)) {
+    // The tides that follow the old manifest may or may not have been swept.
+    for age in [secs(3), secs(40)] {
+        run_scenario(short_timers(), async |world| {
+            let [us_east, london, _] = regions(world);
+            all_ready(world).await?;
+            let backup = world.back_up();
+            world.client().write(us_east, set("later", "booked")).await.unwrap();
+            sleep(age).await;
+            world.nodes().for_each(Node::kill);
+            sleep(secs(1)).await;
+            world.put_back_old_manifest(&backup);
+            hinder(world);
+            world.nodes().for_each(Node::start);
+            sleep(secs(20)).await;
+            assert!(!world.replicas.iter().any(Node::is_ready) && world.alarms() > 0);
+
+            world.heal();
+            world.recover_from_old_manifest().await?;
+            all_ready(world).await?;
+            assert!(shows(world, london, "later").await);
+            world.quiesce().await?;
+            world.is_intact().await
+        });
+    }
 }
 
 #[test]
