@@ -145,7 +145,7 @@ impl History {
         let head = &self.walk.head;
         let mut suspects: Vec<_> = (self.tides.iter().chain(&self.copies))
             .filter_map(|(&key, content)| match content {
-                Content::Tide(header) if header.diverges_from(head) => Some((key, header.id())),
+                Content::Tide(header) if header.diverges_from(head) => Some((key, header)),
                 _ => None,
             })
             .collect();
@@ -154,8 +154,9 @@ impl History {
             let listed = bucket.list(Prefix::Tides, usize::MAX).await?;
             let seals = listed.iter().filter(|it| may_be_seal(it.size)).map(|it| it.key);
             let seals: BTreeSet<_> = seals.chain(self.old_seals().map(|(key, _)| key)).collect();
-            suspects.retain(|(_, id)| {
-                seals.range(ObjectKey::Tide(id.term, 0)..=id.key()).next().is_none()
+            suspects.retain(|(_, header)| {
+                let up_to_tide = ObjectKey::Tide(header.term, 0)..=header.id().key();
+                header.shows_fork_from(head) || seals.range(up_to_tide).next().is_none()
             });
         }
 

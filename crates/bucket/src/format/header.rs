@@ -187,6 +187,13 @@ impl TideHeader {
         self.conflicts_with(other.id()) || other.conflicts_with(self.id())
     }
 
+    /// Whether this tide's gatherer knew a tide to be stored in whose place `chain` has another.
+    /// That never happens on a store that keeps its objects.
+    pub fn shows_fork_from(&self, chain: &Self) -> bool {
+        let tide = self.acknowledged;
+        self.term_of(tide).is_some_and(|term| chain.conflicts_with(TideId { term, tide }))
+    }
+
     /// The live log that was admitted for the join request `nonce`.
     pub fn log_of(&self, nonce: Nonce) -> Option<LogId> {
         self.owners.iter().find(|(_, owner)| owner.nonce == nonce).map(|(&log, _)| log)

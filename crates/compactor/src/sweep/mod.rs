@@ -11,7 +11,9 @@
 //! listing is processed page by page, so the sweeper's memory does not grow with the bucket.
 //!
 //! `rules` says what may be deleted, and `retention` whether it has been kept for long enough.
+//! `forks` holds back the tides that are left of another history.
 
+mod forks;
 mod retention;
 mod rules;
 
@@ -29,6 +31,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tracing::Instrument;
 
+use self::forks::ForkedTides;
 use self::retention::RetentionTracker;
 use self::rules::{SweepRules, Verdict};
 use crate::status::StatusTracker;
@@ -85,6 +88,7 @@ impl Sweeper {
             tracker: receiver,
             manifest_wait: Arc::default(),
             delete_turn: Arc::default(),
+            forked_tides: ForkedTides::default(),
             live_files,
             status: status.clone(),
         };
@@ -131,6 +135,7 @@ struct SweepTask {
     manifest_wait: Arc<tokio::sync::Mutex<()>>,
     /// Held by the delete that is waiting for its turn on a throttled store.
     delete_turn: Arc<tokio::sync::Mutex<()>>,
+    forked_tides: ForkedTides,
     live_files: LiveFiles,
     status: StatusTracker,
 }
@@ -283,6 +288,8 @@ impl SweepTask {
     }
 
     async fn delete(&self, keys: Vec<ObjectKey>) -> Result<()> {
+        let keys = self.forked_tides.exclude(&self.bucket, &self.manifest().header, keys).await;
+        let keys = keys.inspect_err(|error| report_failure("tide", error))?;
         let mut rest = &keys[..];
         while !rest.is_empty() {
             let batch;

@@ -1,6 +1,6 @@
 //! The sweeper must not destroy what is left of another history.
 
-use tidemark_bucket::format::Manifest;
+use tidemark_bucket::format::{Manifest, SendTiming, Tide, TideHeader};
 use tidemark_bucket::{Error, ObjectKey, Prefix};
 use tidemark_compactor::{Compactor, Config};
 use tokio::time::{Instant, sleep, timeout};
@@ -45,4 +45,22 @@ async fn a_running_compactor_stops_at_a_copy_that_is_newer_than_the_manifest() {
     rig.bucket.put(copy, newer.encode()).await.unwrap();
     assert!(matches!(timeout(secs(3), compactor.failed()).await, Ok(Error::Diverged(_))));
     assert!(exists(&rig, copy).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tide_behind_a_seal_stays_only_if_it_says_that_the_sealed_slot_was_stored() {
+    let rig = database(NO_RETIREMENT).await;
+    let first = manifest(&rig).await.header.clone();
+    let (_compactor, _) = start(&rig, "a").await;
+    sleep(secs(1)).await;
+    // The compactor has sealed the first term at slot 2.
+    let behind = |tide, acknowledged| TideHeader { tide, acknowledged, ..TideHeader::clone(&first) };
+    let (in_flight, forked) = (behind(3, 1), behind(4, 2));
+    for header in [&in_flight, &forked] {
+        let bytes = Tide::encode(header, SendTiming::default(), [].into_iter());
+        rig.bucket.put(header.id().key(), bytes).await.unwrap();
+    }
+    sleep(secs(60)).await;
+    assert!(!exists(&rig, in_flight.id().key()).await);
+    assert!(exists(&rig, forked.id().key()).await);
 }
