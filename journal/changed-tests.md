@@ -626,3 +626,13 @@ A second reader found the old rule wrong and the new one sound, and that of tort
 
 A second reader found these three changes sound. Two other checks are still weaker than they were. In `a_timer_that_jumps…`, every replica may refuse writes for a moment, and
 not only the one whose clock jumped. And once a run has forfeited a write, the oracle accepts any operation that a later write leaves out.
+
+## Snapshot files have twins
+
+| Test | Change | Reason |
+|---|---|---|
+| The tests of a bad snapshot file: two in the simulator's `damage.rs` and one in its `expiry.rs`, six in `crates/admin`, and the audit's `check_damage` | They harm the twin too. What they demand is the same. | One bad file no longer gives an error. New tests demand that. |
+| `assert_counted` in `crates/compactor`, and the simulator's check that the bucket is clean | The bucket holds the twin of each named file, and `copies/DB/newest`. | The format has changed. |
+| The simulator's `loss` runs | No operator puts a lost file back. A file is harmed only while its twin is intact. | Stricter for one loss. Two losses are in the scenarios. |
+| `fill_the_snapshot` in the lab's `corruption.rs` | It waits for 600,000 bytes under `snapshots/`, and not 300,000. | The same rows take twice the bytes. |
+| The policies on SeaweedFS | A replica may write a snapshot file. The test tries `scratch/` in its place. | It restores files. |

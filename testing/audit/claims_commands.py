@@ -88,7 +88,8 @@ def check_damage(cluster, bucket, verdict):
     listing = call(cluster.store.port, "GET", "/audit?list-type=2&prefix=restored/snapshots/").body
     key = listing.split("<Key>")[1].split("</Key>")[0]
     size = int(listing.split("<Size>")[1].split("</Size>")[0])
-    call(cluster.store.port, "PUT", f"/audit/{key}", b"x" * size)
+    for damaged in (key, key + "-twin"):
+        call(cluster.store.port, "PUT", f"/audit/{damaged}", b"x" * size)
     done = cluster.run("verify", "--bucket", bucket)
     named = key.removeprefix("restored/") in done.stdout + done.stderr
     verdict.expect("damage is named, and never served", done.returncode and named, done)

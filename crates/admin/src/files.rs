@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use futures::StreamExt;
 use tidemark_bucket::format::{File, Manifest};
-use tidemark_bucket::{Bucket, Error as BucketError, FileName};
+use tidemark_bucket::{Bucket, Error as BucketError, FileBytes, FileName};
 
 use crate::{Error, Progress, Result};
 
@@ -78,26 +78,19 @@ impl<T: Send + 'static> FileProgress<T> {
     }
 }
 
-/// A file's bytes, as far as there are any.
-pub(crate) struct Download {
-    pub bytes: Bytes,
-    /// Says how the bytes fail their checksums, if they do.
-    pub checked: Result<(), BucketError>,
-}
-
-/// Fetches `file`, unless it is known to be `missing`. Bytes that fail are fetched once more.
-pub(crate) async fn download(bucket: &Bucket, file: &File, missing: bool) -> Result<Download> {
+/// Fetches `file` or its twin, whichever is intact, unless they are known to be `missing`.
+pub(crate) async fn download(bucket: &Bucket, file: &File, missing: bool) -> Result<FileBytes> {
     if missing {
         let why = "it is missing, though the manifest names it";
         let checked = Err(BucketError::corrupt(file.key(), why));
-        return Ok(Download { bytes: Bytes::new(), checked });
+        return Ok(FileBytes { bytes: Bytes::new(), checked });
     }
-    let attempt = || async {
-        let bytes = bucket.get(file.key()).await?.ok_or(BucketError::Gone(file.key()))?;
-        Ok(Download { checked: file.check(&bytes), bytes })
-    };
-    match attempt().await {
-        Ok(Download { checked: Err(_), .. }) => attempt().await,
-        result => result,
+    let mut damaged = None;
+    for key in file.name.keys() {
+        match bucket.get_file(file, key).await? {
+            Some(intact @ FileBytes { checked: Ok(()), .. }) => return Ok(intact),
+            other => damaged = damaged.or(other),
+        }
     }
+    Ok(damaged.ok_or(BucketError::Gone(file.key()))?)
 }

@@ -45,6 +45,13 @@ pub struct FileName {
     pub id: Nonce,
 }
 
+impl FileName {
+    /// The keys of the file and of its twin.
+    pub fn keys(self) -> [ObjectKey; 2] {
+        [ObjectKey::File(self), ObjectKey::FileTwin(self)]
+    }
+}
+
 /// Names an object within its database.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum ObjectKey {
@@ -80,6 +87,8 @@ pub enum ObjectKey {
     FalseTakeovers(TideNo),
     /// A snapshot file.
     File(FileName),
+    /// The same bytes as the snapshot file of this name.
+    FileTwin(FileName),
     /// Not part of the database: an object that tests the store, or a page of a disk cache.
     Scratch(u64),
 }
@@ -111,7 +120,12 @@ impl ObjectKey {
                 _ => return None,
             },
             ["snapshots", _, epoch, id] => {
-                Self::File(FileName { epoch: epoch.parse().ok()?, id: Nonce::parse(id)? })
+                let name =
+                    |id| Some(FileName { epoch: epoch.parse().ok()?, id: Nonce::parse(id)? });
+                match id.strip_suffix("-twin") {
+                    Some(id) => Self::FileTwin(name(id)?),
+                    None => Self::File(name(id)?),
+                }
             }
             ["scratch", number] => Self::Scratch(number.parse().ok()?),
             _ => return None,
@@ -168,6 +182,7 @@ impl fmt::Display for ObjectKey {
             Self::File(FileName { epoch, id }) => {
                 write!(f, "snapshots/{:02x}/{epoch}/{id}", id.0 >> 56)
             }
+            Self::FileTwin(name) => write!(f, "{}-twin", Self::File(name)),
             Self::Scratch(number) => write!(f, "scratch/{number}"),
         }
     }
@@ -186,7 +201,7 @@ pub enum Prefix {
     Tides,
     /// Second copies of the manifest and of recent tides and seals, and the gatherers' signals.
     Copies,
-    /// Snapshot files.
+    /// Snapshot files and their twins.
     Snapshots,
     /// See [`ObjectKey::Scratch`].
     Scratch,

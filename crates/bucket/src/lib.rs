@@ -6,7 +6,7 @@
 //! logs/<db>/<log>/<seq>             a replica's segments, ending in a seal
 //! tides/<db>/<shard>/<term>/<n>     a gatherer's tides, ending in a seal
 //! copies/<db>/…                     second copies of the manifest and of recent tides
-//! snapshots/<db>/…/<epoch>/<id>     the snapshot's sorted files
+//! snapshots/<db>/…/<epoch>/<id>     the snapshot's sorted files, each with a twin
 //! ```
 //!
 //! From the bottom up:
@@ -37,7 +37,7 @@ pub mod timing;
 
 pub use alarm::Alarm;
 pub use backoff::Backoff;
-pub use client::{Bucket, Listed, Listing, Revision, Versioned};
+pub use client::{Bucket, FileBytes, Listed, Listing, Revision, Versioned};
 pub use client::{
     InvalidClock, StoreClock, check_clock, note_upload_progress, while_clock_is_valid,
 };

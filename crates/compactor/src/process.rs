@@ -38,6 +38,7 @@ pub struct Compactor {
     stop: watch::Sender<bool>,
     folding: Task<()>,
     _reading_tides: Task<()>,
+    _restoring_files: Task<()>,
 }
 
 impl Compactor {
@@ -66,6 +67,8 @@ impl Compactor {
         let gathering = Gatherer::start(gather_bucket.clone(), tide_reader.progress(), config);
         let reading_tides = env.spawn(read_tides(tide_reader, tide_buffer.clone(), status.clone()));
 
+        let restoring_files =
+            env.spawn_background(background_bucket.clone().restore_reported_files());
         let (stop, stopping) = watch::channel(false);
         let standby = FoldTask {
             bucket: gather_bucket.clone(),
@@ -83,6 +86,7 @@ impl Compactor {
             stop,
             folding,
             _reading_tides: reading_tides,
+            _restoring_files: restoring_files,
         })
     }
 

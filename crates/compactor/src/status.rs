@@ -145,7 +145,7 @@ impl StatusTracker {
             Some(ObjectKey::Join(_) | ObjectKey::Mailbox(_) | ObjectKey::Handover(_)) => {
                 (&mut swept.joins, "join")
             }
-            Some(ObjectKey::File(_)) => (&mut swept.files, "file"),
+            Some(ObjectKey::File(_) | ObjectKey::FileTwin(_)) => (&mut swept.files, "file"),
             Some(
                 ObjectKey::TideCopy(..)
                 | ObjectKey::SealCopy(..)
@@ -153,7 +153,9 @@ impl StatusTracker {
                 | ObjectKey::Heartbeat(..)
                 | ObjectKey::FalseTakeovers(_),
             ) => (&mut swept.copies, "copy"),
-            Some(ObjectKey::Manifest | ObjectKey::NewestCopy | ObjectKey::Scratch(_)) | None => return,
+            Some(ObjectKey::Manifest | ObjectKey::NewestCopy | ObjectKey::Scratch(_)) | None => {
+                return;
+            }
         };
         *total += keys.len() as u64;
         counter!("tidemark_swept_objects_total", "kind" => kind).increment(keys.len() as u64);

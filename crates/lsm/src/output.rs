@@ -157,7 +157,7 @@ impl Output {
         };
         if stored.is_err() {
             // If this delete fails, the sweeper finds the files by listing, once they are not live.
-            let keys: Vec<_> = self.pending.names().iter().copied().map(ObjectKey::File).collect();
+            let keys: Vec<_> = self.pending.names().iter().flat_map(|name| name.keys()).collect();
             self.context.bucket.delete(&keys).await.ok();
         }
         Ok(JobOutput {
@@ -202,7 +202,7 @@ impl Output {
         let encoded = self.open.take().and_then(|(name, writer)| File::encode(name, writer));
         let Some((file, bytes)) = encoded else { return Ok(()) };
         self.pending.add(file.name);
-        self.context.bucket.put(file.key(), bytes).await?;
+        self.context.bucket.put_file(&file, bytes).await?;
         self.written += file.size();
         self.files.push(file);
         Ok(())

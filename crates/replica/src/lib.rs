@@ -86,7 +86,7 @@ pub struct Replica {
 struct Tasks {
     gathering: Gatherer,
     pushing: Mutex<Option<Task<()>>>,
-    _background: [Task<()>; 5],
+    _background: [Task<()>; 6],
 }
 
 impl Replica {
@@ -156,6 +156,7 @@ impl Replica {
                 env.spawn(snapshots.run()),
                 env.spawn(admission::cpu::run_rounds(shared.clone())),
                 env.spawn(read::run_tombstone_scans(shared.clone())),
+                env.spawn(bucket.clone().restore_reported_files()),
                 ticking,
             ],
         };

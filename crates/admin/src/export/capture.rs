@@ -5,14 +5,14 @@ use std::sync::Arc;
 
 use tidemark_bucket::format::{File, Manifest};
 use tidemark_bucket::sst::{KeyRange, SstOptions, SstWriter, Value};
-use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey, Prefix};
+use tidemark_bucket::{Bucket, Error as BucketError, FileBytes, Nonce, ObjectKey, Prefix};
 use tidemark_crdt::{KeyWindow, Span, TideNo, VersionVector};
 
 use super::Options;
 use super::captured_sst::{CapturedLayer, CapturedSst};
 use super::fold::TideFolder;
 use super::ungathered::{Listing, Ungathered};
-use crate::files::{Download, FileProgress, download};
+use crate::files::{FileProgress, download};
 use crate::salvage::{lost_within, salvage};
 use crate::scratch::Scratch;
 use crate::walk::Walk;
@@ -142,7 +142,7 @@ async fn fetch(
     if options.direct && !options.skip_corrupt && !missing {
         return CapturedSst::in_bucket(&file, bucket).await.map(Fetched::from);
     }
-    let Download { bytes, checked } = download(&bucket, &file, missing).await?;
+    let FileBytes { bytes, checked } = download(&bucket, &file, missing).await?;
     crate::run_blocking(move || match checked {
         Ok(()) => CapturedSst::copy(&file, &bytes, scratch).map(Fetched::from),
         Err(_) if options.skip_corrupt => copy_good_blocks(&file, &bytes, scratch),

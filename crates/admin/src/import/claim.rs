@@ -113,7 +113,7 @@ impl<'a> Claim<'a> {
     async fn delete_files(&self, of_epoch: impl Fn(u64) -> bool) -> Result<()> {
         let listed = self.bucket.list(Prefix::Snapshots, usize::MAX).await?;
         let keys: Vec<_> = (listed.iter().map(|object| object.key))
-            .filter(|key| matches!(key, ObjectKey::File(name) if of_epoch(name.epoch)))
+            .filter(|key| matches!(key, ObjectKey::File(name) | ObjectKey::FileTwin(name) if of_epoch(name.epoch)))
             .collect();
         Ok(self.bucket.delete(&keys).await?)
     }

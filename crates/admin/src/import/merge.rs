@@ -111,7 +111,7 @@ impl Job {
         let upload = async move {
             let mut files = Vec::new();
             while let Some((file, bytes)) = receiver.recv().await {
-                self.bucket.put(file.key(), bytes).await?;
+                self.bucket.put_file(&file, bytes).await?;
                 files.push(file);
             }
             Ok(files)

@@ -56,6 +56,8 @@ pub enum Remedy {
     },
     /// Put the tide's copy back.
     RestoreTide,
+    /// Store a snapshot file again from its twin, or the twin from the file.
+    RestoreFile,
     /// Give up some tides, and begin a new term in their place.
     Truncate {
         /// The last tide that is kept.
@@ -199,6 +201,9 @@ impl Finding {
                 "  Lost: nothing.\n{action}put back the manifest's copy, of generation {generation}."
             ),
             Remedy::RestoreTide => write!(f, "  Lost: nothing.\n{action}put its copy back."),
+            Remedy::RestoreFile => {
+                write!(f, "  Lost: nothing.\n{action}store it again from its intact twin.")
+            }
             Remedy::Truncate { after, last, proposals, rows } => write!(
                 f,
                 "  Lost: tides {} to {last}. Their writes are gathered again where the segments \
@@ -251,7 +256,7 @@ impl Finding {
                 lost.iter().try_for_each(|range| writeln!(f, "  Lost: {range}."))?;
                 write!(
                     f,
-                    "  A snapshot file cannot be repaired in place. Put a good copy back, if the \
+                    "  Its twin is no better, so it cannot be repaired in place. Put a good copy back, if the \
                      bucket keeps one. Otherwise take the rows from a replica that holds them all, \
                      as the runbook describes. Failing that, restore a backup, or {EXPORT_ADVICE}."
                 )

@@ -103,8 +103,8 @@ async fn newest_copy(bucket: &Bucket) -> Result<Option<Arc<Manifest>>> {
 }
 
 async fn has_all_files(bucket: &Bucket, manifest: &Manifest) -> Result<bool> {
-    let keys: Vec<_> = manifest.files().map(|file| file.key()).collect();
+    let keys: Vec<_> = manifest.files().flat_map(|file| file.name.keys()).collect();
     let sizes = futures::stream::iter(keys).map(|key| bucket.head(key));
-    let sizes: Vec<_> = sizes.buffer_unordered(MAX_CONCURRENT_READS).try_collect().await?;
-    Ok(sizes.iter().all(Option::is_some))
+    let sizes: Vec<_> = sizes.buffered(MAX_CONCURRENT_READS).try_collect().await?;
+    Ok(sizes.chunks(2).all(|twins| twins.iter().any(Option::is_some)))
 }

@@ -11,7 +11,8 @@
 //! | A corrupt slot that may have held a seal | `retire` its log at the slot before | The writes from there on |
 //! | A segment that has seen lost tides | `segment`: lower its `seen` | Some causal order |
 //! | Other objects of a lost history | Delete them | Writes of logs that never joined this one |
-//! | A snapshot file | None in place; export what is left | The rows in its bad blocks |
+//! | A snapshot file, or its twin | Store the other one's bytes there | Nothing |
+//! | A snapshot file and its twin | None in place; export what is left | The rows in its bad blocks |
 //!
 //! A repair keeps the rule that a read is a function of its version vector, so it is safe while
 //! replicas run. That is why it never drops a block from a snapshot file: replicas that have
@@ -100,11 +101,18 @@ pub async fn repair(
         }
     }
     for (problem, lost) in Snapshot::check(bucket, &*progress).await?.damage {
-        let remedy = match problem.key {
-            ObjectKey::File(_) => Remedy::Salvage(lost),
+        let applied = accept_loss && lost.is_none();
+        let remedy = match (problem.key, lost) {
+            (_, None) => Remedy::RestoreFile,
+            // The finding about the file stands for both.
+            (ObjectKey::FileTwin(_), Some(_)) => continue,
+            (ObjectKey::File(_), Some(lost)) => Remedy::Salvage(lost),
             _ => Remedy::Unrepairable("it was written that way"),
         };
-        findings.push(Finding { problem, remedy, applied: false });
+        if applied {
+            bucket.restore_file(problem.key).await?;
+        }
+        findings.push(Finding { problem, remedy, applied });
     }
     let database = bucket.database().await?;
     findings.iter_mut().for_each(|finding| finding.problem.database = Some(database));

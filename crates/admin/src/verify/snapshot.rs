@@ -1,16 +1,17 @@
 //! Checking the manifest and the files that it names.
 
-use tidemark_bucket::Bucket;
+use bytes::Bytes;
 use tidemark_bucket::format::File;
 use tidemark_bucket::sst::{InMemorySst, KeyRange};
+use tidemark_bucket::{Bucket, Error as BucketError, FileBytes};
 
 use super::{Damage, Problem, rules};
-use crate::files::{Download, FileProgress, download};
+use crate::files::FileProgress;
 use crate::salvage::{lost_within, salvage};
 use crate::{LostRange, Progress, Result};
 
-/// Each check holds a whole file in memory.
-const MAX_CONCURRENT_FILES: usize = 12;
+/// Each check holds a whole file and its twin in memory.
+const MAX_CONCURRENT_FILES: usize = 8;
 
 /// The files of one manifest, checked.
 #[derive(Default)]
@@ -19,14 +20,21 @@ pub(crate) struct Snapshot {
     pub rows: u64,
     pub receipts: u64,
     pub bytes: u64,
-    /// Each problem, and the keys that it costs.
-    pub damage: Vec<(Problem, Vec<LostRange>)>,
+    /// Each problem, and the keys that it costs if neither the file nor its twin is intact.
+    pub damage: Vec<(Problem, Option<Vec<LostRange>>)>,
+}
+
+/// What is wrong with a file and its twin, if anything.
+struct FileDamage {
+    problems: Vec<Problem>,
+    /// The keys of the bad blocks, if neither of the two is intact.
+    lost: Option<Vec<KeyRange>>,
 }
 
 impl Snapshot {
     pub async fn check(bucket: &Bucket, progress: &dyn Progress) -> Result<Self> {
         let mut files = FileProgress::new("snapshot", MAX_CONCURRENT_FILES);
-        let check = |file, missing| check_file(bucket.clone(), file, missing);
+        let check = |file, _| check_file(bucket.clone(), file);
         let manifest = loop {
             let manifest = bucket.manifest().await?.value;
             if files.round(bucket, &manifest, progress, check).await? {
@@ -40,36 +48,46 @@ impl Snapshot {
                 snapshot.rows += u64::from(file.meta.data_rows());
                 snapshot.receipts += u64::from(file.meta.receipts);
                 snapshot.bytes += file.size();
-                if let Some((problem, lost)) = &files.done[&file.name] {
-                    snapshot.damage.push((problem.clone(), lost_within(lost, &run.keys)));
-                }
+                let FileDamage { problems, lost } = &files.done[&file.name];
+                let lost = lost.as_ref().map(|lost| lost_within(lost, &run.keys));
+                snapshot.damage.extend(problems.iter().map(|it| (it.clone(), lost.clone())));
             }
         }
         Ok(snapshot)
     }
 }
 
-/// What is wrong with `file`, if anything, and the keys of its bad blocks.
-async fn check_file(
-    bucket: Bucket,
-    file: File,
-    missing: bool,
-) -> Result<Option<(Problem, Vec<KeyRange>)>> {
-    let Download { bytes, checked } = download(&bucket, &file, missing).await?;
-    bucket
-        .env()
-        .spawn_background(async move {
-            let table = checked.and_then(|()| InMemorySst::new(file.sst(), bytes.clone()));
-            match table.and_then(|table| rules::check_sst(&table)) {
-                Ok(()) => Ok(None),
-                Err(error) => {
-                    let problem = match missing {
-                        true => Problem::new(file.key(), Damage::Missing),
-                        false => Problem::of(error)?,
-                    };
-                    Ok(Some((problem, salvage(&file, &bytes, |_, _, _| {}))))
-                }
+/// What is wrong with `file` and with its twin.
+async fn check_file(bucket: Bucket, file: File) -> Result<FileDamage> {
+    let (mut problems, mut best) = (Vec::new(), None::<FileBytes>);
+    for key in file.name.keys() {
+        let Some(found) = bucket.get_file(&file, key).await? else {
+            if !bucket.manifest().await?.value.names(key) {
+                return Err(BucketError::Gone(key).into());
             }
-        })
-        .await
+            problems.push(Problem::new(key, Damage::Missing));
+            continue;
+        };
+        if let Err(error) = &found.checked {
+            problems.push(Problem { key, ..Problem::of(error.clone())? });
+        }
+        if best.as_ref().is_none_or(|best| best.checked.is_err() && found.checked.is_ok()) {
+            best = Some(found);
+        }
+    }
+    let check_rows = async move {
+        let FileBytes { bytes, checked } = best.unwrap_or(FileBytes {
+            bytes: Bytes::new(),
+            checked: Err(BucketError::lost(file.key())),
+        });
+        let table = checked.and_then(|()| InMemorySst::new(file.sst(), bytes.clone()));
+        let Err(error) = table.and_then(|table| rules::check_sst(&table)) else {
+            return Ok(FileDamage { problems, lost: None });
+        };
+        if problems.is_empty() {
+            problems.push(Problem::of(error)?);
+        }
+        Ok(FileDamage { problems, lost: Some(salvage(&file, &bytes, |_, _, _| {})) })
+    };
+    bucket.env().spawn_background(check_rows).await
 }

@@ -74,7 +74,7 @@ async fn a_failed_export_leaves_the_earlier_backup_and_nothing_else() {
     back_up(&db, &path).await.unwrap();
     let earlier = fs::read(&path).unwrap();
 
-    db.flip(db.files().await[0].key(), |_| 20).await;
+    db.flip_with_twin(db.files().await[0].key(), |_| 20).await;
     back_up(&db, &path).await.unwrap_err();
     assert!(fs::read(&path).unwrap() == earlier);
     assert_eq!(fs::read_dir(&folder).unwrap().count(), 1);
@@ -115,7 +115,7 @@ async fn an_incomplete_export_never_takes_the_name_of_the_backup() {
     // The export stops at a damaged tide, and leaves out a damaged block of a file.
     for damaged in [db.header.id().key(), db.files().await[0].key()] {
         let intact = db.bytes(damaged).await;
-        db.flip(damaged, |_| 20).await;
+        db.flip_with_twin(damaged, |_| 20).await;
         let rows = back_up(&db).await.rows;
         assert!(fs::read(&path).unwrap() == earlier);
         let (text, restored) = (fs::read_to_string(&rest).unwrap(), TestDb::new().await);

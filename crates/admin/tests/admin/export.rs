@@ -71,8 +71,8 @@ async fn a_bad_block_is_an_error_or_else_costs_only_the_rows_that_are_named() {
     let db = TestDb::in_use().await;
     let file = db.files().await[0].key();
     // The first block holds k0001, which a later tide increments.
-    db.flip(file, |_| 20).await;
-    db.flip(file, |size| size / 3).await;
+    db.flip_with_twin(file, |_| 20).await;
+    db.flip_with_twin(file, |size| size / 3).await;
     let failure = db.export().await.unwrap_err();
     assert!(matches!(failure, Error::Bucket(BucketError::Corrupt { key, .. }) if key == file));
 
@@ -99,6 +99,6 @@ async fn a_missing_file_or_a_bad_tide_is_never_skipped_silently() {
     assert!(text == before && done.stopped_at == [tide]);
 
     db.compact().await;
-    db.bucket.delete(&[db.files().await[0].key()]).await.unwrap();
+    db.bucket.delete(&db.files().await[0].name.keys()).await.unwrap();
     assert!(db.export().await.unwrap_err().to_string().contains("missing"));
 }

@@ -122,8 +122,8 @@ async fn damage_to_a_file_of_a_large_row_costs_that_row_whole_or_not_at_all() {
         db.import(&lines.join("\n"), &low_memory()).await.unwrap();
         let files = db.files().await;
         let file = files.iter().filter(|file| file.meta.parts_size > 0).nth(number).unwrap();
-        db.flip(file.key(), |size| if in_part { size - 1 } else { 0 }).await;
-        assert_eq!(db.named().await, [file.key()]);
+        db.flip_with_twin(file.key(), |size| if in_part { size - 1 } else { 0 }).await;
+        assert_eq!(db.named().await, file.name.keys());
 
         let (text, done) = export_with(&db.bucket, &skipping, Arc::new(())).await.unwrap();
         let kept = lines.iter().filter(|line| !is_lost || **line != lines[1]);

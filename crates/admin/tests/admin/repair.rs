@@ -212,7 +212,23 @@ async fn damage_after_a_bad_tide_is_repaired_in_the_same_run() {
 async fn a_bad_snapshot_file_is_left_alone_and_its_lost_keys_are_named() {
     let db = TestDb::in_use().await;
     let file = db.files().await[0].key();
-    db.flip(file, |_| 20).await;
+    db.flip_with_twin(file, |_| 20).await;
     let done = repair_one(&db, file).await;
     assert!(done.is_open() && done.to_string().contains(r#"rows from "t/k0000" to"#), "{done}");
+}
+
+#[tokio::test]
+async fn a_bad_snapshot_file_or_twin_costs_nothing_and_is_stored_again_from_the_other() {
+    let db = TestDb::in_use().await;
+    for key in db.files().await[0].name.keys() {
+        for is_lost in [true, false] {
+            match is_lost {
+                true => db.lose(&[key]).await,
+                false => db.flip(key, |_| 20).await,
+            }
+            assert!(db.export().await.unwrap() == db.expected());
+            assert_eq!(db.named().await, [key]);
+            assert_eq!(db.repaired().await, [Remedy::RestoreFile]);
+        }
+    }
 }

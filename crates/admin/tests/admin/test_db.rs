@@ -167,7 +167,7 @@ impl TestDb {
         let mut writer = SstWriter::new(ObjectKey::File(name), options);
         self.rows.iter().for_each(|(key, row)| writer.push(key.as_bytes(), row));
         let (file, bytes) = File::encode(name, writer).unwrap();
-        self.bucket.put(file.key(), bytes).await.unwrap();
+        self.bucket.put_file(&file, bytes).await.unwrap();
         let (header, span) =
             (Arc::new(self.header.clone()), Span { after: 0, upto: self.header.tide });
         let runs = vec![Run { span, tidemark: 1, keys: KeyRange::ALL, files: vec![file] }];
@@ -176,7 +176,7 @@ impl TestDb {
             .await;
         for folder in [Prefix::Snapshots, Prefix::Tides, Prefix::Logs] {
             for object in self.bucket.list(folder, usize::MAX).await.unwrap() {
-                if object.size > Seal::SIZE && object.key != ObjectKey::File(name) {
+                if object.size > Seal::SIZE && !name.keys().contains(&object.key) {
                     self.bucket.delete(&[object.key]).await.unwrap();
                 }
             }
@@ -205,6 +205,14 @@ impl TestDb {
         let at = choose(bytes.len());
         bytes[at] ^= 4;
         self.bucket.put(key, bytes.into()).await.unwrap();
+    }
+
+    /// As [`Self::flip`], and in the twin too if `key` is a snapshot file.
+    pub async fn flip_with_twin(&self, key: ObjectKey, choose: impl Fn(usize) -> usize) {
+        self.flip(key, &choose).await;
+        if let ObjectKey::File(name) = key {
+            self.flip(ObjectKey::FileTwin(name), choose).await;
+        }
     }
 
     /// Stores the second copy of a tide.

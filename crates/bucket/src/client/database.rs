@@ -14,6 +14,7 @@ use tokio::sync::SetOnce;
 use tokio::time::Instant;
 
 use super::class::RequestClass;
+use super::twins::SuspectFiles;
 use crate::format::Manifest;
 use crate::{Bucket, Error, Nonce, ObjectKey, Prefix, Result, Versioned};
 
@@ -27,6 +28,7 @@ pub(super) struct Database {
     pub is_throttled: AtomicBool,
     /// Whether a listing has shown that no copy is newer than the manifest.
     pub has_listed_copies: AtomicBool,
+    pub suspect_files: SuspectFiles,
     halted: SetOnce<Error>,
 }
 

@@ -31,9 +31,12 @@ impl Bucket {
     /// Whether the manifest still names the file `key`, which was not found. The file is then lost,
     /// and was not swept. Sends no request if the known manifest does not name it.
     pub(crate) async fn is_in_snapshot(&self, key: ObjectKey) -> Result<bool> {
-        let names_it = |manifest: &Manifest| manifest.files().any(|file| file.key() == key);
-        let was_named = self.known_manifest().is_some_and(|(known, _)| names_it(&known));
-        Ok(was_named && names_it(&self.manifest().await?.value))
+        Ok(self.was_in_snapshot(key) && self.manifest().await?.value.names(key))
+    }
+
+    /// Whether the newest manifest that this process knows names the file `key`.
+    pub(crate) fn was_in_snapshot(&self, key: ObjectKey) -> bool {
+        self.known_manifest().is_some_and(|(known, _)| known.names(key))
     }
 
     async fn fetch_manifest(&self) -> Result<Versioned<Arc<Manifest>>> {

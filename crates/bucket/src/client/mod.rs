@@ -13,6 +13,7 @@
 //! - `connect` builds the store, with `credentials` and the connection `pool`.
 //! - `database` ties a client to one database. `manifest` and `list` have the larger operations.
 //! - `manifest_copy` stores the manifest's copies, and notices a manifest that is older than one.
+//! - `twins` stores each snapshot file twice, and restores one from the other.
 //! - `date` bounds the store's clock, and `clock` checks this machine's.
 
 mod class;
@@ -30,6 +31,7 @@ mod monitor;
 mod patience;
 mod pool;
 mod throttling;
+mod twins;
 mod upload;
 
 use std::ops::{Range, RangeInclusive};
@@ -50,6 +52,7 @@ pub use self::date::StoreClock;
 use self::hedge::Sender;
 pub use self::list::Listing;
 use self::patience::Patience;
+pub use self::twins::FileBytes;
 pub use self::upload::note_upload_progress;
 use crate::timing::SLOW_READ;
 use crate::{Env, Error, ObjectKey, Result};

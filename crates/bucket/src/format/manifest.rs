@@ -181,6 +181,11 @@ impl Manifest {
         Ok(manifest)
     }
 
+    /// Whether `key` is one of the snapshot's files, or the twin of one.
+    pub fn names(&self, key: ObjectKey) -> bool {
+        self.files().any(|file| file.name.keys().contains(&key))
+    }
+
     /// Whether `other` has the same epoch, tide and files. Extensions are not compared, since a
     /// program that does not know one leaves it out of a copy.
     pub fn is_same_snapshot(&self, other: &Self) -> bool {

@@ -226,28 +226,58 @@ impl Sst {
         blocks.map(decode).collect()
     }
 
-    /// Fetches `range` and decodes it. Raises the alarm if decoding fails twice (rule X1 in
-    /// `docs/protocol.md`), or if a file of the current snapshot is missing.
+    /// Fetches `range` and decodes it, from its twin if this is a file that is missing or damaged.
+    /// Raises the alarm if decoding fails twice (rule X1 in `docs/protocol.md`), or if a file of the
+    /// current snapshot is missing.
     pub async fn fetch<T>(
         &self,
         bucket: &Bucket,
         range: Range<u64>,
         decode: impl Fn(Bytes) -> Result<T>,
     ) -> Result<T> {
-        let attempt = || async {
-            match bucket.get_range(self.key, range.clone()).await {
-                Err(Error::Gone(key)) if Box::pin(bucket.is_in_snapshot(key)).await? => {
-                    Err(Error::lost(key))
-                }
-                fetched => decode(fetched?),
-            }
+        let (range, decode) = (&range, &decode);
+        let read = |key| {
+            twice_if_corrupt(
+                move || async move { decode(bucket.get_range(key, range.clone()).await?) },
+            )
         };
-        match twice_if_corrupt(attempt).await {
-            Err(Error::Corrupt { .. }) if self.is_covered_tide(bucket).await? => {
-                Err(Error::Gone(self.key))
+        let error = match read(self.key).await {
+            Err(error @ (Error::Gone(_) | Error::Corrupt { .. })) => error,
+            result => return result,
+        };
+        let is_damaged = matches!(error, Error::Corrupt { .. });
+        let result = match self.key {
+            // A missing file that is known to have been replaced costs no further request.
+            ObjectKey::File(name) if is_damaged || bucket.was_in_snapshot(self.key) => {
+                Box::pin(self.fall_back(bucket, error, read(ObjectKey::FileTwin(name)))).await
             }
-            result => result.inspect_err(Error::raise_alarm),
+            _ if is_damaged && self.is_covered_tide(bucket).await? => Err(Error::Gone(self.key)),
+            _ => Err(error),
+        };
+        result.inspect_err(Error::raise_alarm)
+    }
+
+    /// What the read of the `twin` gives, after this file has failed with `error`.
+    async fn fall_back<T>(
+        &self,
+        bucket: &Bucket,
+        error: Error,
+        twin: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        // The file was most likely swept, which the manifest shows within the same round trip.
+        let (twin, is_named) = futures::join!(twin, bucket.is_in_snapshot(self.key));
+        match twin {
+            Ok(found) => {
+                bucket.report_bad_file(self.key);
+                return Ok(found);
+            }
+            Err(Error::Gone(_) | Error::Corrupt { .. }) if matches!(error, Error::Gone(_)) => {}
+            Err(Error::Gone(_) | Error::Corrupt { .. }) => return Err(error),
+            Err(failure) => return Err(failure),
         }
+        // The twin may have been swept after that manifest was read, so a loss takes a later one.
+        let is_lost = is_named? && bucket.is_in_snapshot(self.key).await?;
+        Err(if is_lost { Error::lost(self.key) } else { error })
     }
 
     /// Whether this is a tide that the snapshot covers. It may have been swept, and then its slot

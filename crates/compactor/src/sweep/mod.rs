@@ -235,7 +235,20 @@ impl SweepTask {
 
     async fn sweep_superseded(self, folder: Prefix) {
         loop {
-            let complete = self.sweep_folder(folder, |page| self.expired_among(page)).await;
+            // These were stored before the listing began, so it must show each, with its size.
+            let mut unseen = match folder {
+                Prefix::Snapshots => objects_named_by(&self.manifest()),
+                _ => BTreeSet::new(),
+            };
+            let expired = |page: Vec<Listed>| {
+                page.iter().for_each(|object| _ = unseen.remove(&(object.key, object.size)));
+                self.expired_among(page)
+            };
+            let complete = self.sweep_folder(folder, expired).await;
+            let manifest = self.manifest();
+            for (key, _) in unseen.into_iter().filter(|&(key, _)| manifest.names(key)) {
+                self.bucket.report_bad_file(key);
+            }
             // A failure that has passed must not stay on record, or it would end the epoch.
             let settings = self.manifest().settings;
             let pause = listing_interval(settings);
@@ -335,6 +348,11 @@ impl SweepTask {
         }
         Ok(())
     }
+}
+
+/// The key and size of each file of `manifest`, and of its twin.
+fn objects_named_by(manifest: &Manifest) -> BTreeSet<(ObjectKey, u64)> {
+    manifest.files().flat_map(|file| file.name.keys().map(|key| (key, file.size()))).collect()
 }
 
 fn report_failure(request: &'static str, error: &Error) {

@@ -121,7 +121,7 @@ impl RetentionTracker {
                 self.covered.get(first_covered).is_some_and(|&(_, deadline)| deadline <= now)
             }
             // A file without a deadline has been kept for long enough, or was never published.
-            ObjectKey::File(name) => {
+            ObjectKey::File(name) | ObjectKey::FileTwin(name) => {
                 self.replaced.get(&name).is_none_or(|&(deadline, _)| deadline <= now)
             }
             _ => true,

@@ -68,10 +68,12 @@ impl<'a> SweepRules<'a> {
             }
             ObjectKey::Heartbeat(..) | ObjectKey::FalseTakeovers(_) => Verdict::Garbage,
             // A later epoch may be about to publish its file.
-            ObjectKey::File(name) if name.epoch > *epoch || self.files.contains(&name) => {
+            ObjectKey::File(name) | ObjectKey::FileTwin(name)
+                if name.epoch > *epoch || self.files.contains(&name) =>
+            {
                 Verdict::Needed
             }
-            ObjectKey::File(_) => Verdict::Superseded,
+            ObjectKey::File(_) | ObjectKey::FileTwin(_) => Verdict::Superseded,
             ObjectKey::Join(nonce) if self.admitted.contains(&nonce) => Verdict::Garbage,
             ObjectKey::Join(_) | ObjectKey::Mailbox(_) | ObjectKey::Handover(_) => Verdict::Request,
             ObjectKey::Manifest | ObjectKey::NewestCopy | ObjectKey::Scratch(_) => Verdict::Needed,
@@ -150,9 +152,11 @@ mod tests {
 
     #[test]
     fn a_file_goes_once_nobody_can_publish_it() {
-        let file = |epoch, id| verdict(ObjectKey::File(name(epoch, id)), DATA);
-        assert_eq!([file(4, NAMED), file(5, HELD), file(6, 9)], [Needed; 3]);
-        assert_eq!([file(4, 9), file(5, 9)], [Superseded; 2]);
+        for key_of in [ObjectKey::File, ObjectKey::FileTwin] {
+            let file = |epoch, id| verdict(key_of(name(epoch, id)), DATA);
+            assert_eq!([file(4, NAMED), file(5, HELD), file(6, 9)], [Needed; 3]);
+            assert_eq!([file(4, 9), file(5, 9)], [Superseded; 2]);
+        }
     }
 
     #[test]

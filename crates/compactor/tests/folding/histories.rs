@@ -54,7 +54,8 @@ async fn a_tide_behind_a_seal_stays_only_if_it_says_that_the_sealed_slot_was_sto
     let (_compactor, _) = start(&rig, "a").await;
     sleep(secs(1)).await;
     // The compactor has sealed the first term at slot 2.
-    let behind = |tide, acknowledged| TideHeader { tide, acknowledged, ..TideHeader::clone(&first) };
+    let behind =
+        |tide, acknowledged| TideHeader { tide, acknowledged, ..TideHeader::clone(&first) };
     let (in_flight, forked) = (behind(3, 1), behind(4, 2));
     for header in [&in_flight, &forked] {
         let bytes = Tide::encode(header, SendTiming::default(), [].into_iter());

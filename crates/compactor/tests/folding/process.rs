@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidemark_bucket::format::{File, GathererInfo, Manifest, Role, Seal, Settings};
+use tidemark_bucket::format::{GathererInfo, Manifest, Role, Seal, Settings};
 use tidemark_bucket::log::TideReader;
 use tidemark_bucket::{Error, FileName, Nonce, ObjectKey, Prefix};
 use tidemark_compactor::{Compactor, Config};
@@ -52,7 +52,7 @@ pub async fn assert_counted(rig: &Rig, seconds: i128) {
     let rows = rig.read(&manifest.runs).await;
     assert_eq!(rows.values().map(|row| row.counters["c"]).collect::<Vec<_>>(), [4 * seconds; 50]);
     let stored: BTreeSet<_> = rig.list(Prefix::Snapshots).await.iter().map(|it| it.key).collect();
-    assert_eq!(stored, manifest.files().map(File::key).collect());
+    assert_eq!(stored, manifest.files().flat_map(|file| file.name.keys()).collect());
 }
 
 #[tokio::test(start_paused = true)]

@@ -239,7 +239,7 @@ async fn bad_cache_files_are_never_answered_from() -> Result<()> {
 async fn fill_the_snapshot(test: &TestRun<'_>) -> Result<()> {
     test.preload(2000).await?;
     within(2 * TEN_SECONDS, async || {
-        ensure!(test.bucket.bytes("snapshots/").await? > 300_000, "the rows are not folded");
+        ensure!(test.bucket.bytes("snapshots/").await? > 600_000, "the rows are not folded");
         ensure!(test.bucket.bytes("tides/").await? < 50_000, "the tides are not swept");
         Ok(())
     })

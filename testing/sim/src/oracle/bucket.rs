@@ -281,7 +281,7 @@ impl Oracle {
         let is_true =
             self.tide(header.tide).is_some_and(|tide| tide.headers().any(|it| it == header));
         ensure!(is_true, Tides, "generation {generation} has another tide {}", header.tide);
-        for key in new.files().map(|file| file.key()) {
+        for key in new.files().flat_map(|file| file.name.keys()) {
             let was_stored = objects.contains(key) || self.losses.missing.contains(&key);
             ensure!(was_stored, Manifest, "it names {key}, which is not there");
         }
@@ -309,7 +309,7 @@ impl Oracle {
                 Some(TideSlot::Sealed(seal)) => (self.terms.contains(&seal.successor), false),
                 None => (false, false),
             },
-            ObjectKey::File(_) => (self.manifest().files().any(|file| file.key() == key), false),
+            ObjectKey::File(_) | ObjectKey::FileTwin(_) => (self.manifest().names(key), false),
             _ => (key == ObjectKey::Manifest, false),
         };
         ensure!(!needed, Manifest, "{key} was deleted while it was still needed");

@@ -6,7 +6,7 @@
 //! | A tide or a term's seal | Nothing. The same history goes on. |
 //! | A tide and its copy | Readers wait there until a snapshot covers it, `repair` rebuilds it with the same writes, or it is put back. |
 //! | The manifest | Every process stops until `repair` has put it back. No write is lost. |
-//! | A snapshot file | Reads of its rows fail until it is put back. |
+//! | A snapshot file, or its twin | Nothing. A compactor stores it again, without an operator. |
 //! | A segment that no tide includes | Strong reads may miss the writes from there on while it is missing. `repair` may put an empty segment there, which loses its own writes. Or its log may end there, and lose them all. |
 //! | A log's seal | The writes that its owner stores from there on may be lost although they were reported saved. |
 //!
@@ -110,7 +110,7 @@ impl Oracle {
         let manifest = self.manifest();
         let is_needed = |key: &ObjectKey| match *key {
             ObjectKey::Manifest => true,
-            ObjectKey::File(_) => manifest.files().any(|file| file.key() == *key),
+            ObjectKey::File(_) | ObjectKey::FileTwin(_) => manifest.names(*key),
             ObjectKey::Tide(_, tide) => tide > manifest.header.tide,
             ObjectKey::Segment(at) => {
                 self.holds_segment(at) && !manifest.header.vector.includes(at)

@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use super::Workload;
 use super::faults::{self, Omit};
-use crate::{Node, Violation, World};
+use crate::{Damage, Node, Violation, World};
 
 /// The processes get this long without faults to overcome a loss, before an operator steps in.
 const SELF_REPAIR_TIMEOUT: Duration = Duration::from_secs(10);
@@ -26,6 +26,10 @@ enum Target {
     TermSeal,
     LogSeal,
     Manifest,
+    /// A file of the snapshot, or its twin.
+    File,
+    /// The same, but it is damaged and not lost.
+    DamagedFile,
     Anything,
 }
 
@@ -34,7 +38,8 @@ pub(super) async fn scenario(world: &World) -> Result<(), Violation> {
     let rng = world.rng();
     let workload = Workload::any(rng);
     let all = [UnreadSegment, RecentTide, TideAndCopy, TermSeal, LogSeal, Manifest, Anything];
-    let targets = [rng.pick(&all), rng.pick(&all), rng.pick(&[UnreadSegment, RecentTide])];
+    let mut targets = vec![rng.pick(&all), rng.pick(&all), rng.pick(&[UnreadSegment, RecentTide])];
+    targets.extend([File, DamagedFile].into_iter().filter(|_| rng.chance(0.4)));
     tracing::info!(?targets, "{workload:?}");
     let clients = workload.start(world);
     let faults = world.spawn(faults::inject_faults(world.clone(), Omit::DamagedObjects));
@@ -51,6 +56,7 @@ pub(super) async fn scenario(world: &World) -> Result<(), Violation> {
     drop(clients);
     world.converge().await?;
     world.sweep().await?;
+    world.files_are_restored().await?;
     world.nothing_was_lost_silently()?;
     world.is_intact().await
 }
@@ -84,7 +90,10 @@ impl Target {
         candidates.retain(|&key| self.matches(key, world));
         if !candidates.is_empty() {
             let key = rng.pick(&candidates);
-            world.lose(key);
+            match self {
+                Self::DamagedFile => world.damage_for_good(key, Damage::any(rng)),
+                _ => world.lose(key),
+            }
             if let (Self::TideAndCopy, ObjectKey::Tide(term, tide)) = (self, key) {
                 world.lose(ObjectKey::TideCopy(tide, term));
             }
@@ -112,6 +121,8 @@ impl Target {
                 is_recent(tide) && world.is_attested_by_later_copy(key)
             }
             (_, ObjectKey::Tide(..) | ObjectKey::Manifest) if !world.is_attested(key) => false,
+            (_, ObjectKey::File(_) | ObjectKey::FileTwin(_)) if !world.has_equal_twin(key) => false,
+            (Self::File | Self::DamagedFile, _) => world.manifest().names(key),
             (Self::RecentTide, ObjectKey::Tide(_, tide)) => is_recent(tide),
             (Self::TermSeal, ObjectKey::Tide(_, tide)) => is_recent(tide) && world.is_seal(key),
             (Self::LogSeal, ObjectKey::Segment(_)) => world.is_seal(key),

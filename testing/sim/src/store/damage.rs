@@ -16,6 +16,20 @@ impl Network {
         }
     }
 
+    /// Damages a stored object so that no healing undoes it.
+    pub fn damage_for_good(&self, key: ObjectKey, damage: Damage) {
+        self.damage(key, damage);
+        self.pristine.lock().remove(&key);
+    }
+
+    /// Whether `key` is a snapshot file or a twin, and the bucket holds the same bytes for both.
+    pub fn has_equal_twin(&self, key: ObjectKey) -> bool {
+        let (ObjectKey::File(name) | ObjectKey::FileTwin(name)) = key else { return false };
+        let objects = self.objects.lock();
+        let [file, twin] = name.keys().map(|key| objects.0.get(&key).map(|it| &it.bytes));
+        file.is_some() && file == twin
+    }
+
     /// Undoes the damage that nobody has repaired or swept.
     pub fn restore(&self) {
         let mut objects = self.objects.lock();

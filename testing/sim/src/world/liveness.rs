@@ -200,7 +200,7 @@ impl World {
         let oracle = self.context.oracle.lock();
         match key {
             ObjectKey::Manifest | ObjectKey::NewestCopy => true,
-            ObjectKey::File(_) => oracle.manifest().files().any(|file| file.key() == key),
+            ObjectKey::File(_) | ObjectKey::FileTwin(_) => oracle.manifest().names(key),
             ObjectKey::Tide(..) => is_seal,
             ObjectKey::Segment(position) => is_seal && oracle.may_leave_seal(position),
             _ => false,

@@ -2,17 +2,50 @@
 //!
 //! `oracle::losses` says what each kind of loss may cost.
 
+use std::time::Duration;
+
 use tidemark_admin::repair::{Finding, Remedy};
 use tidemark_bucket::ObjectKey;
 
 use super::{Node, World};
 use crate::oracle::ensure;
-use crate::{Violation, trace};
+use crate::{Damage, Promise, Violation, trace};
+
+/// The sweeper lists the files at least once a minute.
+const FILE_RESTORE_TIMEOUT: Duration = Duration::from_secs(70);
 
 impl World {
     /// Makes the bucket lose `key`, if it is there.
     pub fn lose(&self, key: ObjectKey) {
         self.context.network.lose(key);
+    }
+
+    /// Damages `key` until a process stores it again.
+    pub fn damage_for_good(&self, key: ObjectKey, damage: Damage) {
+        self.context.oracle.lock().damage_done = true;
+        self.context.network.damage_for_good(key, damage);
+    }
+
+    /// Whether `key` is a snapshot file or a twin, and the bucket holds the same bytes for both.
+    pub fn has_equal_twin(&self, key: ObjectKey) -> bool {
+        self.context.network.has_equal_twin(key)
+    }
+
+    /// Checks that a running compactor stores every lost file again, and that `repair` overcomes
+    /// the damage that no reader has met.
+    pub async fn files_are_restored(&self) -> Result<(), Violation> {
+        let is_file = |key: &ObjectKey| matches!(key, ObjectKey::File(_) | ObjectKey::FileTwin(_));
+        let none_is_lost = || match self.needed_losses().into_iter().find(is_file) {
+            Some(key) => Err(format!("{key} has not been stored again")),
+            None => Ok(()),
+        };
+        self.within(FILE_RESTORE_TIMEOUT, Promise::Loss, none_is_lost).await?;
+        let all_are_equal = || self.manifest().files().all(|it| self.has_equal_twin(it.key()));
+        if !all_are_equal() {
+            let findings = self.repair().await;
+            ensure!(all_are_equal(), Loss, "repair leaves a damaged file: {findings:?}");
+        }
+        Ok(())
     }
 
     /// Whether `key` is in the bucket, and holds a seal.
@@ -89,6 +122,7 @@ impl World {
         let needs_repair = |&key: &ObjectKey| match key {
             ObjectKey::Segment(at) => !self.newest_tide().vector.includes(at),
             ObjectKey::Tide(..) => !self.is_attested(key),
+            ObjectKey::File(_) | ObjectKey::FileTwin(_) => false,
             _ => true,
         };
         let losses: Vec<_> = self.needed_losses().into_iter().filter(needs_repair).collect();
@@ -130,7 +164,7 @@ impl World {
         Ok(())
     }
 
-    /// Puts back snapshot files, and tides whose writes the other objects do not determine.
+    /// Puts back tides whose writes the other objects do not determine.
     async fn put_back_what_repair_cannot_rebuild(&self) {
         let plans = self.plan_repair().await.unwrap_or_default();
         for key in self.needed_losses() {
@@ -139,12 +173,8 @@ impl World {
                 remedy,
                 Some(Remedy::Truncate { .. } | Remedy::Replay { .. } | Remedy::Blocked(_))
             );
-            match key {
-                ObjectKey::File(_) => self.context.network.put_back(key),
-                ObjectKey::Tide(..) if gives_up && !self.is_attested(key) => {
-                    self.context.network.put_back(key)
-                }
-                _ => {}
+            if matches!(key, ObjectKey::Tide(..)) && gives_up && !self.is_attested(key) {
+                self.context.network.put_back(key);
             }
         }
     }

@@ -86,13 +86,13 @@ fn kind_of(request: &Request) -> Option<&'static str> {
     Some(match request {
         _ if request.is_seal() => "take over",
         Request::Put { key: ObjectKey::Tide(..), .. } => "gather",
-        Request::Put { key: ObjectKey::File(_), .. } => "fold",
+        Request::Put { key: ObjectKey::File(_) | ObjectKey::FileTwin(_), .. } => "fold",
         Request::Get { key: ObjectKey::File(_), .. } => "merge",
         Request::Put { key: ObjectKey::Manifest, .. } => "publish",
         Request::Delete(keys) => match keys[0] {
             ObjectKey::Segment(_) => "sweep segments",
             ObjectKey::Tide(..) => "sweep tides",
-            ObjectKey::File(_) => "sweep files",
+            ObjectKey::File(_) | ObjectKey::FileTwin(_) => "sweep files",
             _ => return None,
         },
         _ => return None,

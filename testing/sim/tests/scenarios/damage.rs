@@ -10,7 +10,8 @@ use tidemark_sim::{
 use tokio::time::sleep;
 
 use crate::{
-    all_ready, expect, key, millis, regions, run_scenario, secs, set, short_timers, shows,
+    all_ready, expect, files_and_twins, key, millis, regions, run_scenario, secs, set,
+    short_timers, shows,
 };
 
 const DAMAGES: [Damage; 2] = [Damage::FlippedBit, Damage::Truncation];
@@ -119,7 +120,7 @@ fn a_damaged_snapshot_file_gives_an_error_and_an_alarm_where_it_is_needed() {
         all_ready(world).await?;
         world.client().write(us_east, set("S1", "booked")).await.unwrap();
         sleep(secs(10)).await;
-        world.manifest().files().for_each(|file| world.damage(file.key(), Damage::Truncation));
+        files_and_twins(world).into_iter().for_each(|key| world.damage(key, Damage::Truncation));
         london.kill();
         london.start();
         all_ready(world).await?;
@@ -144,7 +145,7 @@ fn a_lost_snapshot_file_gives_an_error_and_an_alarm_where_it_is_needed() {
         sleep(secs(2)).await;
         assert_eq!(world.alarms(), 0, "a file that was swept is not lost");
 
-        world.manifest().files().for_each(|file| world.lose(file.key()));
+        files_and_twins(world).into_iter().for_each(|key| world.lose(key));
         london.kill();
         london.start();
         all_ready(world).await?;

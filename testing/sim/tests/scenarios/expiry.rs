@@ -6,7 +6,9 @@ use tidemark_replica::Pull;
 use tidemark_sim::{Client, Damage, Failure, Node, Plan, Request, RequestKind, Workload, World};
 use tokio::time::sleep;
 
-use crate::{TEN_YEARS_MS, all_ready, expect, key, regions, run_scenario, secs, set, shows};
+use crate::{
+    TEN_YEARS_MS, all_ready, expect, files_and_twins, key, regions, run_scenario, secs, set, shows,
+};
 
 fn expiring() -> Plan {
     Plan { expire: true, ..Plan::default() }
@@ -229,7 +231,7 @@ fn a_file_that_could_not_be_read_while_the_clock_was_ahead_is_visited_again() {
         let [us_east, ..] = regions(world);
         world.client().write(us_east, expires_in(world, "S1", 150)).await.unwrap();
         sleep(secs(60)).await;
-        world.manifest().files().for_each(|file| world.damage(file.key(), Damage::ZeroedBlock));
+        files_and_twins(world).into_iter().for_each(|key| world.damage(key, Damage::ZeroedBlock));
         set_every_clock_ahead(world);
         sleep(secs(60)).await;
         assert!(world.newest_tide().clock_ms > world.true_time_ms() + 1_000_000);

@@ -3,7 +3,9 @@
 use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::Settings;
 use tidemark_replica::{Error, Pull};
-use tidemark_sim::{Cut, Failure, Node, Plan, Promise, Request, RequestKind, Violation, Workload, World};
+use tidemark_sim::{
+    Cut, Failure, Node, Plan, Promise, Request, RequestKind, Violation, Workload, World,
+};
 use tokio::time::sleep;
 
 use crate::{

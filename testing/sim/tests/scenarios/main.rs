@@ -31,6 +31,7 @@ mod sessions;
 mod slowness;
 mod takeovers;
 mod throttling;
+mod twins;
 mod waiting_writes;
 
 use std::num::NonZero;
@@ -38,6 +39,7 @@ use std::ops::{ControlFlow, Range};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::Settings;
 use tidemark_crdt::{Change, Json, Op, RowKey};
 use tidemark_replica::Pull;
@@ -128,6 +130,11 @@ async fn all_ready(world: &World) -> Result<(), Violation> {
 /// The replicas of the default plan: US-East, London and Sydney.
 fn regions(world: &World) -> &[Node; 3] {
     world.replicas.first_chunk().unwrap()
+}
+
+/// Every object of the snapshot.
+fn files_and_twins(world: &World) -> Vec<ObjectKey> {
+    world.manifest().files().flat_map(|file| file.name.keys()).collect()
 }
 
 /// The node that wrote the newest tide.
