@@ -7,15 +7,17 @@ ones answered without 87 saved writes, and then swept them. The script is `losse
 and began a second history there.
 
 **Fix.** Rule X5. A starting process looks for the newest copy, and refuses to start if the manifest is older when
-read after that. It lists the copies, and also reads `copies/DB/newest`, so that this works while LIST fails. Nothing is swept until a
+read after that. It lists the copies, and also reads `copies/DB/newest`, so that this works while LIST fails. A process that has not read the
+manifest for `keep` reads that object again, since it may have been paused while the manifest went on and came back. Nothing is swept until a
 listing has succeeded, and the sweeper checks each later listing too. A copy is stored only if its key is free or damaged, and a
 different one there stops the process. `repair` now restores a newer copy before it judges anything else. It used to delete
 that copy if the old manifest's tides were still there.
 
-**Test.** `processes_that_start_on_an_old_manifest_stop_and_destroy_nothing` in the simulator, a quarter of its `restore` runs,
+**Test.** `processes_that_start_on_an_old_manifest_stop_and_destroy_nothing` and
+`a_replica_that_was_paused_since_an_old_manifest_does_not_believe_it` in the simulator, a quarter of its `restore` runs,
 and `crates/compactor/tests/folding/histories.rs`.
 
 **Cost.** A start takes one LIST, two GETs and one round trip more, or 1 s more if LIST hangs. Each manifest costs one more small PUT.
 A compactor that starts while LIST fails deletes no segments until LIST works.
 
-**Left.** A process that knows no later manifest and does not restart: see `docs/lost-objects.md`.
+**Left.** An old manifest together with a lost or outdated `copies/DB/newest`: see `docs/lost-objects.md`.

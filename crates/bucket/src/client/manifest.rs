@@ -15,8 +15,16 @@ const OPEN_BACKOFF: Backoff = Backoff::from_millis(500);
 impl Bucket {
     /// The manifest, as it was at some moment after this call began.
     ///
-    /// Fails with [`Error::Diverged`] if it does not follow from one that was read before.
+    /// Fails with [`Error::Diverged`] if it does not follow from one that was read before, or
+    /// is found to be older than one of its copies.
     pub async fn manifest(&self) -> Result<Versioned<Arc<Manifest>>> {
+        let began = Instant::now();
+        let manifest = self.read_manifest().await?;
+        Box::pin(self.check_after_absence(&manifest.value, began)).await?;
+        Ok(manifest)
+    }
+
+    pub(super) async fn read_manifest(&self) -> Result<Versioned<Arc<Manifest>>> {
         twice_if_corrupt(|| self.fetch_manifest()).await.inspect_err(|error| {
             error.raise_alarm();
             self.halt_if_fatal(error);

@@ -8,10 +8,11 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
-use crate::format::Manifest;
+use crate::format::{Manifest, Signal};
 use crate::log::read_confirmed;
+use crate::timing::MIN_TIDE_RETENTION;
 use crate::{Bucket, Error, Listed, ObjectKey, Prefix, Result};
 
 /// A process that is starting waits this long for the listing of the copies.
@@ -33,18 +34,38 @@ impl Bucket {
             }
             Ok(())
         };
-        let pointer = self.put(ObjectKey::NewestCopy, manifest.generation.to_string().into());
+        let pointer = Signal(manifest.generation.try_into().unwrap_or(u32::MAX));
+        let pointer = self.put(ObjectKey::NewestCopy, pointer.encode(ObjectKey::NewestCopy));
         futures::try_join!(store_copy, pointer).map(drop)
     }
 
     /// Halts the process if a copy is newer than `manifest`, and than a later reading of it. A
     /// listing that fails or is slow is left to [`Self::require_listed_copies`].
     pub(super) async fn check_is_newest(&self, manifest: &Manifest) -> Result<()> {
+        let began = Instant::now();
         let listed = async { Ok(timeout(LIST_TIMEOUT, self.require_listed_copies()).await) };
         let bucket = self.persistent();
         let own_copy = bucket.has_intact_copy(manifest);
         let _ = futures::try_join!(listed, own_copy, bucket.check_newest_copy(manifest))?;
+        *self.database.manifest_trusted_at.lock() = Some(began);
         self.check_not_halted()
+    }
+
+    /// Looks for a newer copy than `manifest`, whose read `began` then, if this process was paused
+    /// or cut off for so long that the manifest may have gone on, had tides swept, and come back.
+    pub(super) async fn check_after_absence(
+        &self,
+        manifest: &Manifest,
+        began: Instant,
+    ) -> Result<()> {
+        // A command does not open the manifest, and must be able to read an old one.
+        let Some(trusted_at) = *self.database.manifest_trusted_at.lock() else { return Ok(()) };
+        if trusted_at.elapsed() >= manifest.settings.keep.max(MIN_TIDE_RETENTION) {
+            self.check_newest_copy(manifest).await?;
+        }
+        let mut trusted_at = self.database.manifest_trusted_at.lock();
+        *trusted_at = (*trusted_at).max(Some(began));
+        Ok(())
     }
 
     /// Returns `Ok` once a listing has shown this process that no copy is newer than the manifest.
@@ -72,11 +93,15 @@ impl Bucket {
         self.check_has_reached(listed.iter().filter_map(generation).max().unwrap_or(0)).await
     }
 
-    /// Finds the newest copy without LIST. The pointer to it can be old or damaged, so only the
+    /// Finds the newest copy without LIST. The pointer to it can be out of date, so only the
     /// copy itself is evidence.
     async fn check_newest_copy(&self, manifest: &Manifest) -> Result<()> {
-        let pointer = self.get(ObjectKey::NewestCopy).await?.unwrap_or_default();
-        let named: u64 = String::from_utf8_lossy(&pointer).parse().unwrap_or(0);
+        let key = ObjectKey::NewestCopy;
+        let named = match read_confirmed(self, key, |bytes| Signal::decode(key, &bytes)).await {
+            Ok(Some((Signal(generation), _))) => u64::from(generation),
+            Ok(None) | Err(Error::Corrupt { .. }) => 0,
+            Err(error) => return Err(error),
+        };
         // The pointer and the copy are sent together, and their sender may have died in between.
         for generation in (manifest.generation + 1..=named).rev().take(2) {
             if self.head(ObjectKey::ManifestCopy(generation)).await?.is_some() {
@@ -89,7 +114,7 @@ impl Bucket {
     /// Halts the process if the manifest is older than `generation`, whose copy has been seen.
     async fn check_has_reached(&self, generation: u64) -> Result<()> {
         let known = self.known_manifest().map_or(0, |(known, _)| known.generation);
-        if known >= generation || self.manifest().await?.value.generation >= generation {
+        if known >= generation || self.read_manifest().await?.value.generation >= generation {
             return Ok(());
         }
         Err(self.halt_at_copy(generation, "is newer than the manifest"))

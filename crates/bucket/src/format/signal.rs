@@ -8,7 +8,8 @@ use super::Features;
 use super::frame::{self, Extensions, Kind};
 use crate::{ObjectKey, Result};
 
-/// The number in an [`ObjectKey::Heartbeat`] or an [`ObjectKey::FalseTakeovers`].
+/// The number in an [`ObjectKey::Heartbeat`], an [`ObjectKey::FalseTakeovers`] or
+/// [`ObjectKey::NewestCopy`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Signal(pub u32);
 

@@ -116,6 +116,27 @@ fn processes_that_start_on_an_old_manifest_stop_and_destroy_nothing() {
     restart_on_an_old_manifest(|world| world.fail_requests(RequestKind::List, Failure::Hang));
 }
 
+#[test]
+fn a_replica_that_was_paused_since_an_old_manifest_does_not_believe_it() {
+    run_scenario(short_timers(), async |world| {
+        let [us_east, london, _] = regions(world);
+        all_ready(world).await?;
+        london.pause();
+        sleep(secs(2)).await;
+        let backup = world.back_up();
+        world.client().write(us_east, set("later", "booked")).await.unwrap();
+        sleep(secs(40)).await;
+        world.put_back_old_manifest(&backup);
+        london.resume();
+        sleep(secs(20)).await;
+
+        world.recover_from_old_manifest().await?;
+        all_ready(world).await?;
+        assert!(shows(world, london, "later").await);
+        world.quiesce().await
+    });
+}
+
 fn restart_on_an_old_manifest(hinder: fn(&World)) {
     // The tides that follow the old manifest may or may not have been swept.
     for age in [secs(3), secs(40)] {
