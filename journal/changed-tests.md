@@ -634,5 +634,6 @@ not only the one whose clock jumped. And once a run has forfeited a write, the o
 | The tests of a bad snapshot file: two in the simulator's `damage.rs` and one in its `expiry.rs`, six in `crates/admin`, and the audit's `check_damage` | They harm the twin too. What they demand is the same. | One bad file no longer gives an error. New tests demand that. |
 | `assert_counted` in `crates/compactor`, and the simulator's check that the bucket is clean | The bucket holds the twin of each named file, and `copies/DB/newest`. | The format has changed. |
 | The simulator's `loss` runs | No operator puts a lost file back. A file is harmed only while its twin is intact. | Stricter for one loss. Two losses are in the scenarios. |
+| `a_flipped_bit_or_a_truncation_in_any_object_is_named` | It harms ten objects, and not nine. | The tenth is the twin. |
 | `fill_the_snapshot` in the lab's `corruption.rs` | It waits for 600,000 bytes under `snapshots/`, and not 300,000. | The same rows take twice the bytes. |
 | The policies on SeaweedFS | A replica may write a snapshot file. The test tries `scratch/` in its place. | It restores files. |
