@@ -631,7 +631,7 @@ not only the one whose clock jumped. And once a run has forfeited a write, the o
 
 | Test | Change | Reason |
 |---|---|---|
-| The tests of a bad snapshot file: two in the simulator's `damage.rs` and one in its `expiry.rs`, six in `crates/admin`, and the audit's `check_damage` | They harm the twin too. What they demand is the same. | One bad file no longer gives an error. New tests demand that. |
+| The tests of a bad snapshot file: two in the simulator's `damage.rs` and one in its `expiry.rs`, six in `crates/admin`, two in `crates/compactor`, and the audit's `check_damage` | They harm the twin too. What they demand is the same. | One bad file no longer gives an error. New tests demand that. |
 | `assert_counted` in `crates/compactor`, and the simulator's check that the bucket is clean | The bucket holds the twin of each named file, and `copies/DB/newest`. | The format has changed. |
 | The simulator's `loss` runs | No operator puts a lost file back. A file is harmed only while its twin is intact. | Stricter for one loss. Two losses are in the scenarios. |
 | `a_flipped_bit_or_a_truncation_in_any_object_is_named` | It harms ten objects, and not nine. | The tenth is the twin. |

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tidemark_bucket::format::{Entry, File, Manifest, Run, SendTiming, Settings, Tide, TideHeader};
 use tidemark_bucket::sst::TideInterval;
-use tidemark_bucket::{Bucket, FileName, Nonce, ObjectKey, Prefix};
+use tidemark_bucket::{Bucket, FileName, Nonce, Prefix};
 use tidemark_crdt::{Change, Json, LogId, Op, Row, RowKey, TideNo, Write, gather};
 use tidemark_lsm::{CompactionOptions, Tree};
 use tokio::time::timeout;
@@ -151,7 +151,7 @@ impl History {
     pub async fn check(&self) {
         let listing = self.rig.list(Prefix::Snapshots).await;
         let live: Vec<_> =
-            self.tree.live_files().names().into_iter().map(ObjectKey::File).collect();
+            self.tree.live_files().names().into_iter().flat_map(FileName::keys).collect();
         let dead = listing.iter().map(|object| object.key).filter(|key| !live.contains(key));
         self.rig.bucket.delete(&dead.collect::<Vec<_>>()).await.unwrap();
 

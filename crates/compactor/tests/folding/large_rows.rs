@@ -51,7 +51,9 @@ async fn a_merge_that_changes_its_neighbours_does_not_rewrite_it() {
 async fn once_it_is_deleted_nobody_reads_its_parts_and_its_space_is_freed() {
     let mut history = with_a_large_row().await;
     for file in history.files().filter(|file| file.meta.continuation.is_some()) {
-        history.rig.bucket.put(file.key(), "unreadable".into()).await.unwrap();
+        for key in file.name.keys() {
+            history.rig.bucket.put(key, "unreadable".into()).await.unwrap();
+        }
     }
     // Only the size of what is deleted calls for a merge, not the time that has passed.
     history.restart_with(CompactionOptions {

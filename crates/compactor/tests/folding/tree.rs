@@ -146,7 +146,8 @@ async fn a_full_compaction_of_a_large_database_waits_until_it_has_been_quiet_for
 #[tokio::test(start_paused = true)]
 async fn a_corrupt_file_stops_its_own_merge_and_nothing_else() {
     let mut history = half_merged().await;
-    let key = history.tree.runs()[1].files[5].key();
+    let [key, twin] = history.tree.runs()[1].files[5].name.keys();
+    history.rig.bucket.delete(&[twin]).await.unwrap();
     let good = history.rig.bucket.get(key).await.unwrap().unwrap();
     let mut bad = good.to_vec();
     bad[30] ^= 1;

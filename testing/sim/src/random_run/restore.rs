@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use tidemark_bucket::ObjectKey;
 use tokio::time::sleep;
 
 use super::Workload;
@@ -70,7 +71,8 @@ async fn put_back_old_manifest(world: &World, backup: &Backup) -> Result<(), Vio
     super::heal(world);
     let old = world.manifest().generation;
     sleep(3 * world.plan().settings.snapshot_every + HALT_TIMEOUT).await;
-    if world.manifest().generation <= old {
+    // Without a newer copy nothing shows the loss, and nothing that the old one needs is swept.
+    if !world.objects().iter().any(|key| matches!(key, ObjectKey::ManifestCopy(it) if *it > old)) {
         return Ok(());
     }
     world.put_back_old_manifest(backup);
