@@ -6,9 +6,9 @@ ones answered without 87 saved writes, and then swept them. The script is `losse
 **Cause.** A starting process believed the manifest without looking at its newer copy. It found the next tide swept,
 and began a second history there.
 
-**Fix.** Rule X5. A starting process looks for the newest copy, and refuses to start if the manifest is older when
-read after that. It lists the copies, and also reads `copies/DB/newest`, so that this works while LIST fails. A process that has not read the
-manifest for `keep` reads that object again, since it may have been paused while the manifest went on and came back. Nothing is swept until a
+**Fix.** Rule X5. A process looks for the newest copy together with its second read of the manifest, which comes before it believes a free slot
+or publishes, and stops if the manifest is older when read after that. It does so again if it has not read the manifest for `keep`. It finds the copy through
+`copies/DB/newest`, or else by LIST. To wait for a LIST at every start made starts too slow. Nothing is swept until a
 listing has succeeded, and the sweeper checks each later listing too. A copy is stored only if its key is free or damaged, and a
 different one there stops the process. `repair` now restores a newer copy before it judges anything else. It used to delete
 that copy if the old manifest's tides were still there.
@@ -17,7 +17,7 @@ that copy if the old manifest's tides were still there.
 `a_replica_that_was_paused_since_an_old_manifest_does_not_believe_it` in the simulator, a quarter of its `restore` runs,
 and `crates/compactor/tests/folding/histories.rs`.
 
-**Cost.** A start takes one LIST, two GETs and one round trip more, or 1 s more if LIST hangs. Each manifest costs one more small PUT.
+**Cost.** A start takes a few GETs more, in parallel with others, and a compactor's takes one LIST. Each manifest costs one more small PUT.
 A compactor that starts while LIST fails deletes no segments until LIST works.
 
 **Left.** An old manifest together with a lost or outdated `copies/DB/newest`: see `docs/lost-objects.md`.

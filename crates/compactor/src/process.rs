@@ -39,6 +39,7 @@ pub struct Compactor {
     folding: Task<()>,
     _reading_tides: Task<()>,
     _restoring_files: Task<()>,
+    _listing_copies: Task<()>,
 }
 
 impl Compactor {
@@ -69,6 +70,9 @@ impl Compactor {
 
         let restoring_files =
             env.spawn_background(background_bucket.clone().restore_reported_files());
+        // A standby that has listed the copies now can sweep later, even if LIST fails by then.
+        let bucket = gather_bucket.clone();
+        let listing_copies = env.spawn(async move { _ = bucket.require_listed_copies().await });
         let (stop, stopping) = watch::channel(false);
         let standby = FoldTask {
             bucket: gather_bucket.clone(),
@@ -87,6 +91,7 @@ impl Compactor {
             folding,
             _reading_tides: reading_tides,
             _restoring_files: restoring_files,
+            _listing_copies: listing_copies,
         })
     }
 

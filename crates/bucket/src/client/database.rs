@@ -14,6 +14,7 @@ use tokio::sync::SetOnce;
 use tokio::time::Instant;
 
 use super::class::RequestClass;
+use super::manifest_copy::Trust;
 use super::twins::SuspectFiles;
 use crate::format::Manifest;
 use crate::{Bucket, Error, Nonce, ObjectKey, Prefix, Result, Versioned};
@@ -26,9 +27,7 @@ pub(super) struct Database {
     pub manifest: Mutex<Option<(Versioned<Arc<Manifest>>, Instant)>>,
     /// Whether the latest tide said that the store is throttling the fleet.
     pub is_throttled: AtomicBool,
-    /// When the last read of the manifest began that was believed. Only a process that has opened
-    /// the manifest has this.
-    pub manifest_trusted_at: Mutex<Option<Instant>>,
+    pub trust: Mutex<Trust>,
     /// Whether a listing has shown that no copy is newer than the manifest.
     pub has_listed_copies: AtomicBool,
     pub suspect_files: SuspectFiles,

@@ -6,6 +6,7 @@ use object_store::GetOptions;
 use tokio::time::Instant;
 
 use super::Fetched;
+use super::manifest_copy::Trust;
 use crate::error::{NO_BUCKET, twice_if_corrupt};
 use crate::format::{Manifest, invariants};
 use crate::{Backoff, Bucket, Error, ObjectKey, Prefix, Result, Versioned};
@@ -18,10 +19,7 @@ impl Bucket {
     /// Fails with [`Error::Diverged`] if it does not follow from one that was read before, or
     /// is found to be older than one of its copies.
     pub async fn manifest(&self) -> Result<Versioned<Arc<Manifest>>> {
-        let began = Instant::now();
-        let manifest = self.read_manifest().await?;
-        Box::pin(self.check_after_absence(&manifest.value, began)).await?;
-        Ok(manifest)
+        Box::pin(self.read_checked_manifest()).await
     }
 
     pub(super) async fn read_manifest(&self) -> Result<Versioned<Arc<Manifest>>> {
@@ -106,8 +104,7 @@ impl Bucket {
     }
 
     /// The manifest, once it is marked as [`Manifest::opened`]. Every replica and compactor
-    /// starts here, and waits for as long as the bucket cannot be reached. Fails with
-    /// [`Error::Diverged`] if the manifest is older than one of its copies.
+    /// starts here, and waits for as long as the bucket cannot be reached.
     pub async fn open_manifest(&self) -> Result<Arc<Manifest>> {
         loop {
             match self.mark_opened().await {
@@ -121,9 +118,16 @@ impl Bucket {
     }
 
     async fn mark_opened(&self) -> Result<Versioned<Arc<Manifest>>> {
+        let first = self.read_manifest().await?;
+        {
+            let mut trust = self.database.trust.lock();
+            *trust = Trust::Starting.max(*trust);
+        }
+        if first.value.opened {
+            return Ok(first);
+        }
         loop {
             let manifest = self.manifest().await?;
-            self.check_is_newest(&manifest.value).await?;
             if manifest.value.opened {
                 return Ok(manifest);
             }

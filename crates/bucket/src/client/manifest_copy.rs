@@ -5,6 +5,7 @@
 //! was seen is at least as new, unless it has gone back. A process that believed such a manifest
 //! would begin a second history, and its sweeper would delete the files of the first.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -13,12 +14,25 @@ use tokio::time::{Instant, timeout};
 use crate::format::{Manifest, Signal};
 use crate::log::read_confirmed;
 use crate::timing::MIN_TIDE_RETENTION;
-use crate::{Bucket, Error, Listed, ObjectKey, Prefix, Result};
+use crate::{Bucket, Error, Listed, ObjectKey, Prefix, Result, Versioned};
 
-/// A process that is starting waits this long for the listing of the copies.
+/// How long to wait for a listing of the copies, if the pointer to the newest is of no use.
 const LIST_TIMEOUT: Duration = Duration::from_secs(1);
 /// The sweeper leaves one or two copies, so a listing of this many is nearly always complete.
 const COPIES_PER_LISTING: usize = 100;
+
+/// Until when a process believes the manifest without looking at its copies.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Trust {
+    /// It is a command, which does not open the manifest, and must be able to read an old one.
+    #[default]
+    Always,
+    /// It has read the manifest only once. It reads it again before it takes a free slot for the
+    /// end of the tides, or publishes anything.
+    Starting,
+    /// The last read that it believed began at this time.
+    Since(Instant),
+}
 
 impl Bucket {
     /// Stores a second copy of `manifest`, which must have been published. If the manifest is ever
@@ -39,48 +53,67 @@ impl Bucket {
         futures::try_join!(store_copy, pointer).map(drop)
     }
 
-    /// Halts the process if a copy is newer than `manifest`, and than a later reading of it. A
-    /// listing that fails or is slow is left to [`Self::require_listed_copies`].
-    pub(super) async fn check_is_newest(&self, manifest: &Manifest) -> Result<()> {
-        let began = Instant::now();
-        let listed = async { Ok(timeout(LIST_TIMEOUT, self.require_listed_copies()).await) };
-        let bucket = self.persistent();
-        let own_copy = bucket.has_intact_copy(manifest);
-        let _ = futures::try_join!(listed, own_copy, bucket.check_newest_copy(manifest))?;
-        *self.database.manifest_trusted_at.lock() = Some(began);
-        self.check_not_halted()
+    /// Reads the manifest. A process that has just started, or has not read it for so long that it
+    /// may have gone on, had tides swept and come back, looks for a newer copy at the same time.
+    pub(super) async fn read_checked_manifest(&self) -> Result<Versioned<Arc<Manifest>>> {
+        let (began, was_due) = (Instant::now(), self.is_check_due());
+        let manifest = match was_due {
+            true => futures::try_join!(self.read_manifest(), self.check_copies())?.0,
+            false => self.read_manifest().await?,
+        };
+        // The process may have been paused during the read.
+        if !was_due && self.is_check_due() {
+            self.check_copies().await?;
+        }
+        let mut trust = self.database.trust.lock();
+        if was_due || *trust > Trust::Starting {
+            *trust = Trust::Since(began).max(*trust);
+        }
+        Ok(manifest)
     }
 
-    /// Looks for a newer copy than `manifest`, whose read `began` then, if this process was paused
-    /// or cut off for so long that the manifest may have gone on, had tides swept, and come back.
-    pub(super) async fn check_after_absence(
-        &self,
-        manifest: &Manifest,
-        began: Instant,
-    ) -> Result<()> {
-        // A command does not open the manifest, and must be able to read an old one.
-        let Some(trusted_at) = *self.database.manifest_trusted_at.lock() else { return Ok(()) };
-        if trusted_at.elapsed() >= manifest.settings.keep.max(MIN_TIDE_RETENTION) {
-            self.check_newest_copy(manifest).await?;
+    fn is_check_due(&self) -> bool {
+        let keep = self.known_manifest().map(|(known, _)| known.settings.keep);
+        match *self.database.trust.lock() {
+            Trust::Always => false,
+            Trust::Starting => true,
+            Trust::Since(at) => at.elapsed() >= keep.unwrap_or_default().max(MIN_TIDE_RETENTION),
         }
-        let mut trusted_at = self.database.manifest_trusted_at.lock();
-        *trusted_at = (*trusted_at).max(Some(began));
-        Ok(())
+    }
+
+    /// Halts the process if a copy shows that the manifest has gone back.
+    async fn check_copies(&self) -> Result<()> {
+        let (known, _) = self.known_manifest().expect("the manifest has been opened");
+        let is_starting = *self.database.trust.lock() == Trust::Starting;
+        let own_copy = async { Ok(is_starting && self.has_intact_copy(&known).await?) };
+        let (is_checked, _) = futures::try_join!(self.check_newest_copy(&known), own_copy)?;
+        if !is_checked {
+            // If this fails, the process goes on. Its sweeper waits for a listing.
+            timeout(LIST_TIMEOUT, self.list_manifest_copies()).await.ok();
+        }
+        self.check_not_halted()
     }
 
     /// Returns `Ok` once a listing has shown this process that no copy is newer than the manifest.
     /// Nothing may be swept before that.
     pub async fn require_listed_copies(&self) -> Result<()> {
+        if !self.database.has_listed_copies.load(Ordering::Relaxed) {
+            self.list_manifest_copies().await?;
+            self.database.has_listed_copies.store(true, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    async fn list_manifest_copies(&self) -> Result<()> {
         let mut after = ObjectKey::ManifestCopy(0);
-        while !self.database.has_listed_copies.load(Ordering::Relaxed) {
+        loop {
             let listed = self.list_after(Prefix::Copies, after, COPIES_PER_LISTING).await?;
             self.check_listed_copies(&listed).await?;
             match listed.get(COPIES_PER_LISTING - 1).map(|last| last.key) {
                 Some(last @ ObjectKey::ManifestCopy(_)) => after = last,
-                _ => self.database.has_listed_copies.store(true, Ordering::Relaxed),
+                _ => return Ok(()),
             }
         }
-        Ok(())
     }
 
     /// Halts the process if a copy among `listed` is newer than the manifest. Sends no request
@@ -93,31 +126,39 @@ impl Bucket {
         self.check_has_reached(listed.iter().filter_map(generation).max().unwrap_or(0)).await
     }
 
-    /// Finds the newest copy without LIST. The pointer to it can be out of date, so only the
-    /// copy itself is evidence.
-    async fn check_newest_copy(&self, manifest: &Manifest) -> Result<()> {
+    /// Checks the manifest against the copy that [`ObjectKey::NewestCopy`] points to, if that is
+    /// newer than `known`. Returns `false` if the pointer is of no use. Only a copy is evidence.
+    async fn check_newest_copy(&self, known: &Manifest) -> Result<bool> {
         let key = ObjectKey::NewestCopy;
         let named = match read_confirmed(self, key, |bytes| Signal::decode(key, &bytes)).await {
             Ok(Some((Signal(generation), _))) => u64::from(generation),
-            Ok(None) | Err(Error::Corrupt { .. }) => 0,
+            Ok(None) | Err(Error::Corrupt { .. }) => return Ok(false),
             Err(error) => return Err(error),
         };
+        if named <= known.generation || self.has_reached(named).await? {
+            return Ok(true);
+        }
         // The pointer and the copy are sent together, and their sender may have died in between.
-        for generation in (manifest.generation + 1..=named).rev().take(2) {
+        for generation in (known.generation + 1..=named).rev().take(2) {
             if self.head(ObjectKey::ManifestCopy(generation)).await?.is_some() {
-                return self.check_has_reached(generation).await;
+                return self.check_has_reached(generation).await.map(|()| true);
             }
         }
-        Ok(())
+        Ok(false)
+    }
+
+    /// Whether the manifest has reached `generation`. Reads it unless that is already known.
+    async fn has_reached(&self, generation: u64) -> Result<bool> {
+        let known = self.known_manifest().map_or(0, |(known, _)| known.generation);
+        Ok(known >= generation || self.read_manifest().await?.value.generation >= generation)
     }
 
     /// Halts the process if the manifest is older than `generation`, whose copy has been seen.
     async fn check_has_reached(&self, generation: u64) -> Result<()> {
-        let known = self.known_manifest().map_or(0, |(known, _)| known.generation);
-        if known >= generation || self.read_manifest().await?.value.generation >= generation {
-            return Ok(());
+        match self.has_reached(generation).await? {
+            true => Ok(()),
+            false => Err(self.halt_at_copy(generation, "is newer than the manifest")),
         }
-        Err(self.halt_at_copy(generation, "is newer than the manifest"))
     }
 
     /// Whether `manifest` has an intact copy. Halts the process if that is of another manifest.

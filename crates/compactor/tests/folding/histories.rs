@@ -32,7 +32,8 @@ async fn a_compactor_that_cannot_list_the_copies_sweeps_nothing_and_replaces_no_
     let failed = timeout(secs(600), compactor.failed()).await;
     assert!(matches!(failed, Ok(Error::Diverged(_))), "{failed:?}");
     assert_eq!(rig.bucket.get(copy).await.unwrap(), Some(newer.encode()));
-    assert!(rig.link().0.open_manifest().await.is_err(), "a restart does not help");
+    let (restarted, _) = start(&rig, "a").await;
+    assert!(timeout(secs(1), restarted.failed()).await.is_ok(), "a restart does not help");
 }
 
 #[tokio::test(start_paused = true)]

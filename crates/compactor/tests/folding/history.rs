@@ -7,7 +7,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tidemark_bucket::format::{Entry, File, Manifest, Run, SendTiming, Settings, Tide, TideHeader};
 use tidemark_bucket::sst::TideInterval;
-use tidemark_bucket::{Bucket, FileName, Nonce, Prefix};
+use tidemark_bucket::{Bucket, FileName, Nonce, ObjectKey, Prefix};
 use tidemark_crdt::{Change, Json, LogId, Op, Row, RowKey, TideNo, Write, gather};
 use tidemark_lsm::{CompactionOptions, Tree};
 use tokio::time::timeout;

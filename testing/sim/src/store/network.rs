@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use object_store::PutMode;
 use parking_lot::Mutex;
-use tidemark_bucket::format::{Manifest, Seal};
+use tidemark_bucket::format::{Manifest, Seal, Signal};
 use tidemark_bucket::{Nonce, ObjectKey};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
@@ -82,8 +82,12 @@ impl Network {
     pub fn create_database(&self, manifest: &Manifest) {
         *self.database.lock() = Some(manifest.database);
         let bytes = manifest.encode();
-        for key in [ObjectKey::Manifest, ObjectKey::ManifestCopy(manifest.generation)] {
-            let bytes = bytes.clone();
+        let pointer = Signal(manifest.generation as u32).encode(ObjectKey::NewestCopy);
+        for (key, bytes) in [
+            (ObjectKey::Manifest, bytes.clone()),
+            (ObjectKey::ManifestCopy(manifest.generation), bytes),
+            (ObjectKey::NewestCopy, pointer),
+        ] {
             self.land(&self.carrier, &Request::Put { key, bytes, mode: PutMode::Create });
         }
     }
