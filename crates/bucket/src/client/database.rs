@@ -57,7 +57,7 @@ impl Bucket {
         match self.database.id.get() {
             Some(&id) => Ok(id),
             None if self.shared.sender.is_local() => Ok(Self::PRIVATE),
-            None => Ok(Box::pin(self.manifest()).await?.value.database),
+            None => Ok(self.manifest().await?.value.database),
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use object_store::GetOptions;
 use tokio::time::Instant;
 
@@ -18,8 +19,8 @@ impl Bucket {
     ///
     /// Fails with [`Error::Diverged`] if it does not follow from one that was read before, or
     /// is found to be older than one of its copies.
-    pub async fn manifest(&self) -> Result<Versioned<Arc<Manifest>>> {
-        Box::pin(self.read_checked_manifest()).await
+    pub fn manifest(&self) -> BoxFuture<'_, Result<Versioned<Arc<Manifest>>>> {
+        Box::pin(self.read_checked_manifest())
     }
 
     pub(super) async fn read_manifest(&self) -> Result<Versioned<Arc<Manifest>>> {

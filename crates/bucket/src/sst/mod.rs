@@ -284,7 +284,7 @@ impl Sst {
     /// may hold a false seal for a while. Only the manifest, read afterwards, can rule that out.
     async fn is_covered_tide(&self, bucket: &Bucket) -> Result<bool> {
         let ObjectKey::Tide(_, tide) = self.key else { return Ok(false) };
-        Ok(Box::pin(bucket.manifest()).await?.value.header.tide >= tide)
+        Ok(bucket.manifest().await?.value.header.tide >= tide)
     }
 
     /// Checks every checksum, given the whole `object`, without decompressing the rows.
