@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidemark_bucket::format::{GathererInfo, Manifest, Role, Seal, Settings};
+use tidemark_bucket::format::{File, GathererInfo, Manifest, Role, Seal, Settings};
 use tidemark_bucket::log::TideReader;
 use tidemark_bucket::{Error, FileName, Nonce, ObjectKey, Prefix};
 use tidemark_compactor::{Compactor, Config};
