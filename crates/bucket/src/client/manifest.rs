@@ -119,21 +119,20 @@ impl Bucket {
     }
 
     async fn mark_opened(&self) -> Result<Versioned<Arc<Manifest>>> {
-        let first = self.read_manifest().await?;
-        {
-            let mut trust = self.database.trust.lock();
-            *trust = Trust::Starting.max(*trust);
-        }
-        if first.value.opened {
-            return Ok(first);
-        }
         loop {
-            let manifest = self.manifest().await?;
+            let manifest = self.read_manifest().await?;
+            {
+                let mut trust = self.database.trust.lock();
+                *trust = Trust::Starting.max(*trust);
+            }
             if manifest.value.opened {
                 return Ok(manifest);
             }
             let opened = Manifest { opened: true, ..Manifest::clone(&manifest.value) };
-            if let Some(manifest) = self.swap_manifest(&manifest, opened).await? {
+            // To mark an old manifest does no harm, but it must not get a copy before it is checked.
+            let (swapped, _) =
+                futures::try_join!(self.swap_manifest(&manifest, opened), self.manifest())?;
+            if let Some(manifest) = swapped {
                 // A compactor stores one too, but this database may run long without a compactor.
                 self.store_manifest_copy(&manifest.value).await.ok();
                 return Ok(manifest);

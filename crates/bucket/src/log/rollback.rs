@@ -53,6 +53,14 @@ pub async fn check_reachable(
             // The slot may have been swept after a newer snapshot.
             Next::Other if bucket.manifest().await?.value.header.tide >= expected.tide => break,
             Next::Other => {
+                // The store may have denied every key until just before that read.
+                let previous = last.term_of(expected.tide - 1).expect("the slot was probed");
+                if !matches!(find_next(bucket, previous, expected).await?, Next::Other) {
+                    return Err(Error::Unreachable("its answers about a tide differ".into()));
+                }
+                if bucket.manifest().await?.value.header.tide >= expected.tide {
+                    break;
+                }
                 let key = expected.key();
                 return Err(Error::Diverged(format!("its tides no longer lead to {key}")));
             }

@@ -23,11 +23,12 @@ pub(super) async fn scenario(world: &World) -> Result<(), Violation> {
     let inject_faults = || world.spawn(faults::inject_faults(world.clone(), Omit::DamagedObjects));
     let faults = inject_faults();
     sleep(rng.millis(1_000..=10_000)).await;
-    let backup = world.back_up();
+    let (backup, was_opened) = (world.back_up(), world.manifest().opened);
     sleep(rng.long_or_short()).await;
     drop(faults);
 
-    if rng.chance(0.25) {
+    // The oracle cannot follow a process that marks an old manifest as opened.
+    if rng.chance(0.25) && was_opened {
         put_back_old_manifest(world, &backup).await?;
     } else if rng.chance(1.0 / 3.0) {
         let paused = kill_or_pause_some(world);
