@@ -616,6 +616,15 @@ For two writes that were in flight at one replica together, these checkers now d
 outside. The simulator's oracle knows that order, and checks those cases. The audit and the check of the promises never used the order in a log.
 A second reader found the old rule wrong and the new one sound, and that of torture about as strict as an outside checker can be.
 
+## The oracle: writes that wait
+
+| Test | Change | Reason |
+|---|---|---|
+| `oracle/waiting.rs` | A keyed write that drains was spared from "no later delete is undone". Now it is spared only for the deletes up to the end of its log's last drain. | Stricter. The rest is [still open](bugs/keyed_strong_write_revives_row.md). |
+| `oracle/waiting.rs` | Any forfeited write excused every operation that was left out. Now it excuses only those on its own rows. | Stricter. |
+| The planted bug `only_deletes_move` | It follows the code. | An add has a timestamp. |
+| The fixtures `v3-tide`, `v3-upper-file` and `v3-manifest` | Written again. | The same. |
+
 ## The scripts of the open bugs
 
 | Test | Change | Reason |
@@ -637,6 +646,12 @@ not only the one whose clock jumped. And once a run has forfeited a write, the o
 | `a_flipped_bit_or_a_truncation_in_any_object_is_named` | It harms ten objects, and not nine. | The tenth is the twin. |
 | `fill_the_snapshot` in the lab's `corruption.rs` | It waits for 600,000 bytes under `snapshots/`, and not 300,000. | The same rows take twice the bytes. |
 | The policies on SeaweedFS | A replica may write a snapshot file. The test tries `scratch/` in its place. | It restores files. |
+
+## A request that was sent before a cut
+
+| Test | Change | Reason |
+|---|---|---|
+| `a_replica_that_cannot_catch_up_with_a_session_says_so` | It waits 1 s between the cut and the write. | A cut stops only new requests. With seed 3, a GET that was on its way fetched the write's tide, and the replica rightly answered. |
 
 A second reader found these three changes sound. In `a_timer_that_jumps…`, every replica could refuse writes for a moment. Now only the one whose clock jumped may,
 and the others must save at once. One other check is still weaker than it was: once a run has forfeited a write, the oracle accepts any operation that a later write leaves out.
