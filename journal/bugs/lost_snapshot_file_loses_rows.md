@@ -5,7 +5,7 @@
 
 **Cause.** Once its tides were swept, a file was the only copy of its rows.
 
-**Fix.** Rule X6. `Bucket::put_file` stores every file with a twin, and `Sst::fetch` reads the twin of a file that is missing or damaged.
+**Fix.** Rule X7. `Bucket::put_file` stores every file with a twin, and `Sst::fetch` reads the twin of a file that is missing or damaged.
 Readers and the sweeper's listing report a bad one, and a background task in each replica and compactor stores it again. `export` reads
 either, `verify` checks both, and `repair` restores one from the other.
 

@@ -1,4 +1,4 @@
-//! Snapshot files are stored twice: each has a *twin* with the same bytes (rule X6 in
+//! Snapshot files are stored twice: each has a *twin* with the same bytes (rule X7 in
 //! `docs/protocol.md`).
 //!
 //! Both are stored before a manifest names the file. Readers use the twin only if the file is

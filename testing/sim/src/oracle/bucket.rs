@@ -269,7 +269,7 @@ impl Oracle {
             // A copy may be older than the lost manifest, but must not use its numbers again.
             let restored = was_lost && *generation > old.generation && *epoch > old.epoch;
             ensure!(
-                forward || restored,
+                forward || restored || !was_lost && new == **old,
                 Manifest,
                 "generation {generation} replaces {}",
                 old.generation
@@ -309,6 +309,10 @@ impl Oracle {
                 Some(TideSlot::Sealed(seal)) => (self.terms.contains(&seal.successor), false),
                 None => (false, false),
             },
+            ObjectKey::TideCopy(tide, term) => {
+                let slot = self.tide_slots.get(&ObjectKey::Tide(term, tide));
+                (false, tide <= header.tide && matches!(slot, Some(TideSlot::Filled(..))))
+            }
             ObjectKey::File(_) | ObjectKey::FileTwin(_) => (self.manifest().names(key), false),
             _ => (key == ObjectKey::Manifest, false),
         };
