@@ -28,6 +28,8 @@ pub(super) struct Database {
     /// Whether the latest tide said that the store is throttling the fleet.
     pub is_throttled: AtomicBool,
     pub trust: Mutex<Trust>,
+    /// Held by the task that is looking for a copy which is newer than the manifest.
+    pub copies_check: tokio::sync::Mutex<()>,
     /// Whether a listing has shown that no copy is newer than the manifest.
     pub has_listed_copies: AtomicBool,
     pub suspect_files: SuspectFiles,

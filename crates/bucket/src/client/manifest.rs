@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use object_store::GetOptions;
 use tokio::time::Instant;
@@ -10,7 +11,7 @@ use super::Fetched;
 use super::manifest_copy::Trust;
 use crate::error::{NO_BUCKET, twice_if_corrupt};
 use crate::format::{Manifest, TideId, invariants};
-use crate::{Backoff, Bucket, Error, ObjectKey, Prefix, Result, Versioned};
+use crate::{Backoff, Bucket, Error, ObjectKey, Prefix, Result, Revision, Versioned};
 
 const OPEN_BACKOFF: Backoff = Backoff::from_millis(500);
 
@@ -99,7 +100,7 @@ impl Bucket {
     ) -> Result<Option<Versioned<Arc<Manifest>>>> {
         new.generation = old.value.generation + 1;
         invariants::check_manifest(&new).expect("a new manifest must be valid");
-        let revision = self.swap(ObjectKey::Manifest, new.encode(), &old.revision).await?;
+        let revision = self.swap_checked(new.encode(), &old.revision).await?;
         let published = revision.map(|revision| Versioned { value: Arc::new(new), revision });
         Ok(published.inspect(|published| self.remember_manifest(published)))
     }
@@ -113,13 +114,19 @@ impl Bucket {
         let mut old = if let Some(known) = known { known } else { self.manifest().await? };
         while old.value.header.tide < first.tide {
             let bytes = old.value.encode_marked(first.term);
-            if let Some(revision) = self.swap(ObjectKey::Manifest, bytes, &old.revision).await? {
+            if let Some(revision) = self.swap_checked(bytes, &old.revision).await? {
                 self.remember_manifest(&Versioned { revision, ..old });
                 return Ok(true);
             }
             old = self.persistent().manifest().await?;
         }
         Ok(false)
+    }
+
+    /// Every swap is sent from here. One that built on an old manifest would begin a second history.
+    async fn swap_checked(&self, bytes: Bytes, old: &Revision) -> Result<Option<Revision>> {
+        Box::pin(self.check_copies_before_swap()).await?;
+        self.swap(ObjectKey::Manifest, bytes, old).await
     }
 
     /// The manifest, once it is marked as [`Manifest::opened`]. Every replica and compactor
@@ -137,20 +144,22 @@ impl Bucket {
     }
 
     async fn mark_opened(&self) -> Result<Versioned<Arc<Manifest>>> {
+        let first = self.read_manifest().await?;
+        {
+            let mut trust = self.database.trust.lock();
+            *trust = Trust::Starting.max(*trust);
+        }
+        if first.value.opened {
+            return Ok(first);
+        }
         loop {
-            let manifest = self.read_manifest().await?;
-            {
-                let mut trust = self.database.trust.lock();
-                *trust = Trust::Starting.max(*trust);
-            }
+            // The swap must wait for the check of the copies. Another process may mark it meanwhile.
+            let manifest = self.manifest().await?;
             if manifest.value.opened {
                 return Ok(manifest);
             }
             let opened = Manifest { opened: true, ..Manifest::clone(&manifest.value) };
-            // To mark an old manifest does no harm, but it must not get a copy before it is checked.
-            let (swapped, _) =
-                futures::try_join!(self.swap_manifest(&manifest, opened), self.manifest())?;
-            if let Some(manifest) = swapped {
+            if let Some(manifest) = self.swap_manifest(&manifest, opened).await? {
                 // A compactor stores one too, but this database may run long without a compactor.
                 self.store_manifest_copy(&manifest.value).await.ok();
                 return Ok(manifest);

@@ -30,7 +30,7 @@ pub(super) enum Trust {
     /// It has read the manifest only once. It reads it again before it takes a free slot for the
     /// end of the tides, or publishes anything.
     Starting,
-    /// The last read that it believed began at this time.
+    /// The last check, or the last read that it believed, began at this time.
     Since(Instant),
 }
 
@@ -56,20 +56,34 @@ impl Bucket {
     /// Reads the manifest. A process that has just started, or has not read it for so long that it
     /// may have gone on, had tides swept and come back, looks for a newer copy at the same time.
     pub(super) async fn read_checked_manifest(&self) -> Result<Versioned<Arc<Manifest>>> {
-        let (began, was_due) = (Instant::now(), self.is_check_due());
-        let manifest = match was_due {
-            true => futures::try_join!(self.read_manifest(), self.check_copies())?.0,
-            false => self.read_manifest().await?,
-        };
+        let began = Instant::now();
+        let (manifest, ()) = futures::try_join!(self.read_manifest(), self.check_copies_if_due())?;
         // The process may have been paused during the read.
-        if !was_due && self.is_check_due() {
-            self.check_copies().await?;
-        }
-        let mut trust = self.database.trust.lock();
-        if was_due || *trust > Trust::Starting {
-            *trust = Trust::Since(began).max(*trust);
+        self.check_copies_if_due().await?;
+        if let Trust::Since(at) = &mut *self.database.trust.lock() {
+            *at = began.max(*at);
         }
         Ok(manifest)
+    }
+
+    /// A command may read an old manifest, but nobody may swap one.
+    pub(super) async fn check_copies_before_swap(&self) -> Result<()> {
+        let is_command = *self.database.trust.lock() == Trust::Always;
+        if is_command { self.check_copies().await } else { self.check_copies_if_due().await }
+    }
+
+    /// Several tasks read the manifest at a start, and one check serves them all.
+    async fn check_copies_if_due(&self) -> Result<()> {
+        if !self.is_check_due() {
+            return Ok(());
+        }
+        let _turn = self.database.copies_check.lock().await;
+        if self.is_check_due() {
+            let began = Instant::now();
+            self.check_copies().await?;
+            *self.database.trust.lock() = Trust::Since(began);
+        }
+        Ok(())
     }
 
     fn is_check_due(&self) -> bool {
@@ -84,21 +98,19 @@ impl Bucket {
     /// Halts the process if a copy shows that the manifest has gone back.
     async fn check_copies(&self) -> Result<()> {
         let (known, _) = self.known_manifest().expect("the manifest has been opened");
-        let is_starting = *self.database.trust.lock() == Trust::Starting;
-        let own_copy = async { Ok(is_starting && self.has_intact_copy(&known).await?) };
-        let (is_checked, _) = futures::try_join!(self.check_newest_copy(&known), own_copy)?;
-        if !is_checked {
+        if !self.check_newest_copy(&known).await? {
             // If this fails, the process goes on. Its sweeper waits for a listing.
             timeout(LIST_TIMEOUT, self.list_manifest_copies()).await.ok();
         }
         self.check_not_halted()
     }
 
-    /// Returns `Ok` once a listing has shown this process that no copy is newer than the manifest.
-    /// Nothing may be swept before that.
+    /// Returns `Ok` once a listing has shown this process that no copy is newer than the manifest,
+    /// and the manifest's own copy is not of another. Nothing may be swept before that.
     pub async fn require_listed_copies(&self) -> Result<()> {
         if !self.database.has_listed_copies.load(Ordering::Relaxed) {
-            self.list_manifest_copies().await?;
+            let (known, _) = self.known_manifest().expect("the manifest has been opened");
+            futures::try_join!(self.list_manifest_copies(), self.has_intact_copy(&known))?;
             self.database.has_listed_copies.store(true, Ordering::Relaxed);
         }
         Ok(())
