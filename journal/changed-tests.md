@@ -636,6 +636,12 @@ A second reader found the old rule wrong and the new one sound, and that of tort
 A second reader found these three changes sound. Two other checks are still weaker than they were. In `a_timer_that_jumps…`, every replica may refuse writes for a moment, and
 not only the one whose clock jumped. And once a run has forfeited a write, the oracle accepts any operation that a later write leaves out.
 
+## A request that was sent before a cut
+
+| Test | Change | Reason |
+|---|---|---|
+| `a_replica_that_cannot_catch_up_with_a_session_says_so` | It waits 1 s between the cut and the write. | A cut stops only new requests. With seed 3, a GET that was on its way fetched the write's tide, and the replica rightly answered. |
+
 ## The copy of a tide is stored first
 
 | Test | Change | Reason |
@@ -659,12 +665,6 @@ not only the one whose clock jumped. And once a run has forfeited a write, the o
 | `fill_the_snapshot` in the lab's `corruption.rs` | It waits for 600,000 bytes under `snapshots/`, and not 300,000. | The same rows take twice the bytes. |
 | The policies on SeaweedFS | A replica may write a snapshot file. The test tries `scratch/` in its place. | It restores files. |
 
-## A request that was sent before a cut
-
-| Test | Change | Reason |
-|---|---|---|
-| `a_replica_that_cannot_catch_up_with_a_session_says_so` | It waits 1 s between the cut and the write. | A cut stops only new requests. With seed 3, a GET that was on its way fetched the write's tide, and the replica rightly answered. |
-
 A second reader found these three changes sound. In `a_timer_that_jumps…`, every replica could refuse writes for a moment. Now only the one whose clock jumped may,
 and the others must save at once. One other check is still weaker than it was: once a run has forfeited a write, the oracle accepts any operation that a later write leaves out.
 
@@ -673,3 +673,8 @@ and the others must save at once. One other check is still weaker than it was: o
 After the store and a machine were both ahead, a run waits until the highest timestamp's time has come, and then checks the order of writes. It assumed
 that the database's clock keeps running. But a clock that is up to 2 s ahead of the store's waits for it, so run 630002789 checked 2 s before that time, when no order is promised.
 It now also waits for the rest, for at most 3 s. The check is the same.
+
+## A replica may write snapshot files
+
+`no_role_can_do_more` required that the replica's policy forbids a PUT under `snapshots/`. A replica now
+[folds while no compactor does](bugs/start_without_compactor_is_slow.md), so the test tries `scratch/` instead. A replica still may not delete a file.

@@ -19,6 +19,7 @@ mod delay;
 mod evidence;
 mod holes;
 mod overdue;
+mod prefetch;
 mod rollback;
 mod schedule;
 mod seal;
@@ -36,6 +37,7 @@ pub use self::copies::{
 };
 pub use self::evidence::{Witness, last_stored};
 pub use self::holes::{FreeSegmentSlot, FreeSlot, examine_free_slot, examine_segment_slot};
+pub use self::prefetch::PrefetchBudget;
 pub use self::rollback::check_reachable;
 pub use self::seal::{delete_seals, is_exactly_seal, may_be_seal, seal_term};
 pub use self::tail::{Found, Log, Tail, read_slot};
