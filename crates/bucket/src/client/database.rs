@@ -14,7 +14,7 @@ use tokio::sync::SetOnce;
 use tokio::time::Instant;
 
 use super::class::RequestClass;
-use super::manifest_copy::Trust;
+use super::manifest_copy::{Pointer, Trust};
 use super::twins::SuspectFiles;
 use crate::format::Manifest;
 use crate::{Bucket, Error, Nonce, ObjectKey, Prefix, Result, Versioned};
@@ -30,6 +30,8 @@ pub(super) struct Database {
     pub trust: Mutex<Trust>,
     /// Held by the task that is looking for a copy which is newer than the manifest.
     pub copies_check: tokio::sync::Mutex<()>,
+    /// The pointer to the newest copy as it was last seen, which saves a read before it is raised.
+    pub pointer: Mutex<Option<Pointer>>,
     /// Whether a listing has shown that no copy is newer than the manifest.
     pub has_listed_copies: AtomicBool,
     pub suspect_files: SuspectFiles,

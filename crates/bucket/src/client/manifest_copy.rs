@@ -9,6 +9,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use bytes::Bytes;
+use object_store::PutMode;
 use tokio::time::{Instant, timeout};
 
 use crate::format::{Manifest, Signal};
@@ -18,8 +20,14 @@ use crate::{Bucket, Error, Listed, ObjectKey, Prefix, Result, Versioned};
 
 /// How long to wait for a listing of the copies, if the pointer to the newest is of no use.
 const LIST_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long to wait for another task's check of the copies, before making one too.
+const TURN_TIMEOUT: Duration = Duration::from_secs(1);
 /// The sweeper leaves one or two copies, so a listing of this many is nearly always complete.
 const COPIES_PER_LISTING: usize = 100;
+const MAX_POINTER_ATTEMPTS: usize = 8;
+
+/// The generation that [`ObjectKey::NewestCopy`] names, unless that object is damaged.
+pub(super) type Pointer = Versioned<Option<u64>>;
 
 /// Until when a process believes the manifest without looking at its copies.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,9 +56,57 @@ impl Bucket {
             }
             Ok(())
         };
-        let pointer = Signal(manifest.generation.try_into().unwrap_or(u32::MAX));
-        let pointer = self.put(ObjectKey::NewestCopy, pointer.encode(ObjectKey::NewestCopy));
-        futures::try_join!(store_copy, pointer).map(drop)
+        let raise_pointer = Box::pin(self.raise_pointer(manifest));
+        futures::try_join!(store_copy, raise_pointer).map(drop)
+    }
+
+    /// Makes [`ObjectKey::NewestCopy`] name `manifest` or a later one. Each PUT is conditional,
+    /// since one that landed late would otherwise hide the newest copy.
+    async fn raise_pointer(&self, manifest: &Manifest) -> Result<()> {
+        let key = ObjectKey::NewestCopy;
+        let signal = Signal(manifest.generation.try_into().unwrap_or(u32::MAX));
+        let generation = u64::from(signal.0);
+        for _ in 0..MAX_POINTER_ATTEMPTS {
+            let known = self.database.pointer.lock().take();
+            let found = if known.is_some() { known } else { self.read_pointer().await? };
+            let mode = match found {
+                None => PutMode::Create,
+                Some(Versioned { value: Some(named), .. })
+                    if named == generation
+                        || named > generation && self.check_named_copy(manifest, named).await? =>
+                {
+                    return Ok(());
+                }
+                Some(found) => PutMode::Update(found.revision.0),
+            };
+            let stored = self.store(key, signal.encode(key), mode).await?;
+            let is_stored = stored.is_some();
+            *self.database.pointer.lock() =
+                stored.map(|revision| Versioned { value: Some(generation), revision });
+            if is_stored {
+                return Ok(());
+            }
+        }
+        Err(Error::Unreachable(format!("{key} changes each time that it is read")))
+    }
+
+    async fn read_pointer(&self) -> Result<Option<Pointer>> {
+        let key = ObjectKey::NewestCopy;
+        let decode = |bytes: Bytes| Signal::decode(key, &bytes).map(|it| u64::from(it.0));
+        let Some(Versioned { value, revision }) = self.get_versioned(key).await? else {
+            return Ok(None);
+        };
+        let value = match decode(value) {
+            Ok(named) => Some(named),
+            Err(_) => match read_confirmed(self, key, decode).await {
+                Ok(found) => found.map(|(named, _)| named),
+                Err(Error::Corrupt { .. }) => None,
+                Err(error) => return Err(error),
+            },
+        };
+        let pointer = Some(Versioned { value, revision });
+        self.database.pointer.lock().clone_from(&pointer);
+        Ok(pointer)
     }
 
     /// Reads the manifest. A process that has just started, or has not read it for so long that it
@@ -77,11 +133,13 @@ impl Bucket {
         if !self.is_check_due() {
             return Ok(());
         }
-        let _turn = self.database.copies_check.lock().await;
+        // The task that has the turn may have set its future aside, to wait for this one.
+        let _turn = timeout(TURN_TIMEOUT, self.database.copies_check.lock()).await;
         if self.is_check_due() {
             let began = Instant::now();
             self.check_copies().await?;
-            *self.database.trust.lock() = Trust::Since(began);
+            let mut trust = self.database.trust.lock();
+            *trust = Trust::Since(began).max(*trust);
         }
         Ok(())
     }
@@ -141,12 +199,13 @@ impl Bucket {
     /// Checks the manifest against the copy that [`ObjectKey::NewestCopy`] points to, if that is
     /// newer than `known`. Returns `false` if the pointer is of no use. Only a copy is evidence.
     async fn check_newest_copy(&self, known: &Manifest) -> Result<bool> {
-        let key = ObjectKey::NewestCopy;
-        let named = match read_confirmed(self, key, |bytes| Signal::decode(key, &bytes)).await {
-            Ok(Some((Signal(generation), _))) => u64::from(generation),
-            Ok(None) | Err(Error::Corrupt { .. }) => return Ok(false),
-            Err(error) => return Err(error),
-        };
+        match self.read_pointer().await?.and_then(|pointer| pointer.value) {
+            Some(named) => self.check_named_copy(known, named).await,
+            None => Ok(false),
+        }
+    }
+
+    async fn check_named_copy(&self, known: &Manifest, named: u64) -> Result<bool> {
         if named <= known.generation || self.has_reached(named).await? {
             return Ok(true);
         }
@@ -190,5 +249,68 @@ impl Bucket {
         let error = Error::Diverged(why);
         self.halt_if_fatal(&error);
         error
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::memory::InMemory;
+
+    use super::*;
+    use crate::Env;
+
+    /// A database at its third generation, with the first two manifests, and a way to connect.
+    async fn database() -> ([Manifest; 2], impl Fn() -> Bucket) {
+        let store = Arc::new(InMemory::new());
+        let connect = move || Bucket::new(store.clone(), Env::system(0));
+        let bucket = connect();
+        crate::init(&bucket, Default::default()).await.unwrap();
+        let first = Manifest::clone(&bucket.manifest().await.unwrap().value);
+        let second = Manifest::clone(&bucket.open_manifest().await.unwrap());
+        let old = bucket.manifest().await.unwrap();
+        let third = bucket.swap_manifest(&old, second.clone()).await.unwrap().unwrap();
+        bucket.store_manifest_copy(&third.value).await.unwrap();
+        ([first, second], connect)
+    }
+
+    async fn start(bucket: Bucket) -> Result<()> {
+        bucket.open_manifest().await?;
+        bucket.manifest().await.map(drop)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn neither_a_command_nor_a_start_swaps_an_old_manifest() {
+        let ([first, _], connect) = database().await;
+        connect().put(ObjectKey::Manifest, first.encode()).await.unwrap();
+        let command = connect();
+        let old = command.manifest().await.unwrap();
+        let swapped = command.swap_manifest(&old, first.clone()).await;
+        assert!(matches!(swapped, Err(Error::Diverged(_))));
+        assert!(matches!(start(connect()).await, Err(Error::Diverged(_))));
+        assert_eq!(connect().get(ObjectKey::Manifest).await.unwrap(), Some(first.encode()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_copy_that_is_stored_late_stops_nobody_and_hides_no_newer_one() {
+        let ([_, second], connect) = database().await;
+        connect().store_manifest_copy(&second).await.unwrap();
+        start(connect()).await.unwrap();
+        connect().put(ObjectKey::Manifest, second.encode()).await.unwrap();
+        assert!(matches!(start(connect()).await, Err(Error::Diverged(_))));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_pointer_that_is_damaged_or_names_no_copy_stops_nobody_and_is_replaced() {
+        let key = ObjectKey::NewestCopy;
+        for bad in [Signal(99).encode(key), "damaged".into()] {
+            let (_, connect) = database().await;
+            let bucket = connect();
+            bucket.put(key, bad).await.unwrap();
+            start(bucket.clone()).await.unwrap();
+            let manifest = bucket.manifest().await.unwrap().value;
+            bucket.store_manifest_copy(&manifest).await.unwrap();
+            let pointer = bucket.read_pointer().await.unwrap().unwrap();
+            assert_eq!(pointer.value, Some(manifest.generation));
+        }
     }
 }

@@ -68,7 +68,6 @@ async fn roll_back_under_live_processes(world: &World, backup: &Backup) -> Resul
 
 /// Only the manifest goes back. That may stop every process until `repair`, but may cost no write.
 async fn put_back_old_manifest(world: &World, backup: &Backup) -> Result<(), Violation> {
-    // A late PUT could leave `NewestCopy` out of date, which would be a second fault.
     super::heal(world);
     let old = world.manifest().generation;
     sleep(3 * world.plan().settings.snapshot_every + HALT_TIMEOUT).await;
