@@ -10,6 +10,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::ready;
 use object_store::PutMode;
 use tokio::time::{Instant, timeout};
 
@@ -113,9 +115,11 @@ impl Bucket {
     /// may have gone on, had tides swept and come back, looks for a newer copy at the same time.
     pub(super) async fn read_checked_manifest(&self) -> Result<Versioned<Arc<Manifest>>> {
         let began = Instant::now();
-        let (manifest, ()) = futures::try_join!(self.read_manifest(), self.check_copies_if_due())?;
+        let read = self.read_manifest().shared();
+        let check = self.check_copies_if_due(read.clone().map(drop));
+        let (manifest, ()) = futures::try_join!(read, check)?;
         // The process may have been paused during the read.
-        self.check_copies_if_due().await?;
+        self.check_copies_if_due(ready(())).await?;
         if let Trust::Since(at) = &mut *self.database.trust.lock() {
             *at = began.max(*at);
         }
@@ -125,11 +129,14 @@ impl Bucket {
     /// A command may read an old manifest, but nobody may swap one.
     pub(super) async fn check_copies_before_swap(&self) -> Result<()> {
         let is_command = *self.database.trust.lock() == Trust::Always;
-        if is_command { self.check_copies().await } else { self.check_copies_if_due().await }
+        match is_command {
+            true => self.check_copies(ready(())).await,
+            false => self.check_copies_if_due(ready(())).await,
+        }
     }
 
     /// Several tasks read the manifest at a start, and one check serves them all.
-    async fn check_copies_if_due(&self) -> Result<()> {
+    async fn check_copies_if_due(&self, read: impl Future<Output = ()>) -> Result<()> {
         if !self.is_check_due() {
             return Ok(());
         }
@@ -137,7 +144,7 @@ impl Bucket {
         let _turn = timeout(TURN_TIMEOUT, self.database.copies_check.lock()).await;
         if self.is_check_due() {
             let began = Instant::now();
-            self.check_copies().await?;
+            self.check_copies(read).await?;
             let mut trust = self.database.trust.lock();
             *trust = Trust::Since(began).max(*trust);
         }
@@ -154,9 +161,15 @@ impl Bucket {
     }
 
     /// Halts the process if a copy shows that the manifest has gone back.
-    async fn check_copies(&self) -> Result<()> {
-        let (known, _) = self.known_manifest().expect("the manifest has been opened");
-        if !self.check_newest_copy(&known).await? {
+    /// It waits for a `read` of the manifest that is under way, which usually saves another.
+    async fn check_copies(&self, read: impl Future<Output = ()>) -> Result<()> {
+        let (pointer, ()) = futures::join!(self.read_pointer(), read);
+        let (known, _) = self.known_manifest().expect("the manifest has been read");
+        let is_checked = match pointer?.and_then(|pointer| pointer.value) {
+            Some(named) => self.check_named_copy(&known, named).await?,
+            None => false,
+        };
+        if !is_checked {
             // If this fails, the process goes on. Its sweeper waits for a listing.
             timeout(LIST_TIMEOUT, self.list_manifest_copies()).await.ok();
         }
@@ -196,15 +209,8 @@ impl Bucket {
         self.check_has_reached(listed.iter().filter_map(generation).max().unwrap_or(0)).await
     }
 
-    /// Checks the manifest against the copy that [`ObjectKey::NewestCopy`] points to, if that is
+    /// Checks the manifest against the copy that [`ObjectKey::NewestCopy`] has `named`, if that is
     /// newer than `known`. Returns `false` if the pointer is of no use. Only a copy is evidence.
-    async fn check_newest_copy(&self, known: &Manifest) -> Result<bool> {
-        match self.read_pointer().await?.and_then(|pointer| pointer.value) {
-            Some(named) => self.check_named_copy(known, named).await,
-            None => Ok(false),
-        }
-    }
-
     async fn check_named_copy(&self, known: &Manifest, named: u64) -> Result<bool> {
         if named <= known.generation || self.has_reached(named).await? {
             return Ok(true);
