@@ -152,7 +152,13 @@ impl StatusTracker {
                 | ObjectKey::Heartbeat(..)
                 | ObjectKey::FalseTakeovers(_),
             ) => (&mut swept.copies, "copy"),
-            Some(ObjectKey::Manifest | ObjectKey::NewestCopy | ObjectKey::Scratch(_)) | None => {
+            Some(
+                ObjectKey::Manifest
+                | ObjectKey::NewestCopy
+                | ObjectKey::LossReport(_)
+                | ObjectKey::Scratch(_),
+            )
+            | None => {
                 return;
             }
         };
