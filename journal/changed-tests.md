@@ -671,6 +671,17 @@ A second reader checked each:
 - The two new tests of `repair` and `export` were seen to fail without their fixes.
 - `a_log_is_retired_at_what_may_have_been_a_seal…` is as strict. So is the check of what the sweeper leaves, which now allows the reports of `repair`.
 
+## Snapshot files have twins
+
+| Test | Change | Reason |
+|---|---|---|
+| The tests of a bad snapshot file: two in the simulator's `damage.rs` and one in its `expiry.rs`, six in `crates/admin`, two in `crates/compactor`, and the audit's `check_damage` | They harm the twin too. What they demand is the same. | One bad file no longer gives an error. New tests demand that. |
+| `assert_counted` in `crates/compactor`, and the simulator's check that the bucket is clean | The bucket holds the twin of each named file, and `copies/DB/newest`. | The format has changed. |
+| The simulator's `loss` runs | No operator puts a lost file back. A file is harmed only while its twin is intact. | Stricter for one loss. Two losses are in the scenarios. |
+| `a_flipped_bit_or_a_truncation_in_any_object_is_named` | It harms ten objects, and not nine. | The tenth is the twin. |
+| `fill_the_snapshot` in the lab's `corruption.rs` | It waits for 600,000 bytes under `snapshots/`, and not 300,000. | The same rows take twice the bytes. |
+| The policies on SeaweedFS | A replica may write a snapshot file. The test tries `scratch/` in its place. | It restores files. |
+
 ## The wait for a timestamp that is ahead, in random runs of the kind `clocks`
 
 After the store and a machine were both ahead, a run waits until the highest timestamp's time has come, and then checks the order of writes. It assumed

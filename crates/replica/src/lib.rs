@@ -89,7 +89,7 @@ struct Tasks {
     gathering: Gatherer,
     pushing: Mutex<Option<Task<()>>>,
     _folding: Option<Task<()>>,
-    _background: [Task<()>; 5],
+    _background: [Task<()>; 6],
 }
 
 impl Replica {
@@ -172,6 +172,7 @@ impl Replica {
                 env.spawn(snapshots.run()),
                 env.spawn(admission::cpu::run_rounds(shared.clone())),
                 env.spawn(read::run_tombstone_scans(shared.clone())),
+                env.spawn(bucket.clone().restore_reported_files()),
                 ticking,
             ],
         };
