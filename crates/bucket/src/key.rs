@@ -45,6 +45,13 @@ pub struct FileName {
     pub id: Nonce,
 }
 
+impl FileName {
+    /// The keys of the file and of its twin.
+    pub fn keys(self) -> [ObjectKey; 2] {
+        [ObjectKey::File(self), ObjectKey::FileTwin(self)]
+    }
+}
+
 /// Names an object within its database.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum ObjectKey {
@@ -67,6 +74,8 @@ pub enum ObjectKey {
     TideCopy(TideNo, Nonce),
     /// A second copy of the manifest of this generation.
     ManifestCopy(u64),
+    /// The generation of the manifest's newest copy, for a starting process whose LIST fails.
+    NewestCopy,
     /// A heartbeat, which a gatherer overwrites while it uploads this tide. It holds the
     /// milliseconds since the previous tide was stored. It is stored among the copies, which the
     /// sweeper lists anyway.
@@ -74,8 +83,13 @@ pub enum ObjectKey {
     /// How many live gatherers were replaced while the tides had this `caught_up`. It is also
     /// stored among the copies.
     FalseTakeovers(TideNo),
+    /// What `repair` was about to give up, as text. It is stored among the copies, which an operator
+    /// may write, and is never swept.
+    LossReport(Nonce),
     /// A snapshot file.
     File(FileName),
+    /// The same bytes as the snapshot file of this name.
+    FileTwin(FileName),
     /// Not part of the database: an object that tests the store, or a page of a disk cache.
     Scratch(u64),
 }
@@ -100,12 +114,19 @@ impl ObjectKey {
             ["copies", name] => match name.split('-').collect::<Vec<_>>()[..] {
                 ["tide", tide, term] => Self::TideCopy(tide.parse().ok()?, Nonce::parse(term)?),
                 ["manifest", generation] => Self::ManifestCopy(generation.parse().ok()?),
+                ["newest"] => Self::NewestCopy,
                 ["alive", tide, term] => Self::Heartbeat(tide.parse().ok()?, Nonce::parse(term)?),
+                ["accepted", "loss", id] => Self::LossReport(Nonce::parse(id)?),
                 ["false", "takeovers", caught_up] => Self::FalseTakeovers(caught_up.parse().ok()?),
                 _ => return None,
             },
             ["snapshots", _, epoch, id] => {
-                Self::File(FileName { epoch: epoch.parse().ok()?, id: Nonce::parse(id)? })
+                let name =
+                    |id| Some(FileName { epoch: epoch.parse().ok()?, id: Nonce::parse(id)? });
+                match id.strip_suffix("-twin") {
+                    Some(id) => Self::FileTwin(name(id)?),
+                    None => Self::File(name(id)?),
+                }
             }
             ["scratch", number] => Self::Scratch(number.parse().ok()?),
             _ => return None,
@@ -155,11 +176,14 @@ impl fmt::Display for ObjectKey {
             }
             Self::TideCopy(tide, term) => write!(f, "copies/tide-{tide:012}-{term}"),
             Self::ManifestCopy(generation) => write!(f, "copies/manifest-{generation:012}"),
+            Self::NewestCopy => write!(f, "copies/newest"),
             Self::Heartbeat(tide, term) => write!(f, "copies/alive-{tide:012}-{term}"),
             Self::FalseTakeovers(caught_up) => write!(f, "copies/false-takeovers-{caught_up:012}"),
+            Self::LossReport(id) => write!(f, "copies/accepted-loss-{id}"),
             Self::File(FileName { epoch, id }) => {
                 write!(f, "snapshots/{:02x}/{epoch}/{id}", id.0 >> 56)
             }
+            Self::FileTwin(name) => write!(f, "{}-twin", Self::File(name)),
             Self::Scratch(number) => write!(f, "scratch/{number}"),
         }
     }
@@ -178,7 +202,7 @@ pub enum Prefix {
     Tides,
     /// Second copies of the manifest and of recent tides and seals, and the gatherers' signals.
     Copies,
-    /// Snapshot files.
+    /// Snapshot files and their twins.
     Snapshots,
     /// See [`ObjectKey::Scratch`].
     Scratch,

@@ -41,6 +41,8 @@ pub(crate) struct HeaderBuilder {
     /// The nonces of recently retired logs, each with the time since its retirement.
     retired: BTreeMap<Nonce, Duration>,
     drain: Option<Drain>,
+    /// The last tide in which a segment may have asked for a drain, as a strong read does.
+    strong_asked: TideNo,
     clock: DatabaseClock,
     uptime: Stopwatch,
     pub homes: AwaitedHomes,
@@ -51,6 +53,8 @@ struct Drain {
     /// The round began after this tide was cut.
     after: TideNo,
     unread: BTreeSet<LogId>,
+    /// Those of `unread` in which no free or sealed slot has been reached yet.
+    behind: BTreeSet<LogId>,
 }
 
 impl HeaderBuilder {
@@ -76,6 +80,7 @@ impl HeaderBuilder {
             admitted: last.owners.values().map(|owner| owner.nonce).collect(),
             retired: BTreeMap::new(),
             drain: None,
+            strong_asked: last.drain_asked,
             homes: AwaitedHomes::default(),
             clock: DatabaseClock::new(last, now),
             uptime: Stopwatch::start(now),
@@ -96,7 +101,7 @@ impl HeaderBuilder {
         self.floor_age.insert(log, None);
         // A replica that has just started answers nothing until this drain is over.
         self.next.drain_asked = self.next.tide;
-        self.clock.report(wall_clock_ms, self.next.tide);
+        self.clock.report(log, wall_clock_ms, self.next.tide);
         Some(log)
     }
 
@@ -110,11 +115,12 @@ impl HeaderBuilder {
             self.homes.forget(log);
             self.floor_age.insert(log, None);
         }
-        self.clock.report(segment.wall_clock_ms, segment.floor);
+        self.clock.report(log, segment.wall_clock_ms, segment.floor);
         let timestamps = segment.writes.iter().map(|write| write.timestamp);
         self.next.max_timestamp = timestamps.fold(self.next.max_timestamp, u64::max);
         if segment.wants_drain {
             self.next.drain_asked = self.next.tide;
+            self.strong_asked = self.next.tide;
         }
         let is_live = |home: &&LogId| self.next.owners.contains_key(home);
         segment.awaited_homes.iter().filter(is_live).for_each(|&home| self.homes.name(home));
@@ -144,7 +150,8 @@ impl HeaderBuilder {
     pub fn tide_stored(&mut self, elapsed: Duration, now: Readings) {
         let elapsed = elapsed.min(MAX_COUNTED_GAP);
         self.next.acknowledged += 1;
-        self.next.keys.uptime += self.uptime.lap(now, MAX_COUNTED_GAP);
+        let confirmed = self.uptime.lap(now, MAX_COUNTED_GAP);
+        self.next.keys.uptime += self.clock.agreed.uptime_in(confirmed);
         self.homes.tide_stored(elapsed);
         for age in self.floor_age.values_mut() {
             *age = Some(age.map_or(Duration::ZERO, |age| age + elapsed));
@@ -160,16 +167,20 @@ impl HeaderBuilder {
             || self.homes.is_overdue(log)
     }
 
-    /// The next tide's `caught_up`. It rises once the drain has read all logs but the damaged ones.
+    /// The next tide's `caught_up`. It rises once the drain has reached what seems to be the end of
+    /// all logs but the damaged ones. It does not wait for the search for holes, which may use LIST.
     fn caught_up(&self) -> TideNo {
-        let drain = self.drain.as_ref().filter(|it| it.unread.is_subset(&self.next.damaged_logs));
+        let drain = self.drain.as_ref().filter(|it| it.behind.is_subset(&self.next.damaged_logs));
         drain.map_or(self.next.caught_up, |drain| drain.after)
     }
 
     /// Begins a drain if one is wanted and none is in progress. A drain that waits only for damage
     /// to be repaired is replaced. Returns the last tide that was cut, if a drain has begun.
     pub fn begin_drain(&mut self) -> Option<TideNo> {
-        let is_under_way = self.drain.as_ref().is_some_and(|it| it.after > self.next.caught_up);
+        let is_stuck =
+            |it: &Drain| !it.unread.is_empty() && it.unread.is_subset(&self.next.damaged_logs);
+        let is_under_way =
+            self.drain.as_ref().is_some_and(|it| it.after > self.next.caught_up || !is_stuck(it));
         if is_under_way || self.next.drain_asked <= self.next.caught_up {
             return None;
         }
@@ -177,14 +188,29 @@ impl HeaderBuilder {
         // If a log's floor has reached `after`, its unread writes were all stamped after that tide
         // was cut, so the drain skips the log. This is always so for a log that `after` admitted.
         let older = self.next.owners.iter().filter(|(_, owner)| owner.floor < after);
-        self.drain = Some(Drain { after, unread: older.map(|(&log, _)| log).collect() });
+        let unread = BTreeSet::from_iter(older.map(|(&log, _)| log));
+        self.drain = Some(Drain { after, behind: unread.clone(), unread });
         Some(after)
+    }
+
+    /// Whether a strong read may be waiting for a drain. Otherwise only new replicas are, which do
+    /// not wait for the writes behind a hole (rule R6).
+    pub fn has_strong_read(&self) -> bool {
+        self.strong_asked > self.next.drained
     }
 
     /// Notes that `log` was read to its end, by a probe sent after tide `after` was cut.
     pub fn read_to_end(&mut self, log: LogId, after: TideNo) {
         if let Some(drain) = self.drain.as_mut().filter(|drain| drain.after <= after) {
             drain.unread.remove(&log);
+            drain.behind.remove(&log);
+        }
+    }
+
+    /// As [`Self::read_to_end`], but what seems to be the end may yet turn out to be a hole.
+    pub fn reached_end(&mut self, log: LogId, after: TideNo) {
+        if let Some(drain) = self.drain.as_mut().filter(|drain| drain.after <= after) {
+            drain.behind.remove(&log);
         }
     }
 

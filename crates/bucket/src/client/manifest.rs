@@ -2,21 +2,29 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
+use futures::future::BoxFuture;
 use object_store::GetOptions;
 use tokio::time::Instant;
 
 use super::Fetched;
+use super::manifest_copy::Trust;
 use crate::error::{NO_BUCKET, twice_if_corrupt};
 use crate::format::{Manifest, TideId, invariants};
-use crate::{Backoff, Bucket, Error, ObjectKey, Prefix, Result, Versioned};
+use crate::{Backoff, Bucket, Error, ObjectKey, Prefix, Result, Revision, Versioned};
 
 const OPEN_BACKOFF: Backoff = Backoff::from_millis(500);
 
 impl Bucket {
     /// The manifest, as it was at some moment after this call began.
     ///
-    /// Fails with [`Error::Diverged`] if it does not follow from one that was read before.
-    pub async fn manifest(&self) -> Result<Versioned<Arc<Manifest>>> {
+    /// Fails with [`Error::Diverged`] if it does not follow from one that was read before, or
+    /// is found to be older than one of its copies.
+    pub fn manifest(&self) -> BoxFuture<'_, Result<Versioned<Arc<Manifest>>>> {
+        Box::pin(self.read_checked_manifest())
+    }
+
+    pub(super) async fn read_manifest(&self) -> Result<Versioned<Arc<Manifest>>> {
         twice_if_corrupt(|| self.fetch_manifest()).await.inspect_err(|error| {
             error.raise_alarm();
             self.halt_if_fatal(error);
@@ -31,9 +39,12 @@ impl Bucket {
     /// Whether the manifest still names the file `key`, which was not found. The file is then lost,
     /// and was not swept. Sends no request if the known manifest does not name it.
     pub(crate) async fn is_in_snapshot(&self, key: ObjectKey) -> Result<bool> {
-        let names_it = |manifest: &Manifest| manifest.files().any(|file| file.key() == key);
-        let was_named = self.known_manifest().is_some_and(|(known, _)| names_it(&known));
-        Ok(was_named && names_it(&self.manifest().await?.value))
+        Ok(self.was_in_snapshot(key) && self.manifest().await?.value.names(key))
+    }
+
+    /// Whether the newest manifest that this process knows names the file `key`.
+    pub(crate) fn was_in_snapshot(&self, key: ObjectKey) -> bool {
+        self.known_manifest().is_some_and(|(known, _)| known.names(key))
     }
 
     async fn fetch_manifest(&self) -> Result<Versioned<Arc<Manifest>>> {
@@ -79,13 +90,6 @@ impl Bucket {
         }
     }
 
-    /// Stores a second copy of `manifest`, which must have been published. If the manifest is ever
-    /// lost, `repair` restores the newest copy, so nothing that a copy needs may be swept before a
-    /// later copy is stored.
-    pub async fn store_manifest_copy(&self, manifest: &Manifest) -> Result<()> {
-        self.put(ObjectKey::ManifestCopy(manifest.generation), manifest.encode()).await
-    }
-
     /// Publishes `new`, as the generation after `old`, if `old` is still the manifest.
     ///
     /// `None` does not prove failure: an earlier attempt may have taken effect, or may do so later.
@@ -96,7 +100,7 @@ impl Bucket {
     ) -> Result<Option<Versioned<Arc<Manifest>>>> {
         new.generation = old.value.generation + 1;
         invariants::check_manifest(&new).expect("a new manifest must be valid");
-        let revision = self.swap(ObjectKey::Manifest, new.encode(), &old.revision).await?;
+        let revision = self.swap_checked(new.encode(), &old.revision).await?;
         let published = revision.map(|revision| Versioned { value: Arc::new(new), revision });
         Ok(published.inspect(|published| self.remember_manifest(published)))
     }
@@ -110,13 +114,19 @@ impl Bucket {
         let mut old = if let Some(known) = known { known } else { self.manifest().await? };
         while old.value.header.tide < first.tide {
             let bytes = old.value.encode_marked(first.term);
-            if let Some(revision) = self.swap(ObjectKey::Manifest, bytes, &old.revision).await? {
+            if let Some(revision) = self.swap_checked(bytes, &old.revision).await? {
                 self.remember_manifest(&Versioned { revision, ..old });
                 return Ok(true);
             }
             old = self.persistent().manifest().await?;
         }
         Ok(false)
+    }
+
+    /// Every swap is sent from here. One that built on an old manifest would begin a second history.
+    async fn swap_checked(&self, bytes: Bytes, old: &Revision) -> Result<Option<Revision>> {
+        Box::pin(self.check_copies_before_swap()).await?;
+        self.swap(ObjectKey::Manifest, bytes, old).await
     }
 
     /// The manifest, once it is marked as [`Manifest::opened`]. Every replica and compactor
@@ -134,7 +144,16 @@ impl Bucket {
     }
 
     async fn mark_opened(&self) -> Result<Versioned<Arc<Manifest>>> {
+        let first = self.read_manifest().await?;
+        {
+            let mut trust = self.database.trust.lock();
+            *trust = Trust::Starting.max(*trust);
+        }
+        if first.value.opened {
+            return Ok(first);
+        }
         loop {
+            // The swap must wait for the check of the copies. Another process may mark it meanwhile.
             let manifest = self.manifest().await?;
             if manifest.value.opened {
                 return Ok(manifest);

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tidemark_bucket::ObjectKey;
 
-use super::{Damage, Network};
+use super::{Damage, Network, Objects};
 use crate::machine::Process;
 
 impl Network {
@@ -14,6 +14,20 @@ impl Network {
             self.pristine.lock().entry(key).or_insert_with(|| object.clone());
             damage.inject(&mut object.bytes, &self.rng);
         }
+    }
+
+    /// Damages a stored object so that no healing undoes it.
+    pub fn damage_for_good(&self, key: ObjectKey, damage: Damage) {
+        self.damage(key, damage);
+        self.pristine.lock().remove(&key);
+    }
+
+    /// Whether `key` is a snapshot file or a twin, and the bucket holds the same bytes for both.
+    pub fn has_equal_twin(&self, key: ObjectKey) -> bool {
+        let (ObjectKey::File(name) | ObjectKey::FileTwin(name)) = key else { return false };
+        let objects = self.objects.lock();
+        let [file, twin] = name.keys().map(|key| objects.0.get(&key).map(|it| &it.bytes));
+        file.is_some() && file == twin
     }
 
     /// Undoes the damage that nobody has repaired or swept.
@@ -33,6 +47,12 @@ impl Network {
         tracing::info!("FAULT: {key} is lost");
         self.lost.lock().insert(key, object);
         self.oracle.lock().lost(key);
+    }
+
+    /// Loses the manifest, and leaves that of `old` in its place.
+    pub fn replace_manifest(&self, old: &Objects) {
+        self.lose(ObjectKey::Manifest);
+        self.objects.lock().0.insert(ObjectKey::Manifest, old.0[&ObjectKey::Manifest].clone());
     }
 
     /// Undoes the loss of a slot of the tides whose copy was lost too, if `sender` may still be
