@@ -696,3 +696,11 @@ years ahead and waits for nothing, whenever the newest tide was a moment old. It
 
 `no_role_can_do_more` required that the replica's policy forbids a PUT under `snapshots/`. A replica now
 [folds while no compactor does](bugs/start_without_compactor_is_slow.md), so the test tries `scratch/` instead. A replica still may not delete a file.
+
+## Connections
+
+| Test | Change | Reason |
+|---|---|---|
+| `only_a_healthy_store_gets_a_burst_of_connections` | Stricter: a silent store gets 2 connections, not 32. | [The fix](bugs/cut_off_replica_floods_store.md). |
+| `connections_that_once_had_many_streams…` | Stricter: it runs with a token that may write too. | Their tables are now counted. |
+| The audit's "only the oldest silent sockets are closed" | The replica runs with `ulimit -n 1024`. The check is the same. | With more descriptors, [eviction begins later](bugs/stranger_evicts_new_connections.md). |

@@ -11,4 +11,4 @@ This holds only for connections that have shown nothing but `read` tokens, so no
 
 **The cost.** An overloaded replica refuses such a connection's requests more slowly. That was not measured. Beside the same floods on a busy machine, writes took at most 0.4 s.
 
-**What is left.** Reads are not shared out among clients. One that asks for more than the CPU can serve gets others' reads refused with 429 too.
+Reads are now also [shared out among clients](one_reader_gets_others_refused.md).

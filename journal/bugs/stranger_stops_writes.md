@@ -21,7 +21,7 @@ Not measured: a replica that is short of CPU takes on new connections with only 
 
 **What is left.** A new connection looks like any other until its first request. Beside up to 10,000 hostile connections a second from their own address, up to a tenth of
 *new* connections with a token failed. Open connections do not pass through that queue. A new connection is also closed if, before its first request has arrived,
-256 more than `--max-connections` come from its own address, or from several others.
+[thousands more](stranger_evicts_new_connections.md) come from its own address, or from several others.
 
 **Changed tests.** `writes_cancelled_during_a_pause_are_never_stamped_and_the_connection_stays_open` failed now and then in its last check, that some write got as far as being stamped.
 Its 300 writes fill the socket, so they wait for a PING, and their resets drop them sooner. It still runs those with all its other checks, and now makes that check on a second run with 100.

@@ -12,4 +12,5 @@ Beyond 32 entries each, they share 65,536. A connection whose table grows is ask
 
 **The cost.** While others hold all of the room, such a connection is closed if it has more than 32 streams at once. One flood that took 388 MiB before took 166 MiB after.
 
-**What is left.** The tables of connections that may write are not counted. Each can reach a few MiB.
+**Connections that may write** were not counted at first, and each could reach a few MiB. They now have a second budget of the same size, so readers cannot get them closed.
+The same test covers them. A writer that is closed because that budget is used up does not learn the outcome of its writes in flight.

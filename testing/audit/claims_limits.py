@@ -158,6 +158,8 @@ def check_silent_sockets(cluster, verdict):
                 verdict.expect(
                     "silent sockets keep nobody out", answer.status == 200, answer, limit
                 )
+        # With descriptors to spare, eviction would begin only at 8,192 silent sockets.
+        node.command = ["sh", "-c", 'ulimit -n 1024 && exec "$@"', "sh", *node.command]
         node.restart().await_ready()
         check_eviction(node, limit, token, verdict)
         node.kill()
