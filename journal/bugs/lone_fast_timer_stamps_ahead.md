@@ -8,6 +8,11 @@
 A gap of 4 s between answers is taken for a jump, and counts for nothing. So the bound holds on any schedule, for a timer that runs up to twice as fast or jumps by 4 s or more.
 If the store is behind the database's clock, the last tide takes the place of the date.
 
-**Test.** `a_replica_whose_wall_clock_stands_still_does_not_stamp_far_ahead_by_a_wrong_timer`.
+A fast timer also raised the lower bound on the store's clock, and with it the timestamps of a correct wall clock (`clocks` 700002865). So between tides,
+a timer now counts only as far as the wall clock, or that sure time, confirms it.
 
-**Cost.** While its answers are late, such a replica with a correct timer stamps up to about a second behind. Nothing changes for a wall clock that runs.
+**Tests.** `a_fast_timer_adds_nothing_to_the_timestamps_of_a_correct_wall_clock` and `a_replica_whose_wall_clock_stands_still_does_not_stamp_far_ahead_by_a_wrong_timer`.
+
+**Cost.** While its answers are late, such a replica with a correct timer stamps up to about a second behind.
+
+**What is left.** In `clocks` 700001420, a write at a replica with a doubled timer still beats a later one at a replica that is a year behind, gathers, and gets its tides late. Not traced.

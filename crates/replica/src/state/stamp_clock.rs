@@ -67,6 +67,7 @@ pub(super) struct StampClock {
     /// The clock of the tide that gives the latest time by this timer, and when it was applied. It
     /// bridges the time that the database's clock has lost in an outage.
     leading_tide: (u64, Instant),
+    leading_tide_wall_ms: u64,
     /// The last tide applied was cut after this, if it has admitted a log of this replica.
     tide_cut_after: Instant,
     /// An own segment that no tide has included yet, and when it was made.
@@ -83,6 +84,7 @@ impl StampClock {
             tide_applied_at_wall_ms: env.wall_clock_ms(),
             step_ms: 0,
             leading_tide: (header.clock_ms, env.timer()),
+            leading_tide_wall_ms: env.wall_clock_ms(),
             tide_cut_after: env.timer(),
             awaited_segment: None,
             env,
@@ -99,6 +101,7 @@ impl StampClock {
         // A current clock is not that far behind, so such a lead comes from a wrong timer.
         if lead.is_zero() || header.clock_is_current && lead > MAX_LEAD {
             self.leading_tide = (header.clock_ms, self.tide_applied_at);
+            self.leading_tide_wall_ms = self.tide_applied_at_wall_ms;
         }
         if let Some((Position { log, seq }, made_at)) = self.awaited_segment {
             match header.vector.logs.get(&log) {
@@ -143,7 +146,7 @@ impl StampClock {
     pub fn database_ms(&self, clocks: ClockReadings) -> u64 {
         let since = |now_ms: u64, then_ms| Duration::from_millis(now_ms.saturating_sub(then_ms));
         let by_timer = (self.env.timer() - self.tide_applied_at).mul_f64(1.0 - MAX_TIMER_DRIFT);
-        let by_store = since(clocks.store_earliest_ms, self.tide_clock_ms);
+        let by_store = since(clocks.store_sure_ms, self.tide_clock_ms);
         // A store that is behind the tide's clock sets no limit.
         let limit = (clocks.store_latest_ms.checked_sub(self.tide_clock_ms))
             .map_or(MAX_AGE_FOR_WRITES, Duration::from_millis)
@@ -195,6 +198,9 @@ impl StampClock {
         let own_ms = if is_far_ahead { store_earliest_ms } else { wall_ms.min(store_latest_ms) };
         let trusted_ms = if self.is_far_ahead_of_database(own_ms, header) { 0 } else { own_ms };
         let bridged_ms = self.by_leading_tide_ms().min(store_earliest_ms);
+        // That lower bound runs on the timer too, so the wall clock or a date must confirm it.
+        let by_wall_ms = self.leading_tide.0 + wall_ms.saturating_sub(self.leading_tide_wall_ms);
+        let bridged_ms = bridged_ms.min(by_wall_ms.max(clocks.store_sure_ms));
         let now_ms = trusted_ms.max(self.database_ms(clocks).max(bridged_ms));
         self.hybrid.stamp(now_ms, header.tide, header.max_timestamp)
     }

@@ -590,6 +590,25 @@ fn a_replica_whose_wall_clock_stands_still_does_not_stamp_far_ahead_by_a_wrong_t
     }
 }
 
+/// Found by the random run `clocks` 700002865.
+#[test]
+fn a_fast_timer_adds_nothing_to_the_timestamps_of_a_correct_wall_clock() {
+    run_scenario(Plan::default(), async |world| {
+        let [us_east, ..] = regions(world);
+        all_ready(world).await?;
+        us_east.disturb_timer(Duration::ZERO, 2.0);
+        for round in 0..20 {
+            sleep(millis(1_000 + 70 * round)).await;
+            let sent_ms = world.true_time_ms();
+            world.client().write(us_east, set("other", "booked")).await.unwrap();
+            sleep(secs(2)).await;
+            let lead_ms = world.newest_tide().max_timestamp.saturating_sub(sent_ms);
+            assert!(lead_ms < 50, "{lead_ms} ms");
+        }
+        Ok(())
+    });
+}
+
 /// Found by the random run `clocks` 500000579.
 #[test]
 fn a_wrong_date_does_not_let_a_fast_timer_raise_a_timestamp() {
