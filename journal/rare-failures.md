@@ -176,3 +176,8 @@ One run is open. In `clocks` 630000179 a replica's wall clock stands at 0, its t
 just over 1 s ahead. A real process whose clock is before 1970 takes no writes.
 
 Earlier commits had two more failures of `clocks`, 3873 and 3958, and about 0.2% of the runs of `partial` failed. Their seeds now take another course, which is no fix.
+
+## After the copy of a tide was stored first
+
+At `273c1d1`, four new runs from seed 800000000 had [one cause](bugs/far_standby_never_swaps_the_manifest.md). One more is open. In `partial` 800000609 the gatherer's reads of the logs
+are throttled, so it makes an offer only every few seconds. The only standby is in Sydney, and finishes its check of each offer too late to seal the free slot. No answer is wrong.

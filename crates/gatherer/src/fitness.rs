@@ -202,14 +202,15 @@ pub(crate) async fn can_read(bucket: &Bucket, header: &TideHeader, logs: &[LogId
     matches!(checks.await, Ok((Ok(_), true))) && !bucket.has_read_trouble()
 }
 
-/// Whether the PUTs of the tides after `header`, and of their copies, would be answered promptly and
-/// without a failure. Nothing is stored.
+/// Whether the PUTs of the tides after `header`, of their copies and of a takeover's manifest would be
+/// answered promptly and without a failure. Only the manifest's revision may change.
 pub(crate) async fn can_write(bucket: &Bucket, header: &TideHeader) -> bool {
     let unused = Nonce(bucket.env().random());
     let keys = (header.tide + 1..=header.tide + CHECKED_PUTS)
         .flat_map(|tide| [ObjectKey::Tide(unused, tide), ObjectKey::TideCopy(tide, unused)]);
     let put = |key| async move { bucket.rehearse_put(key, &Seal::FINAL.encode(key)).await };
     matches!(timeout(SLOW_READ, try_join_all(keys.map(put))).await, Ok(Ok(_)))
+        && matches!(timeout(SLOW_READ, bucket.rehearse_takeover()).await, Ok(Ok(())))
 }
 
 /// For how long a process lets all others go first, after it has failed as a gatherer. No I/O.

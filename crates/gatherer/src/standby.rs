@@ -41,7 +41,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use tidemark_bucket::format::{Role, SendTiming, Slot, Tide, TideId, invariants};
+use tidemark_bucket::format::{Role, Seal, SendTiming, Slot, Tide, TideId, invariants};
 use tidemark_bucket::log::{FreeSlot, Progress, examine_free_slot, seal_term, store_from_copies};
 use tidemark_bucket::timing::{
     COMPACTOR_HEAD_START, COMPACTOR_TAKEOVER_TIMEOUT, HEARTBEAT_TIDE_INTERVAL, MAX_FRESH_AGE,
@@ -208,6 +208,13 @@ impl Standby {
             let is_alert = self.is_compactor() || watch.offers.is_some();
             sleep(Duration::from_millis(if is_alert { 25 } else { 250 })).await;
             let at = self.progress.borrow().clone();
+            // This process has kept the others waiting if its seal won but could not be checked, or
+            // if another replica got the place that it had asked for.
+            let was_seal_wasted = watch.not_begun.take_if(|term| *term == at.term).is_some();
+            let asked = watch.asked.take_if(|asked| *asked != at.header.term);
+            if was_seal_wasted || asked.is_some() && at.header.gatherer.role == Role::Replica {
+                self.stay_out.begin();
+            }
             let stagger = self.stagger(&at, jitter);
             let usual_timeout = self.takeover_timeout(&at, stagger, Signals::default());
             // Silence lasts from the first probe that found the slot free to the last. So a
@@ -220,12 +227,10 @@ impl Standby {
             if self.accepts_offer(&at, stagger, watch).await {
                 return Occasion::Offer(at);
             }
-            // This process has kept the others waiting if its seal won but could not be checked, or
-            // if another replica got the place that it had asked for.
-            let was_seal_wasted = watch.not_begun.take_if(|term| *term == at.term).is_some();
-            let asked = watch.asked.take_if(|asked| *asked != at.header.term);
-            if was_seal_wasted || asked.is_some() && at.header.gatherer.role == Role::Replica {
-                self.stay_out.begin();
+            // A standby that died between its seal's two PUTs has left the seal in the copy. The wait
+            // for the term that it names begins only once the seal is in its slot.
+            if self.finds_seal_in_copy(&at).await {
+                self.find_end(at.clone()).await;
             }
             if self.stay_out.may_end() && Instant::now() >= next_request {
                 next_request = Instant::now() + HANDOVER_REQUEST_INTERVAL;
@@ -246,6 +251,15 @@ impl Standby {
                 }
             }
         }
+    }
+
+    /// Whether the slot after `at` has long been free, although its copy is a seal.
+    async fn finds_seal_in_copy(&self, at: &Progress) -> bool {
+        let is_long = at.silence.is_some_and(|(first, last)| last - first >= MIN_REPLICA_SILENCE);
+        let size = self.bucket.head(ObjectKey::TideCopy(at.header.tide + 1, at.term));
+        is_long
+            && !self.bucket.limits_reads()
+            && matches!(timeout(REPLICA_POLL_INTERVAL, size).await, Ok(Ok(Some(Seal::SIZE))))
     }
 
     async fn can_read_some_logs(&self, at: &Progress) -> bool {

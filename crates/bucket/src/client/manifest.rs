@@ -8,7 +8,7 @@ use tokio::time::Instant;
 use super::Fetched;
 use crate::error::{NO_BUCKET, twice_if_corrupt};
 use crate::format::{Manifest, TideId, invariants};
-use crate::{Backoff, Bucket, Error, ObjectKey, Prefix, Result, Versioned};
+use crate::{Backoff, Bucket, Error, Nonce, ObjectKey, Prefix, Result, Versioned};
 
 const OPEN_BACKOFF: Backoff = Backoff::from_millis(500);
 
@@ -101,22 +101,44 @@ impl Bucket {
         Ok(published.inspect(|published| self.remember_manifest(published)))
     }
 
-    /// Replaces the manifest with the same one in other bytes, so that every swap which has been
-    /// sent fails. Returns `false`, and does nothing, if the manifest covers the `first` tide of a
-    /// new term.
+    /// Makes sure that the manifest's revision changes during this call, so that every swap which has
+    /// been sent fails. Returns `false` if the manifest covers the `first` tide of a new term.
+    ///
+    /// Anyone's change will do. A far process could otherwise lose to a compactor for ever.
     pub(crate) async fn mark_takeover(&self, first: TideId) -> Result<bool> {
-        // A swap that succeeds shows that this was still the manifest, so it need not be read.
-        let known = self.database.manifest.lock().as_ref().map(|(known, _)| known.clone());
-        let mut old = if let Some(known) = known { known } else { self.manifest().await? };
+        // A swap that succeeds shows that this was still the manifest, so it need not be read first.
+        let mut old = self.known_or_read_manifest().await?;
+        let (patient, mut is_read_in_this_call) = (self.persistent(), false);
         while old.value.header.tide < first.tide {
-            let bytes = old.value.encode_marked(first.term);
-            if let Some(revision) = self.swap(ObjectKey::Manifest, bytes, &old.revision).await? {
-                self.remember_manifest(&Versioned { revision, ..old });
+            let (is_marked, read) = futures::join!(self.mark(&old, first.term), patient.manifest());
+            if is_marked? {
                 return Ok(true);
             }
-            old = self.persistent().manifest().await?;
+            let read = read?;
+            if is_read_in_this_call && read.revision != old.revision {
+                return Ok(read.value.header.tide < first.tide);
+            }
+            (old, is_read_in_this_call) = (read, true);
         }
         Ok(false)
+    }
+
+    /// Fails if this process cannot swap the manifest. At most the manifest's revision changes.
+    pub async fn rehearse_takeover(&self) -> Result<()> {
+        self.mark(&self.known_or_read_manifest().await?, Nonce(self.env().random())).await.map(drop)
+    }
+
+    /// Swaps `old` for the same manifest in other bytes. `false` does not prove failure.
+    async fn mark(&self, old: &Versioned<Arc<Manifest>>, term: Nonce) -> Result<bool> {
+        let bytes = old.value.encode_marked(term);
+        let revision = self.swap(ObjectKey::Manifest, bytes, &old.revision).await?;
+        let marked = revision.map(|revision| Versioned { revision, value: old.value.clone() });
+        Ok(marked.inspect(|marked| self.remember_manifest(marked)).is_some())
+    }
+
+    async fn known_or_read_manifest(&self) -> Result<Versioned<Arc<Manifest>>> {
+        let known = self.database.manifest.lock().as_ref().map(|(known, _)| known.clone());
+        if let Some(known) = known { Ok(known) } else { self.manifest().await }
     }
 
     /// The manifest, once it is marked as [`Manifest::opened`]. Every replica and compactor

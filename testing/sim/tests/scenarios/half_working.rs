@@ -211,6 +211,7 @@ fn a_compactor_that_cannot_store_tides_promptly_leaves_a_gathering_replica_alone
         PartialFault { effect: Effect::Late(millis(4_600)), ..tides },
         PartialFault { share: 0.8, ..tides },
         PartialFault { prefix: "copies/", ..tides },
+        PartialFault { prefix: "manifest", ..tides },
     ] {
         run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
             all_ready(world).await?;
@@ -228,6 +229,34 @@ fn a_compactor_that_cannot_store_tides_promptly_leaves_a_gathering_replica_alone
             expect(world, secs(10), "the compactor gathers", is_back).await
         });
     }
+}
+
+#[test]
+fn compactors_that_cannot_swap_the_manifest_leave_a_takeover_to_the_replicas() {
+    let denied = PartialFault::denying(RequestKind::Put, "manifest");
+    let effects = [denied.effect, Effect::Lost, Effect::Late(millis(4_600))];
+    for (compactors, effect) in [2, 3].into_iter().flat_map(|n| effects.map(|it| (n, it))) {
+        run_scenario(Plan { compactors, ..Plan::default() }, async |world| {
+            all_ready(world).await?;
+            world.compactors.iter().for_each(|it| it.impair(PartialFault { effect, ..denied }));
+            gatherer(world).kill();
+            world.client().write(&world.replicas[0], set("S1", "booked")).await.unwrap();
+            world.catches_up_within(secs(10)).await
+        });
+    }
+}
+
+#[test]
+fn a_far_replica_takes_over_although_the_manifest_changes_in_each_of_its_round_trips() {
+    let replicas = vec![ReplicaPlan::roomy(Region::Sydney, Hold::Hot)];
+    let mut plan = Plan { compactors: 1, replicas, ..Plan::default() };
+    plan.settings.snapshot_every = millis(200);
+    run_scenario(plan, async |world| {
+        all_ready(world).await?;
+        world.compactors[0].impair(PartialFault::denying(RequestKind::Put, "tides/"));
+        let has_replica = || world.newest_tide().gatherer.role == Role::Replica;
+        expect(world, secs(8), "the replica gathers", has_replica).await
+    });
 }
 
 #[test]

@@ -387,6 +387,26 @@ fn a_standby_that_dies_between_its_seals_two_puts_causes_no_alarm() {
 }
 
 #[test]
+fn a_standby_that_dies_between_its_seals_two_puts_does_not_double_the_wait() {
+    let mut plan = rare_snapshots();
+    plan.replicas.truncate(1);
+    run_scenario(plan, async |world| {
+        let _clients = Workload::default().start(world);
+        sleep(secs(4)).await;
+        let (first, old_term) = (gatherer(world), world.newest_tide().term);
+        let second = world.compactors.iter().find(|it| it.name() != first.name()).unwrap();
+        first.kill();
+        second.pause_at(false, seals_term).await;
+        second.kill();
+        let terms = world.tally().terms;
+        expect(world, millis(2_400), "the seal is in its slot", || world.tally().terms > terms)
+            .await?;
+        let has_gatherer = || world.newest_tide().term != old_term;
+        expect(world, secs(5), "a replica gathers", has_gatherer).await
+    });
+}
+
+#[test]
 fn a_standby_that_wins_a_lost_copy_has_not_won_the_slot() {
     run_scenario(rare_snapshots(), async |world| {
         all_ready(world).await?;
