@@ -430,6 +430,32 @@ fn a_standby_that_wins_a_lost_copy_has_not_won_the_slot() {
     });
 }
 
+/// No tide follows the true seal, so only the slot can tell the second standby that it has lost.
+#[test]
+fn a_standby_that_wins_the_lost_copy_of_another_seal_begins_no_term() {
+    run_scenario(Plan { compactors: 3, ..rare_snapshots() }, async |world| {
+        all_ready(world).await?;
+        let first = gatherer(world);
+        let mut others = world.compactors.iter().filter(|it| it.name() != first.name());
+        let (loser, winner) = (others.next().unwrap(), others.next().unwrap());
+        world.replicas.iter().chain([winner]).for_each(Node::pause);
+        first.kill();
+        loser.pause_at(false, Request::is_seal).await;
+        winner.resume();
+        winner.pause_at(true, seals_term).await;
+        sleep(millis(300)).await;
+        let last = world.newest_tide();
+        let copy = ObjectKey::TideCopy(last.tide + 1, last.term);
+        world.lose(copy);
+
+        loser.resume();
+        sleep(secs(3)).await;
+        assert!(world.is_seal(copy));
+        world.heal();
+        world.converge().await
+    });
+}
+
 #[test]
 fn a_standby_that_resumes_between_its_seals_two_puts_checks_the_manifest_after_the_slot() {
     run_scenario(short_timers(), async |world| {
