@@ -138,19 +138,22 @@ fn gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any() {
             let terms = world.tally().terms;
             world.compactors.iter().find(is_gathering).expect("a compactor gathers").restart();
             let is_sealed = || world.tally().terms > terms;
-            // If the large copy is stored already, a standby must first download it and store it in
-            // its slot. No long upload is left after that.
+            // No seal may take a slot that has a copy. So if a large copy is stored already, a standby
+            // must first download it and store it in its slot.
             let limit = millis(1_700);
             sleep(secs(2) - limit).await;
             let last = world.newest_tide();
             let size = |ahead| world.size_of(ObjectKey::TideCopy(last.tide + ahead, last.term));
-            let copy = (1..=24).map_while(size).max().unwrap_or(0);
-            if copy > 1 << 20 {
-                let transfers = millis(2 * copy / 1_500);
-                expect(world, limit + transfers, "the term is sealed", is_sealed).await?;
-                break;
+            let large: u64 = (1..=24).map_while(size).filter(|&size| size > 1 << 20).sum();
+            let transfers = millis(2 * large / 1_500);
+            expect(world, limit + transfers, "the term is sealed", is_sealed).await?;
+            if large > 0 {
+                // The next round needs another long upload.
+                world.catches_up_within(secs(60)).await?;
+                let has_compactor = || gatherer(world).compactor_status().is_some();
+                expect(world, secs(60), "a compactor gathers", has_compactor).await?;
+                save(world, &world.replicas[1], 4_000_000).await;
             }
-            expect(world, limit, "the term is sealed", is_sealed).await?;
         }
         world.catches_up_within(secs(60)).await
     });
@@ -262,8 +265,9 @@ fn sydney_follows_a_takeover_without_needless_round_trips() {
         };
         let (times, ()) = tokio::join!(join_all((0..600).map(session)), fault);
         let slowest = times.into_iter().max().unwrap();
-        // This includes the PUTs of the old term's last tides, and the copies of the seal and of two tides.
-        assert!(slowest < millis(2_500), "a write took {slowest:?} to show");
+        // Sydney needs one round trip of 300 ms for the old term's last tides, which the standby has
+        // stored from their copies. A further round trip would exceed the limit.
+        assert!(slowest < millis(2_300), "a write took {slowest:?} to show");
         Ok(())
     });
 }
