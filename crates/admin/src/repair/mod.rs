@@ -11,7 +11,8 @@
 //! | A corrupt slot that may have held a seal | `retire` its log at the slot before | The writes from there on |
 //! | A segment that has seen lost tides | `segment`: lower its `seen` | Some causal order |
 //! | Other objects of a lost history | Delete them | Writes of logs that never joined this one |
-//! | A snapshot file | None in place; export what is left | The rows in its bad blocks |
+//! | A snapshot file, or its twin | Store the other one's bytes there | Nothing |
+//! | A snapshot file and its twin | None in place; export what is left | The rows in its bad blocks |
 //!
 //! A repair keeps the rule that a read is a function of its version vector, so it is safe while
 //! replicas run. That is why it never drops a block from a snapshot file: replicas that have
@@ -19,7 +20,8 @@
 //! `truncate` gives a tide's number a new meaning, so it refuses while any process uses the old
 //! one.
 //!
-//! Each loss is announced before it is applied. A repair that finds more damage behind a repaired
+//! Each loss is printed, and stored in the bucket, before it is applied.
+//! A repair that finds more damage behind a repaired
 //! tide gives up only what the plan had shown, and leaves the rest for another run.
 
 mod finding;
@@ -78,6 +80,16 @@ pub async fn repair(
     // read.
     loop {
         let history = History::check(bucket, &*progress).await?;
+        if let Some(finding) = manifest::restore_later(bucket, &history, accept_loss).await? {
+            let is_restored = finding.applied;
+            findings.push(finding);
+            if !is_restored {
+                return Ok(findings);
+            }
+            // The plan could not show what is lost behind the restored manifest.
+            shown.get_or_insert_default();
+            continue;
+        }
         let round = Round::new(bucket, &history, accept_loss, &findings, &*progress);
         let mut round = Round { shown: shown.as_ref(), ..round }.repair_all(&findings).await?;
         shown.get_or_insert_with(|| shown_by(&round, &history));
@@ -90,11 +102,18 @@ pub async fn repair(
         }
     }
     for (problem, lost) in Snapshot::check(bucket, &*progress).await?.damage {
-        let remedy = match problem.key {
-            ObjectKey::File(_) => Remedy::Salvage(lost),
+        let applied = accept_loss && lost.is_none();
+        let remedy = match (problem.key, lost) {
+            (_, None) => Remedy::RestoreFile,
+            // The finding about the file stands for both.
+            (ObjectKey::FileTwin(_), Some(_)) => continue,
+            (ObjectKey::File(_), Some(lost)) => Remedy::Salvage(lost),
             _ => Remedy::Unrepairable("it was written that way"),
         };
-        findings.push(Finding { problem, remedy, applied: false });
+        if applied {
+            bucket.restore_file(problem.key).await?;
+        }
+        findings.push(Finding { problem, remedy, applied });
     }
     let database = bucket.database().await?;
     findings.iter_mut().for_each(|finding| finding.problem.database = Some(database));
@@ -190,12 +209,16 @@ impl<'a> Round<'a> {
         self.act && is_shown && (walk.damage.is_none() || key == walk.end())
     }
 
-    /// Tells the operator what is about to be lost, since the repair may not get to its end.
-    fn announce(&self, key: ObjectKey, remedy: &Remedy) {
+    /// Tells the operator what is about to be lost, since the repair may not get to its end. The
+    /// text is stored in the bucket too, since the output may be lost with the operator's machine.
+    async fn announce(&self, key: ObjectKey, remedy: &Remedy) -> Result<()> {
         let database = Some(self.history.walk.manifest.database);
         let problem = Problem { database, ..self.problem(key).clone() };
         let finding = Finding { problem, remedy: remedy.clone(), applied: false };
-        self.progress.announce(&finding.to_string());
+        let (text, id) = (finding.to_string(), Nonce(self.bucket.env().random()));
+        self.progress.announce(&text);
+        self.bucket.put(ObjectKey::LossReport(id), format!("{text}\n").into()).await?;
+        Ok(())
     }
 
     fn problem(&self, key: ObjectKey) -> &Problem {
@@ -258,7 +281,7 @@ impl<'a> Round<'a> {
         let remedy = Remedy::Discard { objects: keys.len(), writes, rows };
         let act = self.may_give_up(first);
         if act {
-            self.announce(first, &remedy);
+            self.announce(first, &remedy).await?;
             self.bucket.delete(&keys).await?;
         }
         handled.extend(keys);

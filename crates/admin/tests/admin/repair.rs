@@ -24,6 +24,22 @@ async fn repair_one(db: &TestDb, key: ObjectKey) -> Finding {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_seal_of_an_interrupted_repair_is_no_evidence_for_the_next() {
+    let mut db = TestDb::in_use().await;
+    let bad = db.push(2, vec![incr("unknown", 1)]).await;
+    db.pipelined = true;
+    db.push(2, vec![incr("never-saved", 1)]).await;
+    db.truncate(bad, Seal::SIZE as usize).await;
+    let damaged = db.bytes(bad).await;
+    let first = repair_one(&db, bad).await;
+    assert!(matches!(first.remedy, Remedy::Retire(_)), "{first}");
+
+    // As if it had stopped after sealing the end of the log.
+    db.bucket.put(bad, damaged).await.unwrap();
+    assert_eq!(repair_one(&db, bad).await.remedy, first.remedy);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_log_is_retired_at_what_may_have_been_a_seal_and_its_paused_owner_can_save_no_more() {
     let mut db = TestDb::in_use().await;
     db.push(2, vec![incr("kept", 1)]).await;
@@ -43,7 +59,7 @@ async fn a_log_is_retired_at_what_may_have_been_a_seal_and_its_paused_owner_can_
     let next = ObjectKey::Segment(Position { log: 2, seq: 5 });
     assert_eq!(
         put_slot(&db.bucket, next, "a segment".into()).await,
-        PutOutcome::Sealed(Seal::FINAL)
+        PutOutcome::Sealed(Seal::BY_REPAIR)
     );
     // A paused gatherer may have read the segment while it was intact, and is fenced off too.
     let tide = ObjectKey::Tide(db.header.term, db.header.tide + 1);
@@ -214,7 +230,23 @@ async fn damage_after_a_bad_tide_is_repaired_in_the_same_run() {
 async fn a_bad_snapshot_file_is_left_alone_and_its_lost_keys_are_named() {
     let db = TestDb::in_use().await;
     let file = db.files().await[0].key();
-    db.flip(file, |_| 20).await;
+    db.flip_with_twin(file, |_| 20).await;
     let done = repair_one(&db, file).await;
     assert!(done.is_open() && done.to_string().contains(r#"rows from "t/k0000" to"#), "{done}");
+}
+
+#[tokio::test]
+async fn a_bad_snapshot_file_or_twin_costs_nothing_and_is_stored_again_from_the_other() {
+    let db = TestDb::in_use().await;
+    for key in db.files().await[0].name.keys() {
+        for is_lost in [true, false] {
+            match is_lost {
+                true => db.lose(&[key]).await,
+                false => db.flip(key, |_| 20).await,
+            }
+            assert!(db.export().await.unwrap() == db.expected());
+            assert_eq!(db.named().await, [key]);
+            assert_eq!(db.repaired().await, [Remedy::RestoreFile]);
+        }
+    }
 }

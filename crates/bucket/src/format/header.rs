@@ -131,8 +131,8 @@ impl TideHeader {
         }
     }
 
-    /// The database's clock without the recent steps that only some machines have confirmed. Rows
-    /// and keys expire by this time.
+    /// The database's clock without the recent steps that only some machines have confirmed, and
+    /// without a drift that most replicas do not share. Rows and keys expire by this time.
     pub fn confirmed_clock_ms(&self) -> u64 {
         self.clock_ms.saturating_sub(self.clock_unconfirmed_ms)
     }
@@ -209,6 +209,13 @@ impl TideHeader {
     /// Whether no chain can hold both tides, as far as either header shows.
     pub fn diverges_from(&self, other: &Self) -> bool {
         self.conflicts_with(other.id()) || other.conflicts_with(self.id())
+    }
+
+    /// Whether this tide's gatherer knew a tide to be stored in whose place `chain` has another.
+    /// That never happens on a store that keeps its objects.
+    pub fn shows_fork_from(&self, chain: &Self) -> bool {
+        let tide = self.acknowledged;
+        self.term_of(tide).is_some_and(|term| chain.conflicts_with(TideId { term, tide }))
     }
 
     /// The live log that was admitted for the join request `nonce`.

@@ -151,7 +151,7 @@ impl History {
     pub async fn check(&self) {
         let listing = self.rig.list(Prefix::Snapshots).await;
         let live: Vec<_> =
-            self.tree.live_files().names().into_iter().map(ObjectKey::File).collect();
+            self.tree.live_files().names().into_iter().flat_map(FileName::keys).collect();
         let dead = listing.iter().map(|object| object.key).filter(|key| !live.contains(key));
         self.rig.bucket.delete(&dead.collect::<Vec<_>>()).await.unwrap();
 

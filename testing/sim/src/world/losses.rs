@@ -2,17 +2,50 @@
 //!
 //! `oracle::losses` says what each kind of loss may cost.
 
-use tidemark_admin::repair::Remedy;
+use std::time::Duration;
+
+use tidemark_admin::repair::{Finding, Remedy};
 use tidemark_bucket::ObjectKey;
 
 use super::{Node, World};
 use crate::oracle::ensure;
-use crate::{Violation, trace};
+use crate::{Damage, Promise, Violation, trace};
+
+/// The sweeper lists the files at least once a minute.
+const FILE_RESTORE_TIMEOUT: Duration = Duration::from_secs(70);
 
 impl World {
     /// Makes the bucket lose `key`, if it is there.
     pub fn lose(&self, key: ObjectKey) {
         self.context.network.lose(key);
+    }
+
+    /// Damages `key` until a process stores it again.
+    pub fn damage_for_good(&self, key: ObjectKey, damage: Damage) {
+        self.context.oracle.lock().damage_done = true;
+        self.context.network.damage_for_good(key, damage);
+    }
+
+    /// Whether `key` is a snapshot file or a twin, and the bucket holds the same bytes for both.
+    pub fn has_equal_twin(&self, key: ObjectKey) -> bool {
+        self.context.network.has_equal_twin(key)
+    }
+
+    /// Checks that a running compactor stores every lost file again, and that `repair` overcomes
+    /// the damage that no reader has met.
+    pub async fn files_are_restored(&self) -> Result<(), Violation> {
+        let is_file = |key: &ObjectKey| matches!(key, ObjectKey::File(_) | ObjectKey::FileTwin(_));
+        let none_is_lost = || match self.needed_losses().into_iter().find(is_file) {
+            Some(key) => Err(format!("{key} has not been stored again")),
+            None => Ok(()),
+        };
+        self.within(FILE_RESTORE_TIMEOUT, Promise::Loss, none_is_lost).await?;
+        let all_are_equal = || self.manifest().files().all(|it| self.has_equal_twin(it.key()));
+        if !all_are_equal() {
+            let findings = self.repair().await;
+            ensure!(all_are_equal(), Loss, "repair leaves a damaged file: {findings:?}");
+        }
+        Ok(())
     }
 
     /// Whether `key` is in the bucket, and holds a seal.
@@ -79,6 +112,15 @@ impl World {
     /// Does what the runbook says about the losses that the processes cannot overcome by
     /// themselves: puts objects back, and runs `repair`. All faults must have ended.
     pub async fn recover_from_losses(&self) -> Result<(), Violation> {
+        self.recover(None).await
+    }
+
+    /// As [`Self::recover_from_losses`], but a first `repair` is killed after this many `puts`.
+    pub async fn recover_despite_interruption(&self, puts: u64) -> Result<(), Violation> {
+        self.recover(Some(puts)).await
+    }
+
+    async fn recover(&self, interruption: Option<u64>) -> Result<(), Violation> {
         ensure!(self.verify_names_losses().await?, Loss, "verify fails on a healthy store");
         if let losses @ [_, _, ..] = &self.needed_losses()[..]
             && losses.contains(&ObjectKey::Manifest)
@@ -94,6 +136,7 @@ impl World {
         let needs_repair = |&key: &ObjectKey| match key {
             ObjectKey::Segment(at) => !self.newest_tide().vector.includes(at),
             ObjectKey::Tide(..) => !self.is_attested(key),
+            ObjectKey::File(_) | ObjectKey::FileTwin(_) => false,
             _ => true,
         };
         let losses: Vec<_> = self.needed_losses().into_iter().filter(needs_repair).collect();
@@ -104,6 +147,12 @@ impl World {
             let ObjectKey::Segment(at) = key else { continue };
             let can_rewrite = self.context.oracle.lock().can_rewrite(at.log);
             ensure!(!can_rewrite, Loss, "the owner of {key} is alive, and has not stored it again");
+        }
+        let mut may_have_rebuilt = false;
+        if let Some(puts) = interruption {
+            let plan = self.plan_repair().await.unwrap_or_default();
+            may_have_rebuilt = plan.iter().any(|finding| finding.remedy == Remedy::Rebuild);
+            self.interrupt_repair(puts).await;
         }
         let mut findings = self.repair().await;
         // A loss that the plan could not show, because it lay behind a lost tide, takes another run.
@@ -118,13 +167,26 @@ impl World {
             .is_ok_and(|findings| findings.iter().all(|finding| !finding.is_open()));
         ensure!(is_repaired, Loss, "repair does not overcome the loss of {losses:?}: {findings:?}");
         // A replica may still be reading parts of the lost tide, whose bytes were different.
-        if findings.iter().flatten().any(|finding| finding.remedy == Remedy::Rebuild) {
+        if may_have_rebuilt
+            || findings.iter().flatten().any(|finding| finding.remedy == Remedy::Rebuild)
+        {
             self.replicas.iter().for_each(Node::restart);
         }
         Ok(())
     }
 
-    /// Puts back snapshot files, and tides whose writes the other objects do not determine.
+    /// Checks that `verify` notices an old manifest, and that `repair` overcomes it with no loss.
+    pub async fn recover_from_old_manifest(&self) -> Result<(), Violation> {
+        let problems = self.verify().await;
+        ensure!(problems.is_ok_and(|all| !all.is_empty()), Loss, "verify trusts an old manifest");
+        let findings = self.repair().await;
+        let is_free = |it: &Finding| !it.is_open() && !it.remedy.loses_anything();
+        let is_repaired = findings.as_ref().is_ok_and(|all| all.iter().all(is_free));
+        ensure!(is_repaired, Loss, "repair does not overcome an old manifest: {findings:?}");
+        Ok(())
+    }
+
+    /// Puts back tides whose writes the other objects do not determine.
     async fn put_back_what_repair_cannot_rebuild(&self) {
         let plans = self.plan_repair().await.unwrap_or_default();
         for key in self.needed_losses() {
@@ -133,12 +195,8 @@ impl World {
                 remedy,
                 Some(Remedy::Truncate { .. } | Remedy::Replay { .. } | Remedy::Blocked(_))
             );
-            match key {
-                ObjectKey::File(_) => self.context.network.put_back(key),
-                ObjectKey::Tide(..) if gives_up && !self.is_attested(key) => {
-                    self.context.network.put_back(key)
-                }
-                _ => {}
+            if matches!(key, ObjectKey::Tide(..)) && gives_up && !self.is_attested(key) {
+                self.context.network.put_back(key);
             }
         }
     }
