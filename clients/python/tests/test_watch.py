@@ -5,7 +5,7 @@ import threading
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
-from cluster import Cluster
+from cluster import Cluster, wait_until
 
 from tidemark import AsyncClient, Change, Client, KeyChange, ReadFailed, Reset, RowId, Watch
 
@@ -167,3 +167,21 @@ def test_an_async_event_that_waited_is_not_older_than_a_read(cluster: Cluster) -
             assert change.row is None
 
     asyncio.run(main(cluster.start(1)))
+
+
+def test_a_row_that_is_read_again_is_not_older_than_its_event(
+    cluster: Cluster, connect: type[Client]
+) -> None:
+    urls, other = cluster.start(2), [RowId("other", "row").set("status", "booked")]
+    db, second = connect(urls), connect(urls[1])
+    second_log = second.write(other).log
+    # The watch stays at the second replica, and the calls go back to the first.
+    cluster.pause(0)
+    with db.watch("shipments") as watch:
+        cluster.resume(0)
+        wait_until(lambda: db.write(other).log != second_log)
+        for key in [f"S{n}" for n in range(10)]:
+            saved = second.write([RowId("shipments", key).set("status", "booked")])
+            db.write(other)
+            change = expect(watch, key)
+            assert (change.row is not None, change.version.includes(saved)) == (True, True)

@@ -125,6 +125,9 @@ class WatchCursor:
                 outdated.append((message, RowId(change.table, change.key)))
             if len(outdated) == limit:
                 break
+        # The answer replaces the events, so it must not be older than any of them.
+        for message, _ in outdated:
+            self._advance_session(message)
         while outdated:
             call = _calls.read([row for _, row in outdated], "none")
             try:
@@ -153,10 +156,13 @@ class WatchCursor:
         message = self._messages.popleft()
         if message.bookmark is not None:
             self.bookmark = message.bookmark
-            # It ends with a token for all that the stream has shown.
-            if token := self.bookmark.partition(".")[2]:
-                self.session.advance(None, token)
+        self._advance_session(message)
         return message.event
+
+    def _advance_session(self, message: Message) -> None:
+        # A bookmark ends with a token for all that the stream has shown.
+        if token := (message.bookmark or "").partition(".")[2]:
+            self.session.advance(None, token)
 
     def _take_line(self, line: bytes) -> None:
         if line:

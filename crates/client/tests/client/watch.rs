@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use tidemark_client::{Change, Client, Event, Pull, Scan, Watch};
+use tidemark_client::{Change, Client, Event, Pull, RowId, Scan, Watch};
 use tokio::time::timeout;
 
 use crate::{FIRST, SECOND, THIRD, client, shipment, start};
@@ -147,6 +147,29 @@ async fn an_event_that_waited_is_not_older_than_the_sessions_calls() -> Result<(
     for _ in &keys {
         let change = next_change(&mut watch).await?;
         assert!(change.row.is_none() && change.version.includes(deleted), "{change:?}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_row_that_is_read_again_is_not_older_than_its_event() -> Result<()> {
+    let cluster = start(2).await?;
+    let (mut db, mut second) = (client(&cluster)?, Client::new([cluster.url(SECOND)])?);
+    let other = || [RowId::new("other", "row").set("status", "booked")];
+    let second_log = second.write(other()).await?.log;
+    // The watch stays at the second replica, and the calls go back to the first.
+    cluster.pause(FIRST)?;
+    let mut watch = db.watch("shipments", "S").await?;
+    cluster.resume(FIRST)?;
+    while db.write(other()).await?.log == second_log {}
+    for key in (0..10).map(|n| format!("S{n}")) {
+        let saved = second.write([shipment(&key).set("status", "booked")]).await?;
+        db.write(other()).await?;
+        let mut change = next_change(&mut watch).await?;
+        while change.key != key {
+            change = next_change(&mut watch).await?;
+        }
+        assert!(change.row.is_some() && change.version.includes(saved), "{change:?}");
     }
     Ok(())
 }
