@@ -174,6 +174,11 @@ impl Versions<'_> {
         &self.0.cursors[self.0.current[0]]
     }
 
+    /// How many layers have the key.
+    pub fn layer_count(&self) -> usize {
+        self.0.current.len()
+    }
+
     /// The key, as stored.
     pub fn key(&self) -> &[u8] {
         self.oldest().key()

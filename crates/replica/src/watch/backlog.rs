@@ -5,7 +5,7 @@
 //! The watch then reads the batches in order, from the cache. So its events never go back in
 //! version, and a client that stops reading holds memory only for keys.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -41,6 +41,13 @@ pub(super) enum NotListed {
     /// A request has failed, or there was no memory.
     TryAgain,
 }
+
+/// The hashes of the rows that were delivered ahead of their tide, so that the tide need not
+/// repeat them.
+///
+/// A listing removes each row that may have changed again. Even if it has changed back, a client
+/// may have read it in between.
+pub(super) type DeliveredEarly = BTreeMap<RowKey, u128>;
 
 /// Some changed keys, in key order.
 pub(super) struct Batch {
@@ -131,8 +138,15 @@ impl Backlog {
 
     /// Adds up to `max_keys` of the keys that own segments have changed. The remaining keys are
     /// listed later, from the tides.
-    pub fn list_own(&mut self, max_keys: usize) {
+    pub fn list_own(&mut self, max_keys: usize, early: &mut DeliveredEarly) {
         let state = self.shared.lock();
+        let has_missed_writes = |at: Position| {
+            let own = state.own_log().filter(|own| own.id() == at.log);
+            own.is_none_or(|own| own.may_have_covered_writes_after(at.seq))
+        };
+        if self.own.is_some_and(has_missed_writes) {
+            early.clear();
+        }
         let shown = state.version().own_segment;
         let Some(own) = state.own_log().filter(|_| shown > self.own) else {
             self.own = self.own.max(shown);
@@ -141,12 +155,19 @@ impl Backlog {
         let after = self.own.filter(|at| at.log == own.id()).map_or(0, |at| at.seq);
         let rows = own.shown_rows(&self.keys, after);
         drop(state);
+        for (key, _) in &rows {
+            early.remove(key);
+        }
         self.own = shown;
         self.push(rows.into_iter().map(|(key, _)| key).take(max_keys).collect(), true, None);
     }
 
     /// Adds up to `max_keys` of the keys that the next tides have changed. Safe to cancel.
-    pub async fn list_tides(&mut self, max_keys: usize) -> Result<(), NotListed> {
+    pub async fn list_tides(
+        &mut self,
+        max_keys: usize,
+        early: &mut DeliveredEarly,
+    ) -> Result<(), NotListed> {
         let mut range = self.keys.clone();
         let (tides, last) = {
             let state = self.shared.lock();
@@ -165,7 +186,11 @@ impl Backlog {
             }
             (tides.into_iter().map(|(_, rows)| rows.clone()).collect::<Vec<_>>(), last)
         };
-        let mut keys = keys_in(&self.shared, &tides, &range, max_keys + 1).await?;
+        let keys = keys_in(&self.shared, &tides, &range, max_keys + 1).await?;
+        for (key, _) in keys.iter().filter(|&&(_, tides)| tides > 1) {
+            early.remove(key);
+        }
+        let mut keys = Vec::from_iter(keys.into_iter().map(|(key, _)| key));
         let next = if keys.len() > max_keys { keys.pop() } else { None };
         self.unfinished = next.map(|next| (last, next.as_bytes().to_vec()));
         let completes = self.unfinished.is_none().then_some(last);
@@ -191,13 +216,13 @@ impl Backlog {
     }
 }
 
-/// The first `max_keys` keys that `tides` have within `range`.
+/// The first `max_keys` keys that `tides` have within `range`, and how many tides have each.
 async fn keys_in(
     shared: &Shared,
     tides: &[Arc<CachedSst>],
     range: &KeyRange,
     max_keys: usize,
-) -> Result<Vec<RowKey>, NotListed> {
+) -> Result<Vec<(RowKey, usize)>, NotListed> {
     let list = || async {
         let layer = |tide: &Arc<CachedSst>| Layer::of_sst(Metered::source(tide.clone()));
         let layers: Vec<_> = tides.iter().map(layer).collect();
@@ -206,7 +231,7 @@ async fn keys_in(
         while keys.len() < max_keys
             && let Some(versions) = merge.next().await?
         {
-            keys.push(versions.row_key()?);
+            keys.push((versions.row_key()?, versions.layer_count()));
         }
         Ok(keys)
     };

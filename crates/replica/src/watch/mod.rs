@@ -14,7 +14,7 @@
 mod backlog;
 mod event;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::future::pending;
 use std::pin::pin;
 use std::time::Duration;
@@ -27,7 +27,7 @@ use tidemark_crdt::{RowKey, TideNo};
 use tokio::time::{Instant, timeout_at};
 use xxhash_rust::xxh3::xxh3_128;
 
-use self::backlog::{Backlog, NotListed};
+use self::backlog::{Backlog, DeliveredEarly, NotListed};
 pub use self::event::{Bookmark, Event};
 use crate::admission::cpu::Background;
 use crate::admission::memory::Priority;
@@ -67,9 +67,7 @@ pub struct Watch {
     content: Content,
     backlog: Backlog,
     delivered: Bookmark,
-    /// Hashes of the rows that were delivered as soon as they were saved here, so that their tide
-    /// need not deliver them again.
-    delivered_early: BTreeMap<RowKey, u128>,
+    delivered_early: DeliveredEarly,
     events: VecDeque<Event>,
     /// Covers the rows in `events`.
     memory: Reservation,
@@ -142,7 +140,7 @@ impl Replica {
             content,
             backlog: Backlog::new(shared.clone(), keys, content, delivered.tide, own),
             delivered,
-            delivered_early: BTreeMap::new(),
+            delivered_early: DeliveredEarly::new(),
             events: [Event::Progress { bookmark: delivered }].into(),
             memory: shared.answers.empty(Priority::Background),
             row_memory: TYPICAL_ROW_MEMORY,
@@ -279,9 +277,9 @@ impl Watch {
         // Without the row, a watch could not tell whether the tide brings a further change to it.
         if self.content == Content::Rows {
             let room = MAX_DELIVERED_EARLY.saturating_sub(self.delivered_early.len());
-            self.backlog.list_own(max_keys.min(room));
+            self.backlog.list_own(max_keys.min(room), &mut self.delivered_early);
         }
-        match self.backlog.list_tides(max_keys).await {
+        match self.backlog.list_tides(max_keys, &mut self.delivered_early).await {
             Ok(()) => {}
             Err(NotListed::TidesLost) => self.reset(),
             Err(NotListed::TryAgain) => return RETRY.wait(self.replica.shared.bucket.env()).await,

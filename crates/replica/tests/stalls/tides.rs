@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use object_store::memory::InMemory;
 use tidemark_bucket::format::Settings;
-use tidemark_crdt::RowKey;
+use tidemark_crdt::{Batch, Change, Json, Op, RowKey};
 use tidemark_replica::{Bookmark, Config, Event, Replica, RequestOptions, Scan, Watch};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -14,11 +14,11 @@ use crate::rig::{Database, Link, SECOND, hot, key};
 
 const FAR: Duration = Duration::from_millis(300);
 
-/// A database in which no fold comes within a test.
+/// A database in which no fold comes within a test. Without a compactor, a replica would fold.
 async fn unfolded(config: Config) -> (Database, Replica, Arc<Link>) {
     let settings =
         Settings { snapshot_every: 3600 * SECOND, keep: 15 * SECOND, ..Settings::default() };
-    let database = Database::start(settings, false).await;
+    let database = Database::start(settings, true).await;
     let (replica, link) = database.replica(Arc::new(InMemory::new()), config).await;
     (database, replica, link)
 }
@@ -163,5 +163,29 @@ async fn a_scan_and_a_digest_end_although_their_files_are_swept_sooner_than_they
         biased;
         () = read => {}
         () = write => {}
+    }
+}
+
+/// A client may have read the row in between, and have shown that in place of the first event.
+#[tokio::test(start_paused = true)]
+async fn a_watch_tells_of_a_row_that_has_changed_and_changed_back() {
+    for (is_own, pause) in [(true, Duration::ZERO), (true, 2 * SECOND), (false, 2 * SECOND)] {
+        let (database, replica, _) = unfolded(Config::default()).await;
+        let (other, _) = database.replica(Arc::new(InMemory::new()), Config::default()).await;
+        let write = async |replica: &Replica, change| {
+            let batch = Batch::new(vec![Op { row: key("a"), change }]).unwrap();
+            replica.write(batch, false, &RequestOptions::default()).await.unwrap();
+        };
+        let (mut watch, _) = watch(&replica, "", None).await;
+        write(&replica, Change::Delete).await;
+        assert!(matches!(watch.next().await, Some(Event::Change { row: None, .. })));
+
+        let writer = if is_own { &replica } else { &other };
+        sleep(if is_own { Duration::ZERO } else { SECOND }).await;
+        write(writer, Change::Set { field: "f".into(), value: Json::of(&1).unwrap() }).await;
+        write(writer, Change::Delete).await;
+        sleep(pause).await;
+        let event = watch.next().await;
+        assert!(matches!(event, Some(Event::Change { row: None, .. })), "{is_own}, {pause:?}");
     }
 }

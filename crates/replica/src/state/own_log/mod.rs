@@ -392,6 +392,16 @@ impl OwnLog {
         (seq > self.covered).then_some((Position { log: self.id, seq }, end))
     }
 
+    /// The highest timestamp of the saved writes, or 0.
+    pub fn last_saved_timestamp(&self) -> Timestamp {
+        self.last_with_writes.1
+    }
+
+    /// Whether a tide may have covered a segment with writes after `seq`.
+    pub fn may_have_covered_writes_after(&self, seq: Seq) -> bool {
+        self.covered.min(self.last_with_writes.0) > seq
+    }
+
     /// What reads show of the row `key` on top of `tide`, the last tide applied.
     pub fn shown_layer(&self, key: &RowKey, tide: TideNo) -> Option<Row> {
         self.overlay.layer(key, tide, self.covered, self.saved)
