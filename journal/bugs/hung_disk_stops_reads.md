@@ -6,7 +6,7 @@
 kept a thread, and a start opened the folder on the thread that serves requests.
 
 **Fix.** `TimedDisk` runs at most 64 requests at once. A read is overdue after 3 s and anything else after 6 s, plus a second for each
-megabyte. A pause of the process does not count. While one is overdue, all requests fail at once, and the replica reads from the bucket.
+megabyte. A pause of the process does not count. While a read is overdue, all requests fail at once, and the replica reads from the bucket.
 A start waits 6 s for the folder, and then goes on without it until it opens.
 
 **Test.** `reads_go_to_the_bucket_while_the_disk_hangs` and `a_replica_starts_and_stops_on_a_disk_that_hangs` in `crates/replica/tests/stalls`,

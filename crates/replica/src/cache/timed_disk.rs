@@ -1,9 +1,9 @@
 //! Time limits on the requests to the replica's disk, so that a disk that hangs fails instead.
 //!
 //! A request to a file cannot be cancelled, and blocks a thread until the disk answers. So each
-//! runs in a task that outlives its caller, and only a fixed number run at once. When one is
-//! *overdue*, the disk counts as hung: all waiting callers get an error, and new ones get it at
-//! once. They handle it as any other failure of the disk, and read from the bucket.
+//! runs in a task that outlives its caller, and only a fixed number run at once. While one is
+//! *overdue*, the others of its kind fail at once. While a read is overdue, all do. Callers handle
+//! that as any other failure of the disk, and read from the bucket.
 
 use std::fmt;
 use std::pin::pin;
@@ -46,30 +46,41 @@ pub(crate) struct TimedDisk {
     tasks: Arc<Mutex<Vec<Task<()>>>>,
 }
 
-/// The overdue requests that have not ended yet.
+/// The requests that have failed for their callers, and have not ended yet.
 #[derive(Default)]
 struct Overdue {
     reads: usize,
+    listings: usize,
+    /// No change may overtake these: a write that ended late could undo a delete.
+    changes: usize,
     last_read_at: Option<Instant>,
-    /// Nothing may overtake these: a write that ended late could undo a delete.
-    others: usize,
 }
 
 impl Overdue {
-    fn is_hung(&self) -> bool {
+    /// Whether requests of `kind` fail at once. Only slow reads stop reads, since a read that fails
+    /// costs the local snapshot.
+    fn stops(&self, kind: Kind) -> bool {
         let is_recent = self.last_read_at.is_some_and(|at| at.elapsed() < PAUSE_AFTER_READ);
-        self.others > 0 || self.reads == MAX_REQUESTS || self.reads > 0 && is_recent
+        self.reads + self.listings + self.changes == MAX_REQUESTS
+            || self.reads > 0 && is_recent
+            || kind == Kind::Listing && self.listings > 0
+            || kind == Kind::Change && self.changes > 0
     }
 
     fn count_of(&mut self, kind: Kind) -> &mut usize {
-        if kind == Kind::Read { &mut self.reads } else { &mut self.others }
+        match kind {
+            Kind::Read => &mut self.reads,
+            Kind::Listing => &mut self.listings,
+            Kind::Change => &mut self.changes,
+        }
     }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Kind {
     Read,
-    Other,
+    Listing,
+    Change,
 }
 
 /// The result of `work`, unless the process has run for `limit` without it.
@@ -103,21 +114,17 @@ impl TimedDisk {
         let request = request(self.store.get().ok_or_else(hung)?.clone());
         let base = if kind == Kind::Read { READ_TIMEOUT } else { OTHER_TIMEOUT };
         let (limit, overdue) = (base + Duration::from_micros(bytes), self.overdue.clone());
-        let answer = async {
-            let thread = self.threads.clone().acquire_owned().await;
-            let (sender, answer) = oneshot::channel();
-            self.keep(self.env.spawn(async move {
-                sender.send(run_to_end(request, kind, limit, overdue).await).ok();
-                drop(thread);
-            }));
-            answer.await.map_err(|_| hung())?
-        };
-        let mut changes = self.overdue.subscribe();
-        tokio::select! {
+        let thread = tokio::select! {
             biased;
-            () = changes.wait_for(Overdue::is_hung).map(drop) => Err(hung()),
-            answer = answer => answer,
-        }
+            () = until_stopped(&overdue, kind) => return Err(hung()),
+            thread = self.threads.clone().acquire_owned() => thread,
+        };
+        let (sender, answer) = oneshot::channel();
+        self.keep(self.env.spawn(async move {
+            run_to_end(request, kind, limit, overdue, sender).await;
+            drop(thread);
+        }));
+        answer.await.map_err(|_| hung())?
     }
 
     fn keep(&self, task: Task<()>) {
@@ -127,27 +134,40 @@ impl TimedDisk {
     }
 }
 
-/// Runs `request`, and counts it in `overdue` from `limit` until it ends.
+async fn until_stopped(overdue: &watch::Sender<Overdue>, kind: Kind) {
+    overdue.subscribe().wait_for(|overdue| overdue.stops(kind)).await.ok();
+}
+
+/// Runs `request`, and sends its result. After `limit`, or when its kind is stopped, it drops
+/// `answer` instead, and counts the request in `overdue` until it ends.
 async fn run_to_end<T>(
     request: impl Future<Output = T>,
     kind: Kind,
     limit: Duration,
     overdue: watch::Sender<Overdue>,
-) -> T {
+    answer: oneshot::Sender<T>,
+) {
     let mut request = pin!(request);
-    if let Some(result) = within(limit, &mut request).await {
-        return result;
-    }
+    let is_late = tokio::select! {
+        biased;
+        result = within(limit, &mut request) => match result {
+            Some(result) => return drop(answer.send(result)),
+            None => true,
+        },
+        () = until_stopped(&overdue, kind) => false,
+    };
     overdue.send_modify(|overdue| {
-        if !overdue.is_hung() {
+        if is_late && !overdue.stops(kind) {
             tracing::warn!(?limit, "the disk does not answer");
         }
         *overdue.count_of(kind) += 1;
-        overdue.last_read_at = (kind == Kind::Read).then(Instant::now).or(overdue.last_read_at);
+        if is_late && kind == Kind::Read {
+            overdue.last_read_at = Some(Instant::now());
+        }
     });
-    let result = request.await;
+    drop(answer);
+    request.await;
     overdue.send_modify(|overdue| *overdue.count_of(kind) -= 1);
-    result
 }
 
 #[async_trait]
@@ -156,7 +176,7 @@ impl ObjectStore for TimedDisk {
         let (at, bytes) = (at.clone(), body.content_length() as u64);
         let put =
             |store: Arc<dyn ObjectStore>| async move { store.put_opts(&at, body, opts).await };
-        self.clone().run(Kind::Other, bytes, put).await
+        self.clone().run(Kind::Change, bytes, put).await
     }
 
     async fn get_opts(&self, at: &Path, options: GetOptions) -> Result<GetResult> {
@@ -195,7 +215,7 @@ impl ObjectStore for TimedDisk {
             let delete = |store: Arc<dyn ObjectStore>| async move {
                 store.delete(&path).await.map(|()| path)
             };
-            disk.clone().run(Kind::Other, 0, delete)
+            disk.clone().run(Kind::Change, 0, delete)
         };
         paths.and_then(delete).boxed()
     }
@@ -205,7 +225,7 @@ impl ObjectStore for TimedDisk {
         let list = |store: Arc<dyn ObjectStore>| async move {
             store.list(prefix.as_ref()).try_collect::<Vec<_>>().await
         };
-        let listed = self.clone().run(Kind::Other, 0, list);
+        let listed = self.clone().run(Kind::Listing, 0, list);
         listed.map_ok(|files| stream::iter(files).map(Ok)).try_flatten_stream().boxed()
     }
 
@@ -214,7 +234,7 @@ impl ObjectStore for TimedDisk {
         let list = |store: Arc<dyn ObjectStore>| async move {
             store.list_with_delimiter(prefix.as_ref()).await
         };
-        self.clone().run(Kind::Other, 0, list).await
+        self.clone().run(Kind::Listing, 0, list).await
     }
 
     async fn put_multipart_opts(
@@ -272,6 +292,41 @@ mod tests {
         assert_eq!(disk.tasks.lock().len(), MAX_REQUESTS);
         sleep(HOUR).await;
         disk.delete(file).await.unwrap();
+    }
+
+    async fn disk_with_writes_of(wait: Duration, reads: Duration) -> TimedDisk {
+        let store = InMemory::new();
+        store.put(&"file".into(), "bytes".into()).await.unwrap();
+        let slow = ThrottleConfig {
+            wait_put_per_call: wait,
+            wait_get_per_call: reads,
+            ..Default::default()
+        };
+        let store: Arc<dyn ObjectStore> = Arc::new(ThrottledStore::new(store, slow));
+        TimedDisk::new(Arc::new(store.into()), Env::system(0))
+    }
+
+    /// A replica that is cut off has nowhere else to read.
+    #[tokio::test(start_paused = true)]
+    async fn reads_go_on_while_a_write_hangs() {
+        let (disk, file) = (disk_with_writes_of(HOUR, Duration::ZERO).await, &"file".into());
+        assert!(disk.put(&"other".into(), "bytes".into()).await.is_err());
+        disk.get(file).await.unwrap();
+        assert!(disk.delete(&"other".into()).await.is_err());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn no_delete_overtakes_a_write_during_which_a_read_was_overdue() {
+        let disk = disk_with_writes_of(OTHER_TIMEOUT - STEP, READ_TIMEOUT + STEP).await;
+        let (file, new) = (&"file".into(), &"new".into());
+        let (read, _) = tokio::join!(disk.get(file), disk.put(new, "bytes".into()));
+        assert!(read.is_err());
+        sleep(2 * STEP).await;
+        while disk.delete(new).await.is_err() {
+            sleep(STEP).await;
+        }
+        sleep(HOUR).await;
+        assert_eq!(disk.list(None).count().await, 1);
     }
 
     #[tokio::test(start_paused = true)]

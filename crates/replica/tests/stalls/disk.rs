@@ -108,3 +108,17 @@ async fn a_disk_is_refilled_each_time_that_it_is_wiped() {
         disk.delete_stream(files).try_collect::<Vec<_>>().await.unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_that_lists_its_files_slowly_keeps_its_local_snapshot() {
+    let database = database().await;
+    let disk = Arc::new(ThrottledStore::new(InMemory::new(), taking(Duration::ZERO)));
+    let (replica, _) = database.replica(disk.clone(), Config::default()).await;
+    sleep(5 * SECOND).await;
+    disk.config_mut(|config| config.wait_list_per_call = 10 * SECOND);
+    for row in 0..30 {
+        assert!(can_read(&replica, row * 13).await && holds_all(&replica), "after {row} s");
+        database.set([key("other")], 16).await;
+        sleep(SECOND).await;
+    }
+}
