@@ -128,10 +128,12 @@ impl State {
     pub fn note_arrival(&mut self, clocks: ClockReadings) -> Option<Past> {
         let (log, header) = (self.own.as_ref()?.id(), self.header.clone());
         self.arrivals += 1;
+        // Clocks may give it the timestamp in a token of this log, which would then seem to cover it.
+        let after_tokens = self.own.as_ref()?.last_saved_timestamp().saturating_add(1);
         Some(Past {
             number: self.arrivals,
             log,
-            timestamp: self.clock.clone().stamp(log, clocks, &header),
+            timestamp: self.clock.clone().stamp(log, clocks, &header).max(after_tokens),
             header,
             pin: self.layers.pin_for_arrival(),
         })

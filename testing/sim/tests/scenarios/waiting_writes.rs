@@ -309,6 +309,32 @@ fn a_write_that_waits_for_its_session_is_overruled_by_two_later_deletes() {
     }
 }
 
+/// A timestamp is ahead, so the clock does not move those of US-East while it gets no tide.
+#[test]
+fn a_token_does_not_cover_a_later_delete_of_its_log_while_timestamps_are_ahead() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        let [us_east, london, sydney] = regions(world);
+        // That is further than the database's clock may follow.
+        world.skew_store_clock(20_000);
+        london.skew_clock(20_000);
+        sleep(secs(10)).await;
+        world.client().write(london, set("deleted", "booked")).await.unwrap();
+        assert_eq!(status(world, "deleted").await.as_deref(), Some("booked"));
+        world.compactors.iter().for_each(Node::pause);
+        sleep(millis(300)).await;
+        let mut client = world.client();
+        client.write(us_east, set("first", "write")).await.unwrap();
+        let later = async {
+            write_after(world, 100, us_east, delete("deleted")).await;
+            world.compactors.iter().for_each(Node::resume);
+        };
+        futures::join!(client.write(sydney, older()), later).0.unwrap();
+        assert_eq!(status(world, "deleted").await, None);
+        Ok(())
+    });
+}
+
 /// By the clocks the delete comes after the write, although it was saved before the write began.
 #[test]
 fn no_clock_makes_a_strong_write_lose_to_a_delete_that_was_saved_before_it() {
