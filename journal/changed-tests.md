@@ -623,7 +623,11 @@ A second reader found the old rule wrong and the new one sound, and that of tort
 | `oracle/waiting.rs` | A keyed write that drains was spared from "no later delete is undone". Now it is spared only for the deletes up to the end of its log's last drain. | Stricter. The rest is [still open](bugs/keyed_strong_write_revives_row.md). |
 | `oracle/waiting.rs` | Any forfeited write excused every operation that was left out. Now it excuses only those on its own rows. | Stricter. |
 | The planted bug `only_deletes_move` | It follows the code. | An add has a timestamp. |
-| The fixtures `v3-tide`, `v3-upper-file` and `v3-manifest` | Written again. | The same. |
+| The fixtures `v3-tide`, `v3-upper-file`, `v3-manifest` and `v3-keyed-manifest` | Written again. | The same. |
+| The planted bug that reports a segment as saved too soon | It follows the code. | The outcome has a timestamp. |
+| `keyed_strong_write_revives_row`, `waiting_write_undoes_later_changes` | `DELAY` sets the pause, whose default is as before. The second has a new case, `partial`. | To show where the doubt ends, and a bug that had no script. |
+
+A second reader found these changes sound. Each exception in the oracle is a subset of the one that it replaces, the planted bugs plant the same faults, and the scripts demand the same.
 
 ## The scripts of the open bugs
 
@@ -641,6 +645,15 @@ not only the one whose clock jumped. And once a run has forfeited a write, the o
 | Test | Change | Reason |
 |---|---|---|
 | `a_replica_that_cannot_catch_up_with_a_session_says_so` | It waits 1 s between the cut and the write. | A cut stops only new requests. With seed 3, a GET that was on its way fetched the write's tide, and the replica rightly answered. |
+
+A second reader found the reason right, and the test less strict: it no longer asked a replica that had only just pulled. Now it runs with the wait and without.
+Without it, the only other answer that passes is one that shows the write.
+
+## Tests that need many tides after the snapshot
+
+| Test | Change | Reason |
+|---|---|---|
+| `unfolded` in `crates/replica/tests/stalls/tides.rs` | Its database has a compactor, which folds only once an hour. | Without one, a replica now folds after 1,536 tides. The watch that resumes far back then rightly got a `reset`, and the other tests had fewer tides than they meant to. |
 
 ## The copy of a tide is stored first
 

@@ -55,18 +55,22 @@ async fn set_back(replica: &Node, how: usize, world: &World) {
 
 #[test]
 fn a_replica_that_cannot_catch_up_with_a_session_says_so() {
-    run_scenario(short_timers(), async |world| {
-        let [us_east, _, sydney] = regions(world);
-        all_ready(world).await?;
-        sydney.cut_off(Cut::BLACK_HOLE);
-        // Requests that are already on their way still get an answer.
-        sleep(secs(1)).await;
-        let mut client = world.client();
-        client.write(us_east, set("S1", "booked")).await.unwrap();
-        let answer = client.read(sydney, vec![key("S1")], Pull::None).await;
-        assert_eq!(answer.unwrap_err(), Error::BehindSession);
-        world.quiesce().await
-    });
+    for pause in [secs(0), secs(1)] {
+        run_scenario(short_timers(), async |world| {
+            let [us_east, _, sydney] = regions(world);
+            all_ready(world).await?;
+            sydney.cut_off(Cut::BLACK_HOLE);
+            sleep(pause).await;
+            let mut client = world.client();
+            client.write(us_east, set("S1", "booked")).await.unwrap();
+            match client.read(sydney, vec![key("S1")], Pull::None).await {
+                // A request that was on its way at the cut may still bring the write's tide.
+                Ok(answer) => assert!(pause.is_zero() && answer.value[0].is_some()),
+                Err(error) => assert_eq!(error, Error::BehindSession),
+            }
+            world.quiesce().await
+        });
+    }
 }
 
 #[test]
