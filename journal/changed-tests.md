@@ -637,8 +637,17 @@ A second reader found these changes sound. Each exception in the oracle is a sub
 | `rollback_loses_later_writes` | Its variant `MODE=late` is the default. | That is the one which still shows the bug. |
 | All of them | Running out of time exits with 2, and not with 1. | It must not count as the expected failure. |
 
-A second reader found these three changes sound. Two other checks are still weaker than they were. In `a_timer_that_jumps…`, every replica may refuse writes for a moment, and
-not only the one whose clock jumped. And once a run has forfeited a write, the oracle accepts any operation that a later write leaves out.
+A second reader found these three changes sound. In `a_timer_that_jumps…`, every replica could refuse writes for a moment. Now only the one whose clock jumped may,
+and the others must save at once. One other check is still weaker than it was: once a run has forfeited a write, the oracle accepts any operation that a later write leaves out.
+
+## Holes in replicas' logs
+
+| Test | Change | Reason |
+|---|---|---|
+| The simulator's oracle | A strong read may miss the writes behind a lost segment only if no later segment said, when the read began, that it was stored. A log may end at a hole only if none said so when the seal landed. A loss counts as reported only if `repair` has stored the report before. | Stricter: the causes of the wider excuses are gone. |
+| The random runs `loss` | Two in three of those that need `repair` kill a first one. What that one had repaired counts in `repairs`. | Stricter. |
+| `an_owner_who_saved_behind_a_lost_seal_raises_an_alarm…` | The gatherer is paused when it has looked behind the seal, and not when it has read the seal. The demands are the same. | At the earlier point the write is no longer lost, so there is no alarm to test. |
+| `a_log_is_retired_at_what_may_have_been_a_seal…` | It expects the marked seal. | `repair` marks its seals. |
 
 ## A request that was sent before a cut
 
@@ -667,8 +676,13 @@ Without it, the only other answer that passes is one that shows the write.
 | `a_late_tide_in_the_slot_of_a_lost_seal_is_not_continued` | Replaced by tests that no late tide gets there, and that a copy does not overrule a slot. | The state that it built cannot arise. |
 | The oracle | Stricter: a tide or seal may be lost at any time, a lost slot is spared from a rival only if its copy was lost too, and ages are checked after losses. It allows a seal's copy to stay, and a swap of the manifest that changes nothing. | The causes of those exceptions are gone. |
 
-A second reader found these three changes sound. In `a_timer_that_jumps…`, every replica could refuse writes for a moment. Now only the one whose clock jumped may,
-and the others must save at once. One other check is still weaker than it was: once a run has forfeited a write, the oracle accepts any operation that a later write leaves out.
+A second reader checked each:
+
+- The oracle is stricter in all three points. It also takes a stored report for enough when that run of `repair` did not apply it, which is what the runbook promises.
+- The count `repairs` had become easier to reach, since a killed `repair` added one for each object, and a finished one adds one for each remedy. A killed one now adds at most one.
+- `an_owner_who_saved_behind_a_lost_seal…` is as strict, but nothing tested the earlier point any more. Now `a_write_that_took_the_slot_of_a_lost_seal…` does.
+- The two new tests of `repair` and `export` were seen to fail without their fixes.
+- `a_log_is_retired_at_what_may_have_been_a_seal…` is as strict. So is the check of what the sweeper leaves, which now allows the reports of `repair`.
 
 ## The wait for a timestamp that is ahead, in random runs of the kind `clocks`
 

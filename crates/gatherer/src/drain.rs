@@ -1,0 +1,209 @@
+//! One log's part in a drain (rule R5 in `docs/protocol.md`).
+//!
+//! A free slot alone does not show that the log has been read to its end, because the bucket may
+//! have lost that segment. So for a strong read the slots after it are examined too, while the reader
+//! goes on. The same holds for a seal, which may have landed in a hole.
+
+use std::time::Duration;
+
+use tidemark_bucket::format::Seal;
+use tidemark_bucket::log::{Examined, LogEnd, Search, examine_log_end};
+use tidemark_bucket::{Bucket, Result, Task};
+use tidemark_crdt::{Position, Seq, TideNo};
+use tokio::time::Instant;
+
+/// In a fleet of up to this many live logs, every drain for a strong read lists them all.
+const SMALL_FLEET: usize = 8;
+/// A LIST costs as much as a dozen GETs. So the drains list a log again only after this long for
+/// each further log, which bounds the rate for a fleet of any size.
+const LIST_GAP_PER_LOG: Duration = Duration::from_millis(20);
+/// A LIST that gets no answer delays its drain, so for this long after that the drains hardly wait.
+const HASTE_AFTER_FAILURE: Duration = Duration::from_secs(5);
+/// If LIST does not work, the logs share this many probes in its place.
+const PROBES_WITHOUT_LIST: usize = 400;
+/// But each log gets at least this many.
+const MIN_PROBES_WITHOUT_LIST: usize = 4;
+
+/// How far a log has been read.
+pub(crate) enum Drained {
+    ToEnd,
+    /// To a free or sealed slot, which is still being examined.
+    ToSeemingEnd,
+    /// The bucket has lost the segment in this slot.
+    ToHole(Seq),
+    /// The log has grown, or a request has failed.
+    NotYet,
+}
+
+/// The search for the end of one log.
+pub(crate) struct LogDrain {
+    bucket: Bucket,
+    /// Only a probe that was sent after this time counts. `None` while no drain waits for this log.
+    since: Option<Instant>,
+    /// The examination of a slot, which began after `since`.
+    examination: Option<(Seq, Task<Result<Examined>>)>,
+    /// Whether a probe that counts has found that slot free or sealed.
+    has_found_end: bool,
+    /// Whether the latest drain has been told of such a slot.
+    has_reported_end: bool,
+    /// The earliest time for the next listing.
+    next_listing: Instant,
+    /// When a drain last waited for LIST in vain.
+    list_failed_at: Option<Instant>,
+    /// The tide after which the latest drain began.
+    after: TideNo,
+    /// How that drain looks for a hole. `None` if no strong read waits for it.
+    search: Option<Search>,
+}
+
+impl LogDrain {
+    pub fn new(bucket: Bucket) -> Self {
+        Self {
+            bucket,
+            since: None,
+            examination: None,
+            has_found_end: false,
+            has_reported_end: false,
+            next_listing: Instant::now(),
+            list_failed_at: None,
+            after: 0,
+            search: None,
+        }
+    }
+
+    pub fn after(&self) -> TideNo {
+        self.after
+    }
+
+    /// Decides how the drain that follows the tide `after` will look for a hole.
+    pub fn plan(&mut self, after: TideNo, is_strong: bool, live_logs: usize) {
+        // A read that the first drain is for has already waited for a takeover.
+        let is_hasty = self.after == 0
+            || self.list_failed_at.is_some_and(|at| at.elapsed() < HASTE_AFTER_FAILURE);
+        (self.after, self.has_reported_end) = (after, false);
+        self.search = is_strong.then(|| {
+            if Instant::now() < self.next_listing {
+                return Search::NextSlot;
+            }
+            let gap = LIST_GAP_PER_LOG * live_logs.saturating_sub(SMALL_FLEET) as u32;
+            self.next_listing = Instant::now() + gap;
+            let probes = (PROBES_WITHOUT_LIST / live_logs.max(1)).max(MIN_PROBES_WITHOUT_LIST);
+            if is_hasty { Search::Hasty(probes) } else { Search::Listing(probes) }
+        });
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.since.is_some()
+    }
+
+    /// Begins the search, or begins it again.
+    pub fn start(&mut self, since: Instant) {
+        self.stop();
+        self.since = Some(since);
+    }
+
+    pub fn stop(&mut self) {
+        (self.since, self.examination, self.has_found_end) = (None, None, false);
+    }
+
+    /// Begins to examine `slot`, at which the log probably ends, unless that has begun already.
+    pub fn examine(&mut self, slot: Position, seal: Option<Seal>) {
+        let Some(search) = self.search else { return };
+        if self.examination.as_ref().is_none_or(|(seq, _)| *seq != slot.seq) {
+            let bucket = self.bucket.clone();
+            let examine = async move { examine_log_end(&bucket, slot, seal, search).await };
+            self.examination = Some((slot.seq, self.bucket.env().spawn(examine)));
+        }
+    }
+
+    /// Notes that a probe which was sent at `asked` has found `seal` in `slot`, or else nothing.
+    pub fn found_end(&mut self, slot: Position, seal: Option<Seal>, asked: Instant) {
+        if !self.has_found_end && self.since.is_some_and(|since| asked >= since) {
+            self.has_found_end = true;
+            self.examine(slot, seal);
+        }
+    }
+
+    /// Waits until a slot has been found free or sealed, and has been examined if that is needed.
+    /// Except after [`Drained::ToSeemingEnd`], the caller must then stop the search or begin it
+    /// again. Safe to cancel.
+    pub async fn outcome(&mut self) -> Drained {
+        if !self.has_found_end {
+            return std::future::pending().await;
+        }
+        let Some((seq, task)) = &mut self.examination else { return Drained::ToEnd };
+        if !std::mem::replace(&mut self.has_reported_end, true) {
+            return Drained::ToSeemingEnd;
+        }
+        let Ok(Examined { found, has_list_failed }) = task.await else { return Drained::NotYet };
+        if has_list_failed && matches!(self.search, Some(Search::Listing(_))) {
+            self.list_failed_at = Some(Instant::now());
+        }
+        match found {
+            LogEnd::End => Drained::ToEnd,
+            LogEnd::Filled => Drained::NotYet,
+            LogEnd::Lost => Drained::ToHole(*seq),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+    use tidemark_bucket::format::{Segment, TideHeader};
+    use tidemark_bucket::{Env, Nonce, ObjectKey};
+    use tidemark_crdt::LogId;
+    use tokio::time::sleep;
+
+    use super::*;
+    use crate::reader::{ReaderEvent, Readers};
+
+    const ROUND_TRIP: Duration = Duration::from_millis(20);
+
+    /// Reads this many empty `logs`. The last has `lost` its first segments, and has one more.
+    async fn read_logs(logs: LogId, lost: Seq, list_time: Duration) -> Readers {
+        let store = Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default()));
+        let bucket = Bucket::new(store.clone(), Env::system(0));
+        tidemark_bucket::init(&bucket, Default::default()).await.unwrap();
+        let mut header = TideHeader::first(Nonce(1));
+        header.vector.logs.extend((1..=logs).map(|log| (log, 0)));
+        let at = Position { log: logs, seq: lost + 1 };
+        let behind = Segment { acknowledged: lost, ..Segment::empty(header.id()) };
+        bucket.put(ObjectKey::Segment(at), behind.encode(at)).await.unwrap();
+        store.config_mut(|it| {
+            (it.wait_get_per_call, it.wait_list_per_call) = (ROUND_TRIP, list_time)
+        });
+        let readers = Readers::start(&bucket, &Arc::new(header));
+        sleep(Duration::from_secs(5)).await;
+        readers
+    }
+
+    /// Runs a drain for a second. Returns the logs that it has not read to their end.
+    async fn drain(readers: &mut Readers, after: TideNo, is_strong: bool) -> Vec<LogId> {
+        readers.by_log.values().for_each(|reader| reader.drain(after, is_strong));
+        sleep(Duration::from_secs(1)).await;
+        let unread = readers.by_log.iter_mut().filter_map(|(&log, reader)| {
+            let events = Vec::from_iter(std::iter::from_fn(|| reader.take()));
+            (!events.iter().any(|it| matches!(it, ReaderEvent::ReadToEnd(_)))).then_some(log)
+        });
+        unread.collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_drain_finds_a_hole_in_any_log_of_a_large_fleet() {
+        for (lost, list_time) in [(1000, ROUND_TRIP), (3, Duration::from_secs(3600))] {
+            let mut readers = read_logs(300, lost, list_time).await;
+            drain(&mut readers, 2, false).await;
+            assert_eq!(drain(&mut readers, 3, true).await, [300]);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_first_drain_of_a_gatherer_finds_a_long_hole() {
+        let mut readers = read_logs(3, 1000, ROUND_TRIP).await;
+        assert_eq!(drain(&mut readers, 2, true).await, [3]);
+    }
+}
