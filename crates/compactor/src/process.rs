@@ -39,6 +39,8 @@ pub struct Compactor {
     stop: watch::Sender<bool>,
     folding: Task<()>,
     _reading_tides: Task<()>,
+    _restoring_files: Task<()>,
+    _listing_copies: Task<()>,
 }
 
 impl Compactor {
@@ -67,6 +69,11 @@ impl Compactor {
         let gathering = Gatherer::start(gather_bucket.clone(), tide_reader.progress(), config);
         let reading_tides = env.spawn(read_tides(tide_reader, tide_buffer.clone(), status.clone()));
 
+        let restoring_files =
+            env.spawn_background(background_bucket.clone().restore_reported_files());
+        // A standby that has listed the copies now can sweep later, even if LIST fails by then.
+        let bucket = gather_bucket.clone();
+        let listing_copies = env.spawn(async move { _ = bucket.require_listed_copies().await });
         let (stop, stopping) = watch::channel(false);
         let standby = FoldTask {
             bucket: gather_bucket.clone(),
@@ -84,6 +91,8 @@ impl Compactor {
             stop,
             folding,
             _reading_tides: reading_tides,
+            _restoring_files: restoring_files,
+            _listing_copies: listing_copies,
         })
     }
 

@@ -145,14 +145,20 @@ impl StatusTracker {
             Some(ObjectKey::Join(_) | ObjectKey::Mailbox(_) | ObjectKey::Handover(_)) => {
                 (&mut swept.joins, "join")
             }
-            Some(ObjectKey::File(_)) => (&mut swept.files, "file"),
+            Some(ObjectKey::File(_) | ObjectKey::FileTwin(_)) => (&mut swept.files, "file"),
             Some(
                 ObjectKey::TideCopy(..)
                 | ObjectKey::ManifestCopy(_)
                 | ObjectKey::Heartbeat(..)
                 | ObjectKey::FalseTakeovers(_),
             ) => (&mut swept.copies, "copy"),
-            Some(ObjectKey::Manifest | ObjectKey::LossReport(_) | ObjectKey::Scratch(_)) | None => {
+            Some(
+                ObjectKey::Manifest
+                | ObjectKey::NewestCopy
+                | ObjectKey::LossReport(_)
+                | ObjectKey::Scratch(_),
+            )
+            | None => {
                 return;
             }
         };

@@ -42,10 +42,7 @@ impl Round<'_> {
             }
             return Ok((remedy, is_replaced));
         }
-        match self.restore_later_manifest().await? {
-            Some(outcome) => Ok(outcome),
-            None => self.truncate(old).await,
-        }
+        self.truncate(old).await
     }
 
     fn has_walked(&self, term: Nonce) -> bool {

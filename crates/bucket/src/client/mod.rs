@@ -12,6 +12,8 @@
 //! - `patience` repeats and paces the reads of checks while the store throttles.
 //! - `connect` builds the store, with `credentials` and the connection `pool`.
 //! - `database` ties a client to one database. `manifest` and `list` have the larger operations.
+//! - `manifest_copy` stores the manifest's copies, and notices a manifest that is older than one.
+//! - `twins` stores each snapshot file twice, and restores one from the other.
 //! - `date` bounds the store's clock, and `clock` checks this machine's.
 
 mod class;
@@ -24,10 +26,12 @@ mod download;
 mod hedge;
 mod list;
 mod manifest;
+mod manifest_copy;
 mod monitor;
 mod patience;
 mod pool;
 mod throttling;
+mod twins;
 mod upload;
 
 use std::ops::{Range, RangeInclusive};
@@ -48,6 +52,7 @@ pub use self::date::StoreClock;
 use self::hedge::Sender;
 pub use self::list::Listing;
 use self::patience::Patience;
+pub use self::twins::FileBytes;
 pub use self::upload::{UploadWatch, note_upload_progress};
 use crate::timing::SLOW_READ;
 use crate::{Env, Error, ObjectKey, Result};
@@ -164,6 +169,12 @@ impl Bucket {
             return wall_clock_ms..=wall_clock_ms;
         };
         clock.now_ms().unwrap_or(0..=u64::MAX)
+    }
+
+    /// A time that the store's clock has reached, even if this machine's timer is wrong.
+    pub fn sure_store_time_ms(&self) -> u64 {
+        let clock = self.shared.clock.as_ref();
+        clock.map_or_else(|| self.env().wall_clock_ms(), |it| it.sure_ms().unwrap_or(0))
     }
 
     /// This machine's wall clock, as a witness for the database's clock (rule T1). It is 0 from when

@@ -11,7 +11,9 @@
 //! listing is processed page by page, so the sweeper's memory does not grow with the bucket.
 //!
 //! `rules` says what may be deleted, and `retention` whether it has been kept for long enough.
+//! `forks` holds back the tides that are left of another history.
 
+mod forks;
 mod retention;
 mod rules;
 
@@ -29,6 +31,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tracing::Instrument;
 
+use self::forks::ForkedTides;
 use self::retention::RetentionTracker;
 use self::rules::{SweepRules, Verdict};
 use crate::status::StatusTracker;
@@ -85,6 +88,7 @@ impl Sweeper {
             tracker: receiver,
             manifest_wait: Arc::default(),
             delete_turn: Arc::default(),
+            forked_tides: ForkedTides::default(),
             live_files,
             status: status.clone(),
         };
@@ -137,6 +141,7 @@ struct SweepTask {
     manifest_wait: Arc<tokio::sync::Mutex<()>>,
     /// Held by the delete that is waiting for its turn on a throttled store.
     delete_turn: Arc<tokio::sync::Mutex<()>>,
+    forked_tides: ForkedTides,
     live_files: LiveFiles,
     status: StatusTracker,
 }
@@ -236,7 +241,20 @@ impl SweepTask {
 
     async fn sweep_superseded(self, folder: Prefix) {
         loop {
-            let complete = self.sweep_folder(folder, |page| self.expired_among(page)).await;
+            // These were stored before the listing began, so it must show each, with its size.
+            let mut unseen = match folder {
+                Prefix::Snapshots => objects_named_by(&self.manifest()),
+                _ => BTreeSet::new(),
+            };
+            let expired = |page: Vec<Listed>| {
+                page.iter().for_each(|object| _ = unseen.remove(&(object.key, object.size)));
+                self.expired_among(page)
+            };
+            let complete = self.sweep_folder(folder, expired).await;
+            let manifest = self.manifest();
+            for (key, _) in unseen.into_iter().filter(|&(key, _)| manifest.names(key)) {
+                self.bucket.report_bad_file(key);
+            }
             // A failure that has passed must not stay on record, or it would end the epoch.
             let settings = self.manifest().settings;
             let pause = listing_interval(settings);
@@ -270,20 +288,27 @@ impl SweepTask {
 
     /// Every page of `folder`. A page that fails is reported, and retried until it succeeds.
     fn pages(&self, folder: Prefix) -> impl Stream<Item = Vec<Listed>> + use<> {
-        let start = (self.bucket.listing(folder), self.bucket.env().clone(), self.failures.clone());
-        stream::unfold(start, move |(mut listing, env, failures)| async move {
+        let start = (self.bucket.listing(folder), self.bucket.clone(), self.failures.clone());
+        stream::unfold(start, move |(mut listing, bucket, failures)| async move {
             loop {
                 match listing.next_page().await {
-                    Ok(page) => return Some((page?, (listing, env, failures))),
+                    Ok(page) => {
+                        // This process may have been paused while the manifest went on and came
+                        // back. If the check fails, the next listing repeats it.
+                        bucket.check_listed_copies(page.as_ref()?).await.ok();
+                        return Some((page?, (listing, bucket, failures)));
+                    }
                     Err(error) => report_failure("list", &error),
                 }
                 failures.set(folder, true);
-                BACKOFF.wait(&env).await;
+                BACKOFF.wait(bucket.env()).await;
             }
         })
     }
 
     async fn delete(&self, keys: Vec<ObjectKey>) -> Result<()> {
+        let keys = self.forked_tides.exclude(&self.bucket, &self.manifest().header, keys).await;
+        let keys = keys.inspect_err(|error| report_failure("tide", error))?;
         let mut rest = &keys[..];
         while !rest.is_empty() {
             let batch;
@@ -313,13 +338,15 @@ impl SweepTask {
         batch
     }
 
-    /// Returns `Ok` once the bucket's manifest is known to be this epoch's own.
+    /// Returns `Ok` once the bucket's manifest is known to be this epoch's own, and not an old one
+    /// that was put back.
     ///
     /// The read fails if the bucket was rolled back or replaced. But a restored bucket may since
     /// have gone past this epoch's last manifest, on the same tides and with other files. So a
     /// later generation counts only if this epoch then turns out to have published it. If it has
     /// not, the epoch is over and this task is stopped.
     async fn check_manifest(&self) -> Result<()> {
+        self.bucket.require_listed_copies().await?;
         let found = self.bucket.manifest().await?.value.generation;
         let (_turn, mut tracker) = (self.manifest_wait.lock().await, self.tracker.clone());
         if tracker.wait_for(|tracker| tracker.manifest.generation >= found).await.is_err() {
@@ -327,6 +354,11 @@ impl SweepTask {
         }
         Ok(())
     }
+}
+
+/// The key and size of each file of `manifest`, and of its twin.
+fn objects_named_by(manifest: &Manifest) -> BTreeSet<(ObjectKey, u64)> {
+    manifest.files().flat_map(|file| file.name.keys().map(|key| (key, file.size()))).collect()
 }
 
 fn report_failure(request: &'static str, error: &Error) {
