@@ -9,16 +9,20 @@
 //! swept, the sweeper's next listing finds the object, as it does any that no manifest names.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::sleep;
 
 use crate::format::File;
 use crate::{Backoff, Bucket, Error, ObjectKey, Result};
 
-/// Many replicas may meet one loss together. After this pause, most find it repaired.
 const RESTORE_DELAY: Backoff = Backoff::from_millis(1000);
+/// Every replica may meet one loss together. Their turns are this far apart on average, so most
+/// find it repaired.
+const STAGGER_PER_LOG_MS: u64 = 200;
 const FAILURE_BACKOFF: Backoff = Backoff::from_millis(5000);
 
 /// The files and twins that seemed missing or damaged, and have not been examined yet.
@@ -68,7 +72,9 @@ impl Bucket {
         let take = || suspects.keys.lock().pop_first();
         loop {
             suspects.added.notified().await;
-            RESTORE_DELAY.wait(self.env()).await;
+            let logs = self.known_manifest().map_or(0, |(known, _)| known.header.owners.len());
+            let stagger_ms = self.env().random() % (1 + STAGGER_PER_LOG_MS * logs as u64);
+            sleep(RESTORE_DELAY.next_pause(self.env()) + Duration::from_millis(stagger_ms)).await;
             while let Some(key) = take() {
                 if let Err(error) = self.restore_file(key).await {
                     error.raise_alarm();

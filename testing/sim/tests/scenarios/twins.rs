@@ -1,8 +1,13 @@
 //! A snapshot file, or its twin, is lost or damaged.
 
+use futures::future::join_all;
 use tidemark_bucket::ObjectKey;
-use tidemark_sim::{Damage, Node, Request, Violation, World};
-use tokio::time::sleep;
+use tidemark_replica::Hold;
+use tidemark_sim::{
+    Damage, Effect, Node, PartialFault, Plan, Region, ReplicaPlan, Request, RequestKind, Violation,
+    World,
+};
+use tokio::time::{sleep, timeout};
 
 use crate::{all_ready, expect, regions, run_scenario, secs, set, short_timers, shows};
 
@@ -36,6 +41,32 @@ fn replicas_read_the_twin_of_a_bad_file_and_restore_the_file_without_a_compactor
             world.quiesce().await
         });
     }
+}
+
+#[test]
+fn only_a_few_of_many_replicas_upload_a_file_that_all_find_lost() {
+    let replicas = vec![ReplicaPlan::roomy(Region::UsEast, Hold::All); 30];
+    run_scenario(Plan { replicas, ..short_timers() }, async |world| {
+        let [file, _] = only_file(world).await?;
+        world.nodes().for_each(Node::kill);
+        world.lose(file);
+        world.replicas.iter().for_each(Node::wipe_disk);
+        world.replicas.iter().for_each(Node::start);
+        let uploads = PartialFault::denying(RequestKind::Put, "snapshots/");
+        let slow = PartialFault { effect: Effect::Late(secs(1)), ..uploads };
+        world.replicas.iter().for_each(|replica| replica.impair(slow));
+        let uploads = async |replica: &Node| {
+            let is_upload =
+                move |it: &Request| matches!(it, Request::Put { key, .. } if *key == file);
+            let is_sent = timeout(secs(15), replica.pause_at(true, is_upload)).await.is_ok();
+            replica.resume();
+            is_sent
+        };
+        let uploads = join_all(world.replicas.iter().map(uploads)).await;
+        let count = uploads.into_iter().filter(|&it| it).count();
+        assert!(world.has_equal_twin(file) && count <= 15, "{count} uploads");
+        Ok(())
+    });
 }
 
 #[test]
