@@ -682,6 +682,14 @@ A second reader checked each:
 | `fill_the_snapshot` in the lab's `corruption.rs` | It waits for 600,000 bytes under `snapshots/`, and not 300,000. | The same rows take twice the bytes. |
 | The policies on SeaweedFS | A replica may write a snapshot file. The test tries `scratch/` in its place. | It restores files. |
 
+A second reader checked each:
+
+- The tests that harm the twin too, `assert_counted`, the check that the bucket is clean and the count of ten objects are as strict. A twin is demanded, not merely allowed, by `assert_counted` and by the oracle at each swap.
+- The `loss` runs are stricter for one loss, but no random run now loses both objects of a file. Only the scenarios do.
+- `fill_the_snapshot` waits for the same rows as before.
+- The policy test is weaker, as it must be: a replica also writes files when it folds. It still shows that a replica cannot delete one.
+- Two changes are not in the table, and both are sound. The search over a compactor's requests counts a twin's as folding or sweeping. A quarter of the `restore` runs put back only a manifest, so the same seeds make fewer rollbacks.
+
 ## The wait for a timestamp that is ahead, in random runs of the kind `clocks`
 
 After the store and a machine were both ahead, a run waits until the highest timestamp's time has come, and then checks the order of writes. It assumed

@@ -6,7 +6,8 @@
 **Cause.** Once its tides were swept, a file was the only copy of its rows.
 
 **Fix.** Rule X7. `Bucket::put_file` stores every file with a twin, and `Sst::fetch` reads the twin of a file that is missing or damaged.
-Readers and the sweeper's listing report a bad one, and a background task in each replica and compactor stores it again. `export` reads
+Readers and the sweeper's listing report a bad one, and a background task in each replica and compactor stores it again. Each first waits at random for up to 0.2 s for each
+live log, or a whole fleet would upload the file together. `export` reads
 either, `verify` checks both, and `repair` restores one from the other.
 
 **Test.** `testing/sim/tests/scenarios/twins.rs`, the simulator's `loss` runs, in which no operator puts a file back any more, and

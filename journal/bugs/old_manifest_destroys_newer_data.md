@@ -13,11 +13,14 @@ listing has succeeded, and the sweeper checks each later listing too. A copy is 
 different one there stops the process. `repair` now restores a newer copy before it judges anything else. It used to delete
 that copy if the old manifest's tides were still there.
 
+No swap is sent before that check. At first, `configure` and the marking of a new database as opened could still swap an old manifest. The pointer is
+raised by compare-and-swap, because a late PUT could set it back and hide the newest copy.
+
 **Test.** `processes_that_start_on_an_old_manifest_stop_and_destroy_nothing` and
 `a_replica_that_was_paused_since_an_old_manifest_does_not_believe_it` in the simulator, a quarter of its `restore` runs,
-and `crates/compactor/tests/folding/histories.rs`.
+`crates/compactor/tests/folding/histories.rs`, and those in `crates/bucket/src/client/manifest_copy.rs`.
 
-**Cost.** A start takes a few GETs more, in parallel with others, and a compactor's takes one LIST. Each manifest costs one more small PUT.
+**Cost.** A start takes one GET more, in parallel with another, and a compactor's also takes a GET and a LIST. The first start on a new database, and each swap by a command, take a round trip more. Each manifest costs one more small PUT.
 A compactor that starts while LIST fails deletes no segments until LIST works.
 
-**Left.** An old manifest together with a lost or outdated `copies/DB/newest`: see `docs/lost-objects.md`.
+**Left.** An old manifest together with an old `copies/DB/newest`, or a lost one while LIST fails: see `docs/lost-objects.md`.
