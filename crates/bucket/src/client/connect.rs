@@ -52,7 +52,16 @@ impl Bucket {
                 ))
             })?;
         let (clock, url) = (Some(clock), Some(url.to_owned()));
-        let shared = Shared { store, env, sender, clock, lacks_pool, is_http: true, url };
+        let shared = Shared {
+            store,
+            env,
+            sender,
+            clock,
+            lacks_pool,
+            is_http: true,
+            url,
+            sharing_replicas: 1.into(),
+        };
         Ok(Self { shared: Arc::new(shared), database: Arc::default(), patience: Patience::Usual })
     }
 
