@@ -6,7 +6,7 @@
 And a drain listed only the first 16 logs, so that with occasional strong reads the other logs' turn never came.
 
 **The fix.** A drain for a strong read lists every log, unless it has done so within 20 ms for each live log beyond the eighth.
-If LIST fails, the logs share 400 probes. In a gatherer's first drain, and for 5 s after a failure, those go out with the LIST, which then gets only 0.1 s and a round trip.
+If LIST fails, the logs share 400 probes. In a gatherer's first drain, and for 5 s after a failure, those wait for LIST only 0.1 s and a round trip. [On a throttled store](hole_search_floods_throttled_store.md) they are paced.
 `caught_up` does not wait for any of this, so a LIST that hangs delays neither a takeover nor the first drain of its replica.
 
 **What is left.** Without LIST, a reader can only try keys, and a log that goes on beyond the last key tried looks exactly like one that has ended. So no number of probes is enough.
@@ -17,4 +17,4 @@ without them, 300 logs would take 300 LISTs for every drain.
 **The tests** are `a_strong_read_does_not_pass_over_a_long_hole`, `one_drain_finds_a_hole_in_any_log_of_a_large_fleet` and `the_first_drain_of_a_gatherer_finds_a_long_hole`.
 
 **The cost**, by calculation. While strong reads keep coming, 300 quiet logs take about 50 LISTs a second, in bursts of 300, and eight take eight for each drain. A busy log can be listed more than once in a drain.
-While LIST hangs, a drain takes 0.1 s more, and once in 5 s 0.4 s and two round trips. Each one that lists sends up to 400 more probes, or 1,200 for 300 logs.
+While LIST hangs, a drain takes 0.1 s and a round trip more, and once in 5 s 0.4 s and two round trips. Each one that lists sends up to 400 more probes, or 1,200 for 300 logs.

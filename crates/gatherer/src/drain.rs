@@ -10,13 +10,15 @@ use tidemark_bucket::format::Seal;
 use tidemark_bucket::log::{Examined, LogEnd, Search, examine_log_end};
 use tidemark_bucket::{Bucket, Result, Task};
 use tidemark_crdt::{Position, Seq, TideNo};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 /// In a fleet of up to this many live logs, every drain for a strong read lists them all.
 const SMALL_FLEET: usize = 8;
 /// A LIST costs as much as a dozen GETs. So the drains list a log again only after this long for
 /// each further log, which bounds the rate for a fleet of any size.
 const LIST_GAP_PER_LOG: Duration = Duration::from_millis(20);
+/// While the store throttles, a drain's search waits until this long after that of the last drain.
+const THROTTLED_SEARCH_GAP: Duration = Duration::from_secs(1);
 /// A LIST that gets no answer delays its drain, so for this long after that the drains hardly wait.
 const HASTE_AFTER_FAILURE: Duration = Duration::from_secs(5);
 /// If LIST does not work, the logs share this many probes in its place.
@@ -54,6 +56,8 @@ pub(crate) struct LogDrain {
     after: TideNo,
     /// How that drain looks for a hole. `None` if no strong read waits for it.
     search: Option<Search>,
+    /// When the latest search was to begin.
+    search_at: Option<Instant>,
 }
 
 impl LogDrain {
@@ -68,6 +72,7 @@ impl LogDrain {
             list_failed_at: None,
             after: 0,
             search: None,
+            search_at: None,
         }
     }
 
@@ -80,15 +85,19 @@ impl LogDrain {
         // A read that the first drain is for has already waited for a takeover.
         let is_hasty = self.after == 0
             || self.list_failed_at.is_some_and(|at| at.elapsed() < HASTE_AFTER_FAILURE);
+        let is_throttled = self.bucket.is_throttled();
         (self.after, self.has_reported_end) = (after, false);
         self.search = is_strong.then(|| {
+            let paced = self.search_at.filter(|_| is_throttled).map(|at| at + THROTTLED_SEARCH_GAP);
+            self.search_at = paced.map(|at| at.min(Instant::now() + THROTTLED_SEARCH_GAP));
+            self.search_at = self.search_at.max(Some(Instant::now()));
             if Instant::now() < self.next_listing {
                 return Search::NextSlot;
             }
             let gap = LIST_GAP_PER_LOG * live_logs.saturating_sub(SMALL_FLEET) as u32;
             self.next_listing = Instant::now() + gap;
             let probes = (PROBES_WITHOUT_LIST / live_logs.max(1)).max(MIN_PROBES_WITHOUT_LIST);
-            if is_hasty { Search::Hasty(probes) } else { Search::Listing(probes) }
+            if is_hasty && !is_throttled { Search::Hasty(probes) } else { Search::Listing(probes) }
         });
     }
 
@@ -110,8 +119,13 @@ impl LogDrain {
     pub fn examine(&mut self, slot: Position, seal: Option<Seal>) {
         let Some(search) = self.search else { return };
         if self.examination.as_ref().is_none_or(|(seq, _)| *seq != slot.seq) {
-            let bucket = self.bucket.clone();
-            let examine = async move { examine_log_end(&bucket, slot, seal, search).await };
+            let (bucket, search_at) = (self.bucket.clone(), self.search_at);
+            let examine = async move {
+                if let Some(at) = search_at.filter(|&at| at > Instant::now()) {
+                    sleep_until(at).await;
+                }
+                examine_log_end(&bucket, slot, seal, search).await
+            };
             self.examination = Some((slot.seq, self.bucket.env().spawn(examine)));
         }
     }

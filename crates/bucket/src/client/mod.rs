@@ -338,6 +338,11 @@ impl Bucket {
         self.fetch_interval().is_some()
     }
 
+    /// Whether this process or the latest tide has found the store throttling.
+    pub fn is_throttled(&self) -> bool {
+        self.limits_reads() || self.is_fleet_throttled()
+    }
+
     /// How much longer than the median all but the slowest few segments have taken to store.
     pub fn segment_jitter(&self) -> Duration {
         self.shared.sender.monitor().latencies(RequestClass::SegmentWrite).jitter(0.95)

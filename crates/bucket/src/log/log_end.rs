@@ -7,20 +7,30 @@
 use std::time::Duration;
 
 use tidemark_crdt::Position;
-use tokio::time::timeout;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
 
 use super::evidence::LaterObjects;
 use super::{Log, read_slot};
 use crate::format::{Seal, Segment, Slot};
 use crate::timing::EVIDENCE_WINDOW;
-use crate::{Bucket, ObjectKey, Prefix, Result};
+use crate::{Backoff, Bucket, ObjectKey, Prefix, Result};
 
-/// Nothing may depend on LIST, so after this long the probes decide.
-const LIST_TIMEOUT: Duration = Duration::from_secs(1);
+/// Nothing may depend on LIST, so after this long probes are sent in its place.
+const HEAD_START: Duration = Duration::from_secs(1);
 /// The same for [`Search::Listing`], which a read waits for, besides two round trips.
-const PROMPT_LIST_TIMEOUT: Duration = Duration::from_millis(400);
+const PROMPT_HEAD_START: Duration = Duration::from_millis(400);
 /// The same for [`Search::Hasty`], besides one round trip.
-const HASTY_LIST_TIMEOUT: Duration = Duration::from_millis(100);
+const HASTY_HEAD_START: Duration = Duration::from_millis(100);
+/// While the probes go on, a LIST that has failed or has taken this long is sent again.
+const LIST_TIMEOUT: Duration = Duration::from_secs(3);
+const LIST_BACKOFF: Backoff = Backoff::from_millis(400);
+/// Many logs may be ending at once, so each probes only this many slots at a time.
+const MAX_PROBES_AT_ONCE: usize = 64;
+/// The pause before each probe of a log while the store throttles.
+const THROTTLED_PROBE_BACKOFF: Backoff = Backoff::from_millis(500);
+/// Probes that were sent together are given up this soon after the store begins to throttle.
+const THROTTLING_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Enough to reach a segment that was sent after the slot was acknowledged.
 const MAX_LISTED: usize = 2 * EVIDENCE_WINDOW as usize;
 /// Before a slot is sealed, every slot that can have been in flight is probed, and those at these
@@ -37,7 +47,7 @@ pub enum Search {
     /// List the log, which finds a hole of any length. If LIST does not work, probe at most this
     /// many slots, the nearest first.
     Listing(usize),
-    /// The same, but the probes go out with the LIST, which gets little more time than they take.
+    /// The same, but the probes hardly wait for LIST.
     Hasty(usize),
     /// List the log and probe many slots, and more if LIST does not work. This is for the decisions
     /// that end a log.
@@ -80,39 +90,26 @@ pub async fn examine_log_end(
     }
     let (bucket, key) = (&bucket.persistent(), ObjectKey::Segment(position));
     let key_of = |seq| Log::Replica(position.log).slot(seq);
-    let list = async {
-        match search {
-            Search::NextSlot => Some(Vec::new()),
-            Search::Listing(_) => {
-                list_after(bucket, position, PROMPT_LIST_TIMEOUT + 2 * bucket.min_rtt()).await
-            }
-            Search::Hasty(_) => {
-                list_after(bucket, position, HASTY_LIST_TIMEOUT + bucket.min_rtt()).await
-            }
-            Search::Thorough => list_after(bucket, position, LIST_TIMEOUT).await,
-        }
-    };
     let distances = match (search, seal) {
         (Search::Thorough, None) => (1..=EVIDENCE_WINDOW).chain(FAR_DISTANCES).collect(),
-        (Search::Hasty(most), _) => distances_without_list(most),
         _ => vec![1],
     };
-    let (later, listed) =
-        futures::join!(LaterObjects::probe(bucket, key_of, position.seq, distances), list);
-    let mut later = later?;
-    let has_list_failed = listed.is_none();
-    later.add(listed.unwrap_or_default());
-    match search {
-        Search::Listing(most) if has_list_failed => {
-            later.probe_more(distances_without_list(most)).await?;
+    let list = |head_start, most| {
+        let mut in_place = distances_without_list(most);
+        in_place.retain(|it| !distances.contains(it));
+        look_far(bucket, position, head_start, in_place)
+    };
+    let far = async {
+        match search {
+            Search::NextSlot => Ok((Vec::new(), false)),
+            Search::Listing(most) => list(PROMPT_HEAD_START + 2 * bucket.min_rtt(), most).await,
+            Search::Hasty(most) => list(HASTY_HEAD_START + bucket.min_rtt(), most).await,
+            Search::Thorough => list(HEAD_START, usize::MAX).await,
         }
-        // In two rounds, since many logs may be ending at once.
-        Search::Thorough if has_list_failed => {
-            later.probe_more((1..=EVIDENCE_WINDOW).collect()).await?;
-            later.probe_more(distances_without_list(usize::MAX)).await?;
-        }
-        _ => {}
-    }
+    };
+    let near = LaterObjects::probe(bucket, key_of, position.seq, distances.clone());
+    let (mut later, (far, has_list_failed)) = futures::try_join!(near, far)?;
+    later.add(far);
 
     let has_changed = async || -> Result<bool> {
         Ok(match seal {
@@ -147,17 +144,81 @@ fn distances_without_list(most: usize) -> Vec<u64> {
     (1..EVIDENCE_WINDOW).chain(far).take(most).collect()
 }
 
-/// The first few occupied slots after `position`, each with its size, if LIST answers in time.
-async fn list_after(
+/// Occupied slots, each with the size of its object.
+type Occupied = Vec<(u64, u64)>;
+
+/// Finds occupied slots after `position`, by LIST or else by probes at these `distances`, whichever
+/// is done first. The probes begin when LIST has failed or has had its `head_start`. Also returns
+/// whether they were first.
+async fn look_far(
     bucket: &Bucket,
     position: Position,
-    limit: Duration,
-) -> Option<Vec<(u64, u64)>> {
+    head_start: Duration,
+    distances: Vec<u64>,
+) -> Result<(Occupied, bool)> {
+    let has_failed = Notify::new();
+    let list = async {
+        loop {
+            match timeout(LIST_TIMEOUT, list_after(bucket, position)).await {
+                Ok(Ok(listed)) => return listed,
+                _ => has_failed.notify_one(),
+            }
+            LIST_BACKOFF.wait(bucket.env()).await;
+        }
+    };
+    let probe = async {
+        timeout(head_start, has_failed.notified()).await.ok();
+        probe_without_list(bucket, position, &distances).await
+    };
+    tokio::select! {
+        biased;
+        listed = list => Ok((listed, false)),
+        probed = probe => Ok((probed?, true)),
+    }
+}
+
+/// Probes the slots at these `distances` after `position`.
+///
+/// A store that throttles fails LIST too, and these probes would keep it throttled. So they are then
+/// sent one by one, and a repeated LIST nearly always answers first.
+async fn probe_without_list(
+    bucket: &Bucket,
+    position: Position,
+    distances: &[u64],
+) -> Result<Occupied> {
+    let key_of = |seq| Log::Replica(position.log).slot(seq);
+    let mut later = LaterObjects::probe(bucket, key_of, position.seq, Vec::new()).await?;
+    let throttled = || async {
+        while !bucket.is_throttled() {
+            sleep(THROTTLING_POLL_INTERVAL).await;
+        }
+    };
+    for some in distances.chunks(MAX_PROBES_AT_ONCE) {
+        tokio::select! {
+            biased;
+            () = throttled() => {}
+            probed = later.probe_more(some.to_vec()) => {
+                probed?;
+                continue;
+            }
+        }
+        for &distance in some {
+            if bucket.is_throttled() {
+                THROTTLED_PROBE_BACKOFF.wait(bucket.env()).await;
+            }
+            later.probe_more(vec![distance]).await?;
+        }
+    }
+    Ok(later.found())
+}
+
+/// The first few occupied slots after `position`.
+async fn list_after(bucket: &Bucket, position: Position) -> Result<Occupied> {
     let (log, key) = (Prefix::Log(position.log), ObjectKey::Segment(position));
-    let listed = timeout(limit, bucket.list_after(log, key, MAX_LISTED)).await.ok()?.ok()?;
+    let listed = bucket.list_after(log, key, MAX_LISTED).await?;
     let slots = listed.into_iter().filter_map(|object| match object.key {
         ObjectKey::Segment(at) if at.seq > position.seq => Some((at.seq, object.size)),
         _ => None,
     });
-    Some(slots.collect())
+    Ok(slots.collect())
 }

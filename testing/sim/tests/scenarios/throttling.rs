@@ -1,5 +1,6 @@
 //! The defences against a throttling store act on a shortage that lasts, and on nothing else.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -308,6 +309,43 @@ fn a_replica_takes_over_after_unconfirmed_tides_while_the_store_throttles() {
     run_scenario(seven_replicas(), async |world| {
         stop_with_unconfirmed_tides(world).await?;
         world.converge().await
+    });
+}
+
+/// The search for holes sent hundreds of probes after a takeover, and whenever a LIST got a 503.
+#[test]
+fn strong_reads_do_not_flood_a_throttled_store_with_probes_after_a_takeover() {
+    thread_local!(static PROBES: Cell<u64> = const { Cell::new(0) });
+    run_scenario(seven_replicas(), async |world| {
+        all_ready(world).await?;
+        let read = async |replica| {
+            loop {
+                world.client().read(replica, vec![key("z")], Pull::Strong).await.ok();
+                sleep(millis(200)).await;
+            }
+        };
+        let take_over = async {
+            sleep(secs(8)).await;
+            for node in world.nodes() {
+                node.lose_requests(|it| {
+                    let is_probe =
+                        matches!(it, Request::Get { key: ObjectKey::Segment(_), head: true, .. });
+                    PROBES.set(PROBES.get() + u64::from(is_probe));
+                    false
+                });
+            }
+            PROBES.set(0);
+            gatherer(world).kill();
+        };
+        let writes = write_everywhere(world, Partition { writes: 80, reads: 130 }, secs(18));
+        tokio::select! {
+            biased;
+            _ = async { tokio::join!(take_over, writes) } => {}
+            _ = join_all(world.replicas[..3].iter().map(read)) => {}
+        }
+        assert!(world.tally().throttled > 0);
+        assert!(PROBES.get() < 200, "{} probes in ten seconds", PROBES.get());
+        recovers(world).await
     });
 }
 
