@@ -14,3 +14,7 @@ Beyond 32 entries each, they share 65,536. A connection whose table grows is ask
 
 **Connections that may write** were not counted at first, and each could reach a few MiB. They now have a second budget of the same size, so readers cannot get them closed.
 The same test covers them. A writer that is closed because that budget is used up does not learn the outcome of its writes in flight.
+
+**A watch kept a connection that had been asked to close**, and its table with it. So clients that obeyed every `GOAWAY` could still use up the budget, and a writer with 100
+requests was closed (the script `writer_closes_other_writers`, with `OBEY=1`). Such a connection's watches now end, and their clients resume them. The test is
+`a_watch_does_not_keep_a_connection_whose_table_is_wanted_back`. A client that may write, and ignores the `GOAWAY`, can still get other writers closed.

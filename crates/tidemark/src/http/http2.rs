@@ -23,6 +23,7 @@ use hyper::body::Body as _;
 use parking_lot::Mutex;
 use tidemark_api::Outcome;
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::SetOnce;
 use tokio::task::coop;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -62,6 +63,8 @@ struct Http2Connection<'a, S, T> {
     postponed: Mutex<VecDeque<Accepted>>,
     /// Whether to close the connection as soon as all its answers have left.
     closes_when_idle: AtomicBool,
+    /// Set once the connection has been asked to close because of its table of streams.
+    ends_watches: SetOnce<()>,
     connection: &'a Connection,
     handler: &'a T,
 }
@@ -104,6 +107,7 @@ pub async fn serve<S: AsyncRead + AsyncWrite + Unpin + Send>(
         passed,
         postponed: Mutex::default(),
         closes_when_idle: AtomicBool::new(false),
+        ends_watches: SetOnce::new(),
         connection,
         handler,
     }
@@ -216,6 +220,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
         let verdict = table.charge(open, !self.connection.socket.is_write_blocked());
         if verdict == Verdict::AskToClose {
             self.protocol.lock().graceful_shutdown();
+            // A watch would keep the connection, and so its table, for ever.
+            let _ = self.ends_watches.set(());
         }
         verdict != Verdict::Close
     }
@@ -336,6 +342,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
             let frame = tokio::select! {
                 biased;
                 frame = body.frame() => frame,
+                _ = self.ends_watches.wait(), if whole_size.is_none() => None,
                 _ = poll_fn(|context| stream.poll_reset(context)) => return None,
             };
             let chunk = frame.and_then(|frame| frame.ok()?.into_data().ok());

@@ -234,17 +234,24 @@ async fn connections_that_once_had_many_streams_are_closed_before_their_tables_f
     fill_stream_tables(&cluster, "hands").await;
 }
 
-async fn fill_stream_tables(cluster: &Cluster, token: &str) -> Vec<TcpStream> {
+/// Opens 2,000 streams from `first_id` on, and cancels them.
+fn burst_of_streams(first_id: u32, token: &str) -> Vec<u8> {
     // The bodies never come, so all of the streams are open at once.
     let head = head_with_token(0x83, "/v1/read?timeout_ms=30000", token);
-    let streams = || (0..2000).map(|index| 1 + 2 * index);
+    let streams = || (0..2000).map(|index| first_id + 2 * index);
     let heads = streams().flat_map(|id| frame(HEADERS, END_HEADERS, id, &head));
-    let resets = streams().flat_map(|id| frame(RST_STREAM, 0, id, &[0, 0, 0, 8]));
-    let burst: Vec<_> = PREFACE.iter().copied().chain(heads).chain(resets).collect();
-    let (mut readers, mut outcomes) = (connect(cluster, FIRST, 40).await, Vec::new());
-    for reader in &mut readers {
+    heads.chain(streams().flat_map(|id| frame(RST_STREAM, 0, id, &[0, 0, 0, 8]))).collect()
+}
+
+async fn fill_stream_tables(cluster: &Cluster, token: &str) -> Vec<TcpStream> {
+    let burst = [PREFACE, &burst_of_streams(1, token)].concat();
+    let (mut readers, mut outcomes) = (Vec::new(), Vec::new());
+    for _ in 0..40 {
+        // One at a time, so that none times out before its first request on a slow machine.
+        let mut reader = connect(cluster, FIRST, 1).await.remove(0);
         let _ = reader.write_all(&burst).await;
-        let received = ping(reader).await;
+        let received = ping(&mut reader).await;
+        readers.push(reader);
         let has = |wanted: &[u8]| received.windows(wanted.len()).any(|bytes| bytes == wanted);
         let is_asked_to_close = has(&frame(GOAWAY, 0, 0, &[0; 8])[..9]);
         outcomes.push((has(b"the last"), is_asked_to_close));
@@ -253,6 +260,29 @@ async fn fill_stream_tables(cluster: &Cluster, token: &str) -> Vec<TcpStream> {
     assert!(outcomes.starts_with(&[(true, false), (true, true)]), "{token}: {outcomes:?}");
     assert!(outcomes.last().is_some_and(|(is_open, _)| !is_open), "{token}: {outcomes:?}");
     readers
+}
+
+/// Otherwise clients that obey every GOAWAY would fill the budget, and get writers closed.
+#[tokio::test]
+async fn a_watch_does_not_keep_a_connection_whose_table_is_wanted_back() {
+    let (cluster, _) = start_with_tokens(&[]).await;
+    let watch = requests(1, &head_with_token(0x82, "/v1/tables/t/watch", "hands"));
+    let (burst, mut kept, mut closed) = (burst_of_streams(3, "hands"), Vec::new(), 0);
+    while closed < 10 {
+        assert!(kept.len() < 40, "none was asked to close");
+        let mut socket = connect(&cluster, FIRST, 1).await.remove(0);
+        socket.write_all(&[&watch[..], &burst].concat()).await.unwrap();
+        let mut received = [ping(&mut socket).await, ping(&mut socket).await].concat();
+        let ping_head = &frame(PING, 0, 0, &[0; 8])[..9];
+        let Some(at) = received.windows(9).position(|bytes| bytes == ping_head) else {
+            kept.push(socket);
+            continue;
+        };
+        socket.write_all(&frame(PING, 1, 0, &received[at + 9..at + 17])).await.unwrap();
+        let end = timeout(TEST_TIMEOUT, socket.read_to_end(&mut received)).await;
+        end.expect("the connection ends").unwrap();
+        closed += 1;
+    }
 }
 
 #[tokio::test]
