@@ -702,5 +702,9 @@ years ahead and waits for nothing, whenever the newest tide was a moment old. It
 | Test | Change | Reason |
 |---|---|---|
 | `only_a_healthy_store_gets_a_burst_of_connections` | Stricter: a silent store gets 2 connections, not 32. | [The fix](bugs/cut_off_replica_floods_store.md). |
-| `connections_that_once_had_many_streams…` | Stricter: it runs with a token that may write too. | Their tables are now counted. |
+| `connections_that_once_had_many_streams…` | Stricter: it runs with a token that may write too. Each connection is opened only when its turn comes, so that none times out. | Their tables are now counted. |
 | The audit's "only the oldest silent sockets are closed" | The replica runs with `ulimit -n 1024`. The check is the same. | With more descriptors, [eviction begins later](bugs/stranger_evicts_new_connections.md). |
+
+**A second reader** accepts the audit's change. Under `ulimit -n 1024` new connections have room for at most 248, which is less than the limit plus 256. So eviction begins
+at the same socket as before, and the same ten must be closed. With descriptors to spare, only a unit test in `slots.rs` checks where it begins. But the check before it,
+"silent sockets keep nobody out", had become weaker: its 512 sockets no longer filled the server, so its client replaced none of them. It now runs under that limit too.

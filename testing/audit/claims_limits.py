@@ -150,19 +150,22 @@ def check_silent_sockets(cluster, verdict):
     for limit in (16, 32, 33, 128):
         flags = ["--token-file", file, "--max-connections", str(limit)]
         node = cluster.replica(limit, flags=flags).await_ready()
-        with ExitStack() as sockets:
-            open_silent_sockets(node, 4 * limit, sockets)
-            for pause in (0, 0.5):
-                time.sleep(pause)
-                answer = get(node, "row0", headers=token)
-                verdict.expect(
-                    "silent sockets keep nobody out", answer.status == 200, answer, limit
-                )
+        check_nobody_is_kept_out(node, limit, token, verdict)
         # With descriptors to spare, eviction would begin only at 8,192 silent sockets.
         node.command = ["sh", "-c", 'ulimit -n 1024 && exec "$@"', "sh", *node.command]
         node.restart().await_ready()
         check_eviction(node, limit, token, verdict)
+        check_nobody_is_kept_out(node, limit, token, verdict)
         node.kill()
+
+
+def check_nobody_is_kept_out(node, limit, token, verdict):
+    with ExitStack() as sockets:
+        open_silent_sockets(node, 4 * limit, sockets)
+        for pause in (0, 0.5):
+            time.sleep(pause)
+            answer = get(node, "row0", headers=token)
+            verdict.expect("silent sockets keep nobody out", answer.status == 200, answer, limit)
 
 
 def check_eviction(node, limit, token, verdict):
