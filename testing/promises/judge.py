@@ -7,6 +7,7 @@ from history import INF, STILL_REACHABLE, marks
 
 DEADLINE = 10   # seconds, for "within 10 seconds" and "within seconds"
 SLACK = 1       # added only to the timers that the documents give for one process: 1 s, 2 s and 5 s
+MENDED = 70     # the compactor looks for lost files once a minute
 CHECKS = []
 
 
@@ -60,7 +61,8 @@ def shapes(j, h):
                 j.broke("D15", f"{name(view)} has {row} for {key}, which nobody changed")
     for call in h.all["read"] + h.copies + h.all["stream"]:
         if call.status in (0, 200): continue
-        if told(call) in ("invalid", "corrupt") or call.status not in (409, 410, 422, 429, 503, 504) or call.e == "copy" and "outcome" not in call.answer:
+        if told(call) == "corrupt" and h.all["loss"]: j.broke("O5", f"{name(call)} got {call.answer}", how="a call failed for one lost object")
+        elif told(call) in ("invalid", "corrupt") or call.status not in (409, 410, 422, 429, 503, 504) or call.e == "copy" and "outcome" not in call.answer:
             j.broke("L6", f"{name(call)} got {call.status} {call.answer}", how=f"an unexpected {told(call)}")
 
 
@@ -152,8 +154,8 @@ def deletes(j, h):
 
 @check
 def registers(j, h):
-    won = {}
-    def beats(a, b): return h.surely_saw(a, b) or a.sent > b.acked + 0.1  # all clocks are this machine's
+    won, wrong_clocks = {}, any(f.kind == "clock" for f in h.all["fault"])
+    def beats(a, b): return h.surely_saw(a, b) or not wrong_clocks and a.sent > b.acked + 0.1  # all clocks are this machine's
     for (group, included), (row, view) in j.states.items():
         if not row: continue
         rivals, value = [w for w in included if w.id in marks(row) and w.register], row["registers"].get("r")
@@ -238,9 +240,22 @@ def exports(j, h):
             if w.acked < dump.t0 and w.id not in marks(dump.rows[rows.ledger(w.group)]): j.broke("O1", f"{name(dump)} lacks write {w.id}, saved at {w.acked}")
     for run in h.all["verify"] + [d for d in h.all["dump"] if d.source == "export"]:
         j.judged["O3"] += run.e == "verify"
+        if run.e == "verify" and named_losses(h, run): continue
         if run.status != 0 and not [f for f in h.faults["all"] if f.t0 <= run.t1 and f.t1 >= run.t0 and f.kind not in STILL_REACHABLE]:
             if run.e == "verify": j.broke("O3", f"verify at {run.t0:.1f}-{run.t1:.1f}, of a sound database, ended with {run.status}: {run.said}")
             elif run.status is None: j.broke("L7", f"the export at {run.t0:.1f} hung")
+
+
+def named_losses(h, verify): return [loss for loss in h.all["loss"] if loss.t0 < verify.t1 and loss.key in verify.said]
+
+
+@check
+def losses(j, h):
+    """Each lost object is put back, or is no longer needed. That nothing skipped it is shown by the other checks."""
+    j.judged["O5"] += len(h.all["loss"])
+    for last in h.all["verify"][-1:]:
+        for loss in named_losses(h, last) if last.status != 0 else []:
+            j.broke("O5", f"the {loss.kind} {loss.key}, lost at {loss.t1:.1f}, is still missing at {last.t0:.1f}: {last.said}", how="not put back")
 
 
 @check
@@ -504,6 +519,7 @@ def report(folder):
         mix=h.run.mix, seed=h.run.seed, latency=h.run.latency, settings=h.run.settings, seconds=round(h.all["dump"][-1].t1),
         writes=collections.Counter(w.fate for w in h.writes.values() if w.copies), copies=len(h.copies), reads=len(h.all["read"]),
         events=collections.Counter(e.type for e in h.all["event"]), faults=collections.Counter(f.kind for f in h.all["fault"] if f.t1 - f.t0 > 0.09),
+        lost=collections.Counter(loss.kind for loss in h.all["loss"]), alarms=len(h.all["alarm"]),
         errors=collections.Counter(told(c) for c in h.all["read"] + h.copies if c.status != 200),
         stalled=dict(in_all=round(sum(stalls), 2), longest=round(max(stalls, default=0), 2), load=round(max((s.load for s in h.all["stall"]), default=0))),
         slowest={k: round(v, 1) for k, v in j.worst.items()}, judged={k: n for k, n in sorted(j.judged.items()) if n},

@@ -4,6 +4,7 @@ import asyncio, contextlib
 from asyncio import sleep
 from dataclasses import dataclass
 from typing import Callable
+import objects
 
 SHORT = {"retire-after": 5, "snapshot-every": 1, "keep": 2, "remember": 25}
 DEFAULT = {"retire-after": 60, "snapshot-every": 10, "keep": 300, "remember": 3600}
@@ -21,6 +22,7 @@ class Mix:
     partition: str | None = None
     front: bool = False
     expire: bool = False
+    clocks: bool = False                               # every process runs with libfaketime
     sessions: int = 120
     watchers: int = 1
     active_groups: int = 40
@@ -322,6 +324,73 @@ async def idle(run, c, dice):
         async with together([stopped(c, dice, await c.gatherer(0.1))]):
             await sleep(2); await run.stop_writes(); await run.converge()
             run.loaded += 5
+
+
+def soon(dice): return dice.choice([0, 0, 0.05, 0.3])
+
+
+@mix(front=True, sessions=60, keyed=0.7, strong=0.2)
+async def lost_objects(run, c, dice):
+    """The store loses one object at a time: a file, a tide, its copy, a gatherer's seal, or a segment of a replica that stays alive.
+    Each loss comes with the kill or pause that makes the object needed."""
+    def newcomer(): return hold(c.down(dice.choice(c.replicas), "kill", dice.choice(["empty", "old"])), 0.2)
+    async def new_file(): await c.lose_next("file", soon(dice)); await newcomer()
+    async def old_file():
+        await c.lose_listed("file", "snapshots", lambda found: dice.choices(list(found), list(found.values()))[0])
+        await asyncio.gather(newcomer(), hold(c.down(dice.choice(c.compactors)), 1))
+    async def new_tide(kind="tide"):
+        gatherer = await c.gatherer()
+        await c.lose_next(kind, soon(dice))
+        if dice.random() < 0.7: await hold(stopped(c, dice, gatherer), dice.choice([2, 5]))
+    async def copy(): await new_tide("tide-copy")
+    async def unread_tide():
+        async with stopped(c, dice, dice.choice(c.replicas)):
+            await sleep(1.5)
+            await c.lose_listed("tide", "tides", lambda found: dice.choice(sorted(found, key=objects.content)[-5:]))
+    async def seal(kind="tide-seal"):
+        async with c.frozen(await c.gatherer()):
+            await c.lose_next(kind, dice.choice([0, 0.3, 1.5])); await sleep(dice.choice([0, 1]))
+        await newcomer()
+    async def seal_copy(): await seal("tide-seal-copy")
+    async def segment():
+        gatherer = await c.gatherer()
+        async with c.spared(owner := dice.choice([n for n in c.replicas if n is not gatherer])) as healthy:
+            if not healthy: return
+            async with together([stopped(c, dice, gatherer)] * (dice.random() < 0.5)):
+                await c.lose_next("segment", soon(dice), owner); await sleep(2)
+            await sleep(4)
+    losses = [new_file, old_file, new_tide, copy, unread_tide, seal, seal_copy, segment, segment]
+    await sleep(3)
+    for loss in dice.sample(losses, len(losses)): await loss(); await sleep(3)
+
+
+@mix(front=True, settings=(SHORT,), sessions=60)
+async def lost_log_ends(run, c, dice):
+    """The store loses the last segment of a replica that dies, or (with an even seed) the seal of a paused one's log. Both are known issues."""
+    await sleep(5)
+    victim = dice.choice(c.replicas)
+    if run.seed % 2:
+        await c.lose_next("segment", 0, victim); await sleep(dice.uniform(0.05, 0.3)); await hold(c.down(victim), 1)
+    else:
+        async with c.frozen(victim): await sleep(3); await c.lose_next("log-seal", 1); await sleep(1)
+    await sleep(18)
+
+
+@mix(clocks=True, expire=True, settings=(SHORT, SHORT | {"snapshot-every": 3, "keep": 30}), sessions=60, keyed=0.8)
+async def wrong_clocks(run, c, dice):
+    """Wall clocks jump, by seconds or a year, amid kills and pauses: those of any machines, or the store's and those of all but two replicas."""
+    def offset(): return dice.choice([3, 11, 40, 3600, 31_000_000])
+    async def gatherer(): await sleep(dice.uniform(3, 8)); await hold(stopped(c, dice, await c.gatherer()), dice.choice([1, 4]))
+    async def replica(): await sleep(dice.uniform(1, 5)); await hold(any_fault(c, dice, dice.choice(c.replicas)), dice.choice([1, 4]))
+    async def machines():
+        async with together(c.wrong_clock(n, offset() * dice.choice([1, 1, -1])) for n in dice.sample(c.replicas, dice.choice([3, 9])) + c.compactors):
+            await in_turn(18, gatherer, replica)
+    async def store_and_machines():
+        right, ahead = dice.sample(c.replicas, 2), offset()
+        async with together(map(c.spared, right)), together(c.wrong_clock(n, ahead) for n in [c.store] + c.compactors + c.replicas if n not in right):
+            await in_turn(18, gatherer, replica)
+    await sleep(4)
+    for phase in dice.sample([machines, store_and_machines], 2): await phase(); await sleep(3)
 
 
 @mix(settings=(SHORT,), latencies=("standard",), expire=True, sessions=40)

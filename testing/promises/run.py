@@ -24,6 +24,7 @@ class Run:
         self.record.add("run", mix=self.name, seed=self.seed, wall=self.record.wall, groups=self.groups, settings=self.settings,
                         latency=self.latency, expire=mix.expire, sizes={f"r{n}": size for n, size in enumerate(mix.sizes)})
         c.store.command += ["--latency", self.latency]
+        c.fake_clocks = mix.clocks
         c.start(c.store); assert await c.until_ok(c.store, "/_store/healthz", 10), "the store did not start"
         with open(self.folder + "/import.jsonl", "w") as file: file.writelines(json.dumps(row) + "\n" for row in rows.imported(self.groups))
         for command in (["init", *(f"--{k}={v}s" for k, v in self.settings.items())], ["import", file.name]):
@@ -63,7 +64,8 @@ class Run:
 
     async def verify(self):
         t0 = self.record.now(); status, said = await self.cluster.cli("verify", who="us-east.admin")
-        self.record.add("verify", t0=t0, t1=self.record.now(), status=status, said=said[-600:])
+        self.record.add("verify", t0=t0, t1=self.record.now(), status=status, said=said[-3000:])
+        return status == 0
 
     @contextlib.contextmanager
     def dump(self, source, final):
@@ -103,6 +105,7 @@ class Run:
             self.record.add("bucket", t=self.record.now(), objects=objects)
             if objects <= judge.most_objects(self.settings) or self.record.now() - began > 45: break
             await asyncio.sleep(1)
+        while c.lost and not await self.verify() and self.record.now() - began < judge.MENDED: await asyncio.sleep(5)
         await asyncio.gather(self.scan(c.replicas[0]), self.scan(c.replicas[4]), self.verify(), asyncio.sleep(6))
         async def digest(node):
             for _ in range(5):
@@ -117,6 +120,7 @@ class Run:
             with open(f"{self.folder}/{node.name}.log", errors="replace") as log:
                 for line in log:
                     if "panicked" in line: self.record.add("crash", node=node.name, t=self.record.now(), why=line)
+                    if " ERROR " in line: self.record.add("alarm", node=node.name, said=line[:500])
 
     async def main(self):
         c = self.cluster
@@ -162,7 +166,7 @@ def one(args):
 
 def every(args):
     worst = 0
-    for name in [n for n in MIXES if n not in ("ten-minutes", "sampler")] + ["contract"]:
+    for name in [n for n in MIXES if n not in ("ten-minutes", "lost-log-ends", "sampler")] + ["contract"]:
         out = ["--out", f"{args.out}/{name}-{args.seed}"] if args.out else []
         worst = max(worst, subprocess.call([sys.executable, __file__, "--binary", args.binary, "--mix", name, "--seed", str(args.seed),
                                             "--seconds", str(args.seconds), *out]))
