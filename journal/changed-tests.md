@@ -616,6 +616,15 @@ For two writes that were in flight at one replica together, these checkers now d
 outside. The simulator's oracle knows that order, and checks those cases. The audit and the check of the promises never used the order in a log.
 A second reader found the old rule wrong and the new one sound, and that of torture about as strict as an outside checker can be.
 
+## The oracle: writes that wait
+
+| Test | Change | Reason |
+|---|---|---|
+| `oracle/waiting.rs` | A keyed write that drains was spared from "no later delete is undone". Now it is spared only for the deletes up to the end of its log's last drain. | Stricter. The rest is [still open](bugs/keyed_strong_write_revives_row.md). |
+| `oracle/waiting.rs` | Any forfeited write excused every operation that was left out. Now it excuses only those on its own rows. | Stricter. |
+| The planted bug `only_deletes_move` | It follows the code. | An add has a timestamp. |
+| The fixtures `v3-tide`, `v3-upper-file` and `v3-manifest` | Written again. | The same. |
+
 ## The scripts of the open bugs
 
 | Test | Change | Reason |
@@ -623,6 +632,15 @@ A second reader found the old rule wrong and the new one sound, and that of tort
 | `held_copy_fails_when_cut_off` | While it sets up its case, it sends a write again that got 429. | One set-up in six met the limit on writes in progress, before these fixes and after. The script then gave no result. |
 | `rollback_loses_later_writes` | Its variant `MODE=late` is the default. | That is the one which still shows the bug. |
 | All of them | Running out of time exits with 2, and not with 1. | It must not count as the expected failure. |
+
+A second reader found these three changes sound. Two other checks are still weaker than they were. In `a_timer_that_jumps…`, every replica may refuse writes for a moment, and
+not only the one whose clock jumped. And once a run has forfeited a write, the oracle accepts any operation that a later write leaves out.
+
+## A request that was sent before a cut
+
+| Test | Change | Reason |
+|---|---|---|
+| `a_replica_that_cannot_catch_up_with_a_session_says_so` | It waits 1 s between the cut and the write. | A cut stops only new requests. With seed 3, a GET that was on its way fetched the write's tide, and the replica rightly answered. |
 
 A second reader found these three changes sound. In `a_timer_that_jumps…`, every replica could refuse writes for a moment. Now only the one whose clock jumped may,
 and the others must save at once. One other check is still weaker than it was: once a run has forfeited a write, the oracle accepts any operation that a later write leaves out.
