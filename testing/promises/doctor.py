@@ -218,6 +218,11 @@ def an_export_lacks_a_write(h, lines):
 @forges("O3")
 def verify_cries_wolf(h, lines): line_of(lines, h.all["verify"][0])["status"] = 1
 
+@forges("O5")
+def a_lost_file_stays_lost(h, lines):
+    lines.append({"e": "loss", "kind": "file", "key": "snapshots/a", "t0": 1, "t1": 1})
+    line_of(lines, h.all["verify"][-1]).update(status=1, said="snapshots/a is missing")
+
 @forges("D15")
 def a_scan_skips_a_row(h, lines):
     found = next(r for r in h.reads if r.kind == "scan" and "after" in r.target).answer["rows"]
