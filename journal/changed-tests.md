@@ -650,3 +650,8 @@ and the others must save at once. One other check is still weaker than it was: o
 After the store and a machine were both ahead, a run waits until the highest timestamp's time has come, and then checks the order of writes. It assumed
 that the database's clock keeps running. But a clock that is up to 2 s ahead of the store's waits for it, so run 630002789 checked 2 s before that time, when no order is promised.
 It now also waits for the rest, for at most 3 s. The check is the same.
+
+## A replica may write snapshot files
+
+`no_role_can_do_more` required that the replica's policy forbids a PUT under `snapshots/`. A replica now
+[folds while no compactor does](bugs/start_without_compactor_is_slow.md), so the test tries `scratch/` instead. A replica still may not delete a file.
