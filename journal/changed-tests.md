@@ -633,8 +633,17 @@ A second reader found the old rule wrong and the new one sound, and that of tort
 | `rollback_loses_later_writes` | Its variant `MODE=late` is the default. | That is the one which still shows the bug. |
 | All of them | Running out of time exits with 2, and not with 1. | It must not count as the expected failure. |
 
-A second reader found these three changes sound. Two other checks are still weaker than they were. In `a_timer_that_jumps…`, every replica may refuse writes for a moment, and
-not only the one whose clock jumped. And once a run has forfeited a write, the oracle accepts any operation that a later write leaves out.
+A second reader found these three changes sound. In `a_timer_that_jumps…`, every replica could refuse writes for a moment. Now only the one whose clock jumped may,
+and the others must save at once. One other check is still weaker than it was: once a run has forfeited a write, the oracle accepts any operation that a later write leaves out.
+
+## Holes in replicas' logs
+
+| Test | Change | Reason |
+|---|---|---|
+| The simulator's oracle | A strong read may miss the writes behind a lost segment only if no later segment said, when the read began, that it was stored. A log may end at a hole only if none said so when the seal landed. A loss counts as reported only if `repair` has stored the report before. | Stricter: the causes of the wider excuses are gone. |
+| The random runs `loss` | Two in three of those that need `repair` kill a first one. What that one had repaired counts in `repairs`. | Stricter. |
+| `an_owner_who_saved_behind_a_lost_seal_raises_an_alarm…` | The gatherer is paused when it has looked behind the seal, and not when it has read the seal. The demands are the same. | At the earlier point the write is no longer lost, so there is no alarm to test. |
+| `a_log_is_retired_at_what_may_have_been_a_seal…` | It expects the marked seal. | `repair` marks its seals. |
 
 ## A request that was sent before a cut
 
@@ -642,14 +651,46 @@ not only the one whose clock jumped. And once a run has forfeited a write, the o
 |---|---|---|
 | `a_replica_that_cannot_catch_up_with_a_session_says_so` | It waits 1 s between the cut and the write. | A cut stops only new requests. With seed 3, a GET that was on its way fetched the write's tide, and the replica rightly answered. |
 
-A second reader found these three changes sound. In `a_timer_that_jumps…`, every replica could refuse writes for a moment. Now only the one whose clock jumped may,
-and the others must save at once. One other check is still weaker than it was: once a run has forfeited a write, the oracle accepts any operation that a later write leaves out.
+## The copy of a tide is stored first
+
+| Test | Change | Reason |
+|---|---|---|
+| `gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any` | If the large tide's copy is already stored when its gatherer dies, the 2 s until the seal grow by the time to download and upload that copy, and the rounds end. Otherwise it is unchanged. | No seal may take a slot that has a copy. Before, the copy shared the link with its tide, and neither was finished by then. |
+| `sydney_follows_a_takeover_without_needless_round_trips` | The limit is 2.5 s, from 2 s. It measures 2.0 to 2.4 s. | The slowest write now waits for four more PUTs in a row, and Sydney for the old term's last tides. That is the cost of the fix. |
+| `a_seal_gets_its_successor_back…` | It deletes the seal's copy before the case that needs none. | `repair` now stores one. |
+| `a_seal_that_has_grown_is_not_replaced_by_the_tide_that_it_kept_out` | It no longer asserts that the tide has a copy. | The seal holds that key. |
+| Three scenarios that paused a standby before its seal's copy | They pause it once its seal is sent to the slot. | That is the same point: the seal is in its slot, and its term has no tide. |
+| `a_late_tide_in_the_slot_of_a_lost_seal_is_not_continued` | Replaced by tests that no late tide gets there, and that a copy does not overrule a slot. | The state that it built cannot arise. |
+| The oracle | Stricter: a tide or seal may be lost at any time, a lost slot is spared from a rival only if its copy was lost too, and ages are checked after losses. It allows a seal's copy to stay, and a swap of the manifest that changes nothing. | The causes of those exceptions are gone. |
+
+A second reader checked each:
+
+- The oracle is stricter in all three points. It also takes a stored report for enough when that run of `repair` did not apply it, which is what the runbook promises.
+- The count `repairs` had become easier to reach, since a killed `repair` added one for each object, and a finished one adds one for each remedy. A killed one now adds at most one.
+- `an_owner_who_saved_behind_a_lost_seal…` is as strict, but nothing tested the earlier point any more. Now `a_write_that_took_the_slot_of_a_lost_seal…` does.
+- The two new tests of `repair` and `export` were seen to fail without their fixes.
+- `a_log_is_retired_at_what_may_have_been_a_seal…` is as strict. So is the check of what the sweeper leaves, which now allows the reports of `repair`.
+
+## Snapshot files have twins
+
+| Test | Change | Reason |
+|---|---|---|
+| The tests of a bad snapshot file: two in the simulator's `damage.rs` and one in its `expiry.rs`, six in `crates/admin`, two in `crates/compactor`, and the audit's `check_damage` | They harm the twin too. What they demand is the same. | One bad file no longer gives an error. New tests demand that. |
+| `assert_counted` in `crates/compactor`, and the simulator's check that the bucket is clean | The bucket holds the twin of each named file, and `copies/DB/newest`. | The format has changed. |
+| The simulator's `loss` runs | No operator puts a lost file back. A file is harmed only while its twin is intact. | Stricter for one loss. Two losses are in the scenarios. |
+| `a_flipped_bit_or_a_truncation_in_any_object_is_named` | It harms ten objects, and not nine. | The tenth is the twin. |
+| `fill_the_snapshot` in the lab's `corruption.rs` | It waits for 600,000 bytes under `snapshots/`, and not 300,000. | The same rows take twice the bytes. |
+| The policies on SeaweedFS | A replica may write a snapshot file. The test tries `scratch/` in its place. | It restores files. |
 
 ## The wait for a timestamp that is ahead, in random runs of the kind `clocks`
 
 After the store and a machine were both ahead, a run waits until the highest timestamp's time has come, and then checks the order of writes. It assumed
 that the database's clock keeps running. But a clock that is up to 2 s ahead of the store's waits for it, so run 630002789 checked 2 s before that time, when no order is promised.
 It now also waits for the rest, for at most 3 s. The check is the same.
+
+**A second reader** finds that the test was wrong, and not the system. Order is promised only once the time that was shown has come, and by neither clock had it.
+A database clock that did not wait for the store would keep its lead, which is worse. But the new wait was wider than its reason. It also applied to a clock that is
+years ahead and waits for nothing, whenever the newest tide was a moment old. It now applies only if that clock is at most 3 s ahead of the true time.
 
 ## A replica may write snapshot files
 

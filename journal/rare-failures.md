@@ -156,7 +156,7 @@ and **neither is fixed**. On the code before the redesign these two seeds pass, 
 
 | Run | What the trace shows |
 |---|---|
-| `restore` 132002232 | **A saved write is lost.** The bucket was rolled back under a paused gatherer, which resumed and continued its own chain. A restarted replica sealed the older end of the log, and began a second chain. Both chains gave out log 5, so a write was saved in a slot that the first chain had swept. `verify` found nothing. |
+| `restore` 132002232 | **A saved write is lost.** The bucket was rolled back under a paused gatherer, which resumed and continued its own chain. A restarted replica sealed the older end of the log, and began a second chain. Both chains gave out log 5, so a write was saved in a slot that the first chain had swept. `verify` found nothing. Now the scenario `a_swap_of_the_manifest_that_was_checked_before_a_rollback…`; see [the fix](bugs/rollback_loses_later_writes_late.md). |
 | `keyed` 132000638 | A keyed write with `if_exists` timed out three times in a row after the faults had ended. 68 writes were sent again at once, to a lone replica with 2,000 bytes of memory that was also the gatherer. No answer was wrong. It was not traced further. |
 
 ## After the fixes to clocks, waiting writes and takeovers
@@ -172,7 +172,6 @@ At `7464f69`, 1,000 new runs of each of the eight kinds, from seed 500000000, ha
 Of 3,000 more runs of `clocks`, from seed 610000000, three failed in another way (610000710, 610001287 and 610002611). The reaper reads no wall clock for its
 timestamps, which was taken for one that stands at 0. So a jump of its timer put a delete 3 s ahead. It now stamps by the last tide alone. Each of the three causes has a scenario.
 
-One run is open. In `clocks` 630000179 a replica's wall clock stands at 0, its timer runs twice as fast, and its answers are late. It has no right source of time, and stamps
-just over 1 s ahead. A real process whose clock is before 1970 takes no writes.
+The fix for 500000184 made `clocks` 16 and 630000179 fail, because it trusted a timer that ran twice as fast. That is [fixed too](bugs/lone_fast_timer_stamps_ahead.md).
 
 Earlier commits had two more failures of `clocks`, 3873 and 3958, and about 0.2% of the runs of `partial` failed. Their seeds now take another course, which is no fix.

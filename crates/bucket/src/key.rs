@@ -45,6 +45,13 @@ pub struct FileName {
     pub id: Nonce,
 }
 
+impl FileName {
+    /// The keys of the file and of its twin.
+    pub fn keys(self) -> [ObjectKey; 2] {
+        [ObjectKey::File(self), ObjectKey::FileTwin(self)]
+    }
+}
+
 /// Names an object within its database.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum ObjectKey {
@@ -62,13 +69,13 @@ pub enum ObjectKey {
     Segment(Position),
     /// A slot in a term's log.
     Tide(Nonce, TideNo),
-    /// A second copy of the seal that won this slot of a term's log, until the snapshot covers it.
-    SealCopy(TideNo, Nonce),
-    /// A second copy of what a gatherer tried to store in its slot, until the snapshot covers it.
-    /// Copies sort by number, whatever their term.
+    /// The copy of a slot in a term's log, which is stored before the slot. It holds a tide or a
+    /// seal. Copies sort by number, whatever their term.
     TideCopy(TideNo, Nonce),
     /// A second copy of the manifest of this generation.
     ManifestCopy(u64),
+    /// The generation of the manifest's newest copy, for a starting process whose LIST fails.
+    NewestCopy,
     /// A heartbeat, which a gatherer overwrites while it uploads this tide. It holds the
     /// milliseconds since the previous tide was stored. It is stored among the copies, which the
     /// sweeper lists anyway.
@@ -76,8 +83,13 @@ pub enum ObjectKey {
     /// How many live gatherers were replaced while the tides had this `caught_up`. It is also
     /// stored among the copies.
     FalseTakeovers(TideNo),
+    /// What `repair` was about to give up, as text. It is stored among the copies, which an operator
+    /// may write, and is never swept.
+    LossReport(Nonce),
     /// A snapshot file.
     File(FileName),
+    /// The same bytes as the snapshot file of this name.
+    FileTwin(FileName),
     /// Not part of the database: an object that tests the store, or a page of a disk cache.
     Scratch(u64),
 }
@@ -101,14 +113,20 @@ impl ObjectKey {
             ["tides", _, term, tide] => Self::Tide(Nonce::parse(term)?, tide.parse().ok()?),
             ["copies", name] => match name.split('-').collect::<Vec<_>>()[..] {
                 ["tide", tide, term] => Self::TideCopy(tide.parse().ok()?, Nonce::parse(term)?),
-                ["seal", tide, term] => Self::SealCopy(tide.parse().ok()?, Nonce::parse(term)?),
                 ["manifest", generation] => Self::ManifestCopy(generation.parse().ok()?),
+                ["newest"] => Self::NewestCopy,
                 ["alive", tide, term] => Self::Heartbeat(tide.parse().ok()?, Nonce::parse(term)?),
+                ["accepted", "loss", id] => Self::LossReport(Nonce::parse(id)?),
                 ["false", "takeovers", caught_up] => Self::FalseTakeovers(caught_up.parse().ok()?),
                 _ => return None,
             },
             ["snapshots", _, epoch, id] => {
-                Self::File(FileName { epoch: epoch.parse().ok()?, id: Nonce::parse(id)? })
+                let name =
+                    |id| Some(FileName { epoch: epoch.parse().ok()?, id: Nonce::parse(id)? });
+                match id.strip_suffix("-twin") {
+                    Some(id) => Self::FileTwin(name(id)?),
+                    None => Self::File(name(id)?),
+                }
             }
             ["scratch", number] => Self::Scratch(number.parse().ok()?),
             _ => return None,
@@ -157,13 +175,15 @@ impl fmt::Display for ObjectKey {
                 write!(f, "tides/{}/{term}/{tide:012}", tide % TIDE_PREFIX_SHARDS)
             }
             Self::TideCopy(tide, term) => write!(f, "copies/tide-{tide:012}-{term}"),
-            Self::SealCopy(tide, term) => write!(f, "copies/seal-{tide:012}-{term}"),
             Self::ManifestCopy(generation) => write!(f, "copies/manifest-{generation:012}"),
+            Self::NewestCopy => write!(f, "copies/newest"),
             Self::Heartbeat(tide, term) => write!(f, "copies/alive-{tide:012}-{term}"),
             Self::FalseTakeovers(caught_up) => write!(f, "copies/false-takeovers-{caught_up:012}"),
+            Self::LossReport(id) => write!(f, "copies/accepted-loss-{id}"),
             Self::File(FileName { epoch, id }) => {
                 write!(f, "snapshots/{:02x}/{epoch}/{id}", id.0 >> 56)
             }
+            Self::FileTwin(name) => write!(f, "{}-twin", Self::File(name)),
             Self::Scratch(number) => write!(f, "scratch/{number}"),
         }
     }
@@ -182,7 +202,7 @@ pub enum Prefix {
     Tides,
     /// Second copies of the manifest and of recent tides and seals, and the gatherers' signals.
     Copies,
-    /// Snapshot files.
+    /// Snapshot files and their twins.
     Snapshots,
     /// See [`ObjectKey::Scratch`].
     Scratch,

@@ -6,15 +6,18 @@
 //!   and go on acknowledging writes after the seal. The *end* of the log is therefore sealed too.
 //! - A gatherer may have read the segment while it was intact, and be about to put it in a tide. The
 //!   log would then go on beyond our seal.
+//!
+//! Both seals are marked ([`Seal::BY_REPAIR`]). So the gatherer does not take the first for one that
+//! has landed in a hole, and a later repair does not take the second for evidence.
 
 use std::time::Duration;
 
 use tidemark_bucket::format::{Seal, Segment, Slot, TideId};
-use tidemark_bucket::log::{FreeSlot, examine_free_slot, read_slot, store_from_copies};
+use tidemark_bucket::log::{FreeSlot, claim_copy, examine_free_slot, read_slot, store_from_copies};
 use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey};
 use tidemark_crdt::Position;
 
-use super::segment::is_intact;
+use super::segment::{is_intact, is_mended};
 use super::{LostWrites, Outcome, Remedy, Round, replace};
 use crate::verify::{Content, Damage};
 use crate::walk::Walk;
@@ -44,6 +47,7 @@ impl Round<'_> {
         let old = bucket.get_versioned(key).await?;
         let is_repaired = match &old {
             Some(_) if *damage == Damage::Foreign => false,
+            Some(old) if *damage == Damage::Missing => is_mended(key, old.value.clone()),
             Some(old) => is_intact(key, old.value.clone()),
             None => bucket.manifest().await?.value.header.vector.includes(slot),
         };
@@ -51,8 +55,8 @@ impl Round<'_> {
             return Ok((Remedy::AlreadyRepaired, false));
         }
         let remedy = Remedy::Retire(lost);
-        self.announce(key, &remedy);
-        Ok((remedy, replace(bucket, key, old, Seal::FINAL.encode(key)).await?))
+        self.announce(key, &remedy).await?;
+        Ok((remedy, replace(bucket, key, old, Seal::BY_REPAIR.encode(key)).await?))
     }
 
     /// Begins to count the writes from `slot` on, with none read yet.
@@ -85,6 +89,10 @@ impl Round<'_> {
                     lost.unreadable.push(seq..=last_missing);
                     seq = last_missing;
                 }
+                // This seal has landed in a hole.
+                Ok(Some(Slot::Sealed(Seal::FINAL))) if seq <= stored => {
+                    lost.unreadable.push(seq..=seq);
+                }
                 Ok(Some(Slot::Sealed(_))) => return Ok(None),
                 Ok(Some(Slot::Filled(segment))) => {
                     lost.writes += segment.writes.len();
@@ -103,7 +111,7 @@ impl Round<'_> {
         for _ in 0..MAX_SEAL_ATTEMPTS {
             let Some(free) = self.read_to_end(lost).await? else { return Ok(()) };
             // Whether the seal or the owner's segment wins the slot, the next read will tell.
-            self.bucket.create(free, Seal::FINAL.encode(free)).await?;
+            self.bucket.create(free, Seal::BY_REPAIR.encode(free)).await?;
         }
         Err(Error::TooSlow("the replica that owns the damaged log is still writing; stop it first"))
     }
@@ -145,14 +153,14 @@ async fn seal_unless_lost(bucket: &Bucket, walk: &Walk) -> Result<()> {
     match examine_free_slot(bucket, &walk.head, slot.term).await? {
         FreeSlot::End => {}
         FreeSlot::Unconfirmed(tides) => {
-            if store_from_copies(bucket, &tides).await?[0] {
+            if store_from_copies(bucket, &tides).await?[0].is_some() {
                 return Ok(());
             }
         }
         FreeSlot::Filled | FreeSlot::Restored | FreeSlot::Covered(_) => return Ok(()),
         FreeSlot::Lost => return Err(BucketError::lost(key).into()),
     }
-    // The standby that follows this seal stores its copy.
-    bucket.create(key, Seal { successor: Nonce(bucket.env().random()) }.encode(key)).await?;
+    let seal = Seal { successor: Nonce(bucket.env().random()) }.encode(key);
+    bucket.create(key, claim_copy(bucket, slot, &seal).await?).await?;
     Ok(())
 }

@@ -5,9 +5,11 @@
 //!
 //! - for a tide, a segment whose replica had applied it, or a later term that has it in its
 //!   lineage;
-//! - for a seal of the tide log, its copy, or any object of a later term.
+//! - for a seal of the tide log, any object of a later term.
+//!
+//! A slot's own copy shows nothing, since it is stored first.
 
-use tidemark_bucket::format::{TideHeader, TideId};
+use tidemark_bucket::format::{Seal, TideHeader, TideId};
 use tidemark_bucket::log::{Witness, last_stored};
 use tidemark_bucket::{Nonce, ObjectKey};
 use tidemark_crdt::{LogId, Position, Seq, TideNo};
@@ -31,11 +33,24 @@ impl History {
     pub fn last_stored_segment(&self, log: LogId, included: Seq) -> Seq {
         let witnesses =
             self.slots_after(log, included).filter_map(|(seq, content)| match content {
-                Content::Seal { .. } => Some(Witness::Seal(seq)),
+                &Content::Seal { successor } => Some(Witness::of_log_seal(Seal { successor }, seq)),
                 Content::Segment { acknowledged, .. } => Some(Witness::Acknowledged(*acknowledged)),
                 _ => None,
             });
         last_stored(witnesses).max(included)
+    }
+
+    /// The slots of live logs in which a seal has taken the place of a lost segment.
+    pub fn sealed_holes(&self) -> Vec<ObjectKey> {
+        let of_log = |(&log, &included): (&LogId, &Seq)| {
+            let stored = self.last_stored_segment(log, included);
+            let filled = self.slots_after(log, included).take_while(move |&(seq, _)| seq <= stored);
+            let sealed = filled.filter(|(_, content)| {
+                matches!(content, &&Content::Seal { successor } if Seal { successor } != Seal::BY_REPAIR)
+            });
+            sealed.map(move |(seq, _)| ObjectKey::Segment(Position { log, seq }))
+        };
+        self.walk.head.vector.logs.iter().flat_map(of_log).collect()
     }
 
     /// The headers beyond the end of the walk that may continue its chain.
@@ -72,7 +87,7 @@ impl History {
 
     /// The term that the slot at which the walk ended leads to, if it has the copy of a seal.
     pub fn copied_successor(&self) -> Option<Nonce> {
-        match self.copies.get(&ObjectKey::SealCopy(self.walk.head.tide + 1, self.walk.term()))? {
+        match self.copies.get(&ObjectKey::TideCopy(self.walk.head.tide + 1, self.walk.term()))? {
             Content::Seal { successor } => Some(*successor),
             _ => None,
         }
@@ -83,15 +98,14 @@ impl History {
         let walk = &self.walk;
         let is_unreached = |term: Nonce| !walk.terms.contains(&term);
         let is_unreached_seal = |(key, content): (&ObjectKey, &Content)| match *key {
-            ObjectKey::Tide(term, tide) => {
+            ObjectKey::Tide(term, tide) | ObjectKey::TideCopy(tide, term) => {
                 tide == walk.head.tide + 1 && is_unreached(term) && content.is_seal()
             }
             _ => false,
         };
         self.last_stored_tide() > walk.head.tide
-            || self.copied_successor().is_some()
             || self.later_headers().any(|header| is_unreached(header.term))
-            || self.tides.iter().any(is_unreached_seal)
+            || self.tides.iter().chain(&self.copies).any(is_unreached_seal)
     }
 
     /// The seals that ended the recent terms before that of the snapshot, each with a term that

@@ -62,6 +62,22 @@ async fn a_corrupt_or_lost_segment_fails_the_export() {
 }
 
 #[tokio::test]
+async fn a_seal_in_a_hole_fails_the_export_unless_repair_stored_it() {
+    let mut db = TestDb::in_use().await;
+    let hole = db.push(1, vec![incr("lost", 1)]).await;
+    let also_lost = db.push(1, vec![incr("lost", 1)]).await;
+    db.push(1, vec![incr("behind", 1)]).await;
+    db.bucket.delete(&[hole, also_lost]).await.unwrap();
+    assert_fails_at(&db, hole).await;
+
+    db.bucket.put(hole, Seal::FINAL.encode(hole)).await.unwrap();
+    assert_fails_at(&db, hole).await;
+
+    db.bucket.put(hole, Seal::BY_REPAIR.encode(hole)).await.unwrap();
+    assert!(!db.export().await.unwrap().contains("behind"));
+}
+
+#[tokio::test]
 async fn a_lost_tide_that_a_saved_write_depends_on_fails_the_export() {
     for from_new_log in [false, true] {
         let mut db = TestDb::in_use().await;
@@ -173,7 +189,7 @@ async fn the_copy_of_a_tide_that_a_seal_has_beaten_is_not_exported() {
     let ObjectKey::Tide(term, tide) = db.take_over().await else { unreachable!() };
     assert!(db.export().await.unwrap() == db.expected());
 
-    db.bucket.put(ObjectKey::SealCopy(tide, term), db.bytes(slot).await).await.unwrap();
+    db.bucket.put(ObjectKey::TideCopy(tide, term), db.bytes(slot).await).await.unwrap();
     db.lose(&[slot]).await;
     assert!(db.export().await.unwrap() == db.expected());
 }
@@ -192,4 +208,15 @@ async fn a_copy_is_not_exported_if_a_standby_is_about_to_seal_its_slot() {
     };
     let (exported, _) = tokio::join!(db.export(), take_over);
     assert!(exported.unwrap() == db.expected());
+}
+
+#[tokio::test]
+async fn an_export_follows_the_copy_of_a_lost_seal() {
+    let mut db = TestDb::in_use().await;
+    let seal = db.take_over().await;
+    db.copy(seal).await;
+    let segment = db.push(1, vec![incr("later", 1)]).await;
+    db.tide().await;
+    db.lose(&[segment, seal]).await;
+    assert!(db.export().await.unwrap() == db.expected());
 }

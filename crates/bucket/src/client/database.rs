@@ -14,6 +14,8 @@ use tokio::sync::SetOnce;
 use tokio::time::Instant;
 
 use super::class::RequestClass;
+use super::manifest_copy::{Pointer, Trust};
+use super::twins::SuspectFiles;
 use crate::format::Manifest;
 use crate::{Bucket, Error, Nonce, ObjectKey, Prefix, Result, Versioned};
 
@@ -25,6 +27,14 @@ pub(super) struct Database {
     pub manifest: Mutex<Option<(Versioned<Arc<Manifest>>, Instant)>>,
     /// Whether the latest tide said that the store is throttling the fleet.
     pub is_throttled: AtomicBool,
+    pub trust: Mutex<Trust>,
+    /// Held by the task that is looking for a copy which is newer than the manifest.
+    pub copies_check: tokio::sync::Mutex<()>,
+    /// The pointer to the newest copy as it was last seen, which saves a read before it is raised.
+    pub pointer: Mutex<Option<Pointer>>,
+    /// Whether a listing has shown that no copy is newer than the manifest.
+    pub has_listed_copies: AtomicBool,
+    pub suspect_files: SuspectFiles,
     halted: SetOnce<Error>,
 }
 
@@ -51,7 +61,7 @@ impl Bucket {
         match self.database.id.get() {
             Some(&id) => Ok(id),
             None if self.shared.sender.is_local() => Ok(Self::PRIVATE),
-            None => Ok(Box::pin(self.manifest()).await?.value.database),
+            None => Ok(self.manifest().await?.value.database),
         }
     }
 

@@ -24,9 +24,10 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::cut_time::CutTimeBound;
-use super::holes::{check_same_chain, examine_damaged_slot};
+use super::holes::{check_same_chain, examine_as_reader, examine_damaged_slot};
+use super::overdue::OverdueCheck;
 use super::seal::{check_not_fenced, check_seal_unchanged};
-use super::{Found, FreeSlot, Log, PrefetchBudget, Tail, examine_free_slot, read_slot};
+use super::{Found, FreeSlot, Log, PrefetchBudget, Tail, read_slot};
 use crate::format::{Manifest, Seal, SendTiming, Tide, TideHeader, TideId, invariants};
 use crate::timing::{
     MAX_FRESH_AGE, MAX_PROBE_INTERVAL, MIN_TIDE_RETENTION, TRUST_404_FOR, VERIFY_404_AFTER,
@@ -53,7 +54,7 @@ const FRESHNESS_MARGIN: Duration = Duration::from_millis(150);
 const MIN_PROBE_AHEAD_INTERVAL: Duration = Duration::from_millis(290);
 /// A throttled store may take this many tides at once, which have waited for it.
 const LATE_TIDES: u64 = 4;
-/// While no tide comes, the search for a lost seal starts again this often.
+/// While no tide comes, the search for a seal from after a rollback starts again this often.
 const FENCE_CHECK_INTERVAL: Duration = Duration::from_secs(4);
 
 /// A reader needs about this many round trips to find a backlog, and to open its connections.
@@ -150,6 +151,7 @@ pub struct TideReader {
     free_ahead: Option<VerifiedFreeSlot>,
     /// A slot whose tide the bucket has lost. A 404 for it does not mean that nothing is new.
     lost: Option<ObjectKey>,
+    overdue: OverdueCheck,
     /// The check that is running.
     check: Option<BoxFuture<'static, ManifestCheck>>,
     /// If that check examines a free slot, the slot and when it was found free.
@@ -196,6 +198,7 @@ impl TideReader {
             cut_time: CutTimeBound::default(),
             free_ahead: None,
             lost: None,
+            overdue: OverdueCheck::default(),
             check: None,
             examined: None,
             next_check: Instant::now(),
@@ -221,6 +224,7 @@ impl TideReader {
         if at > self.suspended_at {
             (self.suspended_at, self.cut_time) = (at, CutTimeBound::default());
             (self.verified_at, self.free_ahead) = (None, None);
+            self.overdue = OverdueCheck::default();
             (self.check, self.examined) = (None, None);
             self.progress.send_modify(|progress| progress.current_at = progress.current_at.min(at));
         }
@@ -234,6 +238,7 @@ impl TideReader {
             let step = tokio::select! {
                 biased;
                 Some(result) = result => self.on_check_done(result),
+                (slot, free_at) = self.overdue.cleared() => self.on_cleared(slot, free_at),
                 found = self.tail.next() => self.on_found(found),
             };
             if let Some(step) = step {
@@ -296,6 +301,9 @@ impl TideReader {
     }
 
     fn on_found(&mut self, found: Found<Tide>) -> Option<Step> {
+        if !matches!(found, Found::Nothing(_)) {
+            self.overdue.cancel();
+        }
         match &found {
             Found::Entry(tide, _) => {
                 self.cut_examination_short(tide.header.term, tide.announcements.send_timing);
@@ -364,7 +372,7 @@ impl TideReader {
                 if self.lost == Some(self.next_slot()) {
                     return None;
                 }
-                let trusted = unverified_for <= TRUST_404_FOR;
+                let trusted = unverified_for <= TRUST_404_FOR && self.counts_at_once(sent_at);
                 if trusted {
                     self.cut_time.on_free_slot(self.tail.head(), sent_at);
                 }
@@ -391,6 +399,23 @@ impl TideReader {
                 None
             }
         }
+    }
+
+    /// Whether a 404 for the next slot counts without a search for a lost tide. A throttled reader
+    /// leaves that search to its periodic check, because waiting must cost less than working.
+    fn counts_at_once(&mut self, sent_at: Instant) -> bool {
+        let Progress { term, send_timing, .. } = *self.progress.borrow();
+        let slot = TideId { term, tide: self.tail.head() };
+        self.bucket.limits_reads()
+            || self.bucket.is_fleet_throttled()
+            || self.overdue.counts(&self.bucket, slot, sent_at, self.verified_at, send_timing)
+    }
+
+    /// Counts a 404 for `slot`, now that nothing has shown that the slot was ever filled.
+    fn on_cleared(&mut self, slot: TideId, free_at: Instant) -> Option<Step> {
+        self.cut_time.on_free_slot(slot.tide, free_at);
+        self.progress.send_modify(|at| at.current_at = at.current_at.max(Some(free_at)));
+        Some(Step::Current)
     }
 
     /// Checks the tail's estimate that a tide was the newest until `newest_until`. If that is far
@@ -493,7 +518,7 @@ impl TideReader {
         may_start
     }
 
-    /// Starts a search for a seal that the bucket has lost or replaced, unless one began recently.
+    /// Starts a search for a seal that a rollback has undone or let in, unless one began recently.
     fn start_fence_check(&mut self) {
         self.fence_check.take_if(|(began, _)| began.elapsed() > FENCE_CHECK_INTERVAL);
         let bucket = self.bucket.in_background();
@@ -540,6 +565,7 @@ impl TideReader {
                 let (last, header) =
                     (self.progress.borrow().header.clone(), manifest.header.clone());
                 self.check_history(&last)?;
+                self.overdue.cancel();
                 if header.term == self.progress.borrow().term && self.verified_at.is_some() {
                     self.tail.skip_to(header.tide + 1);
                 } else {
@@ -580,7 +606,7 @@ fn tail(bucket: &Bucket, term: Nonce, head: TideNo, budget: &Arc<PrefetchBudget>
 async fn explain_free(bucket: Bucket, at: Progress, free_at: Instant) -> Result<ManifestCheck> {
     let Progress { header: last, term, send_timing, .. } = at;
     let (tide, slot) = (last.tide + 1, ObjectKey::Tide(term, last.tide + 1));
-    match examine_free_slot(&bucket.in_background(), &last, term).await? {
+    match examine_as_reader(&bucket.in_background(), &last, term).await? {
         FreeSlot::Filled if bucket.limits_reads() => {
             explain_filled(bucket, TideId { term, tide }, free_at, term, send_timing.gap_ms).await
         }

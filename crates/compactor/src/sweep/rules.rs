@@ -55,26 +55,28 @@ impl<'a> SweepRules<'a> {
             ObjectKey::Segment(_) => Verdict::Garbage,
             ObjectKey::Tide(_, tide) if may_be_seal || tide > header.tide => Verdict::Needed,
             ObjectKey::Tide(..) => Verdict::Superseded,
-            ObjectKey::TideCopy(tide, _) | ObjectKey::SealCopy(tide, _) if tide > header.tide => {
-                Verdict::Needed
-            }
+            // If the bucket loses a seal, only its copy keeps the paused gatherer out of the slot.
+            ObjectKey::TideCopy(tide, _) if may_be_seal || tide > header.tide => Verdict::Needed,
             ObjectKey::ManifestCopy(copied) if copied >= *generation => Verdict::Needed,
-            ObjectKey::TideCopy(..) | ObjectKey::SealCopy(..) | ObjectKey::ManifestCopy(_) => {
-                Verdict::Garbage
-            }
+            ObjectKey::TideCopy(..) | ObjectKey::ManifestCopy(_) => Verdict::Garbage,
             ObjectKey::Heartbeat(tide, _) if tide > header.tide => Verdict::Needed,
             ObjectKey::FalseTakeovers(caught_up) if caught_up >= header.caught_up => {
                 Verdict::Needed
             }
             ObjectKey::Heartbeat(..) | ObjectKey::FalseTakeovers(_) => Verdict::Garbage,
             // A later epoch may be about to publish its file.
-            ObjectKey::File(name) if name.epoch > *epoch || self.files.contains(&name) => {
+            ObjectKey::File(name) | ObjectKey::FileTwin(name)
+                if name.epoch > *epoch || self.files.contains(&name) =>
+            {
                 Verdict::Needed
             }
-            ObjectKey::File(_) => Verdict::Superseded,
+            ObjectKey::File(_) | ObjectKey::FileTwin(_) => Verdict::Superseded,
             ObjectKey::Join(nonce) if self.admitted.contains(&nonce) => Verdict::Garbage,
             ObjectKey::Join(_) | ObjectKey::Mailbox(_) | ObjectKey::Handover(_) => Verdict::Request,
-            ObjectKey::Manifest | ObjectKey::Scratch(_) => Verdict::Needed,
+            ObjectKey::Manifest
+            | ObjectKey::NewestCopy
+            | ObjectKey::LossReport(_)
+            | ObjectKey::Scratch(_) => Verdict::Needed,
         }
     }
 }
@@ -138,6 +140,7 @@ mod tests {
         let manifest = |generation| verdict(ObjectKey::ManifestCopy(generation), DATA);
         assert_eq!([tide(100), manifest(6)], [Garbage; 2]);
         assert_eq!([tide(101), manifest(7), manifest(8)], [Needed; 3]);
+        assert_eq!(verdict(ObjectKey::TideCopy(3, Nonce(9)), SEAL), Needed);
     }
 
     #[test]
@@ -150,9 +153,11 @@ mod tests {
 
     #[test]
     fn a_file_goes_once_nobody_can_publish_it() {
-        let file = |epoch, id| verdict(ObjectKey::File(name(epoch, id)), DATA);
-        assert_eq!([file(4, NAMED), file(5, HELD), file(6, 9)], [Needed; 3]);
-        assert_eq!([file(4, 9), file(5, 9)], [Superseded; 2]);
+        for key_of in [ObjectKey::File, ObjectKey::FileTwin] {
+            let file = |epoch, id| verdict(key_of(name(epoch, id)), DATA);
+            assert_eq!([file(4, NAMED), file(5, HELD), file(6, 9)], [Needed; 3]);
+            assert_eq!([file(4, 9), file(5, 9)], [Superseded; 2]);
+        }
     }
 
     #[test]

@@ -26,14 +26,19 @@ pub(super) struct Log {
     /// Whether the slot after `segments` holds a seal.
     pub sealed: bool,
     pub owner: Option<Arc<Process>>,
-    /// The last slot that any stored segment says was filled.
-    pub acknowledged: Seq,
+    /// For each slot, when a segment first said that it was filled.
+    pub attested_at: Vec<Instant>,
     pub replaced: Option<Replaced>,
 }
 
 impl Log {
     pub fn next_slot(&self) -> Seq {
         self.segments.len() as Seq + 1
+    }
+
+    /// The last slot that any segment says was filled.
+    pub fn acknowledged(&self) -> Seq {
+        self.attested_at.len() as Seq
     }
 
     /// The slot after the last segment that tides may include.
@@ -124,9 +129,10 @@ impl Oracle {
     ) -> Result<(), Violation> {
         let is_slot = matches!(key, ObjectKey::Segment(_) | ObjectKey::Tide(..));
         self.tally.late_puts += u64::from(is_slot && self.swept.contains(&key));
-        let was_lost = self.losses.missing.remove(&key);
+        let was_lost = self.losses.missing.remove(&key)
+            || matches!(key, ObjectKey::Segment(at) if self.is_sealed_hole(at));
         if was_lost {
-            self.refilled(key, bytes, sender)?;
+            self.refilled(key, bytes)?;
             if let ObjectKey::Segment(position) = key
                 && &*sender.name == OPERATOR
                 && let Ok(Slot::Filled(segment)) = Slot::<Segment>::decode(key, bytes.clone())
@@ -138,6 +144,10 @@ impl Oracle {
         match key {
             ObjectKey::Segment(position) => self.stored_segment(position, bytes, sender),
             ObjectKey::Tide(..) => self.stored_tide(key, bytes),
+            ObjectKey::LossReport(_) => {
+                self.reported(&String::from_utf8_lossy(bytes));
+                Ok(())
+            }
             ObjectKey::Manifest => {
                 self.published(Manifest::decode(bytes).map_err(undecodable)?, was_lost, objects)
             }
@@ -168,7 +178,8 @@ impl Oracle {
             {
                 Slot::Filled(segment) => {
                     log.segments.push(Vec::new());
-                    log.acknowledged = log.acknowledged.max(segment.acknowledged);
+                    let attested = log.acknowledged().max(segment.acknowledged);
+                    log.attested_at.resize(attested as usize, Instant::now());
                     for (index, write) in segment.writes.into_iter().enumerate() {
                         let dot = Dot { position, index };
                         match write.is_proposal() {
@@ -269,7 +280,7 @@ impl Oracle {
             // A copy may be older than the lost manifest, but must not use its numbers again.
             let restored = was_lost && *generation > old.generation && *epoch > old.epoch;
             ensure!(
-                forward || restored,
+                forward || restored || !was_lost && new == **old,
                 Manifest,
                 "generation {generation} replaces {}",
                 old.generation
@@ -281,7 +292,7 @@ impl Oracle {
         let is_true =
             self.tide(header.tide).is_some_and(|tide| tide.headers().any(|it| it == header));
         ensure!(is_true, Tides, "generation {generation} has another tide {}", header.tide);
-        for key in new.files().map(|file| file.key()) {
+        for key in new.files().flat_map(|file| file.name.keys()) {
             let was_stored = objects.contains(key) || self.losses.missing.contains(&key);
             ensure!(was_stored, Manifest, "it names {key}, which is not there");
         }
@@ -309,7 +320,11 @@ impl Oracle {
                 Some(TideSlot::Sealed(seal)) => (self.terms.contains(&seal.successor), false),
                 None => (false, false),
             },
-            ObjectKey::File(_) => (self.manifest().files().any(|file| file.key() == key), false),
+            ObjectKey::TideCopy(tide, term) => {
+                let slot = self.tide_slots.get(&ObjectKey::Tide(term, tide));
+                (false, tide <= header.tide && matches!(slot, Some(TideSlot::Filled(..))))
+            }
+            ObjectKey::File(_) | ObjectKey::FileTwin(_) => (self.manifest().names(key), false),
             _ => (key == ObjectKey::Manifest, false),
         };
         ensure!(!needed, Manifest, "{key} was deleted while it was still needed");

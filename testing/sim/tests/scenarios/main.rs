@@ -14,6 +14,7 @@ mod gathering;
 mod half_working;
 mod heavy_traffic;
 mod histories;
+mod holes;
 mod keyed;
 mod large_tides;
 mod lost_segments;
@@ -32,6 +33,7 @@ mod sessions;
 mod slowness;
 mod takeovers;
 mod throttling;
+mod twins;
 mod waiting_writes;
 
 use std::num::NonZero;
@@ -39,6 +41,7 @@ use std::ops::{ControlFlow, Range};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::Settings;
 use tidemark_crdt::{Change, Json, Op, RowKey};
 use tidemark_replica::Pull;
@@ -131,7 +134,18 @@ fn regions(world: &World) -> &[Node; 3] {
     world.replicas.first_chunk().unwrap()
 }
 
+/// Every object of the snapshot.
+fn files_and_twins(world: &World) -> Vec<ObjectKey> {
+    world.manifest().files().flat_map(|file| file.name.keys()).collect()
+}
+
 /// The node that wrote the newest tide.
 fn gatherer(world: &World) -> &Node {
     world.nodes().find(|node| node.name() == world.newest_tide().gatherer.name).unwrap()
+}
+
+/// Whether `request` puts a seal in a slot of the tides, and not in that slot's copy.
+fn seals_term(request: &tidemark_sim::Request) -> bool {
+    use tidemark_bucket::ObjectKey::Tide;
+    request.is_seal() && matches!(request, tidemark_sim::Request::Put { key: Tide(..), .. })
 }

@@ -131,14 +131,26 @@ fn gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any() {
 
         save(world, &world.replicas[1], 4_000_000).await;
         for _ in 0..5 {
-            // The download takes 2 s, and the upload of the tide and its copy 4 s more.
+            // The download takes 2 s, and the uploads of the copy and the tide 2 s each.
             sleep(millis(3_500)).await;
             let is_gathering =
                 |node: &&Node| node.compactor_status().is_some_and(|it| it.gathering);
             let terms = world.tally().terms;
             world.compactors.iter().find(is_gathering).expect("a compactor gathers").restart();
             let is_sealed = || world.tally().terms > terms;
-            expect(world, secs(2), "the term is sealed", is_sealed).await?;
+            // If the large copy is stored already, a standby must first download it and store it in
+            // its slot. No long upload is left after that.
+            let limit = millis(1_700);
+            sleep(secs(2) - limit).await;
+            let last = world.newest_tide();
+            let size = |ahead| world.size_of(ObjectKey::TideCopy(last.tide + ahead, last.term));
+            let copy = (1..=24).map_while(size).max().unwrap_or(0);
+            if copy > 1 << 20 {
+                let transfers = millis(2 * copy / 1_500);
+                expect(world, limit + transfers, "the term is sealed", is_sealed).await?;
+                break;
+            }
+            expect(world, limit, "the term is sealed", is_sealed).await?;
         }
         world.catches_up_within(secs(60)).await
     });
@@ -250,7 +262,8 @@ fn sydney_follows_a_takeover_without_needless_round_trips() {
         };
         let (times, ()) = tokio::join!(join_all((0..600).map(session)), fault);
         let slowest = times.into_iter().max().unwrap();
-        assert!(slowest < secs(2), "a write took {slowest:?} to show");
+        // This includes the PUTs of the old term's last tides, and the copies of the seal and of two tides.
+        assert!(slowest < millis(2_500), "a write took {slowest:?} to show");
         Ok(())
     });
 }
