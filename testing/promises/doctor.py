@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Shows that the judge can fail: `doctor.py FOLDER`, on a record of the mix `sampler`. Each forgery changes the record
 in one way, and the judge must then report its promise more often than before. Exits with 1 if one goes unnoticed."""
-import pickle, sys
+import itertools, pickle, sys
 sys.dont_write_bytecode = True
 import history, judge, rows
 from history import marks
@@ -196,7 +196,8 @@ def a_process_dies(h, lines): lines.append({"e": "crash", "node": "r1", "t": 1, 
 
 @forges("E1")
 def an_extended_lease_expires(h, lines):
-    w = next(w for w in h.writes.values() if w.lease and not w.deadline and len(marks(h.final.rows["leases", w.lease])) > 1)
+    def in_time(lease): return all(a.fate == "saved" and b.acked < a.deadline - h.run.wall for a, b in itertools.pairwise(w for w in h.writes.values() if w.lease == lease))
+    w = next(w for w in h.writes.values() if w.lease and not w.deadline and in_time(w.lease) and len(marks(h.final.rows["leases", w.lease])) > 1)
     h.final.found.remove(h.final.rows["leases", w.lease])
 
 @forges("E2")
