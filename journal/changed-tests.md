@@ -623,7 +623,11 @@ A second reader found the old rule wrong and the new one sound, and that of tort
 | `oracle/waiting.rs` | A keyed write that drains was spared from "no later delete is undone". Now it is spared only for the deletes up to the end of its log's last drain. | Stricter. The rest is [still open](bugs/keyed_strong_write_revives_row.md). |
 | `oracle/waiting.rs` | Any forfeited write excused every operation that was left out. Now it excuses only those on its own rows. | Stricter. |
 | The planted bug `only_deletes_move` | It follows the code. | An add has a timestamp. |
-| The fixtures `v3-tide`, `v3-upper-file` and `v3-manifest` | Written again. | The same. |
+| The fixtures `v3-tide`, `v3-upper-file`, `v3-manifest` and `v3-keyed-manifest` | Written again. | The same. |
+| The planted bug that reports a segment as saved too soon | It follows the code. | The outcome has a timestamp. |
+| `keyed_strong_write_revives_row`, `waiting_write_undoes_later_changes` | `DELAY` sets the pause, whose default is as before. The second has a new case, `partial`. | To show where the doubt ends, and a bug that had no script. |
+
+A second reader found these changes sound. Each exception in the oracle is a subset of the one that it replaces, the planted bugs plant the same faults, and the scripts demand the same.
 
 ## The scripts of the open bugs
 
@@ -651,12 +655,21 @@ and the others must save at once. One other check is still weaker than it was: o
 |---|---|---|
 | `a_replica_that_cannot_catch_up_with_a_session_says_so` | It waits 1 s between the cut and the write. | A cut stops only new requests. With seed 3, a GET that was on its way fetched the write's tide, and the replica rightly answered. |
 
+A second reader found the reason right, and the test less strict: it no longer asked a replica that had only just pulled. Now it runs with the wait and without.
+Without it, the only other answer that passes is one that shows the write.
+
+## Tests that need many tides after the snapshot
+
+| Test | Change | Reason |
+|---|---|---|
+| `unfolded` in `crates/replica/tests/stalls/tides.rs` | Its database has a compactor, which folds only once an hour. | Without one, a replica now folds after 1,536 tides. The watch that resumes far back then rightly got a `reset`, and the other tests had fewer tides than they meant to. |
+
 ## The copy of a tide is stored first
 
 | Test | Change | Reason |
 |---|---|---|
-| `gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any` | If the large tide's copy is already stored when its gatherer dies, the 2 s until the seal grow by the time to download and upload that copy, and the rounds end. Otherwise it is unchanged. | No seal may take a slot that has a copy. Before, the copy shared the link with its tide, and neither was finished by then. |
-| `sydney_follows_a_takeover_without_needless_round_trips` | The limit is 2.5 s, from 2 s. It measures 2.0 to 2.4 s. | The slowest write now waits for four more PUTs in a row, and Sydney for the old term's last tides. That is the cost of the fix. |
+| `gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any` | If a large tide's copy is already stored when its gatherer dies, the 2 s until the seal grow by the time to download and upload that copy, and the next round gets a new large write. All five rounds run, and every other one keeps the 2 s. | No seal may take a slot that has a copy, and 2 MB cannot go down and up a link of 1.5 MB/s in 2 s. Before, the copy shared the link with its tide, and neither was finished by then. |
+| `sydney_follows_a_takeover_without_needless_round_trips` | The limit is 2.3 s, from 2 s. With 46 seeds it measures 1.99 to 2.24 s, so one needless round trip to Sydney still fails it. | The standby must store the old term's last tides from their copies, so the seal is no longer in the slot that Sydney is probing. Sydney finds a tide there, and the seal one round trip of 300 ms later. The copies of the seal and of the new tides, at 90 ms each, mostly pass meanwhile. |
 | `a_seal_gets_its_successor_back…` | It deletes the seal's copy before the case that needs none. | `repair` now stores one. |
 | `a_seal_that_has_grown_is_not_replaced_by_the_tide_that_it_kept_out` | It no longer asserts that the tide has a copy. | The seal holds that key. |
 | Three scenarios that paused a standby before its seal's copy | They pause it once its seal is sent to the slot. | That is the same point: the seal is in its slot, and its term has no tide. |
@@ -696,3 +709,11 @@ years ahead and waits for nothing, whenever the newest tide was a moment old. It
 
 `no_role_can_do_more` required that the replica's policy forbids a PUT under `snapshots/`. A replica now
 [folds while no compactor does](bugs/start_without_compactor_is_slow.md), so the test tries `scratch/` instead. A replica still may not delete a file.
+
+## Connections
+
+| Test | Change | Reason |
+|---|---|---|
+| `only_a_healthy_store_gets_a_burst_of_connections` | Stricter: a silent store gets 2 connections, not 32. | [The fix](bugs/cut_off_replica_floods_store.md). |
+| `connections_that_once_had_many_streams…` | Stricter: it runs with a token that may write too. | Their tables are now counted. |
+| The audit's "only the oldest silent sockets are closed" | The replica runs with `ulimit -n 1024`. The check is the same. | With more descriptors, [eviction begins later](bugs/stranger_evicts_new_connections.md). |

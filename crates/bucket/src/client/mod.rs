@@ -36,7 +36,7 @@ mod upload;
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -59,6 +59,8 @@ use crate::{Env, Error, ObjectKey, Result};
 
 /// S3's limit on keys in one listing page, and in one bulk delete.
 const PAGE_SIZE: usize = 1000;
+/// The connections that replicas may use to catch up, when they all do so at once.
+const FLEET_CATCH_UP_CONNECTIONS: usize = 8192;
 /// The round trip from which a bucket counts as far.
 const FAR_RTT: Duration = Duration::from_millis(180);
 
@@ -103,6 +105,7 @@ struct Shared {
     is_http: bool,
     /// What [`Bucket::connect`] was given.
     url: Option<String>,
+    sharing_replicas: AtomicUsize,
 }
 
 impl Bucket {
@@ -146,6 +149,7 @@ impl Bucket {
             lacks_pool: Arc::default(),
             is_http: false,
             url: None,
+            sharing_replicas: 1.into(),
         };
         Self { shared: Arc::new(shared), database: Arc::default(), patience: Patience::Usual }
     }
@@ -211,6 +215,24 @@ impl Bucket {
         self.shared.sender.monitor().min_rtt().unwrap_or_default()
     }
 
+    /// Notes that this many `replicas` may be starting or catching up together with this process.
+    pub fn share_among(&self, replicas: usize) {
+        self.shared.sharing_replicas.store(replicas.max(1), Ordering::Relaxed);
+    }
+
+    /// The number that was last given to [`Self::share_among`].
+    pub fn sharing_replicas(&self) -> usize {
+        self.shared.sharing_replicas.load(Ordering::Relaxed)
+    }
+
+    /// This process's share of the connections with which the fleet catches up on tides.
+    pub(crate) fn catch_up_connections(&self) -> usize {
+        match self.shared.is_http {
+            true => FLEET_CATCH_UP_CONNECTIONS / self.sharing_replicas(),
+            false => usize::MAX,
+        }
+    }
+
     /// Whether the connection pool is in use, and so limits new connections. It is not used behind
     /// a proxy, for example.
     pub fn has_pool(&self) -> bool {
@@ -219,7 +241,11 @@ impl Bucket {
 
     /// How many connections the process may have for the log that the slot `key` is in.
     pub(crate) fn connections_for(&self, key: ObjectKey) -> usize {
-        if self.shared.is_http { pool::connections_for(key) } else { usize::MAX }
+        match key {
+            _ if !self.shared.is_http => usize::MAX,
+            ObjectKey::Tide(..) => pool::connections_for(key).min(self.catch_up_connections()),
+            _ => pool::connections_for(key),
+        }
     }
 
     /// When a read was last answered, if only with "no such object".

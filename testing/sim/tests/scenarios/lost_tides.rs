@@ -387,6 +387,26 @@ fn a_standby_that_dies_between_its_seals_two_puts_causes_no_alarm() {
 }
 
 #[test]
+fn a_standby_that_dies_between_its_seals_two_puts_does_not_double_the_wait() {
+    let mut plan = rare_snapshots();
+    plan.replicas.truncate(1);
+    run_scenario(plan, async |world| {
+        let _clients = Workload::default().start(world);
+        sleep(secs(4)).await;
+        let (first, old_term) = (gatherer(world), world.newest_tide().term);
+        let second = world.compactors.iter().find(|it| it.name() != first.name()).unwrap();
+        first.kill();
+        second.pause_at(false, seals_term).await;
+        second.kill();
+        let terms = world.tally().terms;
+        expect(world, millis(2_400), "the seal is in its slot", || world.tally().terms > terms)
+            .await?;
+        let has_gatherer = || world.newest_tide().term != old_term;
+        expect(world, secs(5), "a replica gathers", has_gatherer).await
+    });
+}
+
+#[test]
 fn a_standby_that_wins_a_lost_copy_has_not_won_the_slot() {
     run_scenario(rare_snapshots(), async |world| {
         all_ready(world).await?;
@@ -407,6 +427,32 @@ fn a_standby_that_wins_a_lost_copy_has_not_won_the_slot() {
         first.kill();
         world.converge().await?;
         world.is_intact().await
+    });
+}
+
+/// No tide follows the true seal, so only the slot can tell the second standby that it has lost.
+#[test]
+fn a_standby_that_wins_the_lost_copy_of_another_seal_begins_no_term() {
+    run_scenario(Plan { compactors: 3, ..rare_snapshots() }, async |world| {
+        all_ready(world).await?;
+        let first = gatherer(world);
+        let mut others = world.compactors.iter().filter(|it| it.name() != first.name());
+        let (loser, winner) = (others.next().unwrap(), others.next().unwrap());
+        world.replicas.iter().chain([winner]).for_each(Node::pause);
+        first.kill();
+        loser.pause_at(false, Request::is_seal).await;
+        winner.resume();
+        winner.pause_at(true, seals_term).await;
+        sleep(millis(300)).await;
+        let last = world.newest_tide();
+        let copy = ObjectKey::TideCopy(last.tide + 1, last.term);
+        world.lose(copy);
+
+        loser.resume();
+        sleep(secs(3)).await;
+        assert!(world.is_seal(copy));
+        world.heal();
+        world.converge().await
     });
 }
 
