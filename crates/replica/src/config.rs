@@ -56,6 +56,9 @@ pub struct Config {
     pub tide_gap: Option<Duration>,
     /// The options for compacting the local snapshot.
     pub compaction: CompactionOptions,
+    /// If no compactor folds, one replica does once this many tides lie after the snapshot. A far
+    /// replica reads the default number in a few seconds.
+    pub long_backlog: u64,
 }
 
 impl Default for Config {
@@ -71,6 +74,7 @@ impl Default for Config {
             push_gap: None,
             tide_gap: None,
             compaction: CompactionOptions::REPLICA,
+            long_backlog: 1536,
         }
     }
 }

@@ -160,6 +160,7 @@ impl Replica {
             progress: tide_reader.progress(),
             compaction: shared.config.compaction,
             memory: shared.budget.backlog,
+            long_backlog: shared.config.long_backlog,
         };
         let (is_gathering, replica) = (gathering.activity(), shared.clone());
         let should_fold = move || is_gathering() || replica.lock().is_first_after_compactors();

@@ -71,6 +71,8 @@ pub struct Plan {
     pub answer_memory: u64,
     /// The size of files, and the eagerness to merge them.
     pub compaction: CompactionOptions,
+    /// After how many tides a replica folds, if no compactor does.
+    pub long_backlog: u64,
     /// How long the store takes to serve a request.
     pub latency: Latency,
     /// The share of a workload's writes that have an idempotency key.
@@ -97,6 +99,7 @@ impl Default for Plan {
             tide_gap: None,
             answer_memory: 1 << 20,
             compaction: CompactionOptions { file_size: 400, ..CompactionOptions::COMPACTOR },
+            long_backlog: tidemark_replica::Config::default().long_backlog,
             latency: Latency::Standard,
             keyed_writes: 0.0,
             plain_keys: 0.0,

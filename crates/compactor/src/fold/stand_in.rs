@@ -24,8 +24,7 @@ use super::stall::Stall;
 use super::{FoldTask, TideBuffer};
 use crate::status::StatusTracker;
 
-/// A backlog of this many tides, or of this many takeovers, takes a far replica a few seconds.
-const LONG_BACKLOG_TIDES: u64 = 1536;
+/// A backlog of this many takeovers takes a far replica a few seconds.
 const LONG_BACKLOG_TAKEOVERS: u64 = 4;
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// After an epoch that could fold nothing, or a claim that failed, the replica waits this long.
@@ -41,6 +40,8 @@ pub struct StandIn {
     pub compaction: CompactionOptions,
     /// The bytes of memory for the input of a fold.
     pub memory: usize,
+    /// A backlog of this many tides is long.
+    pub long_backlog: u64,
 }
 
 impl StandIn {
@@ -93,7 +94,7 @@ impl StandIn {
             let Some((known, read_at)) = self.bucket.known_manifest() else { continue };
             unchanged.take_if(|(generation, _)| *generation != known.generation);
             let (_, since) = *unchanged.get_or_insert((known.generation, read_at));
-            let is_long = is_backlog_long(&known.header, &self.progress.borrow().header);
+            let is_long = self.is_backlog_long(&known.header, &self.progress.borrow().header);
             if !is_long || since.elapsed() < takeover_timeout(&known) || !is_chosen() {
                 continue;
             }
@@ -104,10 +105,10 @@ impl StandIn {
             }
         }
     }
-}
 
-fn is_backlog_long(snapshot: &TideHeader, newest: &TideHeader) -> bool {
-    // The takeover that ended the compactor's own term is in every backlog.
-    newest.tide >= snapshot.tide + LONG_BACKLOG_TIDES
-        || newest.takeovers_since(snapshot.tide) > LONG_BACKLOG_TAKEOVERS
+    fn is_backlog_long(&self, snapshot: &TideHeader, newest: &TideHeader) -> bool {
+        // The takeover that ended the compactor's own term is in every backlog.
+        newest.tide >= snapshot.tide + self.long_backlog
+            || newest.takeovers_since(snapshot.tide) > LONG_BACKLOG_TAKEOVERS
+    }
 }

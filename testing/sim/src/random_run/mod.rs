@@ -56,7 +56,10 @@ impl Kind {
     /// Makes the random run of this kind that `seed` picks.
     pub fn run(self, seed: u64, level: Level) -> Report {
         let rng = SimRng::new(!seed);
-        self.run_with(seed, Plan::any(&rng), rng, level)
+        let mut plan = Plan::any(&rng);
+        // A run is too short for the default, so no replica would fold.
+        plan.long_backlog = SimRng::new(seed).pick(&[plan.long_backlog, plan.long_backlog, 3, 20]);
+        self.run_with(seed, plan, rng, level)
     }
 
     fn run_with(self, seed: u64, plan: Plan, rng: SimRng, level: Level) -> Report {

@@ -81,6 +81,7 @@ impl Machine {
             push_gap,
             tide_gap,
             compaction,
+            long_backlog: cluster.long_backlog,
         };
         let disk = Bucket::local(Arc::new(Adapter(self.disk.clone())), process.env());
         Replica::start(bucket, disk, config).await.map(Program::Replica)
