@@ -11,5 +11,13 @@ keeps the old one if the link fails meanwhile (`replica/pull/resync.rs`).
 
 **Cost.** Such a resync takes up to 2.5 s longer.
 
-**What is left.** If the new snapshot has over 32 MiB or 24 files, or takes over 2.5 s, the replica reads from the bucket while it downloads, and its
-status says `hot`. To wait for the download would break P5.
+## Three more ways to lose the copy
+
+- A resync downloaded nothing unless the replica had been current since the last one, so a second brief connection lost the copy. That rule now lasts 10 s.
+- After a cut during the download, the replica went on with a snapshot whose files had been swept. It now moves to the newest one.
+- It gave up at once beyond 32 MiB or 24 files. It now tries for 2.5 s, up to 256 MiB, and repeats a download that failed. So a resync of that size may take 2.5 s longer.
+
+The tests are `…_if_its_link_returns_briefly_twice`, `…_if_it_is_cut_off_while_it_downloads` and `…_if_the_new_snapshot_is_large`. Each fails without its fix.
+
+**What is left.** If the download takes longer, the replica reads from the bucket meanwhile, and its status says `hot`. To wait would break P5. To fall back on
+the old copy in a second cut would show older rows than the replica has already shown.

@@ -213,6 +213,11 @@ impl TideReader {
         Self { next_probe_ahead: Some(Instant::now()), ..self }
     }
 
+    /// Goes on after the snapshot of `manifest`, if that is ahead of the reader.
+    pub fn resync_to(&mut self, manifest: Arc<Manifest>) -> Option<Step> {
+        self.on_check_done(ManifestCheck::Resync(manifest))
+    }
+
     /// Subscribes to the reader's progress.
     pub fn progress(&self) -> watch::Receiver<Progress> {
         self.progress.subscribe()

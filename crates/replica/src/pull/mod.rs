@@ -31,6 +31,8 @@ use crate::state::{State, TideRows};
 const BYTES_PER_STEP: usize = 1 << 20;
 /// The longest that the next tide waits for a fold into the local snapshot.
 const FOLD_TIMEOUT: Duration = Duration::from_secs(4);
+/// A resync that comes later than this after the last one has another cause, such as a second cut.
+const REPEATED_WITHIN: Duration = Duration::from_secs(10);
 
 /// A reader of the tides after the last one applied.
 pub(crate) fn tide_reader(shared: &Shared) -> TideReader {
@@ -48,9 +50,12 @@ pub(crate) fn tide_reader(shared: &Shared) -> TideReader {
 pub(crate) async fn run_pull(shared: Arc<Shared>, mut tide_reader: TideReader) {
     let progress = tide_reader.progress();
     let mut startup = Startup::new(&progress.borrow().header.vector);
-    let mut resynced_at = None;
+    let (mut resynced_at, mut later_resync) = (None::<Instant>, None);
     loop {
-        let step = tide_reader.next().await;
+        let step = match later_resync.take() {
+            Some(step) => step,
+            None => tide_reader.next().await,
+        };
         if let Err(error) = check_own_log(&shared, &step) {
             return shared.bucket.halt_if_fatal(&error);
         }
@@ -58,8 +63,12 @@ pub(crate) async fn run_pull(shared: Arc<Shared>, mut tide_reader: TideReader) {
             Step::Tide(tide) => apply(&shared, tide).await,
             Step::Resync(manifest) => {
                 // If the last download let the next tides be swept, another would do so too.
-                let has_been_current = progress.borrow().current_at > resynced_at;
-                resync(&shared, &manifest, has_been_current).await;
+                let is_repeated = progress.borrow().current_at <= resynced_at
+                    && resynced_at.is_some_and(|at| at.elapsed() < REPEATED_WITHIN);
+                later_resync = resync(&shared, &mut tide_reader, &manifest, !is_repeated).await;
+                if later_resync.is_some() {
+                    continue;
+                }
                 resynced_at = Some(Instant::now());
             }
             Step::Current => {}

@@ -30,6 +30,8 @@ const MAX_TIDES_BEHIND: u64 = 1500;
 /// A download is interrupted after this long, so that reads can switch to a newer snapshot.
 const DOWNLOAD_ROUND_DURATION: Duration = Duration::from_secs(3);
 const MAX_DOWNLOAD_BATCH_BYTES: u64 = 32 << 20;
+/// Hardly a link could deliver more than this while a resync waits.
+const MAX_RESYNC_DOWNLOAD_BYTES: u64 = 256 << 20;
 const DOWNLOAD_CONCURRENCY: usize = 12;
 const FOLD_INTERVAL: Duration = Duration::from_secs(10);
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -217,24 +219,27 @@ impl LocalSnapshot {
         Ok(())
     }
 
-    /// Downloads the snapshot that a resync is waiting for, if there is one and it is small. Returns
-    /// its manifest once the replica reads from it.
+    /// Downloads the snapshot that a resync is waiting for, if there is one and it may come in time.
+    /// Returns its manifest once the replica reads from it.
     async fn download_for_resync(&mut self) -> Option<Arc<Manifest>> {
         let shared = self.shared.clone();
         let (manifest, mut reply) = shared.wanted_download.lock().take()?;
-        let missing = || manifest.files().filter(|file| !self.files.contains_key(&file.key()));
-        if missing().count() > 2 * DOWNLOAD_CONCURRENCY
-            || missing().map(File::size).sum::<u64>() > MAX_DOWNLOAD_BATCH_BYTES
-        {
+        let missing = manifest.files().filter(|file| !self.files.contains_key(&file.key()));
+        if missing.map(File::size).sum::<u64>() > MAX_RESYNC_DOWNLOAD_BYTES {
             reply.send(false).ok();
             return None;
         }
-        let download = tokio::select! {
-            biased;
-            () = reply.closed() => return None,
-            download = self.download(&manifest) => download.ok()?,
+        let is_complete = loop {
+            tokio::select! {
+                biased;
+                () = reply.closed() => return None,
+                download = self.download(&manifest) => match download.ok()? {
+                    Download::Complete => break true,
+                    Download::Incomplete => {}
+                    Download::DiskFailed(_) => break false,
+                },
+            }
         };
-        let is_complete = matches!(download, Download::Complete);
         reply.send(is_complete).ok().filter(|()| is_complete)?;
         let has_resynced =
             |state: &mut State| (state.header().tide >= manifest.header.tide).then_some(());

@@ -197,3 +197,52 @@ fn a_replica_that_holds_all_still_does_after_more_tides_than_fit_in_its_memory()
         Ok(())
     });
 }
+
+/// Runs `absences` of a replica in Sydney that holds every row, while tides are kept for 20 s. It
+/// must then answer without the bucket. The snapshot has `rows` rows of 900 kB.
+fn still_holds_all_after(rows: u32, absences: impl AsyncFn(&World, &Node) + Sync) {
+    let settings = Settings { keep: secs(20), ..Settings::DEFAULT };
+    run(Plan { settings, ..plan(1, &[Hold::All]) }, async |world| {
+        let (writer, holder) = (&world.replicas[0], &world.replicas[2]);
+        world.client().write(writer, set("old", "booked")).await.unwrap();
+        let _clients = keep_writing(world, writer, 2, millis(20));
+        sleep(secs(15)).await;
+        holds_all(world, holder).await?;
+        holder.cut_off(RESET);
+        for row in 0..rows {
+            let write = large_write(&key(&format!("row{row}")), 900_000, world.rng());
+            world.client().write(writer, write).await.unwrap();
+        }
+        sleep(secs(100)).await;
+        absences(world, holder).await;
+        let read = world.client().read(holder, vec![key("old")], Pull::None).await;
+        assert!(read.unwrap().value[0].is_some());
+        Ok(())
+    });
+}
+
+#[test]
+fn a_replica_that_holds_all_still_does_if_its_link_returns_briefly_twice() {
+    still_holds_all_after(0, async |world, holder| {
+        reconnect_briefly(world, holder).await;
+        sleep(secs(100)).await;
+        reconnect_briefly(world, holder).await;
+    });
+}
+
+#[test]
+fn a_replica_that_holds_all_still_does_if_it_is_cut_off_while_it_downloads() {
+    still_holds_all_after(0, async |world, holder| {
+        holder.reconnect();
+        holder.lose_requests(|it| matches!(it, Request::Get { key: ObjectKey::File(_), .. }));
+        sleep(millis(2_500)).await;
+        holder.cut_off(RESET);
+        sleep(secs(200)).await;
+        reconnect_briefly(world, holder).await;
+    });
+}
+
+#[test]
+fn a_replica_that_holds_all_still_does_if_the_new_snapshot_is_large() {
+    still_holds_all_after(45, reconnect_briefly);
+}
