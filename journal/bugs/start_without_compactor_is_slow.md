@@ -11,4 +11,11 @@
 All fail without the fix.
 
 **Cost.** Replicas need the right to write `snapshots/` and the manifest. The replica that stands in uses its background thread, about 12% of
-`--memory` more, and 32 tides in flight. It does not sweep, so the bucket also keeps the files that it writes until a compactor runs.
+`--memory` more, and 6% for readahead. It does not sweep, so the bucket also keeps the files that it writes until a compactor runs.
+
+## Its readahead had no limit in bytes
+
+A fold read 32 tides ahead, and a tide can have 25 MB. Each read now reserves memory before it is sent, and rejects a larger answer (`bucket/log/chain.rs`).
+The test is `no_more_tides_are_read_ahead_than_fit_in_the_memory`. A tide that is much larger than those before it is asked for twice.
+
+Random runs were too short for a replica to fold. In half of them it now does so after 3 or 20 tides.

@@ -30,7 +30,7 @@ mod withdraw;
 
 use bytes::Bytes;
 
-pub use self::chain::{slots_from, tides_after};
+pub use self::chain::{slots_from, tides_after, tides_after_within};
 pub use self::copies::{
     claim_copy, claim_slot, read_confirmed, read_copy, read_tide_copy, restore_slot,
     store_from_copies,

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use futures::StreamExt;
 use parking_lot::Mutex;
 use tidemark_bucket::format::{Tide, TideHeader};
-use tidemark_bucket::log::tides_after;
+use tidemark_bucket::log::tides_after_within;
 use tidemark_bucket::sst::TideInterval;
 use tidemark_bucket::{Bucket, Result};
 use tidemark_crdt::TideNo;
@@ -153,7 +153,7 @@ impl Batch {
     }
 
     async fn read(&mut self, bucket: &Bucket) -> Result<()> {
-        let mut tides = pin!(tides_after(bucket, &self.header));
+        let mut tides = pin!(tides_after_within(bucket, &self.header, self.limits.memory as u64));
         while !self.is_full() {
             match tides.next().await {
                 Some(Ok(tide)) => self.push(&tide),
