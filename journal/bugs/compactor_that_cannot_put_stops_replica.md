@@ -12,7 +12,16 @@ It also made strong reads time out in the random runs `partial`, in 2 of the see
 **Cost.** A handover begins one round trip later. A compactor that is waiting to come back sends 16 PUTs every 2 s.
 
 **What is left.** The rehearsed PUTs are small, so a compactor that fails only at large ones comes back, and fails at the next large tide.
-Hedges let a compactor that loses half of its reads of the logs pass its check of reads. That failed 1 of 4,000 random runs (`partial` 103284).
+
+## Three gaps in the rehearsal
+
+Each test is in `half_working.rs`, and fails without its fix.
+
+| Gap | Fix | Test |
+|---|---|---|
+| Hedges let a compactor that loses half of its reads pass (`partial` 103284). | 16 more reads, without hedges, unless the gatherer is making offers | `a_compactor_that_loses_half_of_its_reads_…` |
+| A store that ignores `If-Match` on a missing key would have kept 16 false seals for ever. A 404 counted as a failure, except on S3. | The objects would be garbage at once. A 404 is a success. | `a_store_that_ignores_the_condition_…` |
+| A takeover swaps the manifest, which was not rehearsed. A compactor that could not do it stopped the replica again and again. | A process that has failed swaps the manifest before it comes back. | `a_compactor_that_cannot_swap_the_manifest_…` |
 
 ## A gatherer whose PUTs rarely succeeded
 

@@ -14,6 +14,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use tidemark_bucket::format::{Seal, TideHeader};
 use tidemark_bucket::log::Trouble;
@@ -31,6 +32,7 @@ const CHECKED_SLOTS: usize = 8;
 const CHECKED_TIDES: u64 = 4;
 /// It rehearses the PUTs of this many tides, and of their copies.
 const CHECKED_PUTS: u64 = 8;
+const REHEARSED_READS: u64 = 16;
 /// One failure or slow answer gives a reader at least this long to reach the end of its log.
 const RECOVERY_TIME: Duration = Duration::from_secs(1);
 /// Trouble counts for this long after its latest sign, which is more than a request's timeout. A
@@ -202,14 +204,38 @@ pub(crate) async fn can_read(bucket: &Bucket, header: &TideHeader, logs: &[LogId
     matches!(checks.await, Ok((Ok(_), true))) && !bucket.has_read_trouble()
 }
 
-/// Whether the PUTs of the tides after `header`, and of their copies, would be answered promptly and
-/// without a failure. Nothing is stored.
-pub(crate) async fn can_write(bucket: &Bucket, header: &TideHeader) -> bool {
-    let unused = Nonce(bucket.env().random());
-    let keys = (header.tide + 1..=header.tide + CHECKED_PUTS)
-        .flat_map(|tide| [ObjectKey::Tide(unused, tide), ObjectKey::TideCopy(tide, unused)]);
-    let put = |key| async move { bucket.rehearse_put(key, &Seal::FINAL.encode(key)).await };
-    matches!(timeout(SLOW_READ, try_join_all(keys.map(put))).await, Ok(Ok(_)))
+/// Whether reads of `logs` after the tide `header` are answered promptly at the first attempt.
+/// Hedges would hide from [`can_read`] that half of them are lost.
+pub(crate) async fn reads_reliably(bucket: &Bucket, header: &TideHeader, logs: &[LogId]) -> bool {
+    let included = logs.iter().filter_map(|log| Some((*log, *header.vector.logs.get(log)?)));
+    let slots = included.cycle().zip(1..=REHEARSED_READS);
+    let keys =
+        slots.map(|((log, seq), ahead)| ObjectKey::Segment(Position { log, seq: seq + ahead }));
+    let reads = try_join_all(keys.map(|key| bucket.rehearse_read(key)));
+    matches!(timeout(SLOW_READ, reads).await, Ok(Ok(_)))
+}
+
+/// Whether PUTs of tides and of their copies would be answered promptly and without a failure.
+///
+/// Nothing should be stored, but some stores ignore the condition if the key is missing. So each
+/// object would be garbage at once: it is in no term, the snapshot covers its number, and it is
+/// larger than a seal, which is never swept.
+pub(crate) async fn can_write(bucket: &Bucket) -> bool {
+    let Some((manifest, _)) = bucket.known_manifest() else { return true };
+    let keys = (0..CHECKED_PUTS).flat_map(|back| {
+        let (unused, tide) =
+            (Nonce(bucket.env().random()), manifest.header.tide.saturating_sub(back));
+        [ObjectKey::Tide(unused, tide), ObjectKey::TideCopy(tide, unused)]
+    });
+    let body = Bytes::from(vec![0; 2 * Seal::SIZE as usize]);
+    let puts = try_join_all(keys.map(|key| bucket.rehearse_put(key, &body)));
+    matches!(timeout(SLOW_READ, puts).await, Ok(Ok(_)))
+}
+
+/// Whether this process can swap the manifest promptly, as each takeover must (rule X6). That makes
+/// a compactor repeat its own swap, so only a process that has failed before tries it.
+pub(crate) async fn can_swap_manifest(bucket: &Bucket) -> bool {
+    matches!(timeout(2 * SLOW_READ, bucket.rehearse_takeover()).await, Ok(Ok(())))
 }
 
 /// For how long a process lets all others go first, after it has failed as a gatherer. No I/O.

@@ -53,7 +53,9 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tracing::Instrument;
 
 use crate::Config;
-use crate::fitness::{Fitness, MAX_OFFERED_LOGS, StayOut, can_read, can_write};
+use crate::fitness::{
+    Fitness, MAX_OFFERED_LOGS, StayOut, can_read, can_swap_manifest, can_write, reads_reliably,
+};
 use crate::joins::{JoinWatcher, watch_joins};
 use crate::liveness::{
     Detector, FalseTakeovers, HEARTBEAT_INTERVAL, Signals, count_false_takeover,
@@ -229,7 +231,10 @@ impl Standby {
             }
             if self.stay_out.may_end() && Instant::now() >= next_request {
                 next_request = Instant::now() + HANDOVER_REQUEST_INTERVAL;
-                if self.can_read_some_logs(&at).await && can_write(&self.bucket, &at.header).await {
+                if self.can_read_some_logs(&at).await
+                    && can_write(&self.bucket).await
+                    && can_swap_manifest(&self.bucket).await
+                {
                     self.stay_out.end();
                 }
             }
@@ -239,7 +244,7 @@ impl Standby {
                 next_request = Instant::now() + HANDOVER_REQUEST_INTERVAL;
                 // A replica that does its work does not give way to a compactor that could not.
                 let reads_well = watch.offers.is_some() || self.can_read_some_logs(&at).await;
-                if reads_well && can_write(&self.bucket, &at.header).await {
+                if reads_well && can_write(&self.bucket).await {
                     // A seal rarely wins a slot in a busy log, so the log's owner is asked to stop.
                     watch.asked = Some(at.term);
                     self.bucket.put(ObjectKey::Handover(at.term), "step down".into()).await.ok();
@@ -250,7 +255,11 @@ impl Standby {
 
     async fn can_read_some_logs(&self, at: &Progress) -> bool {
         let logs: Vec<_> = at.header.vector.logs.keys().copied().take(MAX_OFFERED_LOGS).collect();
-        can_read(&self.bucket, &at.header, &logs).await
+        let (can_read, is_reliable) = futures::join!(
+            can_read(&self.bucket, &at.header, &logs),
+            reads_reliably(&self.bucket, &at.header, &logs)
+        );
+        can_read && is_reliable
     }
 
     /// Whether the last tide is an offer, it is this process's turn, and it has found that it can

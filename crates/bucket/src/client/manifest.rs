@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use object_store::GetOptions;
+use tidemark_crdt::TideNo;
 use tokio::time::Instant;
 
 use super::Fetched;
 use crate::error::{NO_BUCKET, twice_if_corrupt};
 use crate::format::{Manifest, TideId, invariants};
-use crate::{Backoff, Bucket, Error, ObjectKey, Prefix, Result, Versioned};
+use crate::{Backoff, Bucket, Error, Nonce, ObjectKey, Prefix, Result, Versioned};
 
 const OPEN_BACKOFF: Backoff = Backoff::from_millis(500);
 
@@ -117,6 +118,12 @@ impl Bucket {
             old = self.persistent().manifest().await?;
         }
         Ok(false)
+    }
+
+    /// Swaps the manifest as a takeover does, which shows whether this process can do that.
+    pub async fn rehearse_takeover(&self) -> Result<()> {
+        let unused = TideId { term: Nonce(self.env().random()), tide: TideNo::MAX };
+        self.mark_takeover(unused).await.map(drop)
     }
 
     /// The manifest, once it is marked as [`Manifest::opened`]. Every replica and compactor

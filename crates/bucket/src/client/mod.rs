@@ -238,6 +238,11 @@ impl Bucket {
         slow > Some(SLOW_READ)
     }
 
+    /// Whether a good part of the latest SSTs took much longer to store than their size explains.
+    pub fn are_file_puts_slow(&self) -> bool {
+        self.shared.sender.monitor().are_file_puts_slow()
+    }
+
     /// Whether the latest delete that succeeded took longer than one attempt may.
     pub fn are_deletes_slow(&self) -> bool {
         self.shared.sender.monitor().was_delete_slow
@@ -344,6 +349,16 @@ impl Bucket {
         self.read_patiently(|| self.shared.sender.send_hedged(class, 0, attempt)).await
     }
 
+    /// Asks for the size of `key` once, so that no retry or hedge hides a failure.
+    pub async fn rehearse_read(&self, key: ObjectKey) -> Result<()> {
+        let path = self.path(key).await?;
+        self.shared.sender.count_requests(RequestClass::read_of(key), 1);
+        match self.shared.sender.with_timeout(0, self.size_of(&path)).await? {
+            Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
     /// Over HTTP this is a GET of one byte. The answer to a HEAD has no body, so its 404 does not
     /// say whether the object is missing, or the bucket, or a gateway's route.
     async fn size_of(&self, path: &Path) -> object_store::Result<u64> {
@@ -432,19 +447,31 @@ impl Bucket {
         self.store(key, body, PutMode::Update(old.0.clone())).await
     }
 
-    /// Sends one PUT of `body` to `key`, on a condition that cannot hold. It stores nothing however
-    /// late it lands, and shows whether this process can write there. `key` must be unused.
+    /// Sends one PUT of `body` to `key`, on a condition that cannot hold. That shows whether this
+    /// process can write there. `key` must be unused, and harmless if the store ignores the condition.
     pub async fn rehearse_put(&self, key: ObjectKey, body: &Bytes) -> Result<()> {
+        use object_store::Error::{AlreadyExists, NotFound, Precondition};
         let manifest = self.database.manifest.lock().as_ref().map(|(it, _)| it.revision.clone());
         let Some(Revision(of_another_key)) = manifest else { return Ok(()) };
         self.shared.sender.count_requests(RequestClass::write_of(key), 1);
-        let put = self.store_once(key, body, PutMode::Update(of_another_key));
-        self.shared.sender.with_timeout(body.len(), put).await?.map(drop)
+        self.shared.sender.count_bytes(RequestClass::write_of(key), body.len());
+        let (path, mode) = (self.path(key).await?, PutMode::Update(of_another_key));
+        let put = self.shared.store.put_opts(&path, body.clone().into(), mode.into());
+        match self.shared.sender.with_timeout(body.len(), put).await? {
+            // Stores differ in how they refuse a condition on a missing key.
+            Ok(_) | Err(AlreadyExists { .. } | Precondition { .. } | NotFound { .. }) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
     }
 
     async fn store(&self, key: ObjectKey, body: Bytes, mode: PutMode) -> Result<Option<Revision>> {
         let attempt = || self.store_once(key, &body, mode.clone());
-        self.shared.sender.send_hedged(RequestClass::write_of(key), body.len(), attempt).await
+        let (sender, began) = (&self.shared.sender, Instant::now());
+        let stored = sender.send_hedged(RequestClass::write_of(key), body.len(), attempt).await?;
+        if let ObjectKey::File(_) = key {
+            sender.monitor().file_stored(body.len(), began.elapsed());
+        }
+        Ok(stored)
     }
 
     async fn store_once(

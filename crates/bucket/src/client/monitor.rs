@@ -7,6 +7,7 @@ use tokio::time::Instant;
 use super::class::{Direction, RequestClass};
 use super::throttling::Throttling;
 use crate::LatencyWindow;
+use crate::timing::SLOW_READ;
 
 const LATENCY_SAMPLES: usize = 128;
 /// Assumed before the first answer.
@@ -33,6 +34,11 @@ const OUTLIER_MARGIN: Duration = Duration::from_millis(50);
 const ERRATIC_SHARE: f64 = 0.004;
 const OUTLIER_SAMPLES: f64 = 1000.0;
 
+/// The PUT of an SST is slow if it takes `SLOW_READ` longer than at this many bytes a millisecond.
+const SLOW_FILE_BYTES_PER_MS: usize = 200;
+/// Such PUTs count as slow if this many of the last eight were.
+const SLOW_FILE_PUTS: u32 = 3;
+
 /// The state of reads, or of writes. A store limits them separately.
 #[derive(Clone, Copy)]
 struct DirectionState {
@@ -53,6 +59,8 @@ pub(super) struct Monitor {
     pub long_download_at: Option<Instant>,
     /// Whether the latest bulk delete took longer than one attempt may.
     pub was_delete_slow: bool,
+    /// One bit for each of the latest PUTs of SSTs, which is set if it was slow.
+    slow_file_puts: u8,
     outlier_share: f64,
     last_was_late: bool,
     hedge_tokens: f64,
@@ -72,6 +80,7 @@ impl Monitor {
             log_read_failed_at: None,
             long_download_at: None,
             was_delete_slow: false,
+            slow_file_puts: 0,
             outlier_share: 0.0,
             last_was_late: false,
             hedge_tokens: MAX_HEDGE_TOKENS,
@@ -102,6 +111,16 @@ impl Monitor {
 
     pub fn last_write(&self) -> Option<Instant> {
         self.directions[Direction::Writes as usize].last_answer
+    }
+
+    /// Notes that it `took` this long to store an SST of `size` bytes, with all attempts.
+    pub fn file_stored(&mut self, size: usize, took: Duration) {
+        let allowed = SLOW_READ + Duration::from_millis((size / SLOW_FILE_BYTES_PER_MS) as u64);
+        self.slow_file_puts = self.slow_file_puts << 1 | u8::from(took > allowed);
+    }
+
+    pub fn are_file_puts_slow(&self) -> bool {
+        self.slow_file_puts.count_ones() >= SLOW_FILE_PUTS
     }
 
     pub fn is_erratic(&self) -> bool {

@@ -226,10 +226,16 @@ impl<'a> Epoch<'a> {
         true
     }
 
-    /// Whether a merge or a sweep has failed, or its requests are so slow that it falls behind.
+    /// Whether a merge or a sweep has failed, or requests are so slow that the work falls behind.
     fn is_cleanup_failing(&self) -> bool {
+        // No other process would take over from a stand-in, so it would only lose its work.
+        if self.process.name.is_empty() {
+            return false;
+        }
         let bucket = &self.process.background_bucket;
+        let is_writing = self.tree.is_folding() || self.tree.is_merging();
         self.tree.merge_has_failed()
+            || is_writing && bucket.are_file_puts_slow()
             || self.tree.is_merging() && bucket.are_fetches_slow()
             || self.sweeper.has_failed()
             || bucket.are_deletes_slow()

@@ -1,7 +1,11 @@
 //! A process that is alive, but moves nothing forward, gives way to one that can.
 
+use std::cell::Cell;
+
+use object_store::PutMode;
 use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::Role;
+use tidemark_bucket::log::may_be_seal;
 use tidemark_replica::Hold;
 use tidemark_sim::{
     Effect, Level, Node, PartialFault, Plan, Region, ReplicaPlan, Request, RequestKind, Workload,
@@ -349,5 +353,82 @@ fn the_only_compactor_goes_on_folding_although_it_cannot_merge() {
             assert!(world.manifest().header.tide >= newest);
         }
         Ok(())
+    });
+}
+
+#[test]
+fn a_compactor_that_loses_half_of_its_reads_leaves_a_gathering_replica_alone() {
+    let logs = PartialFault::denying(RequestKind::Get, "logs/");
+    run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
+        all_ready(world).await?;
+        let compactor = &world.compactors[0];
+        compactor.kill();
+        world.flows_within(secs(10)).await?;
+        let terms = world.tally().terms;
+        compactor.impair(PartialFault { effect: Effect::Lost, share: 0.5, ..logs });
+        compactor.start();
+        sleep(secs(120)).await;
+        assert_eq!(world.tally().terms, terms);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_compactor_whose_files_are_stored_late_gives_way() {
+    let files = PartialFault::denying(RequestKind::Put, "snapshots/");
+    run_scenario(short_timers(), async |world| {
+        let _clients = Workload::default().start(world);
+        all_ready(world).await?;
+        sleep(secs(3)).await;
+        let sick = compacting(world);
+        sick.impair(PartialFault { effect: Effect::Late(millis(3_400)), share: 0.8, ..files });
+        let has_left = || ![sick.name(), ""].contains(&world.manifest().compactor.as_str());
+        expect(world, secs(30), "the other compactor folds", has_left).await
+    });
+}
+
+#[test]
+fn a_store_that_ignores_the_condition_of_a_rehearsal_is_left_with_only_garbage() {
+    run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
+        all_ready(world).await?;
+        let compactor = &world.compactors[0];
+        compactor.kill();
+        world.flows_within(secs(10)).await?;
+        // The sweeper never deletes an object of a seal's size, nor a tide after the snapshot.
+        compactor.lose_requests(|request| match request {
+            Request::Put {
+                key: ObjectKey::Tide(_, tide) | ObjectKey::TideCopy(tide, _),
+                bytes,
+                mode: PutMode::Update(_),
+            } => may_be_seal(bytes.len() as u64) || *tide > COVERED.get(),
+            _ => false,
+        });
+        compactor.start();
+        let is_back = || {
+            COVERED.set(world.manifest().header.tide);
+            world.newest_tide().gatherer.role == Role::Compactor
+        };
+        expect(world, secs(10), "the compactor gathers", is_back).await
+    });
+    thread_local!(static COVERED: Cell<u64> = const { Cell::new(0) });
+}
+
+#[test]
+fn a_compactor_that_cannot_swap_the_manifest_stops_a_gathering_replica_only_once() {
+    run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
+        all_ready(world).await?;
+        let compactor = &world.compactors[0];
+        compactor.kill();
+        world.flows_within(secs(10)).await?;
+        compactor.impair(PartialFault::denying(RequestKind::Put, "manifest"));
+        compactor.start();
+        sleep(secs(15)).await;
+        let terms = world.tally().terms;
+        sleep(secs(90)).await;
+        assert_eq!(world.tally().terms, terms);
+
+        compactor.reconnect();
+        let is_back = || world.newest_tide().gatherer.role == Role::Compactor;
+        expect(world, secs(10), "the compactor gathers", is_back).await
     });
 }
