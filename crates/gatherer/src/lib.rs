@@ -26,8 +26,11 @@
 //!   for.
 //! - `schedule` decides when tides are cut, and `backpressure` when the fleet must slow down.
 
+mod agreed_time;
 mod backpressure;
 mod clock;
+mod drain;
+mod ending;
 mod fitness;
 mod header_builder;
 mod homes;

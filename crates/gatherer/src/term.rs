@@ -463,7 +463,8 @@ impl<'a> Term<'a> {
             self.cut(tick, input, offer);
         }
         if let Some(after) = self.header_builder.begin_drain() {
-            self.readers.by_log.values().for_each(|reader| reader.drain(after));
+            let is_strong = self.header_builder.has_strong_read();
+            self.readers.by_log.values().for_each(|reader| reader.drain(after, is_strong));
         }
     }
 
@@ -515,6 +516,7 @@ impl<'a> Term<'a> {
                     input.writes.extend(dots.zip(segment.writes));
                 }
                 ReaderEvent::ReadToEnd(after) => self.header_builder.read_to_end(log, after),
+                ReaderEvent::ReachedEnd(after) => self.header_builder.reached_end(log, after),
                 ReaderEvent::Damaged => self.header_builder.note_damage(log),
                 ReaderEvent::Sealed => {
                     tracing::info!(log, "retiring a log");

@@ -191,11 +191,10 @@ fn an_owner_who_saved_behind_a_lost_seal_raises_an_alarm_although_its_log_is_sea
         let last = world.client().write(us_east, set("earlier", "booked")).await.unwrap().position;
         sleep(millis(500)).await;
         let seal = ObjectKey::Segment(Position { seq: last.seq + 1, ..last });
-        let reads_slot =
-            move |it: &Request| matches!(it, Request::Get { key, head: false, .. } if *key == seal);
-        compactor.pause_at(true, reads_slot).await;
-        // That request finds the seal, and the gatherer gets its answer when it resumes.
         world.seal(last.log);
+        // The gatherer finds the seal and nothing behind it, and gets that answer when it resumes.
+        let lists_log = move |it: &Request| matches!(it, Request::List(prefix) if *prefix == format!("logs/{}/", last.log));
+        compactor.pause_at(true, lists_log).await;
         sleep(millis(200)).await;
         world.lose(seal);
         let behind = world.client().write(us_east, set("S1", "booked")).await.unwrap().position;
@@ -211,6 +210,31 @@ fn an_owner_who_saved_behind_a_lost_seal_raises_an_alarm_although_its_log_is_sea
 
 fn is_log_seal(world: &World, key: ObjectKey) -> bool {
     matches!(key, ObjectKey::Segment(_)) && world.is_seal(key)
+}
+
+#[test]
+fn a_write_that_took_the_slot_of_a_lost_seal_is_kept_if_the_gatherer_has_yet_to_look_behind_it() {
+    run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
+        let ([us_east, london, _], compactor) = (regions(world), &world.compactors[0]);
+        all_ready(world).await?;
+        let last = world.client().write(us_east, set("earlier", "booked")).await.unwrap().position;
+        sleep(millis(500)).await;
+        let seal = ObjectKey::Segment(Position { seq: last.seq + 1, ..last });
+        let reads_slot =
+            move |it: &Request| matches!(it, Request::Get { key, head: false, .. } if *key == seal);
+        compactor.pause_at(true, reads_slot).await;
+        // That request finds the seal, and the gatherer gets its answer when it resumes.
+        world.seal(last.log);
+        sleep(millis(200)).await;
+        world.lose(seal);
+        world.client().write(us_east, set("S1", "booked")).await.unwrap();
+        world.seal(last.log);
+        compactor.resume();
+
+        sleep(secs(5)).await;
+        assert!(shows(world, london, "S1").await);
+        world.nothing_was_lost_silently()
+    });
 }
 
 #[test]
