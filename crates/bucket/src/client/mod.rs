@@ -12,6 +12,8 @@
 //! - `patience` repeats and paces the reads of checks while the store throttles.
 //! - `connect` builds the store, with `credentials` and the connection `pool`.
 //! - `database` ties a client to one database. `manifest` and `list` have the larger operations.
+//! - `manifest_copy` stores the manifest's copies, and notices a manifest that is older than one.
+//! - `twins` stores each snapshot file twice, and restores one from the other.
 //! - `date` bounds the store's clock, and `clock` checks this machine's.
 
 mod class;
@@ -24,10 +26,12 @@ mod download;
 mod hedge;
 mod list;
 mod manifest;
+mod manifest_copy;
 mod monitor;
 mod patience;
 mod pool;
 mod throttling;
+mod twins;
 mod upload;
 
 use std::ops::{Range, RangeInclusive};
@@ -48,6 +52,7 @@ pub use self::date::StoreClock;
 use self::hedge::Sender;
 pub use self::list::Listing;
 use self::patience::Patience;
+pub use self::twins::FileBytes;
 pub use self::upload::{UploadWatch, note_upload_progress};
 use crate::timing::SLOW_READ;
 use crate::{Env, Error, ObjectKey, Result};
@@ -474,7 +479,7 @@ impl Bucket {
         let attempt = || self.store_once(key, &body, mode.clone());
         let (sender, began) = (&self.shared.sender, Instant::now());
         let stored = sender.send_hedged(RequestClass::write_of(key), body.len(), attempt).await?;
-        if let ObjectKey::File(_) = key {
+        if let ObjectKey::File(_) | ObjectKey::FileTwin(_) = key {
             sender.monitor().file_stored(body.len(), began.elapsed());
         }
         Ok(stored)
