@@ -244,5 +244,8 @@ fn a_replica_that_holds_all_still_does_if_it_is_cut_off_while_it_downloads() {
 
 #[test]
 fn a_replica_that_holds_all_still_does_if_the_new_snapshot_is_large() {
-    still_holds_all_after(45, reconnect_briefly);
+    still_holds_all_after(64, async |world, holder| {
+        assert!(world.manifest().files().map(|file| file.size()).sum::<u64>() > 32 << 20);
+        reconnect_briefly(world, holder).await;
+    });
 }
