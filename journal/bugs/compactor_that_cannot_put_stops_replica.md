@@ -13,7 +13,7 @@ It also made strong reads time out in the random runs `partial`, in 2 of the see
 
 **What is left.** The rehearsed PUTs are small, so a compactor that fails only at large ones comes back, and fails at the next large tide.
 
-## Three gaps in the rehearsal
+## Two gaps in the rehearsal
 
 Each test is in `half_working.rs`, and fails without its fix.
 
@@ -21,7 +21,6 @@ Each test is in `half_working.rs`, and fails without its fix.
 |---|---|---|
 | Hedges let a compactor that loses half of its reads pass (`partial` 103284). | 16 more reads, without hedges, unless the gatherer is making offers | `a_compactor_that_loses_half_of_its_reads_…` |
 | A store that ignores `If-Match` on a missing key would have kept 16 false seals for ever. A 404 counted as a failure, except on S3. | The objects would be garbage at once. A 404 is a success. | `a_store_that_ignores_the_condition_…` |
-| A takeover swaps the manifest, which was not rehearsed. A compactor that could not do it stopped the replica again and again. | A process that has failed swaps the manifest before it comes back. | `a_compactor_that_cannot_swap_the_manifest_…` |
 
 ## A gatherer whose PUTs rarely succeeded
 

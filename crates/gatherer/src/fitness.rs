@@ -232,12 +232,6 @@ pub(crate) async fn can_write(bucket: &Bucket) -> bool {
     matches!(timeout(SLOW_READ, puts).await, Ok(Ok(_)))
 }
 
-/// Whether this process can swap the manifest promptly, as each takeover must (rule X6). That makes
-/// a compactor repeat its own swap, so only a process that has failed before tries it.
-pub(crate) async fn can_swap_manifest(bucket: &Bucket) -> bool {
-    matches!(timeout(2 * SLOW_READ, bucket.rehearse_takeover()).await, Ok(Ok(())))
-}
-
 /// For how long a process lets all others go first, after it has failed as a gatherer. No I/O.
 #[derive(Default)]
 pub(crate) struct StayOut {

@@ -53,9 +53,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tracing::Instrument;
 
 use crate::Config;
-use crate::fitness::{
-    Fitness, MAX_OFFERED_LOGS, StayOut, can_read, can_swap_manifest, can_write, reads_reliably,
-};
+use crate::fitness::{Fitness, MAX_OFFERED_LOGS, StayOut, can_read, can_write, reads_reliably};
 use crate::joins::{JoinWatcher, watch_joins};
 use crate::liveness::{
     Detector, FalseTakeovers, HEARTBEAT_INTERVAL, Signals, count_false_takeover,
@@ -231,10 +229,7 @@ impl Standby {
             }
             if self.stay_out.may_end() && Instant::now() >= next_request {
                 next_request = Instant::now() + HANDOVER_REQUEST_INTERVAL;
-                if self.can_read_some_logs(&at).await
-                    && can_write(&self.bucket).await
-                    && can_swap_manifest(&self.bucket).await
-                {
+                if self.can_read_some_logs(&at).await && can_write(&self.bucket).await {
                     self.stay_out.end();
                 }
             }

@@ -5,14 +5,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use object_store::GetOptions;
-use tidemark_crdt::TideNo;
 use tokio::time::Instant;
 
 use super::Fetched;
 use super::manifest_copy::Trust;
 use crate::error::{NO_BUCKET, twice_if_corrupt};
 use crate::format::{Manifest, TideId, invariants};
-use crate::{Backoff, Bucket, Error, Nonce, ObjectKey, Prefix, Result, Revision, Versioned};
+use crate::{Backoff, Bucket, Error, ObjectKey, Prefix, Result, Revision, Versioned};
 
 const OPEN_BACKOFF: Backoff = Backoff::from_millis(500);
 
@@ -122,12 +121,6 @@ impl Bucket {
             old = self.persistent().manifest().await?;
         }
         Ok(false)
-    }
-
-    /// Swaps the manifest as a takeover does, which shows whether this process can do that.
-    pub async fn rehearse_takeover(&self) -> Result<()> {
-        let unused = TideId { term: Nonce(self.env().random()), tide: TideNo::MAX };
-        self.mark_takeover(unused).await.map(drop)
     }
 
     /// Every swap is sent from here. One that built on an old manifest would begin a second history.

@@ -412,23 +412,3 @@ fn a_store_that_ignores_the_condition_of_a_rehearsal_is_left_with_only_garbage()
     });
     thread_local!(static COVERED: Cell<u64> = const { Cell::new(0) });
 }
-
-#[test]
-fn a_compactor_that_cannot_swap_the_manifest_stops_a_gathering_replica_only_once() {
-    run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
-        all_ready(world).await?;
-        let compactor = &world.compactors[0];
-        compactor.kill();
-        world.flows_within(secs(10)).await?;
-        compactor.impair(PartialFault::denying(RequestKind::Put, "manifest"));
-        compactor.start();
-        sleep(secs(15)).await;
-        let terms = world.tally().terms;
-        sleep(secs(90)).await;
-        assert_eq!(world.tally().terms, terms);
-
-        compactor.reconnect();
-        let is_back = || world.newest_tide().gatherer.role == Role::Compactor;
-        expect(world, secs(10), "the compactor gathers", is_back).await
-    });
-}
