@@ -147,8 +147,9 @@ impl Fitness {
     /// Whether `trouble` has lasted so long that another process should gather, if it can.
     pub fn is_serious(&self, trouble: Trouble) -> bool {
         let age = |at: Instant| at.max(self.excused_until).elapsed();
+        // A far standby needs several offers in a row, so a lucky read must not interrupt them.
         age(trouble.since) >= OFFER_AFTER
-            && age(trouble.first_seen) >= RECOVERY_TIME
+            && (age(trouble.first_seen) >= RECOVERY_TIME || self.has_offered())
             && trouble.last_seen > self.excused_until
             && trouble.last_seen.elapsed() < TROUBLE_TTL
     }

@@ -412,3 +412,17 @@ fn a_store_that_ignores_the_condition_of_a_rehearsal_is_left_with_only_garbage()
     });
     thread_local!(static COVERED: Cell<u64> = const { Cell::new(0) });
 }
+
+#[test]
+fn a_gatherer_with_a_few_lucky_reads_goes_on_making_offers_until_a_far_replica_accepts() {
+    let replicas = vec![ReplicaPlan::roomy(Region::Sydney, Hold::Hot); 2];
+    let plan = Plan { replicas, compactors: 1, tide_gap: Some(millis(300)), ..Plan::default() };
+    let scenario = async |world: &World| {
+        all_ready(world).await?;
+        let logs = PartialFault::denying(RequestKind::Get, "logs/");
+        world.compactors[0].impair(PartialFault { share: 0.8, ..logs });
+        let is_replaced = || world.newest_tide().gatherer.role == Role::Replica;
+        expect(world, secs(90), "a replica gathers", is_replaced).await
+    };
+    check_each(0..40, |seed| simulate(seed, plan.clone(), Level::INFO, scenario));
+}
