@@ -175,3 +175,8 @@ timestamps, which was taken for one that stands at 0. So a jump of its timer put
 The fix for 500000184 made `clocks` 16 and 630000179 fail, because it trusted a timer that ran twice as fast. That is [fixed too](bugs/lone_fast_timer_stamps_ahead.md).
 
 Earlier commits had two more failures of `clocks`, 3873 and 3958, and about 0.2% of the runs of `partial` failed. Their seeds now take another course, which is no fix.
+
+## After the copy of a tide was stored first
+
+At `273c1d1`, four new runs from seed 800000000 had [one cause](bugs/far_standby_never_swaps_the_manifest.md). One more is open. In `partial` 800000609 the gatherer's reads of the logs
+are throttled, so it makes an offer only every few seconds. The only standby is in Sydney, and finishes its check of each offer too late to seal the free slot. No answer is wrong.

@@ -216,10 +216,11 @@ pub(crate) async fn reads_reliably(bucket: &Bucket, header: &TideHeader, logs: &
     matches!(timeout(SLOW_READ, reads).await, Ok(Ok(_)))
 }
 
-/// Whether PUTs of tides and of their copies would be answered promptly and without a failure.
+/// Whether PUTs of tides, of their copies and of a takeover's manifest would be answered promptly
+/// and without a failure. The manifest's revision may change.
 ///
-/// Nothing should be stored, but some stores ignore the condition if the key is missing. So each
-/// object would be garbage at once: it is in no term, the snapshot covers its number, and it is
+/// Nothing else should be stored, but some stores ignore the condition if the key is missing. So
+/// each object would be garbage at once: it is in no term, the snapshot covers its number, and it is
 /// larger than a seal, which is never swept.
 pub(crate) async fn can_write(bucket: &Bucket) -> bool {
     let Some((manifest, _)) = bucket.known_manifest() else { return true };
@@ -231,6 +232,7 @@ pub(crate) async fn can_write(bucket: &Bucket) -> bool {
     let body = Bytes::from(vec![0; 2 * Seal::SIZE as usize]);
     let puts = try_join_all(keys.map(|key| bucket.rehearse_put(key, &body)));
     matches!(timeout(SLOW_READ, puts).await, Ok(Ok(_)))
+        && matches!(timeout(SLOW_READ, bucket.rehearse_takeover()).await, Ok(Ok(())))
 }
 
 /// For how long a process lets all others go first, after it has failed as a gatherer. No I/O.
