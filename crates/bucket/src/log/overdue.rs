@@ -3,8 +3,8 @@
 //!
 //! A lost tide leaves a free slot too, while the log grows behind it. So a 404 counts by itself only
 //! for a short time after the reader was last at the end of the log. After that, a search must first
-//! find no later object that shows the slot to have been filled. If it finds one, it puts the copy
-//! back.
+//! find no later object and no snapshot that shows the slot to have been filled. If it finds a later
+//! object, it puts the copy back.
 
 use std::future::pending;
 use std::time::Duration;
@@ -49,7 +49,11 @@ impl OverdueCheck {
         self.search.get_or_insert_with(|| {
             let bucket = bucket.in_background();
             let search = async move {
-                matches!(restore_if_attested(&bucket, slot).await, Ok(None)).then_some(sent_at)
+                // A lost tide has no copy either, once a snapshot covers it.
+                let found =
+                    futures::try_join!(restore_if_attested(&bucket, slot), bucket.manifest());
+                matches!(found, Ok((None, manifest)) if manifest.value.header.tide < slot.tide)
+                    .then_some(sent_at)
             };
             (slot, search.boxed())
         });

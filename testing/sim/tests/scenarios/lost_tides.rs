@@ -478,6 +478,48 @@ fn a_standby_that_resumes_between_its_seals_two_puts_checks_the_manifest_after_t
     });
 }
 
+/// Reads at `replica` until it has passed the tide `lost`, which was `stored` at that time.
+async fn tells_its_age_until_it_passes(
+    world: &World,
+    replica: &Node,
+    lost: u64,
+    stored: Instant,
+) -> Result<(), Violation> {
+    let mut has_passed = false;
+    while !has_passed {
+        sleep(millis(20)).await;
+        assert!(stored.elapsed() < secs(10), "the tide is not put back");
+        let behind = stored.elapsed();
+        let Ok(read) = world.client().read(replica, Vec::new(), Pull::None).await else {
+            continue;
+        };
+        has_passed = read.version.tide() >= lost;
+        let age = read.age;
+        assert!(has_passed || behind <= age + millis(500), "{behind:?} behind, says {age:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_lost_tide_whose_copy_is_swept_does_not_make_old_answers_fresh() {
+    let mut plan = Plan { compactors: 1, ..Plan::default() };
+    plan.settings.snapshot_every = millis(300);
+    run_scenario(plan, async |world| {
+        let [.., sydney] = regions(world);
+        all_ready(world).await?;
+        let _clients = Workload::default().start(world);
+        sleep(secs(3)).await;
+        sydney.pause();
+        sleep(millis(300)).await;
+        let (lost, stored) = (world.newest_tide(), Instant::now());
+        world.lose(lost.id().key());
+        let is_swept = || !world.objects().contains(&lost.id().copy_key());
+        expect(world, secs(10), "the copy is swept", is_swept).await?;
+        sydney.resume();
+        tells_its_age_until_it_passes(world, sydney, lost.tide, stored).await
+    });
+}
+
 #[test]
 fn a_replica_that_meets_a_lost_tide_does_not_call_old_answers_fresh() {
     for paused_for in [millis(400), millis(1_500)] {
@@ -493,22 +535,7 @@ fn a_replica_that_meets_a_lost_tide_does_not_call_old_answers_fresh() {
             world.lose(lost.id().key());
             sydney.resume();
 
-            let mut has_passed = false;
-            while !has_passed {
-                sleep(millis(20)).await;
-                assert!(stored.elapsed() < secs(10), "the tide is not put back");
-                let behind = stored.elapsed();
-                let Ok(read) = world.client().read(sydney, Vec::new(), Pull::None).await else {
-                    continue;
-                };
-                has_passed = read.version.tide() >= lost.tide;
-                let age = read.age;
-                assert!(
-                    has_passed || behind <= age + millis(500),
-                    "{behind:?} behind, says {age:?}"
-                );
-            }
-            Ok(())
+            tells_its_age_until_it_passes(world, sydney, lost.tide, stored).await
         });
     }
 }
