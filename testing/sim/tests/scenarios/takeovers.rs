@@ -148,8 +148,11 @@ fn gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any() {
             let transfers = millis(2 * large / 1_500);
             expect(world, limit + transfers, "the term is sealed", is_sealed).await?;
             if large > 0 {
-                // The next round needs another long upload.
+                // The next round needs another long upload, and standbys that are not replaying this one.
                 world.catches_up_within(secs(60)).await?;
+                let stored = world.newest_tide().tide;
+                let is_folded = || world.manifest().header.tide >= stored;
+                expect(world, secs(60), "the large tide is folded", is_folded).await?;
                 let has_compactor = || gatherer(world).compactor_status().is_some();
                 expect(world, secs(60), "a compactor gathers", has_compactor).await?;
                 save(world, &world.replicas[1], 4_000_000).await;
