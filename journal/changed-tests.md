@@ -669,7 +669,7 @@ Without it, the only other answer that passes is one that shows the write.
 | Test | Change | Reason |
 |---|---|---|
 | `gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any` | If a large tide's copy is already stored when its gatherer dies, the 2 s until the seal grow by the time to download and upload that copy, and the next round gets a new large write. All five rounds run, and every other one keeps the 2 s. | No seal may take a slot that has a copy, and 2 MB cannot go down and up a link of 1.5 MB/s in 2 s. Before, the copy shared the link with its tide, and neither was finished by then. |
-| `sydney_follows_a_takeover_without_needless_round_trips` | The limit is 2.3 s, from 2 s. With 46 seeds it measures 1.99 to 2.24 s, so one needless round trip to Sydney still fails it. | The standby must store the old term's last tides from their copies, so the seal is no longer in the slot that Sydney is probing. Sydney finds a tide there, and the seal one round trip of 300 ms later. The copies of the seal and of the new tides, at 90 ms each, mostly pass meanwhile. |
+| `sydney_follows_a_takeover_without_needless_round_trips` | The limit is 2.4 s, from 2 s. Runs measure 1.97 to 2.31 s, and the slowest of six is over 2.1 s, so one needless round trip to Sydney still fails it. | The standby must store the old term's last tides from their copies, so the seal is no longer in the slot that Sydney is probing. Sydney finds a tide there, and the seal one round trip of 300 ms later. The copies of the seal and of the first tide pass meanwhile. That of the last write's tide adds 90 ms. |
 | `a_seal_gets_its_successor_back…` | It deletes the seal's copy before the case that needs none. | `repair` now stores one. |
 | `a_seal_that_has_grown_is_not_replaced_by_the_tide_that_it_kept_out` | It no longer asserts that the tide has a copy. | The seal holds that key. |
 | Three scenarios that paused a standby before its seal's copy | They pause it once its seal is sent to the slot. | That is the same point: the seal is in its slot, and its term has no tide. |

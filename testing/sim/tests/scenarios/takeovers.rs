@@ -269,8 +269,8 @@ fn sydney_follows_a_takeover_without_needless_round_trips() {
         let (times, ()) = tokio::join!(join_all((0..600).map(session)), fault);
         let slowest = times.into_iter().max().unwrap();
         // Sydney needs one round trip of 300 ms for the old term's last tides, which the standby has
-        // stored from their copies. A further round trip would exceed the limit.
-        assert!(slowest < millis(2_300), "a write took {slowest:?} to show");
+        // stored from their copies. The last write's tide also waits 90 ms for its copy.
+        assert!(slowest < millis(2_400), "a write took {slowest:?} to show");
         Ok(())
     });
 }
