@@ -692,6 +692,9 @@ It now also waits for the rest, for at most 3 s. The check is the same.
 A database clock that did not wait for the store would keep its lead, which is worse. But the new wait was wider than its reason. It also applied to a clock that is
 years ahead and waits for nothing, whenever the newest tide was a moment old. It now applies only if that clock is at most 3 s ahead of the true time.
 
+**Another reader, of that narrower wait,** accepts it. It can only make the check come sooner, and the check is the same. The bound of 3 s is the clock's own: it waits for a store
+that is up to 2 s behind it, and a date is exact to a second. The timestamp that is waited for is read before any wait, so one that is stamped ahead later is not excused.
+
 ## A replica may write snapshot files
 
 `no_role_can_do_more` required that the replica's policy forbids a PUT under `snapshots/`. A replica now
