@@ -29,19 +29,46 @@ pub async fn claim_slot(
     on_failure: impl Fn(),
 ) -> bool {
     let winner = settle_copy(bucket, slot, &bytes, &on_failure).await;
-    let is_ours = winner == bytes;
-    put_slot_reporting(bucket, slot.key(), winner, on_failure).await == PutOutcome::Ours && is_ours
+    let is_ours = winner.as_ref().is_none_or(|winner| *winner == bytes);
+    fill_slot(bucket, slot, winner, bytes, on_failure).await && is_ours
 }
 
-/// As [`claim_copy`], and retries until it succeeds.
+/// Puts the `winner` of the copy in `slot`, or `bytes` if the copy is damaged. Returns whether the
+/// slot holds what was put.
+pub(super) async fn fill_slot(
+    bucket: &Bucket,
+    slot: TideId,
+    winner: Option<Bytes>,
+    bytes: Bytes,
+    on_failure: impl Fn(),
+) -> bool {
+    let (is_copy_damaged, bytes) = (winner.is_none(), winner.unwrap_or(bytes));
+    let outcome = put_slot_reporting(bucket, slot.key(), bytes.clone(), on_failure).await;
+    if outcome == PutOutcome::Ours && is_copy_damaged {
+        // The slot would have no copy. Worse, the damaged one may have had other bytes, and would be
+        // taken for the slot's if it became readable again.
+        while Box::pin(replace_copy(bucket, slot, &bytes)).await.is_err() {
+            PUT_BACKOFF.wait(bucket.env()).await;
+        }
+    }
+    outcome == PutOutcome::Ours
+}
+
+/// Replaces the copy of `slot` with `bytes`, unless it has been swept.
+async fn replace_copy(bucket: &Bucket, slot: TideId, bytes: &Bytes) -> Result<()> {
+    let Some(old) = bucket.get_versioned(slot.copy_key()).await? else { return Ok(()) };
+    bucket.swap(slot.copy_key(), bytes.clone(), &old.revision).await.map(drop)
+}
+
+/// As [`offer_copy`], and retries until it succeeds.
 pub(super) async fn settle_copy(
     bucket: &Bucket,
     slot: TideId,
     bytes: &Bytes,
     on_failure: impl Fn(),
-) -> Bytes {
+) -> Option<Bytes> {
     loop {
-        match claim_copy(bucket, slot, bytes).await {
+        match offer_copy(bucket, slot, bytes).await {
             Ok(winner) => return winner,
             Err(error) => tracing::debug!(key = %slot.copy_key(), %error, "retrying a copy's PUT"),
         }
@@ -52,16 +79,21 @@ pub(super) async fn settle_copy(
 
 /// Offers `bytes` as the copy of `slot`, and returns what the caller may then put in the slot.
 pub async fn claim_copy(bucket: &Bucket, slot: TideId, bytes: &Bytes) -> Result<Bytes> {
+    Ok(offer_copy(bucket, slot, bytes).await?.unwrap_or_else(|| bytes.clone()))
+}
+
+/// Offers `bytes` as the copy of `slot`, and returns the winner, unless the copy is damaged.
+async fn offer_copy(bucket: &Bucket, slot: TideId, bytes: &Bytes) -> Result<Option<Bytes>> {
     let (key, decode) = (slot.copy_key(), |bytes| Slot::<Tide>::decode(slot.key(), bytes));
     let held = bucket.create_or_get(key, bytes).await?;
     if held == bytes || decode(held.clone()).is_ok() {
-        return Ok(held);
+        return Ok(Some(held));
     }
     match read_confirmed(bucket, key, decode).await {
-        Ok(Some((_, held))) => Ok(held),
+        Ok(Some((_, held))) => Ok(Some(held)),
         Ok(None) => Err(Error::Gone(key)),
         // The copy is damaged in the bucket, so the slot alone picks the winner.
-        Err(Error::Corrupt { .. }) => Ok(bytes.clone()),
+        Err(Error::Corrupt { .. }) => Ok(None),
         Err(error) => Err(error),
     }
 }

@@ -17,8 +17,8 @@
 
 use tidemark_crdt::{LogId, Position, Seq};
 
-use super::copies::settle_copy;
-use super::{FreeSlot, Progress, PutOutcome, examine_free_slot, put_slot, read_slot};
+use super::copies::{fill_slot, settle_copy};
+use super::{FreeSlot, Progress, examine_free_slot, put_slot, read_slot};
 use crate::format::{Seal, Slot, Tide, TideHeader, TideId, invariants};
 use crate::{Backoff, Bucket, Error, Nonce, ObjectKey, Prefix, Result};
 
@@ -106,15 +106,15 @@ pub async fn seal_term(bucket: &Bucket, at: &Progress, term: Nonce) -> bool {
     let (slot, seal) = (TideId { term: at.term, tide: next }, Seal { successor: term });
     let bytes = seal.encode(slot.key());
     let winner = settle_copy(bucket, slot, &bytes, || ()).await;
-    if winner != bytes {
-        put_slot(bucket, slot.key(), winner).await;
+    if let Some(other) = winner.clone().filter(|winner| *winner != bytes) {
+        put_slot(bucket, slot.key(), other).await;
         return false;
     }
     // If this process was paused, the slot may have been filled and then swept. The seal is then
     // false. The new term's first slot has the same number as the sealed one. So examining it
     // reads the manifest after the slot, and gives `Covered` if the seal may be false (rule L6).
     let is_true = async {
-        put_slot(bucket, slot.key(), bytes).await == PutOutcome::Ours
+        fill_slot(bucket, slot, winner, bytes, || ()).await
             && matches!(examine_free_slot(bucket, &at.header, term).await, Ok(FreeSlot::End))
     };
     // The seal's copy already fails a compactor's check, so the manifest need not wait for the slot.
@@ -252,5 +252,16 @@ mod tests {
         assert!(!claim_slot(&bucket, slot, second.clone(), || ()).await);
         bucket.delete(&[slot.key()]).await.unwrap();
         assert!(claim_slot(&bucket, slot, second, || ()).await);
+    }
+
+    #[tokio::test]
+    async fn whoever_wins_a_slot_replaces_its_damaged_copy() {
+        let bucket = Bucket::new(Arc::new(InMemory::new()), Env::system(0));
+        crate::init(&bucket, Settings::default()).await.unwrap();
+        let slot = TideId { term: Nonce(1), tide: 2 };
+        let seal = Seal { successor: Nonce(2) }.encode(slot.key());
+        bucket.put(slot.copy_key(), "damaged".into()).await.unwrap();
+        assert!(claim_slot(&bucket, slot, seal.clone(), || ()).await);
+        assert_eq!(bucket.get(slot.copy_key()).await.unwrap(), Some(seal));
     }
 }
