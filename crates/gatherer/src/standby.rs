@@ -125,6 +125,8 @@ struct Silence {
     since: Instant,
     /// See [`Standby::stagger`]. It stays the same, or each change would restart the preparation.
     stagger: Duration,
+    /// Whether this process has asked the term's gatherer to stop.
+    has_asked: bool,
 }
 
 /// What a standby has prepared for its term.
@@ -216,13 +218,14 @@ impl Standby {
                 self.stay_out.begin();
             }
             let stagger = self.stagger(&at, jitter);
-            let usual_timeout = self.takeover_timeout(&at, stagger, Signals::default());
+            let has_asked = watch.asked == Some(at.term);
+            let usual_timeout = self.takeover_timeout(&at, stagger, has_asked, Signals::default());
             // Silence lasts from the first probe that found the slot free to the last. So a
             // standby that is cut off from the bucket sees no silence.
             if let Some((first, last)) = at.silence
                 && last - first >= self.silence_before_preparing(usual_timeout)
             {
-                return Occasion::Silence(Silence { at, since: first, stagger });
+                return Occasion::Silence(Silence { at, since: first, stagger, has_asked });
             }
             if self.accepts_offer(&at, stagger, watch).await {
                 return Occasion::Offer(at);
@@ -303,8 +306,8 @@ impl Standby {
     /// Prepares a takeover, and returns it when the silent gatherer is presumed dead. Returns
     /// `None` if the slot is filled first, or if it cannot be shown to be the end of the log.
     async fn wait_for_timeout(&self, silence: Silence) -> Option<Takeover> {
-        let Silence { at: silent, since, stagger } = silence;
-        let timeout = |signals| self.takeover_timeout(&silent, stagger, signals);
+        let Silence { at: silent, since, stagger, has_asked } = silence;
+        let timeout = |signals| self.takeover_timeout(&silent, stagger, has_asked, signals);
         // Hundreds of replicas may be preparing at once, and only one of them will need readers.
         // On a throttled store, a compactor's readers would take the capacity that step 2 needs.
         let (poll_interval, read_logs) = match self.rank() {
@@ -509,10 +512,18 @@ impl Standby {
     }
 
     /// How long the slot after `at` must stay free before this process seals it.
-    fn takeover_timeout(&self, at: &Progress, stagger: Duration, signals: Signals) -> Duration {
+    fn takeover_timeout(
+        &self,
+        at: &Progress,
+        stagger: Duration,
+        has_asked: bool,
+        signals: Signals,
+    ) -> Duration {
         let never_gathered = at.header.tide == 1 && at.term == at.header.term;
         let SendTiming { steady, gap_ms, .. } = at.send_timing;
-        let gap = if steady { Duration::from_millis(gap_ms.into()) } else { MIN_TIDE_GAP };
+        // A gatherer that was asked to stop will soon do so, however long its gaps are.
+        let gap =
+            if steady && !has_asked { Duration::from_millis(gap_ms.into()) } else { MIN_TIDE_GAP };
         // Longer timeouts protect a live gatherer, but not one that is being asked to stop.
         let usual = COMPACTOR_TAKEOVER_TIMEOUT + 2 * gap;
         let timeout =
