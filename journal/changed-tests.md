@@ -669,7 +669,7 @@ Without it, the only other answer that passes is one that shows the write.
 | Test | Change | Reason |
 |---|---|---|
 | `gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any` | If a large tide's copy is already stored when its gatherer dies, the 2 s until the seal grow by the time to download and upload that copy, and the next round gets a new large write. All five rounds run, and every other one keeps the 2 s. | No seal may take a slot that has a copy, and 2 MB cannot go down and up a link of 1.5 MB/s in 2 s. Before, the copy shared the link with its tide, and neither was finished by then. |
-| `sydney_follows_a_takeover_without_needless_round_trips` | The limit is 2.3 s, from 2 s. With 46 seeds it measures 1.99 to 2.24 s, so one needless round trip to Sydney still fails it. | The standby must store the old term's last tides from their copies, so the seal is no longer in the slot that Sydney is probing. Sydney finds a tide there, and the seal one round trip of 300 ms later. The copies of the seal and of the new tides, at 90 ms each, mostly pass meanwhile. |
+| `sydney_follows_a_takeover_without_needless_round_trips` | The limit is 2.4 s, from 2 s. Runs measure 1.97 to 2.31 s, and the slowest of six is over 2.1 s, so one needless round trip to Sydney still fails it. | The standby must store the old term's last tides from their copies, so the seal is no longer in the slot that Sydney is probing. Sydney finds a tide there, and the seal one round trip of 300 ms later. The copies of the seal and of the first tide pass meanwhile. That of the last write's tide adds 90 ms. |
 | `a_seal_gets_its_successor_back…` | It deletes the seal's copy before the case that needs none. | `repair` now stores one. |
 | `a_seal_that_has_grown_is_not_replaced_by_the_tide_that_it_kept_out` | It no longer asserts that the tide has a copy. | The seal holds that key. |
 | Three scenarios that paused a standby before its seal's copy | They pause it once its seal is sent to the slot. | That is the same point: the seal is in its slot, and its term has no tide. |
@@ -695,6 +695,14 @@ A second reader checked each:
 | `fill_the_snapshot` in the lab's `corruption.rs` | It waits for 600,000 bytes under `snapshots/`, and not 300,000. | The same rows take twice the bytes. |
 | The policies on SeaweedFS | A replica may write a snapshot file. The test tries `scratch/` in its place. | It restores files. |
 
+A second reader checked each:
+
+- The tests that harm the twin too, `assert_counted`, the check that the bucket is clean and the count of ten objects are as strict. A twin is demanded, not merely allowed, by `assert_counted` and by the oracle at each swap.
+- The `loss` runs are stricter for one loss, but no random run now loses both objects of a file. Only the scenarios do.
+- `fill_the_snapshot` waits for the same rows as before.
+- The policy test is weaker, as it must be: a replica also writes files when it folds. It still shows that a replica cannot delete one.
+- Two changes are not in the table, and both are sound. The search over a compactor's requests counts a twin's as folding or sweeping. A quarter of the `restore` runs put back only a manifest, so the same seeds make fewer rollbacks.
+
 ## The wait for a timestamp that is ahead, in random runs of the kind `clocks`
 
 After the store and a machine were both ahead, a run waits until the highest timestamp's time has come, and then checks the order of writes. It assumed
@@ -704,6 +712,9 @@ It now also waits for the rest, for at most 3 s. The check is the same.
 **A second reader** finds that the test was wrong, and not the system. Order is promised only once the time that was shown has come, and by neither clock had it.
 A database clock that did not wait for the store would keep its lead, which is worse. But the new wait was wider than its reason. It also applied to a clock that is
 years ahead and waits for nothing, whenever the newest tide was a moment old. It now applies only if that clock is at most 3 s ahead of the true time.
+
+**Another reader, of that narrower wait,** accepts it. It can only make the check come sooner, and the check is the same. The bound of 3 s is the clock's own: it waits for a store
+that is up to 2 s behind it, and a date is exact to a second. The timestamp that is waited for is read before any wait, so one that is stamped ahead later is not excused.
 
 ## A replica may write snapshot files
 

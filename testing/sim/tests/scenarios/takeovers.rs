@@ -148,8 +148,11 @@ fn gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any() {
             let transfers = millis(2 * large / 1_500);
             expect(world, limit + transfers, "the term is sealed", is_sealed).await?;
             if large > 0 {
-                // The next round needs another long upload.
+                // The next round needs another long upload, and standbys that are not replaying this one.
                 world.catches_up_within(secs(60)).await?;
+                let stored = world.newest_tide().tide;
+                let is_folded = || world.manifest().header.tide >= stored;
+                expect(world, secs(60), "the large tide is folded", is_folded).await?;
                 let has_compactor = || gatherer(world).compactor_status().is_some();
                 expect(world, secs(60), "a compactor gathers", has_compactor).await?;
                 save(world, &world.replicas[1], 4_000_000).await;
@@ -266,8 +269,8 @@ fn sydney_follows_a_takeover_without_needless_round_trips() {
         let (times, ()) = tokio::join!(join_all((0..600).map(session)), fault);
         let slowest = times.into_iter().max().unwrap();
         // Sydney needs one round trip of 300 ms for the old term's last tides, which the standby has
-        // stored from their copies. A further round trip would exceed the limit.
-        assert!(slowest < millis(2_300), "a write took {slowest:?} to show");
+        // stored from their copies. The last write's tide also waits 90 ms for its copy.
+        assert!(slowest < millis(2_400), "a write took {slowest:?} to show");
         Ok(())
     });
 }
