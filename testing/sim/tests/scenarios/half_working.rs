@@ -1,7 +1,11 @@
 //! A process that is alive, but moves nothing forward, gives way to one that can.
 
+use std::cell::Cell;
+
+use object_store::PutMode;
 use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::Role;
+use tidemark_bucket::log::may_be_seal;
 use tidemark_replica::Hold;
 use tidemark_sim::{
     Effect, Level, Node, PartialFault, Plan, Region, ReplicaPlan, Request, RequestKind, Workload,
@@ -379,4 +383,75 @@ fn the_only_compactor_goes_on_folding_although_it_cannot_merge() {
         }
         Ok(())
     });
+}
+
+#[test]
+fn a_compactor_that_loses_half_of_its_reads_leaves_a_gathering_replica_alone() {
+    let logs = PartialFault::denying(RequestKind::Get, "logs/");
+    run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
+        all_ready(world).await?;
+        let compactor = &world.compactors[0];
+        compactor.kill();
+        world.flows_within(secs(10)).await?;
+        let terms = world.tally().terms;
+        compactor.impair(PartialFault { effect: Effect::Lost, share: 0.5, ..logs });
+        compactor.start();
+        sleep(secs(120)).await;
+        assert_eq!(world.tally().terms, terms);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_compactor_whose_files_are_stored_late_gives_way() {
+    let files = PartialFault::denying(RequestKind::Put, "snapshots/");
+    run_scenario(short_timers(), async |world| {
+        let _clients = Workload::default().start(world);
+        all_ready(world).await?;
+        sleep(secs(3)).await;
+        let sick = compacting(world);
+        sick.impair(PartialFault { effect: Effect::Late(millis(3_400)), share: 0.8, ..files });
+        let has_left = || ![sick.name(), ""].contains(&world.manifest().compactor.as_str());
+        expect(world, secs(30), "the other compactor folds", has_left).await
+    });
+}
+
+#[test]
+fn a_store_that_ignores_the_condition_of_a_rehearsal_is_left_with_only_garbage() {
+    run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
+        all_ready(world).await?;
+        let compactor = &world.compactors[0];
+        compactor.kill();
+        world.flows_within(secs(10)).await?;
+        // The sweeper never deletes an object of a seal's size, nor a tide after the snapshot.
+        compactor.lose_requests(|request| match request {
+            Request::Put {
+                key: ObjectKey::Tide(_, tide) | ObjectKey::TideCopy(tide, _),
+                bytes,
+                mode: PutMode::Update(_),
+            } => may_be_seal(bytes.len() as u64) || *tide > COVERED.get(),
+            _ => false,
+        });
+        compactor.start();
+        let is_back = || {
+            COVERED.set(world.manifest().header.tide);
+            world.newest_tide().gatherer.role == Role::Compactor
+        };
+        expect(world, secs(10), "the compactor gathers", is_back).await
+    });
+    thread_local!(static COVERED: Cell<u64> = const { Cell::new(0) });
+}
+
+#[test]
+fn a_gatherer_with_a_few_lucky_reads_goes_on_making_offers_until_a_far_replica_accepts() {
+    let replicas = vec![ReplicaPlan::roomy(Region::Sydney, Hold::Hot); 2];
+    let plan = Plan { replicas, compactors: 1, tide_gap: Some(millis(300)), ..Plan::default() };
+    let scenario = async |world: &World| {
+        all_ready(world).await?;
+        let logs = PartialFault::denying(RequestKind::Get, "logs/");
+        world.compactors[0].impair(PartialFault { share: 0.8, ..logs });
+        let is_replaced = || world.newest_tide().gatherer.role == Role::Replica;
+        expect(world, secs(90), "a replica gathers", is_replaced).await
+    };
+    check_each(0..40, |seed| simulate(seed, plan.clone(), Level::INFO, scenario));
 }
