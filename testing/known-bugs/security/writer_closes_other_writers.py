@@ -38,13 +38,14 @@ def hold(streams):
     return None if is_closed else client
 
 held = []
-for streams in () if os.environ.get("CONTROL") else (2000, 500, 120, 60):
+for streams in () if os.environ.get("CONTROL") else (2000, 500, 120, 60, 40):
     for _ in range(60):
         if not (client := hold(streams)): break
         held.append(client)
 time.sleep(6)
 body = json.dumps({"ops": [op("incr", "k", "n", by=1)]}).encode()
-writes = b"".join(frame(1, 4, n, head(0x83, b"/v1/write")) + frame(0, 1, n, body) for n in range(1, 201, 2))
+ids = range(1, 201, 2)
+writes = b"".join([frame(1, 4, n, head(0x83, b"/v1/write")) for n in ids] + [frame(0, 1, n, body) for n in ids])
 _, got, is_closed = exchange(writes, lambda got: got.count(b'"saved"') == 100)
 time.sleep(2)
 answered = got.count(b'"saved"')
