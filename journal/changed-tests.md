@@ -669,7 +669,7 @@ Without it, the only other answer that passes is one that shows the write.
 | Test | Change | Reason |
 |---|---|---|
 | `gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any` | If a large tide's copy is already stored when its gatherer dies, the 2 s until the seal grow by the time to download and upload that copy, and the next round gets a new large write. All five rounds run, and every other one keeps the 2 s. | No seal may take a slot that has a copy, and 2 MB cannot go down and up a link of 1.5 MB/s in 2 s. Before, the copy shared the link with its tide, and neither was finished by then. |
-| `sydney_follows_a_takeover_without_needless_round_trips` | The limit is 2.3 s, from 2 s. With 46 seeds it measures 1.99 to 2.24 s, so one needless round trip to Sydney still fails it. | The standby must store the old term's last tides from their copies, so the seal is no longer in the slot that Sydney is probing. Sydney finds a tide there, and the seal one round trip of 300 ms later. The copies of the seal and of the new tides, at 90 ms each, mostly pass meanwhile. |
+| `sydney_follows_a_takeover_without_needless_round_trips` | The limit is 2.4 s, from 2 s. Runs measure 1.97 to 2.31 s, and the slowest of six is over 2.1 s, so one needless round trip to Sydney still fails it. | The standby must store the old term's last tides from their copies, so the seal is no longer in the slot that Sydney is probing. Sydney finds a tide there, and the seal one round trip of 300 ms later. The copies of the seal and of the first tide pass meanwhile. That of the last write's tide adds 90 ms. |
 | `a_seal_gets_its_successor_back…` | It deletes the seal's copy before the case that needs none. | `repair` now stores one. |
 | `a_seal_that_has_grown_is_not_replaced_by_the_tide_that_it_kept_out` | It no longer asserts that the tide has a copy. | The seal holds that key. |
 | Three scenarios that paused a standby before its seal's copy | They pause it once its seal is sent to the slot. | That is the same point: the seal is in its slot, and its term has no tide. |
@@ -713,6 +713,9 @@ It now also waits for the rest, for at most 3 s. The check is the same.
 A database clock that did not wait for the store would keep its lead, which is worse. But the new wait was wider than its reason. It also applied to a clock that is
 years ahead and waits for nothing, whenever the newest tide was a moment old. It now applies only if that clock is at most 3 s ahead of the true time.
 
+**Another reader, of that narrower wait,** accepts it. It can only make the check come sooner, and the check is the same. The bound of 3 s is the clock's own: it waits for a store
+that is up to 2 s behind it, and a date is exact to a second. The timestamp that is waited for is read before any wait, so one that is stamped ahead later is not excused.
+
 ## A replica may write snapshot files
 
 `no_role_can_do_more` required that the replica's policy forbids a PUT under `snapshots/`. A replica now
@@ -723,5 +726,9 @@ years ahead and waits for nothing, whenever the newest tide was a moment old. It
 | Test | Change | Reason |
 |---|---|---|
 | `only_a_healthy_store_gets_a_burst_of_connections` | Stricter: a silent store gets 2 connections, not 32. | [The fix](bugs/cut_off_replica_floods_store.md). |
-| `connections_that_once_had_many_streams…` | Stricter: it runs with a token that may write too. | Their tables are now counted. |
+| `connections_that_once_had_many_streams…` | Stricter: it runs with a token that may write too. Each connection is opened only when its turn comes, so that none times out. | Their tables are now counted. |
 | The audit's "only the oldest silent sockets are closed" | The replica runs with `ulimit -n 1024`. The check is the same. | With more descriptors, [eviction begins later](bugs/stranger_evicts_new_connections.md). |
+
+**A second reader** accepts the audit's change. Under `ulimit -n 1024` new connections have room for at most 248, which is less than the limit plus 256. So eviction begins
+at the same socket as before, and the same ten must be closed. With descriptors to spare, only a unit test in `slots.rs` checks where it begins. But the check before it,
+"silent sockets keep nobody out", had become weaker: its 512 sockets no longer filled the server, so its client replaced none of them. It now runs under that limit too.

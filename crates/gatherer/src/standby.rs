@@ -53,7 +53,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tracing::Instrument;
 
 use crate::Config;
-use crate::fitness::{Fitness, MAX_OFFERED_LOGS, StayOut, can_read, can_write};
+use crate::fitness::{Fitness, MAX_OFFERED_LOGS, StayOut, can_read, can_write, reads_reliably};
 use crate::joins::{JoinWatcher, watch_joins};
 use crate::liveness::{
     Detector, FalseTakeovers, HEARTBEAT_INTERVAL, Signals, count_false_takeover,
@@ -125,6 +125,8 @@ struct Silence {
     since: Instant,
     /// See [`Standby::stagger`]. It stays the same, or each change would restart the preparation.
     stagger: Duration,
+    /// Whether this process has asked the term's gatherer to stop.
+    has_asked: bool,
 }
 
 /// What a standby has prepared for its term.
@@ -216,13 +218,14 @@ impl Standby {
                 self.stay_out.begin();
             }
             let stagger = self.stagger(&at, jitter);
-            let usual_timeout = self.takeover_timeout(&at, stagger, Signals::default());
+            let has_asked = watch.asked == Some(at.term);
+            let usual_timeout = self.takeover_timeout(&at, stagger, has_asked, Signals::default());
             // Silence lasts from the first probe that found the slot free to the last. So a
             // standby that is cut off from the bucket sees no silence.
             if let Some((first, last)) = at.silence
                 && last - first >= self.silence_before_preparing(usual_timeout)
             {
-                return Occasion::Silence(Silence { at, since: first, stagger });
+                return Occasion::Silence(Silence { at, since: first, stagger, has_asked });
             }
             if self.accepts_offer(&at, stagger, watch).await {
                 return Occasion::Offer(at);
@@ -234,7 +237,7 @@ impl Standby {
             }
             if self.stay_out.may_end() && Instant::now() >= next_request {
                 next_request = Instant::now() + HANDOVER_REQUEST_INTERVAL;
-                if self.can_read_some_logs(&at).await && can_write(&self.bucket, &at.header).await {
+                if self.can_read_some_logs(&at).await && can_write(&self.bucket).await {
                     self.stay_out.end();
                 }
             }
@@ -244,7 +247,7 @@ impl Standby {
                 next_request = Instant::now() + HANDOVER_REQUEST_INTERVAL;
                 // A replica that does its work does not give way to a compactor that could not.
                 let reads_well = watch.offers.is_some() || self.can_read_some_logs(&at).await;
-                if reads_well && can_write(&self.bucket, &at.header).await {
+                if reads_well && can_write(&self.bucket).await {
                     // A seal rarely wins a slot in a busy log, so the log's owner is asked to stop.
                     watch.asked = Some(at.term);
                     self.bucket.put(ObjectKey::Handover(at.term), "step down".into()).await.ok();
@@ -264,7 +267,11 @@ impl Standby {
 
     async fn can_read_some_logs(&self, at: &Progress) -> bool {
         let logs: Vec<_> = at.header.vector.logs.keys().copied().take(MAX_OFFERED_LOGS).collect();
-        can_read(&self.bucket, &at.header, &logs).await
+        let (can_read, is_reliable) = futures::join!(
+            can_read(&self.bucket, &at.header, &logs),
+            reads_reliably(&self.bucket, &at.header, &logs)
+        );
+        can_read && is_reliable
     }
 
     /// Whether the last tide is an offer, it is this process's turn, and it has found that it can
@@ -303,8 +310,8 @@ impl Standby {
     /// Prepares a takeover, and returns it when the silent gatherer is presumed dead. Returns
     /// `None` if the slot is filled first, or if it cannot be shown to be the end of the log.
     async fn wait_for_timeout(&self, silence: Silence) -> Option<Takeover> {
-        let Silence { at: silent, since, stagger } = silence;
-        let timeout = |signals| self.takeover_timeout(&silent, stagger, signals);
+        let Silence { at: silent, since, stagger, has_asked } = silence;
+        let timeout = |signals| self.takeover_timeout(&silent, stagger, has_asked, signals);
         // Hundreds of replicas may be preparing at once, and only one of them will need readers.
         // On a throttled store, a compactor's readers would take the capacity that step 2 needs.
         let (poll_interval, read_logs) = match self.rank() {
@@ -509,10 +516,18 @@ impl Standby {
     }
 
     /// How long the slot after `at` must stay free before this process seals it.
-    fn takeover_timeout(&self, at: &Progress, stagger: Duration, signals: Signals) -> Duration {
+    fn takeover_timeout(
+        &self,
+        at: &Progress,
+        stagger: Duration,
+        has_asked: bool,
+        signals: Signals,
+    ) -> Duration {
         let never_gathered = at.header.tide == 1 && at.term == at.header.term;
         let SendTiming { steady, gap_ms, .. } = at.send_timing;
-        let gap = if steady { Duration::from_millis(gap_ms.into()) } else { MIN_TIDE_GAP };
+        // A gatherer that was asked to stop will soon do so, however long its gaps are.
+        let gap =
+            if steady && !has_asked { Duration::from_millis(gap_ms.into()) } else { MIN_TIDE_GAP };
         // Longer timeouts protect a live gatherer, but not one that is being asked to stop.
         let usual = COMPACTOR_TAKEOVER_TIMEOUT + 2 * gap;
         let timeout =
