@@ -179,8 +179,8 @@ async fn look_far(
 
 /// Probes the slots at these `distances` after `position`.
 ///
-/// A store that throttles fails LIST too, and these probes would keep it throttled. So they are then
-/// sent one by one, and a repeated LIST nearly always answers first.
+/// A store that throttles fails LIST too, and these probes would keep it throttled. So for as long as
+/// it rejects many reads they are sent one by one, and a repeated LIST nearly always answers first.
 async fn probe_without_list(
     bucket: &Bucket,
     position: Position,
@@ -189,22 +189,19 @@ async fn probe_without_list(
     let key_of = |seq| Log::Replica(position.log).slot(seq);
     let mut later = LaterObjects::probe(bucket, key_of, position.seq, Vec::new()).await?;
     let throttled = || async {
-        while !bucket.is_throttled() {
+        while !bucket.is_overloaded_with_reads() {
             sleep(THROTTLING_POLL_INTERVAL).await;
         }
     };
     for some in distances.chunks(MAX_PROBES_AT_ONCE) {
-        tokio::select! {
-            biased;
-            () = throttled() => {}
-            probed = later.probe_more(some.to_vec()) => {
-                probed?;
-                continue;
-            }
-        }
         for &distance in some {
-            if bucket.is_throttled() {
-                THROTTLED_PROBE_BACKOFF.wait(bucket.env()).await;
+            tokio::select! {
+                biased;
+                () = throttled() => THROTTLED_PROBE_BACKOFF.wait(bucket.env()).await,
+                probed = later.probe_more(some.to_vec()) => {
+                    probed?;
+                    break;
+                }
             }
             later.probe_more(vec![distance]).await?;
         }
