@@ -638,7 +638,7 @@ A second reader found these changes sound. Each exception in the oracle is a sub
 | All of them | Running out of time exits with 2, and not with 1. | It must not count as the expected failure. |
 
 A second reader found these three changes sound. In `a_timer_that_jumps…`, every replica could refuse writes for a moment. Now only the one whose clock jumped may,
-and the others must save at once. One other check is still weaker than it was: once a run has forfeited a write, the oracle accepts any operation that a later write leaves out.
+and the others must save at once. One other check is still weaker than it was: once a run has forfeited a write, the oracle accepts that a later write leaves out an operation on the same row.
 
 ## Holes in replicas' logs
 
@@ -728,3 +728,32 @@ that is up to 2 s behind it, and a date is exact to a second. The timestamp that
 | `only_a_healthy_store_gets_a_burst_of_connections` | Stricter: a silent store gets 2 connections, not 32. | [The fix](bugs/cut_off_replica_floods_store.md). |
 | `connections_that_once_had_many_streams…` | Stricter: it runs with a token that may write too. | Their tables are now counted. |
 | The audit's "only the oldest silent sockets are closed" | The replica runs with `ulimit -n 1024`. The check is the same. | With more descriptors, [eviction begins later](bugs/stranger_evicts_new_connections.md). |
+
+## A second reader, of the takeovers and of what had no verdict
+
+**`sydney_follows_a_takeover…` was not wrong. The system is slower,** and a limit of 2.4 s was fitted to it. Storing the copy first must add one PUT near the store
+to each step that waits for the one before: the old term's last tides, the seal, the first tide and the last write's tide. It need not add a round trip to Sydney.
+That comes from a reader which probes only the next slot of a silent log, and so asks for the seal only once it has the tides that the standby stored from their copies.
+It could probe further, or the standby could store those tides while it waits for its timeout. Such a round trip is what the test exists to catch.
+So the test has its 2 s again, and is expected to fail: its six runs take 2.04 to 2.30 s.
+A second test keeps 2.4 s, so that it gets no worse. Nobody has shown that the PUTs alone fit in 2 s. No promise is broken.
+
+**`gatherers_that_die_during_a_long_upload…` was wrong** for a round in which a large copy is already stored. That slot may have been read and then lost, so it must get
+the copy's bytes before a seal may follow, and the link cannot carry them in 2 s. The allowance is computed from the stored size and the bandwidth, and is zero otherwise.
+Nothing demanded that any round is held to 2 s, and now each run must have one. In all 48 runs at least three of five are, and the others take 3.2 to 3.7 s.
+It is still weaker in one way: after a round with a copy the cluster settles, so the five deaths need not come in a row.
+
+**The forgery for E1** in `doctor.py` was wrong. It could remove a lease whose extension was saved after the deadline, which may rightly expire. It now picks one that E1 covers.
+The judge is unchanged, and a record with no such lease still fails the doctor.
+
+| Change | Verdict |
+|---|---|
+| `only_a_healthy_store…`, `connections_that_once_had_many_streams…` | Stricter. |
+| The audit's silent sockets, with `ulimit -n 1024` | Sound, since the documented threshold changed. Narrower: the audit does not try the threshold of 8,192. |
+| `unfolded` in `stalls/tides.rs` | It is a new test's setup, and demands the same. |
+| The scenarios that pause at a seal's PUT, and the two that lost an assertion or a copy | As strict. The state that they built is the same, or cannot arise. |
+| `a_late_tide_in_the_slot_of_a_lost_seal…` | Sound for one loss. Weaker for two: it also showed that a reader on the fork halts, and its replacements do not run a reader. |
+| The simulator's third thread | Sound. The real process has it too. |
+| Half of the random runs let replicas fold early | More is tried, but those seeds no longer repeat their earlier runs. |
+| The planted bugs `earlier_seal_not_copied` and `copy_is_evidence` are gone | They went with the old order of slot and copy, and `slot_first` and `copy_decides` plant faults in the new one. |
+| The check of the promises | The same for the earlier mixes. With a wrong clock, the order of registers by real time is not judged for the whole run. A `verify` that names a lost object is not judged for what else it says. `--mix all` leaves out `lost-log-ends`, which fails. |

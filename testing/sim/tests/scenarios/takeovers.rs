@@ -130,6 +130,7 @@ fn gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any() {
         world.catches_up_within(secs(60)).await?;
 
         save(world, &world.replicas[1], 4_000_000).await;
+        let mut rounds_without_copy = 0;
         for _ in 0..5 {
             // The download takes 2 s, and the uploads of the copy and the tide 2 s each.
             sleep(millis(3_500)).await;
@@ -147,6 +148,7 @@ fn gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any() {
             let large: u64 = (1..=24).map_while(size).filter(|&size| size > 1 << 20).sum();
             let transfers = millis(2 * large / 1_500);
             expect(world, limit + transfers, "the term is sealed", is_sealed).await?;
+            rounds_without_copy += u32::from(large == 0);
             if large > 0 {
                 // The next round needs another long upload, and standbys that are not replaying this one.
                 world.catches_up_within(secs(60)).await?;
@@ -158,6 +160,7 @@ fn gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any() {
                 save(world, &world.replicas[1], 4_000_000).await;
             }
         }
+        assert!(rounds_without_copy > 0, "no round was held to 2 s");
         world.catches_up_within(secs(60)).await
     });
 }
@@ -243,10 +246,23 @@ fn a_log_that_waits_for_repair_does_not_make_takeovers_slower() {
     }
 }
 
+/// Still open. The standby stores the old term's last tides from their copies, so Sydney finds a
+/// tide in the slot that it is probing, and asks for the seal only one round trip of 300 ms later.
+#[test]
+#[should_panic(expected = "to show")]
+fn sydney_follows_a_takeover_without_needless_round_trips() {
+    sydney_follows_a_takeover_within(secs(2));
+}
+
+/// The limit allows for that round trip, and for the PUT of the copy of the last write's tide.
+#[test]
+fn sydney_follows_a_takeover_with_at_most_one_needless_round_trip() {
+    sydney_follows_a_takeover_within(millis(2_400));
+}
+
 /// The slowest write is that of a session which moves to another replica during the takeover. It
 /// waits there for the session's previous write, and only then is stamped and pushed.
-#[test]
-fn sydney_follows_a_takeover_without_needless_round_trips() {
+fn sydney_follows_a_takeover_within(limit: Duration) {
     let regions = [Region::UsEast, Region::London, Region::Sydney, Region::Sydney];
     let replicas = regions.map(|region| ReplicaPlan::roomy(region, Hold::Hot)).into();
     let mut plan = Plan { replicas, ..Plan::default() };
@@ -268,9 +284,7 @@ fn sydney_follows_a_takeover_without_needless_round_trips() {
         };
         let (times, ()) = tokio::join!(join_all((0..600).map(session)), fault);
         let slowest = times.into_iter().max().unwrap();
-        // Sydney needs one round trip of 300 ms for the old term's last tides, which the standby has
-        // stored from their copies. The last write's tide also waits 90 ms for its copy.
-        assert!(slowest < millis(2_400), "a write took {slowest:?} to show");
+        assert!(slowest < limit, "a write took {slowest:?} to show");
         Ok(())
     });
 }
