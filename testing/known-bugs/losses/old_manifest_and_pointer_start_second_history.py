@@ -1,4 +1,4 @@
-"""If the manifest and `copies/<id>/newest` both go back to older versions, a new replica answers without the newer data. Breaks O9, D6.
+"""If the manifest and `copies/<id>/newest` both go back to older versions, a new replica answers without the newer data. Breaks O9, U2.
 
 Cause: a starting process lists the manifest's copies only if the pointer is missing or damaged (bucket/src/client/manifest_copy.rs).
 Fix to try: list them beside the start, and stop when the listing shows a newer one. CONTROL=1 puts back only the manifest."""
@@ -18,6 +18,6 @@ premise(until(lambda: not old_tides & tides(rig).keys(), 40, 1), "the tides that
 
 kill_all(rig); time.sleep(1); rig.s3("PUT", "manifest", old_manifest)
 if not os.environ.get("CONTROL"): rig.s3("PUT", pointer, old_pointer)
-b = rig.replica("b"); rows = rows_at(b) if is_ready(b, 15) else None
-verdict(rows is not None and set(saved) - set(rows), f"of {len(saved)} saved writes, a strong read after the restart "
+b = rig.replica("b"); rows = rows_at(b, "pull=recent") if is_ready(b, 15) else None
+verdict(rows is not None and set(saved) - set(rows), f"of {len(saved)} saved writes, a read after the restart "
         f"{'fails' if rows is None else f'lacks {len(set(saved) - set(rows))}'}")
