@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -19,8 +19,8 @@ use tidemark_bucket::{Error, ObjectKey, Result};
 use tidemark_crdt::{ElementRange, Row, RowKey};
 use tokio::sync::{OnceCell, Semaphore};
 
-use super::KeySummary;
 use super::blocks::Caches;
+use super::{KeyOutline, KeySummary};
 use crate::admission::context::ReadContext;
 use crate::admission::memory::{Held, hold_or_stop};
 
@@ -46,6 +46,7 @@ pub(crate) struct CachedSst {
     on_disk: bool,
     caches: Arc<Caches>,
     loaded: Mutex<Loaded>,
+    outline: OnceLock<KeyOutline>,
     /// Held while the index is fetched, so that concurrent readers fetch it only once.
     loading: tokio::sync::Mutex<()>,
     /// One permit for each of [`MAX_LIMITED_INDEX_WAITERS`].
@@ -105,12 +106,19 @@ impl CachedSst {
     fn new(sst: Sst, on_disk: bool, caches: &Arc<Caches>, loaded: Loaded) -> Arc<Self> {
         let (caches, loaded) = (caches.clone(), Mutex::new(loaded));
         let places = Semaphore::new(MAX_LIMITED_INDEX_WAITERS);
-        Arc::new(Self { sst, on_disk, caches, loaded, loading: Default::default(), places })
+        let (outline, loading) = Default::default();
+        Arc::new(Self { sst, on_disk, caches, loaded, outline, loading, places })
     }
 
-    /// Adds the summary of a tide, before the tide is put among the layers.
-    pub fn set_summary(&self, summary: KeySummary) {
+    /// Adds the summary and the outline of a tide, before the tide is put among the layers.
+    pub fn describe_keys(&self, summary: KeySummary, outline: KeyOutline) {
         self.loaded.lock().summary = summary;
+        self.outline.get_or_init(|| outline);
+    }
+
+    /// Only a tide that this process has applied has an outline.
+    pub fn outline(&self) -> Option<&KeyOutline> {
+        self.outline.get()
     }
 
     pub fn is_on_disk(&self) -> bool {

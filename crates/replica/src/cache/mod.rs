@@ -3,6 +3,7 @@
 mod blocks;
 mod cached_sst;
 mod disk;
+mod key_outline;
 mod key_summary;
 mod metered;
 mod quota;
@@ -11,6 +12,7 @@ mod view;
 
 pub(crate) use self::blocks::Caches;
 pub(crate) use self::cached_sst::{CachedSst, IndexAndFilter, SharedFilter};
+pub(crate) use self::key_outline::{KeyOutline, KeyOutlineBuilder};
 pub(crate) use self::key_summary::KeySummary;
 pub(crate) use self::metered::Metered;
 pub(crate) use self::quota::{Quota, open_disk};

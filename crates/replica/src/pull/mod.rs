@@ -23,7 +23,7 @@ use self::resync::resync;
 use self::staging::stage;
 use self::startup::Startup;
 use crate::Hold;
-use crate::cache::{CachedSst, KeySummary};
+use crate::cache::{CachedSst, KeyOutline, KeyOutlineBuilder, KeySummary};
 use crate::shared::Shared;
 use crate::state::{State, TideRows};
 
@@ -114,8 +114,8 @@ async fn apply(shared: &Shared, tide: Tide) {
             let prepared = prepare(shared, stored).await;
             let sst = CachedSst::of_tide(stored.clone(), &shared.caches);
             let rows = match prepared {
-                Ok((rows, summary)) => {
-                    sst.set_summary(summary);
+                Ok((rows, summary, outline)) => {
+                    sst.describe_keys(summary, outline);
                     rows
                 }
                 Err(error) => {
@@ -134,7 +134,7 @@ async fn apply(shared: &Shared, tide: Tide) {
 async fn prepare(
     shared: &Shared,
     rows: &InMemorySst,
-) -> tidemark_bucket::Result<(TideRows, KeySummary)> {
+) -> tidemark_bucket::Result<(TideRows, KeySummary, KeyOutline)> {
     let (mut blocks, mut memory) = (Vec::new(), 0);
     for number in blocks_of_rows(rows) {
         let block = rows.decode(number..number + 1)?.remove(0);
@@ -146,7 +146,9 @@ async fn prepare(
     }
     let mut hashes = Vec::with_capacity(blocks.iter().map(|it| it.count()).sum());
     blocks.iter().for_each(|block| hashes.extend(block.keys().map(KeyHash::of)));
-    Ok((TideRows::Decoded(blocks), KeySummary::of(&hashes)))
+    let mut outline = KeyOutlineBuilder::new();
+    blocks.iter().flat_map(|block| block.keys()).for_each(|key| outline.add(key));
+    Ok((TideRows::Decoded(blocks), KeySummary::of(&hashes), outline.finish()))
 }
 
 /// The numbers of a tide's blocks, without those of its receipts, which no cache holds.

@@ -13,7 +13,7 @@ use tidemark_bucket::Result;
 use tidemark_bucket::sst::{Block, InMemorySst, KeyHash};
 
 use super::{BYTES_PER_STEP, blocks_of_rows};
-use crate::cache::KeySummary;
+use crate::cache::{KeyOutline, KeyOutlineBuilder, KeySummary};
 use crate::shared::Shared;
 use crate::state::{CachedRow, TideRows};
 
@@ -25,12 +25,13 @@ pub(super) async fn stage(
     shared: &Shared,
     tide: &InMemorySst,
     decoded: Vec<Arc<Block>>,
-) -> Result<(TideRows, KeySummary)> {
+) -> Result<(TideRows, KeySummary, KeyOutline)> {
     let (mut staged, tidemark) = {
         let mut state = shared.lock();
         (state.begin_staging(), state.header().tidemark)
     };
     let (mut memory, mut step_bytes, mut hashes) = (0, 0, Vec::new());
+    let mut outline = KeyOutlineBuilder::new();
     let mut decoded = decoded.into_iter();
     for number in blocks_of_rows(tide) {
         let block = match decoded.next() {
@@ -50,6 +51,7 @@ pub(super) async fn stage(
         }
         staged.empty_ranges.exclude_keys_of(&block);
         hashes.extend(block.keys().map(KeyHash::of));
+        block.keys().for_each(|key| outline.add(key));
         let deletes = block.tombstones(|_| true).into_iter();
         staged.deletes.extend(deletes.map(|(key, it)| (key.to_vec(), it)));
         step_bytes += block.memory();
@@ -58,5 +60,5 @@ pub(super) async fn stage(
             tokio::task::yield_now().await;
         }
     }
-    Ok((TideRows::Staged(staged), KeySummary::of(&hashes)))
+    Ok((TideRows::Staged(staged), KeySummary::of(&hashes), outline.finish()))
 }

@@ -29,6 +29,9 @@ pub(super) const LONG_READAHEAD: Readahead = Readahead { first: 32, max: 96, dep
 pub(super) const READAHEAD_MEMORY: usize = 128 << 10;
 /// About the memory that a walk needs for each tide, apart from its blocks.
 const CURSOR_MEMORY: usize = 1 << 10;
+/// A walk fetches from this many tides at first for each block of its readahead. That is about one
+/// for each row that it expects to need.
+const TIDES_PER_BLOCK: usize = 50;
 
 /// Receives the rows of a walk.
 pub(super) trait Visitor: Send {
@@ -77,6 +80,7 @@ pub(super) async fn walk<T: Visitor>(
         };
         let Some(mut answer) = answer else { return Ok(None) };
         loop {
+            view.plan_fetches(&walk.keys, readahead.first * TIDES_PER_BLOCK);
             let may_wait_now = may_wait.load(Ordering::Relaxed);
             let mut was_swept = false;
             let rows = walk.run(&view, readahead, may_wait_now, &mut answer.value);
@@ -137,7 +141,7 @@ impl Walk<'_> {
         let _cursors = buffer_or_stop(tides.len() * CURSOR_MEMORY).await;
         if tides.iter().any(|tide| !tide.is_in_memory()) {
             let opening =
-                tides.iter().map(|tide| Metered::opening_memory(&**tide, readahead.first));
+                view.opened_at_first().map(|tide| Metered::opening_memory(tide, readahead.first));
             reserve_or_stop(opening.sum()).await;
         }
         let preloaded =

@@ -1,9 +1,11 @@
 //! Reads and watches over many tides, or over files that are swept.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::future::join_all;
 use object_store::memory::InMemory;
 use tidemark_bucket::format::Settings;
 use tidemark_crdt::{Batch, Change, Json, Op, RowKey};
@@ -71,6 +73,41 @@ async fn with_little_memory_a_read_fetches_only_from_the_tides_that_may_have_its
     let answer = replica.read(&[key("m")], &RequestOptions::default()).await.unwrap();
     let gets = link.range_gets.load(Relaxed) - before;
     assert!(answer.value[0].is_some() && gets < 30, "{gets} GETs");
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_scans_fetch_only_from_the_tides_that_may_have_their_rows() {
+    let (database, replica, link) = unfolded(hot(64 << 10)).await;
+    // The first and the last key of each tide rule nothing out.
+    let name = |number: usize| format!("m{number:03}");
+    for tide in 0..800 {
+        database.set([key("a"), key(name(tide * 37 % 800)), key("z")], 1000).await;
+        sleep(SECOND / 5).await;
+    }
+    sleep(10 * SECOND).await;
+    *link.range_delay.lock() = SECOND / 5;
+    let options = RequestOptions::default();
+    let check = async |scan: Scan, expected: Range<usize>| {
+        let rows = replica.scan(&scan, &options).await.unwrap().value.rows;
+        let keys: Vec<_> = rows.iter().map(|row| row.key.to_string()).collect();
+        assert_eq!(keys, Vec::from_iter(expected.map(name)));
+    };
+    let within =
+        |prefix: &str, limit| Scan { prefix: RowKey::prefix("t", prefix).unwrap(), ..page(limit) };
+    let before = link.range_gets.load(Relaxed);
+    join_all((0..10).map(async |at| {
+        let after = Scan { after: Some(key(name(at * 70))), ..page(10) };
+        tokio::join!(
+            check(within(&format!("m{at:02}"), 100), at * 10..at * 10 + 10),
+            check(after, at * 70 + 1..at * 70 + 11),
+        )
+    }))
+    .await;
+    let gets = link.range_gets.load(Relaxed) - before;
+    assert!(gets < 1500, "{gets} GETs");
+
+    // This scan goes on beyond the tides that it opens at first.
+    check(within("m", 800), 0..800).await;
 }
 
 #[tokio::test(start_paused = true)]

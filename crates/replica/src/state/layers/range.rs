@@ -1,13 +1,17 @@
 //! The layers that a walk through a range of keys has to read.
 
+use std::mem::take;
 use std::sync::Arc;
 
-use tidemark_bucket::sst::{KeyRange, Layer};
+use tidemark_bucket::sst::{KeyRange, Layer, Source};
 use tidemark_crdt::RowKey;
 
 use super::key_lists::{FirstKey, GROUP_SIZE};
 use super::{HeldTide, Layers, View};
-use crate::cache::Metered;
+use crate::cache::{CachedSst, Metered};
+
+/// Each round of GETs leaves a walk with this many times as many tides open as the one before.
+const ROUND_GROWTH: usize = 4;
 
 /// A view in which only a range of keys may be read.
 pub(crate) struct RangeView {
@@ -28,10 +32,42 @@ impl RangeView {
         self.view.snapshot.layers(keys).chain(tides)
     }
 
+    /// Leaves out the tides that need a GET and, by their outlines, have none of `keys`. The others
+    /// are opened in rounds, so that they share round trips. The first round has the `at_first`
+    /// tides whose keys begin soonest. Tides whose keys begin at the same place stay together.
+    pub fn plan_fetches(&mut self, keys: &KeyRange, at_first: usize) {
+        let (tides, first_keys) = (take(&mut self.view.tides), take(&mut self.first_keys));
+        let mut fetched = Vec::new();
+        for (tide, mut first_key) in tides.into_iter().zip(first_keys) {
+            if let Some(outline) = tide.outline().filter(|_| !tide.is_in_memory()) {
+                let Some(bound) = outline.first_within(keys) else { continue };
+                fetched.push((bound, self.first_keys.len()));
+                first_key.clear();
+            }
+            self.view.tides.push(tide);
+            self.first_keys.push(first_key);
+        }
+        fetched.sort_unstable();
+        let (mut round_from, mut round_end, mut planned) = (Vec::new(), at_first, 0);
+        for together in fetched.chunk_by(|a, b| a.0 == b.0) {
+            if planned >= round_end {
+                (round_from, round_end) = (together[0].0.clone(), planned * ROUND_GROWTH);
+            }
+            together.iter().for_each(|&(_, at)| self.first_keys[at].clone_from(&round_from));
+            planned += together.len();
+        }
+    }
+
+    /// The tides that a merge opens before its first row.
+    pub fn opened_at_first(&self) -> impl Iterator<Item = &CachedSst> {
+        let tides = self.view.tides.iter().zip(&self.first_keys);
+        tides.filter(|(_, from)| from.is_empty()).map(|(tide, _)| &**tide)
+    }
+
     fn add(&mut self, tide: &HeldTide, first_key: FirstKey) {
         let from = match first_key {
             FirstKey::Absent => return,
-            // Tides that need a GET are all opened at the start, so that they share a round trip.
+            // Tides that need a GET are left to `plan_fetches`.
             FirstKey::AtLeast(key) if tide.sst.resident_size() > 0 => key,
             FirstKey::AtLeast(_) | FirstKey::Unknown => Vec::new(),
         };
@@ -87,7 +123,7 @@ mod tests {
 
     use super::*;
     use crate::Config;
-    use crate::cache::{CachedSst, Caches, Snapshot};
+    use crate::cache::{Caches, Snapshot};
     use crate::config::Budget;
 
     const TIDES: u64 = 25 * GROUP_SIZE + 1;
