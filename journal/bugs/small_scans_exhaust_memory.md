@@ -6,7 +6,7 @@
 
 **Fix.** A scan opens the tides that are in memory only after its GETs have returned, and decompresses one block of each at a time.
 The blocks of tides that it holds count against the memory for answers (`Metered`). So do those of a watch that lists keys from the bucket.
-A scan reserves that memory before its first GET.
+A scan reserves that memory before its first GET, for [the tides that it opens at first](small_scans_get_429_over_many_tides.md).
 
 **Test.** `scans_count_the_blocks_that_they_hold_of_each_tide` in `crates/replica/tests/stalls`. The script now peaks at about 310 MiB.
 
