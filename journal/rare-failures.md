@@ -181,3 +181,15 @@ Earlier commits had two more failures of `clocks`, 3873 and 3958, and about 0.2%
 At `273c1d1`, four new runs from seed 800000000 had [one cause](bugs/far_standby_never_swaps_the_manifest.md). One more is open. In `partial` 800000609 the gatherer's reads of the logs
 are throttled, so it makes an offer only every few seconds. The only standby is in Sydney, and finishes its check of each offer too late to seal the free slot. No answer is wrong.
 `restore` 800010271 is open too, and was not traced: a replica that starts as the faults end takes no writes in time.
+
+## After the fixes were merged
+
+At `5cfcc28`, 2,500 new runs of `clocks` and 800 of `keyed`, from seed 900000000, had two failures.
+
+| Run | What the trace shows |
+|---|---|
+| `clocks` 900000089 | An old copy of a tide [replaced a seal](bugs/damaged_copy_replaces_a_seal.md). Fixed. |
+| `clocks` 900001175 | **Open.** A tide's clock is 1,353 ms ahead, where 1,000 are allowed. The gatherer's timer runs twice as fast, its wall clock jumps forward, and at that moment it gets a date that is 4 s ahead. By the code, a date that is not yet believed counts as far as the wall clock shows time to have passed. |
+
+`clocks` 700001420 (two writes resolve in the wrong order), 700000986 (the oracle takes a skewed gatherer for a correct one) and 700002563 (`NotReady` just after a takeover) failed near `0c91c40`.
+They were never traced. At `5cfcc28` they take another course and pass, which is no fix.
