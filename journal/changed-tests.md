@@ -664,6 +664,10 @@ Without it, the only other answer that passes is one that shows the write.
 |---|---|---|
 | `unfolded` in `crates/replica/tests/stalls/tides.rs` | Its database has a compactor, which folds only once an hour. | Without one, a replica now folds after 1,536 tides. The watch that resumes far back then rightly got a `reset`, and the other tests had fewer tides than they meant to. |
 
+**A second reader** finds that the test was wrong, and not the system, and that it is as strict as before. Its premise is that nothing folds, and no limit, workload or assertion has changed.
+The one timeout of `a_watch_that_resumes_far_back…` came before this change, and not from load: the test has one thread and a virtual clock.
+On a loaded machine it fails in 3 runs of 3 without the compactor, and passes in 30 of 30 with it.
+
 ## The copy of a tide is stored first
 
 | Test | Change | Reason |
@@ -726,8 +730,12 @@ that is up to 2 s behind it, and a date is exact to a second. The timestamp that
 | Test | Change | Reason |
 |---|---|---|
 | `only_a_healthy_store_gets_a_burst_of_connections` | Stricter: a silent store gets 2 connections, not 32. | [The fix](bugs/cut_off_replica_floods_store.md). |
-| `connections_that_once_had_many_streams…` | Stricter: it runs with a token that may write too. | Their tables are now counted. |
+| `connections_that_once_had_many_streams…` | Stricter: it runs with a token that may write too. Each connection is opened only when its turn comes, so that none times out. | Their tables are now counted. |
 | The audit's "only the oldest silent sockets are closed" | The replica runs with `ulimit -n 1024`. The check is the same. | With more descriptors, [eviction begins later](bugs/stranger_evicts_new_connections.md). |
+
+**A second reader** accepts the audit's change. Under `ulimit -n 1024` new connections have room for at most 248, which is less than the limit plus 256. So eviction begins
+at the same socket as before, and the same ten must be closed. With descriptors to spare, only a unit test in `slots.rs` checks where it begins. But the check before it,
+"silent sockets keep nobody out", had become weaker: its 512 sockets no longer filled the server, so its client replaced none of them. It now runs under that limit too.
 
 ## A second reader, of the takeovers and of what had no verdict
 
