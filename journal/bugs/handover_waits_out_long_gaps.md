@@ -7,7 +7,7 @@ After the replica had stopped, the compactor waited for two more of those gaps, 
 
 **Fix** (`gatherer/src/standby.rs`). A compactor that has asked for a handover does not add the gaps to its timeout.
 
-**Test.** None of its own yet, and the 120 seeds have not been run again. By the constants, it saves 540 ms, so the slowest seed may still miss the limit.
+**Test.** `a_handover_takes_no_longer_because_the_gaps_are_long`. Without the fix its pause is 2.0 to 2.9 s. The 120 seeds have not been run again. By the constants, the fix saves 540 ms, so the slowest seed may still miss the limit.
 
 **What is left.** When severe throttling begins, the gatherer may stop because [its PUTs are refused](compactor_that_cannot_put_stops_replica.md#a-gatherer-whose-puts-rarely-succeeded),
 before the replicas have reported the throttling. At 5 writes and 30 reads a second, no takeover then succeeds until the throttling ends.

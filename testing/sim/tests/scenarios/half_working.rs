@@ -235,6 +235,37 @@ fn a_compactor_that_cannot_store_tides_promptly_leaves_a_gathering_replica_alone
     }
 }
 
+/// Throttling stretches the gaps, and a handover often follows it.
+#[test]
+fn a_handover_takes_no_longer_because_the_gaps_are_long() {
+    run_scenario(
+        Plan { compactors: 1, tide_gap: Some(millis(600)), ..Plan::default() },
+        async |world| {
+            all_ready(world).await?;
+            world.compactors[0].kill();
+            let writer = world.clone();
+            let _writes = world.spawn(async move {
+                loop {
+                    writer.client().write(&writer.replicas[0], Vec::new()).await.ok();
+                    sleep(millis(10)).await;
+                }
+            });
+            sleep(secs(15)).await;
+            world.compactors[0].start();
+            let (mut last, mut stored_at) = (world.newest_tide(), Instant::now());
+            while last.gatherer.role == Role::Replica {
+                sleep(millis(10)).await;
+                let pause = stored_at.elapsed();
+                assert!(pause < millis(1_900), "no tide for {pause:?}");
+                if world.newest_tide().tide > last.tide {
+                    (last, stored_at) = (world.newest_tide(), Instant::now());
+                }
+            }
+            Ok(())
+        },
+    );
+}
+
 #[test]
 fn compactors_that_cannot_swap_the_manifest_leave_a_takeover_to_the_replicas() {
     let denied = PartialFault::denying(RequestKind::Put, "manifest");
