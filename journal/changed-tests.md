@@ -765,3 +765,8 @@ The judge is unchanged, and a record with no such lease still fails the doctor.
 | Half of the random runs let replicas fold early | More is tried, but those seeds no longer repeat their earlier runs. |
 | The planted bugs `earlier_seal_not_copied` and `copy_is_evidence` are gone | They went with the old order of slot and copy, and `slot_first` and `copy_decides` plant faults in the new one. |
 | The check of the promises | The same for the earlier mixes. With a wrong clock, the order of registers by real time is not judged for the whole run. A `verify` that names a lost object is not judged for what else it says. `--mix all` leaves out `lost-log-ends`, which fails. |
+
+## Two tests of the commands damage the twin too
+
+`damaged_receipts_are_not_reported_as_lost_rows` and `a_damaged_file_is_named_and_the_rest_can_be_saved` are about a file whose rows are gone. Since files are
+stored twice, that takes damage to both objects. Their demands are unchanged.

@@ -332,8 +332,10 @@ async fn damaged_receipts_are_not_reported_as_lost_rows() {
     new.succeeds("import --bucket s3://lab/db -", &backup);
 
     let bucket = new.bucket();
-    let receipts = bucket.manifest().await.unwrap().value.files().last().unwrap().key();
-    bucket.put(receipts, "damaged".into()).await.unwrap();
+    let receipts = bucket.manifest().await.unwrap().value.files().last().unwrap().name;
+    for key in receipts.keys() {
+        bucket.put(key, "damaged".into()).await.unwrap();
+    }
     for command in ["repair", "export --skip-corrupt"] {
         let output = new.run(&format!("{command} --bucket s3://lab/db"), "");
         let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
@@ -370,10 +372,11 @@ async fn a_damaged_file_is_named_and_the_rest_can_be_saved() {
     operator.succeeds("init --bucket s3://lab/db", "");
     operator.succeeds("import --bucket s3://lab/db -", &rows());
     let bucket = operator.bucket();
-    let key = bucket.manifest().await.unwrap().value.files().next().unwrap().key();
+    let [key, twin] = bucket.manifest().await.unwrap().value.files().next().unwrap().name.keys();
     let mut bytes = bucket.get(key).await.unwrap().unwrap().to_vec();
     bytes[20] ^= 1;
-    bucket.put(key, bytes.into()).await.unwrap();
+    bucket.put(key, bytes.clone().into()).await.unwrap();
+    bucket.put(twin, bytes.into()).await.unwrap();
 
     for command in ["verify", "export", "repair --accept-loss"] {
         assert!(
@@ -387,7 +390,7 @@ async fn a_damaged_file_is_named_and_the_rest_can_be_saved() {
     assert!(!rest.is_empty() && rest.len() < rows().len() && rows().ends_with(&rest));
     assert!(!partial.status.success());
 
-    bucket.delete(&[key]).await.unwrap();
+    bucket.delete(&[key, twin]).await.unwrap();
     assert!(
         operator.fails("export --bucket s3://lab/db --skip-corrupt", "").contains("incomplete")
     );

@@ -77,7 +77,7 @@ impl DiskCache {
         };
         let range = range.start as u64..range.end as u64;
         // Boxed, so that a miss does not carry the state of a read around.
-        Box::pin(self.disk.get_range(ObjectKey::Scratch(page), range)).await.ok()
+        self.disk.get_range(ObjectKey::Scratch(page), range).boxed().await.ok()
     }
 
     pub(super) fn insert(&self, id: BlockId, stored: &[u8]) {

@@ -19,6 +19,7 @@ use std::future::pending;
 use std::pin::pin;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::select;
 use tidemark_bucket::Backoff;
 use tidemark_bucket::sst::KeyRange;
@@ -315,7 +316,8 @@ impl Watch {
             // The heartbeat cancels a read that is too slow. The next read then has fewer rows.
             let row_memory = self.row_memory;
             self.row_memory = row_memory.max(READ_MEMORY / count.div_ceil(2));
-            let answer = read_rows(&self.replica.shared, keys, &options, estimate).await;
+            // Boxed, or the future's type is nested too deeply for a caller to spawn it.
+            let answer = read_rows(&self.replica.shared, keys, &options, estimate).boxed().await;
             self.row_memory = row_memory;
             match answer {
                 Ok(answer) if self.content == Content::Keys => self.deliver_keys(&answer),
