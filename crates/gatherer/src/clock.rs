@@ -254,6 +254,7 @@ impl DatabaseClock {
             // While a step is in dispute, a pause must not shorten the wait for the objection.
             self.has_tried_step = self.awaited_target_ms().is_some();
         }
+        let since_last = (now.timer - self.stopwatch.timer).mul_f64(1.0 - MAX_TIMER_DRIFT);
         let (before_ms, elapsed) = (self.ms(), self.stopwatch.lap(now, MAX_UNCONFIRMED));
         let time = self.time + elapsed;
         let store = Duration::from_millis(now.store_ms);
@@ -262,7 +263,8 @@ impl DatabaseClock {
             self.time > Duration::from_millis(now.store_latest_ms) + MAX_UNCONFIRMED;
         self.time = if store_is_behind { time } else { time.min(store).max(self.time) };
         self.run_confirmed(elapsed.mul_f64((1.0 + MAX_WALL_CLOCK_DRIFT) / (1.0 - MAX_TIMER_DRIFT)));
-        let ran_ms = self.ms() - before_ms;
+        // The store may only now have confirmed earlier time, which the poll's times already include.
+        let ran_ms = (self.ms() - before_ms).min(since_last.as_millis() as u64);
         if let Some(poll) = &mut self.poll {
             poll.slowest_ms = poll.slowest_ms.saturating_add(ran_ms);
             poll.target_ms = poll.target_ms.map(|ms| ms.saturating_add(ran_ms));
