@@ -166,7 +166,7 @@ fn a_write_needs_no_segment_and_no_right_clock_to_know_what_its_token_covers() {
 /// A known issue: the replica takes the step of its clock for a suspend, and may need over 2 s to
 /// verify again that it is current.
 #[test]
-#[should_panic]
+#[should_panic(expected = "WriteError { outcome: Refused, error: NotReady }")]
 fn a_far_replica_refuses_no_write_just_after_its_clock_has_stepped() {
     write_waits_at_a_skewed_replica(secs(0));
 }
