@@ -31,3 +31,20 @@ are worse, but the ranges overlap, so three runs neither show nor rule out a slo
 | Both compactors killed for 40 s | 6.3 s | 6.7 s | It was 18.7 s at `cd17eb4`. |
 
 In the first two rows, the time to show leaves out the writes that were due in the outage and the 10 s after it.
+
+## The fixes for lost objects, and for catching up
+
+This compares `8234eb5` with `ee3f044`, with the same command as [the peak](#the-peak) above. No write failed or was lost.
+
+| Commit | Visible p50 / p99 | Saved p99: us-east / London / Sydney | Failed reads | Wrong answers | $ a million | A replica's MiB |
+|---|---|---|--:|--:|--:|--:|
+| Before | 975 / 1,950 | 569 / 631 / 786 | 3,428 | 0 | 0.846 | 112 |
+| After | 1,020 / 2,671 | 514 / 643 / 766 | 1,900 | 0 | 0.755 | 112 |
+| Before | 705 / 1,229 | 375 / 436 / 557 | 556 | 0 | 0.921 | 112 |
+| After | 926 / 1,507 | 500 / 561 / 676 | 2,131 | 0 | 0.845 | 112 |
+| Before | 987 / 1,630 | 532 / 606 / 745 | 1,025 | **8** | 0.793 | 111 |
+| After | 991 / 1,810 | 524 / 598 / 713 | 642 | 0 | 0.812 | 112 |
+
+Visible p99 is worse in each pair, as a tide's extra PUT would make it, but the ranges overlap. The snapshot takes twice the bytes, which these dollars hardly show.
+
+**The eight wrong answers are not explained.** Their text was not kept. Nothing shows that a later commit has removed their cause.
