@@ -15,6 +15,13 @@ pub struct Position {
     pub seq: Seq,
 }
 
+impl Position {
+    /// The position after this one, in the same log.
+    pub fn next(self) -> Self {
+        Self { seq: self.seq + 1, ..self }
+    }
+}
+
 /// Says which segments a state includes.
 ///
 /// Only live logs are listed. One below `next_log` that is not listed has been retired and is

@@ -1,14 +1,14 @@
 //! One log's part in a drain (rule R5 in `docs/protocol.md`).
 //!
 //! A free slot alone does not show that the log has been read to its end, because the bucket may
-//! have lost that segment. So for a strong read the slots after it are examined too, while the reader
-//! goes on. The same holds for a seal, which may have landed in a hole.
+//! have lost that segment. So the next slot, which would carry it, is probed too. For a strong read
+//! the later slots are also searched, in case both are lost. The same holds for a seal.
 
 use std::time::Duration;
 
-use tidemark_bucket::format::Seal;
+use tidemark_bucket::format::{Seal, Segment};
 use tidemark_bucket::log::{Examined, LogEnd, Search, examine_log_end};
-use tidemark_bucket::{Bucket, Result, Task};
+use tidemark_bucket::{Bucket, Error, Result, Task};
 use tidemark_crdt::{Position, Seq, TideNo};
 use tokio::time::Instant;
 
@@ -27,12 +27,23 @@ const MIN_PROBES_WITHOUT_LIST: usize = 4;
 /// How far a log has been read.
 pub(crate) enum Drained {
     ToEnd,
-    /// To a free or sealed slot, which is still being examined.
+    /// To two slots that are free or sealed. The search behind them goes on.
     ToSeemingEnd,
-    /// The bucket has lost the segment in this slot.
-    ToHole(Seq),
+    /// To this slot, whose segment was found in the next.
+    ToCarried(Seq, Box<Segment>),
+    /// The bucket has lost both objects that had the segment of this slot.
+    ToHole(Seq, Error),
     /// The log has grown, or a request has failed.
     NotYet,
+}
+
+/// The examination of one slot.
+struct Examination {
+    seq: Seq,
+    /// The probe of the next slot, until it has been answered.
+    next_slot: Option<Task<Result<Examined>>>,
+    /// The search for a longer hole, if the drain makes one.
+    search: Option<Task<Result<Examined>>>,
 }
 
 /// The search for the end of one log.
@@ -41,18 +52,16 @@ pub(crate) struct LogDrain {
     /// Only a probe that was sent after this time counts. `None` while no drain waits for this log.
     since: Option<Instant>,
     /// The examination of a slot, which began after `since`.
-    examination: Option<(Seq, Task<Result<Examined>>)>,
+    examination: Option<Examination>,
     /// Whether a probe that counts has found that slot free or sealed.
     has_found_end: bool,
-    /// Whether the latest drain has been told of such a slot.
-    has_reported_end: bool,
     /// The earliest time for the next listing.
     next_listing: Instant,
     /// When a drain last waited for LIST in vain.
     list_failed_at: Option<Instant>,
     /// The tide after which the latest drain began.
     after: TideNo,
-    /// How that drain looks for a hole. `None` if no strong read waits for it.
+    /// How that drain looks for a hole of several slots, if it does.
     search: Option<Search>,
 }
 
@@ -63,7 +72,6 @@ impl LogDrain {
             since: None,
             examination: None,
             has_found_end: false,
-            has_reported_end: false,
             next_listing: Instant::now(),
             list_failed_at: None,
             after: 0,
@@ -80,11 +88,8 @@ impl LogDrain {
         // A read that the first drain is for has already waited for a takeover.
         let is_hasty = self.after == 0
             || self.list_failed_at.is_some_and(|at| at.elapsed() < HASTE_AFTER_FAILURE);
-        (self.after, self.has_reported_end) = (after, false);
-        self.search = is_strong.then(|| {
-            if Instant::now() < self.next_listing {
-                return Search::NextSlot;
-            }
+        self.after = after;
+        self.search = (is_strong && Instant::now() >= self.next_listing).then(|| {
             let gap = LIST_GAP_PER_LOG * live_logs.saturating_sub(SMALL_FLEET) as u32;
             self.next_listing = Instant::now() + gap;
             let probes = (PROBES_WITHOUT_LIST / live_logs.max(1)).max(MIN_PROBES_WITHOUT_LIST);
@@ -108,11 +113,14 @@ impl LogDrain {
 
     /// Begins to examine `slot`, at which the log probably ends, unless that has begun already.
     pub fn examine(&mut self, slot: Position, seal: Option<Seal>) {
-        let Some(search) = self.search else { return };
-        if self.examination.as_ref().is_none_or(|(seq, _)| *seq != slot.seq) {
-            let bucket = self.bucket.clone();
-            let examine = async move { examine_log_end(&bucket, slot, seal, search).await };
-            self.examination = Some((slot.seq, self.bucket.env().spawn(examine)));
+        if self.examination.as_ref().is_none_or(|it| it.seq != slot.seq) {
+            let start = |search| {
+                let bucket = self.bucket.clone();
+                let examine = async move { examine_log_end(&bucket, slot, seal, search).await };
+                self.bucket.env().spawn(examine)
+            };
+            let (next_slot, search) = (Some(start(Search::NextSlot)), self.search.map(start));
+            self.examination = Some(Examination { seq: slot.seq, next_slot, search });
         }
     }
 
@@ -124,25 +132,27 @@ impl LogDrain {
         }
     }
 
-    /// Waits until a slot has been found free or sealed, and has been examined if that is needed.
-    /// Except after [`Drained::ToSeemingEnd`], the caller must then stop the search or begin it
-    /// again. Safe to cancel.
+    /// Waits until a slot has been found free or sealed, and has been examined. Except after
+    /// [`Drained::ToSeemingEnd`], the caller must then stop the search or begin it again. Safe to
+    /// cancel.
     pub async fn outcome(&mut self) -> Drained {
-        if !self.has_found_end {
+        let Some(examination) = self.examination.as_mut().filter(|_| self.has_found_end) else {
             return std::future::pending().await;
-        }
-        let Some((seq, task)) = &mut self.examination else { return Drained::ToEnd };
-        if !std::mem::replace(&mut self.has_reported_end, true) {
-            return Drained::ToSeemingEnd;
-        }
-        let Ok(Examined { found, has_list_failed }) = task.await else { return Drained::NotYet };
+        };
+        let Examination { seq, next_slot, search } = examination;
+        let step = if next_slot.is_some() { next_slot } else { &mut *search };
+        let examined = step.as_mut().expect("the search was stopped or begun again").await;
+        *step = None;
+        let Ok(Examined { found, has_list_failed }) = examined else { return Drained::NotYet };
         if has_list_failed && matches!(self.search, Some(Search::Listing(_))) {
             self.list_failed_at = Some(Instant::now());
         }
         match found {
-            LogEnd::End => Drained::ToEnd,
+            LogEnd::Open | LogEnd::Closed if search.is_some() => Drained::ToSeemingEnd,
+            LogEnd::Open | LogEnd::Closed => Drained::ToEnd,
             LogEnd::Filled => Drained::NotYet,
-            LogEnd::Lost => Drained::ToHole(*seq),
+            LogEnd::Carried(segment) => Drained::ToCarried(*seq, segment),
+            LogEnd::Lost(error) => Drained::ToHole(*seq, error),
         }
     }
 }

@@ -1,4 +1,4 @@
-//! The two steps that end a replica's log: storing a seal, and accepting a seal as the end.
+//! The two steps that end a replica's log: storing its two seals, and accepting them as the end.
 //!
 //! Each first looks for a hole (rule X2 in `docs/protocol.md`). That may have to wait for a LIST, so
 //! it runs beside the log's reader, which goes on answering drains.
@@ -33,14 +33,21 @@ impl LogEnding {
         let (bucket, permits) = (self.bucket.clone(), self.permits.clone());
         let step = async move {
             let _permit = permits.acquire().await;
-            let found = examine_log_end(&bucket, slot, seal, Search::Thorough).await?.found;
-            // A slot that is filled could get the seal only if the bucket lost the segment meanwhile.
-            if seal.is_none() && found == LogEnd::End {
-                // Whether the seal or the owner's segment wins the slot, the reader will see it.
-                let key = ObjectKey::Segment(slot);
-                bucket.create(key, Seal::FINAL.encode(key)).await?;
+            let examine = async |seal| {
+                examine_log_end(&bucket, slot, seal, Search::Thorough).await.map(|it| it.found)
+            };
+            let found = examine(seal).await?;
+            // A slot that is filled could get a seal only if the bucket lost the segment meanwhile.
+            if !matches!(found, LogEnd::Open) {
+                return Ok(found);
             }
-            Ok(found)
+            // If the owner's segment wins the first slot, the log goes on.
+            if seal.is_none() && !store_seal(&bucket, slot).await? {
+                return Ok(found);
+            }
+            store_seal(&bucket, slot.next()).await?;
+            // The reader will see a new first seal, and start the other step.
+            if seal.is_some() { examine(seal).await } else { Ok(found) }
         };
         self.step = Some(self.bucket.env().spawn(step));
     }
@@ -56,4 +63,10 @@ impl LogEnding {
         self.stop();
         found
     }
+}
+
+/// Returns whether the seal is known to have won the slot.
+async fn store_seal(bucket: &Bucket, slot: Position) -> Result<bool> {
+    let key = ObjectKey::Segment(slot);
+    bucket.create(key, Seal::FINAL.encode(key)).await
 }

@@ -37,6 +37,7 @@ mod homes;
 mod joins;
 mod liveness;
 mod proposals;
+mod quiet_log;
 mod reader;
 mod schedule;
 mod standby;

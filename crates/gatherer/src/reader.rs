@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_bucket::format::{Seal, Segment, TideHeader};
-use tidemark_bucket::log::{Found, Log, LogEnd, PrefetchBudget, Tail, TroubleReport};
+use tidemark_bucket::log::{Found, Log, LogEnd, PrefetchBudget, Tail, TroubleReport, read_carried};
 use tidemark_bucket::{Bucket, Error, ObjectKey, Task};
 use tidemark_crdt::{LogId, Op, Position, Seq, TideNo};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::drain::{Drained, LogDrain};
 use crate::ending::LogEnding;
+use crate::quiet_log::QuietCheck;
 
 /// A reader buffers this many segments that are not in a tide yet, whatever the other readers hold.
 /// Beyond that, its segments count as large.
@@ -59,7 +60,7 @@ pub(crate) enum ReaderEvent {
     Segment(Segment, Seq, Instant),
     /// Every segment that was saved before the tide with this number was cut has been reported.
     ReadToEnd(TideNo),
-    /// The same, unless the bucket has lost a segment. The search for that goes on.
+    /// The same, unless the bucket has lost several segments. The search for that goes on.
     ReachedEnd(TideNo),
     /// The next segment is lost or unusable, so the log cannot be read to its end.
     Damaged,
@@ -148,13 +149,16 @@ impl Readers {
         let (bucket, last_cut) = (self.bucket.clone(), self.last_cut.subscribe());
         let reader = ReaderTask {
             drain: LogDrain::new(bucket.clone()),
-            ending: LogEnding::new(bucket, self.sealing.clone()),
+            ending: LogEnding::new(bucket.clone(), self.sealing.clone()),
+            quiet_check: QuietCheck::new(bucket.clone()),
+            bucket,
             log,
             tail,
             trouble: trouble.clone(),
             last_cut,
             memory: self.memory.clone(),
             seal: None,
+            has_met_seal: false,
             lost_slot: None,
         };
         let task = self.bucket.env().spawn(reader.run(receiver, sender));
@@ -190,6 +194,7 @@ impl Reader {
 }
 
 struct ReaderTask {
+    bucket: Bucket,
     log: LogId,
     tail: Tail<Segment>,
     trouble: TroubleReport,
@@ -197,14 +202,17 @@ struct ReaderTask {
     memory: Arc<Semaphore>,
     drain: LogDrain,
     ending: LogEnding,
+    quiet_check: QuietCheck,
     /// The seal that the tail has found at its head, while `ending` examines it.
     seal: Option<Seal>,
+    /// The owner stops at any seal, so the reader then ends the log without being asked.
+    has_met_seal: bool,
     /// The last slot that was found to be a hole.
     lost_slot: Option<Seq>,
 }
 
 impl ReaderTask {
-    /// Returns at the seal, or when the [`Reader`] has been dropped.
+    /// Returns at the end of a sealed log, or when the [`Reader`] has been dropped.
     async fn run(
         mut self,
         mut commands: watch::Receiver<ReaderCommand>,
@@ -228,45 +236,33 @@ impl ReaderTask {
                     continue;
                 }
                 found = self.ending.outcome() => {
-                    if self.seal.is_some() && matches!(found, Ok(LogEnd::End)) {
-                        return self.report_sealed(&events).await;
+                    match found {
+                        Ok(LogEnd::Closed) => return self.report_sealed(&events).await,
+                        Ok(LogEnd::Carried(segment)) => {
+                            self.on_carried(self.tail.head(), *segment, &events).await?;
+                        }
+                        found => next_seal = self.on_examined(found.ok(), &events).await?,
                     }
-                    next_seal = self.on_examined(found.ok(), &events).await?;
+                    continue;
+                }
+                (slot, segment) = self.quiet_check.carried() => {
+                    self.on_carried(slot, segment, &events).await?;
                     continue;
                 }
                 found = self.tail.next(), if self.seal.is_none() => found,
             };
             match &found {
-                Found::Entry(..) => self.ending.stop(),
+                Found::Entry(..) => {}
                 Found::Nothing(asked) => self.trouble.read_up_to(*asked),
                 Found::Seal(_) | Found::Corrupt(_) => self.trouble.clear(),
             }
             match found {
-                Found::Entry(segment, _) if self.last_cut.borrow().rules_out(segment.applied) => {
-                    events.send((ReaderEvent::Damaged, None)).await.ok()?;
-                    self.reject_last_segment().await?;
-                    self.search_again();
-                }
-                Found::Entry(segment, _) => {
-                    let (arrived, floor) = (Instant::now(), segment.floor);
-                    let event = ReaderEvent::Segment(segment, self.tail.head() - 1, arrived);
-                    let buffered = MAX_BUFFERED_SEGMENTS - events.capacity();
-                    let memory = self.reserve(event.size(), buffered).await;
-                    events.send((event, memory)).await.ok()?;
-                    // All later writes were stamped after the drain began. A busy log may never
-                    // be found at its end otherwise.
-                    if self.drain.is_active() && floor >= self.drain.after() {
-                        self.on_drained(Drained::ToEnd, &events).await?;
-                    }
-                    if arrived.elapsed() > LONG_WAIT {
-                        self.trouble.clear();
-                    }
-                }
+                Found::Entry(segment, _) => self.on_segment(segment, &events).await?,
                 // This seal need not be shown to be true (rule L6). If it is false, then a snapshot
                 // covers a slot that this gatherer has not read. So a later gatherer has replaced
                 // this one, and no further tide of this term counts.
                 Found::Seal(seal) => {
-                    self.seal = Some(seal);
+                    (self.seal, self.has_met_seal) = (Some(seal), true);
                     self.ending.start(self.head(), self.seal);
                     self.note_end(Instant::now());
                 }
@@ -275,16 +271,74 @@ impl ReaderTask {
                         events.send((ReaderEvent::Damaged, None)).await.ok()?;
                     }
                     self.note_end(asked);
-                    if commands.borrow().seal
+                    self.quiet_check.found_free(self.head());
+                    if (commands.borrow().seal || self.has_met_seal)
                         && !self.ending.is_busy()
                         && Instant::now() >= next_seal
                     {
                         self.ending.start(self.head(), None);
                     }
                 }
-                Found::Corrupt(_) => events.send((ReaderEvent::Damaged, None)).await.ok()?,
+                Found::Corrupt(_) => match read_carried(&self.bucket, self.head()).await {
+                    Ok(Some(segment)) => {
+                        self.on_carried(self.tail.head(), segment, &events).await?
+                    }
+                    Ok(None) | Err(Error::Corrupt { .. }) => {
+                        events.send((ReaderEvent::Damaged, None)).await.ok()?;
+                    }
+                    // The tail will report the slot again.
+                    Err(_) => {}
+                },
             }
         }
+    }
+
+    /// Reports the `segment` that the tail has just passed.
+    async fn on_segment(
+        &mut self,
+        mut segment: Segment,
+        events: &mpsc::Sender<Buffered>,
+    ) -> Option<()> {
+        self.ending.stop();
+        self.quiet_check.postpone();
+        if self.last_cut.borrow().rules_out(segment.applied) {
+            events.send((ReaderEvent::Damaged, None)).await.ok()?;
+            self.reject_last_segment().await?;
+            self.search_again();
+            return Some(());
+        }
+        // The limit on the readers' memory does not count this.
+        segment.carried = Vec::new();
+        let (arrived, floor) = (Instant::now(), segment.floor);
+        let event = ReaderEvent::Segment(segment, self.tail.head() - 1, arrived);
+        let buffered = MAX_BUFFERED_SEGMENTS - events.capacity();
+        let memory = self.reserve(event.size(), buffered).await;
+        events.send((event, memory)).await.ok()?;
+        // All later writes were stamped after the drain began. A busy log may never be found at
+        // its end otherwise.
+        if self.drain.is_active() && floor >= self.drain.after() {
+            self.end_drain(events).await?;
+        }
+        if arrived.elapsed() > LONG_WAIT {
+            self.trouble.clear();
+        }
+        Some(())
+    }
+
+    /// Takes the `segment` of `slot` from the slot after it, unless the tail has read it meanwhile.
+    async fn on_carried(
+        &mut self,
+        slot: Seq,
+        segment: Segment,
+        events: &mpsc::Sender<Buffered>,
+    ) -> Option<()> {
+        if slot == self.tail.head() {
+            self.seal = None;
+            self.tail.skip_to(slot + 1);
+            self.search_again();
+            self.on_segment(segment, events).await?;
+        }
+        Some(())
     }
 
     /// Waits for room for a segment of `size` bytes, and expects the next ones to be as large.
@@ -309,10 +363,15 @@ impl ReaderTask {
     }
 
     /// Raises an alarm, and reports the damage, if the hole in `slot` is still the head.
-    async fn report_hole(&mut self, slot: Seq, events: &mpsc::Sender<Buffered>) -> Option<()> {
+    async fn report_hole(
+        &mut self,
+        slot: Seq,
+        error: Error,
+        events: &mpsc::Sender<Buffered>,
+    ) -> Option<()> {
         if slot == self.tail.head() {
             self.lost_slot = Some(slot);
-            Error::lost(ObjectKey::Segment(self.head())).raise_alarm();
+            error.raise_alarm();
             events.send((ReaderEvent::Damaged, None)).await.ok()?;
         }
         Some(())
@@ -351,18 +410,21 @@ impl ReaderTask {
         events: &mpsc::Sender<Buffered>,
     ) -> Option<()> {
         match drained {
-            Drained::ToEnd => {
-                self.drain.stop();
-                events.send((ReaderEvent::ReadToEnd(self.drain.after()), None)).await.ok()?;
-            }
+            Drained::ToEnd => self.end_drain(events).await?,
             Drained::ToSeemingEnd => {
                 return events.send((ReaderEvent::ReachedEnd(self.drain.after()), None)).await.ok();
             }
-            Drained::ToHole(slot) => self.report_hole(slot, events).await?,
+            Drained::ToCarried(slot, segment) => self.on_carried(slot, *segment, events).await?,
+            Drained::ToHole(slot, error) => self.report_hole(slot, error, events).await?,
             Drained::NotYet => {}
         }
         self.search_again();
         Some(())
+    }
+
+    async fn end_drain(&mut self, events: &mpsc::Sender<Buffered>) -> Option<()> {
+        self.drain.stop();
+        events.send((ReaderEvent::ReadToEnd(self.drain.after()), None)).await.ok()
     }
 
     /// Acts on what `ending` has `found` at the head, where the log does not end yet. Returns when
@@ -373,9 +435,9 @@ impl ReaderTask {
         events: &mpsc::Sender<Buffered>,
     ) -> Option<Instant> {
         match found {
-            Some(LogEnd::Lost) => self.report_hole(self.tail.head(), events).await?,
-            Some(LogEnd::End) => self.lost_slot = None,
-            Some(LogEnd::Filled) | None => {}
+            Some(LogEnd::Lost(error)) => self.report_hole(self.tail.head(), error, events).await?,
+            Some(LogEnd::Open) => self.lost_slot = None,
+            _ => {}
         }
         let pause = if self.is_at_hole() { DAMAGE_RECHECK_INTERVAL } else { SEAL_INTERVAL };
         // The owner or `repair` replaces a seal that has landed in a hole.
@@ -387,7 +449,7 @@ impl ReaderTask {
         Some(Instant::now() + pause)
     }
 
-    /// Reports that the log ends at the seal in its head.
+    /// Reports that the log ends at its head.
     async fn report_sealed(&mut self, events: &mpsc::Sender<Buffered>) -> Option<()> {
         // A header does not list retired logs. So the tide that retires a log takes none of its
         // segments, and the tide before says where it ended.

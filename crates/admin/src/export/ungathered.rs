@@ -4,7 +4,7 @@
 //! database may be in full use:
 //!
 //! 1. List the logs. Every segment that was saved before the export began is in that listing,
-//!    unless it has been swept or lost.
+//!    unless it has been swept or lost. So is the next segment, which carries it.
 //! 2. Read the tides to their end. They now include every swept segment, and every tide that a
 //!    listed segment has seen.
 //! 3. Read the listed slots that the last tide does not include.
@@ -112,20 +112,22 @@ impl Listing {
         Ok(ungathered)
     }
 
-    /// The listed slots of live logs that `vector` does not include, and the first gap in each log.
+    /// The listed slots of live logs that `vector` does not include, and the first slot of each gap.
     fn wanted(&self, vector: &VersionVector) -> impl Iterator<Item = Position> {
         vector.logs.iter().flat_map(|(&log, &included)| {
             let listed = self.0.get(&log).into_iter().flat_map(move |it| it.range(included + 1..));
-            let gap = (included + 1..).zip(listed.clone()).find(|&(seq, &listed)| seq != listed);
-            listed.copied().chain(gap.map(|(seq, _)| seq)).map(move |seq| Position { log, seq })
+            let expected = [included].into_iter().chain(listed.clone().copied()).map(|it| it + 1);
+            let gaps = expected.zip(listed.clone()).filter(|&(seq, &listed)| seq != listed);
+            listed.copied().chain(gaps.map(|(seq, _)| seq)).map(move |seq| Position { log, seq })
         })
     }
 
-    /// Adds the segments of `log` to `ungathered`, up to the first slot that holds none.
+    /// Adds the segments of `log` to `ungathered`, up to the first that neither slot has.
     fn take_log(&self, walk: &Walk, log: LogId, slots: &Slots, ungathered: &mut Ungathered) {
         for position in (ungathered.vector.logs[&log] + 1..).map(|seq| Position { log, seq }) {
             let key = ObjectKey::Segment(position);
-            let problem = match slots.get(&position) {
+            let carried = carried(position, slots);
+            let problem = match carried.as_ref().or(slots.get(&position)) {
                 Some(Found::Segment(segment)) => match walk.ancestry_of(segment.applied) {
                     Ancestry::Shared => {
                         // A proposal is saved only once a tide has accepted it.
@@ -145,7 +147,13 @@ impl Listing {
                 Some(Found::Free | Found::Seal(_)) if self.was_filled(position, slots) => {
                     Problem::new(key, Damage::Missing)
                 }
-                Some(Found::Free | Found::Seal(_)) | None => return,
+                Some(Found::Seal(Seal::BY_REPAIR)) => return,
+                Some(Found::Free | Found::Seal(_)) | None => match slots.get(&position.next()) {
+                    Some(Found::Corrupt(why)) => {
+                        Problem::corrupt(ObjectKey::Segment(position.next()), why)
+                    }
+                    _ => return,
+                },
             };
             return ungathered.damage.push(problem);
         }
@@ -164,6 +172,18 @@ impl Listing {
             Found::Free | Found::Corrupt(_) => None,
         };
         last_stored(self.0[&log].range(end.seq..).filter_map(witness)) >= end.seq
+    }
+}
+
+/// The segment at `position`, if its own slot lacks it and the next one carries it.
+fn carried(position: Position, slots: &Slots) -> Option<Found> {
+    if let Some(Found::Segment(_) | Found::Seal(Seal::BY_REPAIR)) = slots.get(&position) {
+        return None;
+    }
+    let Found::Segment(carrier) = slots.get(&position.next())? else { return None };
+    match carrier.previous(position.next()) {
+        Ok(previous) => previous.map(Found::Segment),
+        Err(error) => Some(Found::Corrupt(error.to_string())),
     }
 }
 

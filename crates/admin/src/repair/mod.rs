@@ -7,7 +7,8 @@
 //! | A seal among those tides | `reseal`: find its successor again | Nothing |
 //! | Lost tides before intact ones | `replay` them as one tide, in a new term | Their own causal order |
 //! | Tides that cannot be recovered | `truncate` the chain, and gather the segments again | Some causal order |
-//! | A missing or corrupt segment that no tide includes | `segment`: put an empty one in its place | Its own writes |
+//! | A missing or corrupt segment that the next one carries | None is needed | Nothing |
+//! | Any other such segment that no tide includes | `segment`: put an empty one in its place | Its own writes |
 //! | A corrupt slot that may have held a seal | `retire` its log at the slot before | The writes from there on |
 //! | A segment that has seen lost tides | `segment`: lower its `seen` | Some causal order |
 //! | Other objects of a lost history | Delete them | Writes of logs that never joined this one |

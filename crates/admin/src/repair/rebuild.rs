@@ -12,10 +12,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use tidemark_bucket::format::{
-    Announcements, Entry, Segment, SendTiming, Slot, Tide, TideEncoder, TideHeader, TideId,
+    Announcements, Entry, Seal, Segment, SendTiming, Slot, Tide, TideEncoder, TideHeader, TideId,
     invariants,
 };
-use tidemark_bucket::log::{read_slot, read_tide_copy};
+use tidemark_bucket::log::{is_exactly_seal, read_segment, read_slot, read_tide_copy};
 use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey};
 use tidemark_crdt::{Dot, ElementRange, LogId, Position, Row, RowKey, TideNo, Write, gather};
 
@@ -43,8 +43,8 @@ pub(super) async fn rebuild(bucket: &Bucket, walk: &Walk, damaged: &[u8]) -> Res
 pub(super) struct LogSegments {
     log: LogId,
     segments: Vec<Segment>,
-    /// False if the log was retired and its owner has deleted the seal. An unsaved write may then
-    /// have landed late in the seal's place.
+    /// False if the log was retired and its owner has deleted the seals. An unsaved write may then
+    /// have landed late in a seal's place.
     end_is_certain: bool,
 }
 
@@ -61,7 +61,7 @@ pub(super) async fn read_between(
         let mut range = LogSegments { log, segments: Vec::new(), end_is_certain: true };
         for seq in first..=last.unwrap_or(u64::MAX) {
             let position = Position { log, seq };
-            match read_slot::<Segment>(bucket, ObjectKey::Segment(position)).await {
+            match read_segment(bucket, position).await {
                 Ok(Some(Slot::Filled(mut segment))) => {
                     let mut dots = (0..).map(|index| Dot { position, index });
                     segment.writes.retain(|_| dots.next().is_some_and(|it| !dropped.contains(&it)));
@@ -69,7 +69,9 @@ pub(super) async fn read_between(
                     range.segments.push(segment);
                 }
                 Ok(end) if last.is_none() => {
-                    range.end_is_certain = end.is_some();
+                    let next = bucket.head(ObjectKey::Segment(position.next())).await?;
+                    range.end_is_certain = matches!(end, Some(Slot::Sealed(Seal::BY_REPAIR)))
+                        || end.is_some() && next.is_some_and(is_exactly_seal);
                     break;
                 }
                 Ok(_) | Err(BucketError::Corrupt { .. }) => return Ok(None),

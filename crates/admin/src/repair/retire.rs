@@ -12,8 +12,10 @@
 
 use std::time::Duration;
 
-use tidemark_bucket::format::{Seal, Segment, Slot, TideId};
-use tidemark_bucket::log::{FreeSlot, claim_copy, examine_free_slot, read_slot, store_from_copies};
+use tidemark_bucket::format::{Seal, Slot, TideId};
+use tidemark_bucket::log::{
+    FreeSlot, claim_copy, examine_free_slot, read_segment, store_from_copies,
+};
 use tidemark_bucket::{Bucket, Error as BucketError, Nonce, ObjectKey};
 use tidemark_crdt::Position;
 
@@ -79,12 +81,15 @@ impl Round<'_> {
         let stored = self.history.last_stored_segment(lost.log, lost.first - 1);
         loop {
             let mut seq = lost.last + 1;
-            let key = ObjectKey::Segment(Position { log: lost.log, seq });
-            match read_slot::<Segment>(self.bucket, key).await {
-                Ok(None) if seq > stored => return Ok(Some(key)),
+            let slot = Position { log: lost.log, seq };
+            match read_segment(self.bucket, slot).await {
+                Ok(None) if seq > stored => return Ok(Some(ObjectKey::Segment(slot))),
                 Ok(None) => {
                     let mut later = self.history.slots_after(lost.log, seq);
-                    let next = later.find(|it| !matches!(it.1, Content::Damaged(Damage::Missing)));
+                    let next = later.find(|&(seq, content)| {
+                        !matches!(content, Content::Damaged(Damage::Missing))
+                            || self.history.is_carried(Position { seq, ..slot })
+                    });
                     let last_missing = next.map_or(stored, |(next, _)| stored.min(next - 1));
                     lost.unreadable.push(seq..=last_missing);
                     seq = last_missing;

@@ -1,6 +1,7 @@
 //! Choosing a remedy for a segment that stops its log.
 //!
-//! A missing or corrupt segment becomes an empty one, so that the saved writes after it are
+//! A segment that the next one carries stops nothing, and needs no remedy. Any other
+//! missing or corrupt segment becomes an empty one, so that the saved writes after it are
 //! gathered. The writes after a seal were never saved, and may depend on those that the seal kept out.
 //! So if no later object attests a corrupt one, and it is no larger than a seal, the log ends there
 //! instead. A wrong guess shows no refused write, since a seal refuses none (rule W5).
@@ -47,7 +48,10 @@ impl Round<'_> {
         let outcome = match (damage, self.last_common_tide(log)) {
             // A longer gap is left by an old copy of the bucket, which was put back to undo writes.
             (Damage::Missing, _) if alike.len() < MAX_MISSING => self.skip(&run).await?,
-            (Damage::Corrupt(_), _) if is_attested || self.is_larger_than_seal(slot).await? => {
+            (Damage::Corrupt(_), _)
+                if is_attested
+                    || self.follows_segment(slot) && self.is_larger_than_seal(slot).await? =>
+            {
                 return self.skip(&[slot]).await;
             }
             (Damage::Foreign, Some(common)) => self.restamp(&run, common).await?,
@@ -62,6 +66,13 @@ impl Round<'_> {
         };
         handled.extend(run.into_iter().map(ObjectKey::Segment));
         Ok(outcome)
+    }
+
+    /// Whether the slot before `slot` is known to have held a segment. Otherwise the log ends there.
+    fn follows_segment(&self, slot: Position) -> bool {
+        let (history, before) = (self.history, Position { seq: slot.seq - 1, ..slot });
+        let held = history.segments.get(&ObjectKey::Segment(before));
+        history.walk.head.vector.includes(before) || held.is_some_and(|it| !it.is_seal())
     }
 
     async fn is_larger_than_seal(&self, slot: Position) -> Result<bool> {
@@ -146,13 +157,23 @@ impl Round<'_> {
         let key = ObjectKey::Segment(slot);
         let Some(old) = self.bucket.get_versioned(key).await? else { return Ok(false) };
         let mut segment = Segment::decode(key, old.value.clone())?;
+        if let Some(mut previous) = segment.previous(slot)? {
+            if self.history.walk.ancestry_of(previous.applied) != Ancestry::Shared {
+                self.lower_segment(&mut previous, common);
+            }
+            segment = segment.carrying(&previous);
+        }
+        self.lower_segment(&mut segment, common);
+        replace(self.bucket, key, Some(old), segment.encode(slot)).await
+    }
+
+    fn lower_segment(&self, segment: &mut Segment, common: TideNo) {
         // With a floor among replayed tides, a later repair could not lower the other segments.
         let floor = segment.floor.min(common).min(self.truncated_at.unwrap_or(common));
         (segment.applied, segment.floor) = (self.history.walk.head.id(), floor);
         for write in &mut segment.writes {
             Arc::make_mut(write).seen = write.seen.min(common);
         }
-        replace(self.bucket, key, Some(old), segment.encode(slot)).await
     }
 }
 

@@ -12,7 +12,7 @@ use tidemark_bucket::format::{
 use tidemark_bucket::log::WITHDRAWN_JOIN;
 use tidemark_bucket::log::read_confirmed;
 use tidemark_bucket::{Bucket, Error as BucketError, Listed, Nonce, ObjectKey};
-use tidemark_crdt::{Seq, TideNo, VersionVector};
+use tidemark_crdt::{Position, Seq, TideNo, VersionVector};
 
 use super::{Damage, rules};
 use crate::{Progress, Result};
@@ -28,6 +28,8 @@ pub(crate) enum Content {
         writes: usize,
         /// How many of the writes are proposals.
         proposals: usize,
+        /// Whether it carries the segment before it.
+        is_carrier: bool,
     },
     /// The header of a tide or of its copy, without the live logs, which take much memory.
     Tide(Box<TideHeader>),
@@ -52,10 +54,15 @@ impl Content {
         }
     }
 
-    fn of_segment(segment: Segment) -> Self {
+    pub fn is_carrier(&self) -> bool {
+        matches!(self, Self::Segment { is_carrier: true, .. })
+    }
+
+    fn of_segment(segment: Segment, position: Position) -> Result<Self, BucketError> {
+        let (writes, is_carrier) = (segment.writes.len(), segment.previous(position)?.is_some());
         let Segment { applied, acknowledged, floor, .. } = segment;
         let proposals = segment.writes.iter().filter(|write| write.is_proposal()).count();
-        Self::Segment { applied, acknowledged, floor, writes: segment.writes.len(), proposals }
+        Ok(Self::Segment { applied, acknowledged, floor, writes, proposals, is_carrier })
     }
 
     fn of_tide(tide: Tide) -> Result<Self, BucketError> {
@@ -98,9 +105,9 @@ async fn read(bucket: Bucket, key: ObjectKey) -> Result<Option<Content>, BucketE
 fn decode(key: ObjectKey, bytes: Bytes) -> Result<Option<Content>, BucketError> {
     let of_seal = |Seal { successor }| Content::Seal { successor };
     Ok(Some(match key {
-        ObjectKey::Segment(_) => match Slot::decode(key, bytes)? {
+        ObjectKey::Segment(position) => match Slot::decode(key, bytes)? {
             Slot::Sealed(seal) => of_seal(seal),
-            Slot::Filled(segment) => Content::of_segment(segment),
+            Slot::Filled(segment) => Content::of_segment(segment, position)?,
         },
         ObjectKey::Tide(term, tide) | ObjectKey::TideCopy(tide, term) => {
             match Slot::decode(ObjectKey::Tide(term, tide), bytes)? {

@@ -40,6 +40,18 @@ impl History {
         last_stored(witnesses).max(included)
     }
 
+    /// Whether the slot after `slot` carries its segment.
+    pub fn is_carried(&self, slot: Position) -> bool {
+        self.segments.get(&ObjectKey::Segment(slot.next())).is_some_and(Content::is_carrier)
+    }
+
+    /// Whether `slot` may never have held its segment, although the log goes on behind it. That
+    /// happens if a seal won the slot, or if the owner died after it had stored only the next one.
+    pub fn may_be_bypassed(&self, slot: Position) -> bool {
+        let acknowledges = |(_, content): (Seq, &Content)| matches!(content, Content::Segment { acknowledged, .. } if *acknowledged >= slot.seq);
+        self.is_carried(slot) && !self.slots_after(slot.log, slot.seq).any(acknowledges)
+    }
+
     /// The slots of live logs in which a seal has taken the place of a lost segment.
     pub fn sealed_holes(&self) -> Vec<ObjectKey> {
         let of_log = |(&log, &included): (&LogId, &Seq)| {
@@ -48,7 +60,8 @@ impl History {
             let sealed = filled.filter(|(_, content)| {
                 matches!(content, &&Content::Seal { successor } if Seal { successor } != Seal::BY_REPAIR)
             });
-            sealed.map(move |(seq, _)| ObjectKey::Segment(Position { log, seq }))
+            let sealed = sealed.map(move |(seq, _)| Position { log, seq });
+            sealed.filter(|&slot| !self.may_be_bypassed(slot)).map(ObjectKey::Segment)
         };
         self.walk.head.vector.logs.iter().flat_map(of_log).collect()
     }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use tidemark_bucket::format::{Manifest, Tide, TideHeader, invariants};
+use tidemark_bucket::format::{Manifest, Seal, Tide, TideHeader, invariants};
 use tidemark_bucket::log::{Log, may_be_seal};
 use tidemark_bucket::{Bucket, Listed, ObjectKey, Prefix};
 use tidemark_crdt::{LogId, Position, Seq};
@@ -123,17 +123,20 @@ impl History {
             Some(manifest) => manifest,
             None => bucket.manifest().await?.value,
         };
-        for key in unread {
-            let (objects, may_be_swept) = match key {
+        // Last slot first, since each is judged by the slots after it.
+        for key in unread.into_iter().rev() {
+            let (objects, may_be_absent) = match key {
                 ObjectKey::Segment(slot) => {
-                    (&mut self.segments, manifest.header.vector.includes(slot))
+                    let is_excused =
+                        manifest.header.vector.includes(slot) || self.may_be_bypassed(slot);
+                    (&mut self.segments, is_excused)
                 }
                 ObjectKey::Tide(_, tide) => {
                     (&mut self.tides, tide <= manifest.header.tide && !old_seals.contains(&key))
                 }
                 _ => unreachable!("only slots are expected"),
             };
-            let missing = (!may_be_swept).then_some(Content::Damaged(Damage::Missing));
+            let missing = (!may_be_absent).then_some(Content::Damaged(Damage::Missing));
             objects.extend(found.remove(&key).or(missing).map(|content| (key, content)));
         }
         Ok(Manifest::clone(&manifest))
@@ -194,7 +197,11 @@ impl History {
                     _ if foreign.contains(&key) => {
                         (Damage::Foreign, matches!(key, ObjectKey::Segment(_)))
                     }
-                    Content::Damaged(damage) => (damage.clone(), self.is_needed(key)),
+                    Content::Damaged(damage) => {
+                        let is_carried =
+                            matches!(key, ObjectKey::Segment(at) if self.is_carried(at));
+                        (damage.clone(), self.is_needed(key) && !is_carried)
+                    }
                     _ => return None,
                 };
                 Some(Problem { needed, ..Problem::new(key, damage) })
@@ -228,7 +235,7 @@ impl History {
         }
     }
 
-    /// Whether a seal that may be true lies before the slot `key` in its log.
+    /// Whether the slot `key` lies behind seals that may have ended its log.
     fn is_behind_seal(&self, key: ObjectKey) -> bool {
         let TideHeader { term: current, tide, vector, .. } = &*self.walk.head;
         let mut before = match key {
@@ -239,7 +246,12 @@ impl History {
             }
             ObjectKey::Segment(Position { log, seq }) => {
                 let first = vector.logs.get(&log).map_or(0, |included| seq.min(included + 1));
-                self.segments.range(ObjectKey::Segment(Position { log, seq: first })..key)
+                let before = self.slots_after(log, first.saturating_sub(1));
+                return before.take_while(|&(it, _)| it < seq).any(|(it, content)| {
+                    let next = ObjectKey::Segment(Position { log, seq: it + 1 });
+                    matches!(*content, Content::Seal { successor } if Seal { successor } == Seal::BY_REPAIR)
+                        || content.is_seal() && self.segments.get(&next).is_some_and(Content::is_seal)
+                });
             }
             _ => return false,
         };

@@ -135,10 +135,13 @@ impl TestDb {
         key
     }
 
-    /// Seals `log` at its first free slot.
+    /// Seals `log` at its first free slot, which this returns, and at the next.
     pub async fn seal(&self, log: LogId) -> ObjectKey {
         let key = ObjectKey::Segment(Position { log, seq: self.pushed[&log] + 1 });
-        self.bucket.put(key, Seal::FINAL.encode(key)).await.unwrap();
+        let second = ObjectKey::Segment(Position { log, seq: self.pushed[&log] + 2 });
+        for key in [key, second] {
+            self.bucket.put(key, Seal::FINAL.encode(key)).await.unwrap();
+        }
         key
     }
 

@@ -112,10 +112,22 @@ pub(crate) fn pack(
     value: &impl Serialize,
     extensions: &Extensions,
 ) -> Bytes {
-    let plain =
-        postcard::to_stdvec(&(required, value, extensions)).expect("a vector takes any bytes");
+    pack_plain(key, kind, &serialize(required, value, extensions))
+}
+
+/// What [`pack`] compresses.
+pub(crate) fn serialize(
+    required: Features,
+    value: &impl Serialize,
+    extensions: &Extensions,
+) -> Vec<u8> {
+    postcard::to_stdvec(&(required, value, extensions)).expect("a vector takes any bytes")
+}
+
+/// An envelope around the result of [`serialize`], compressed.
+pub(crate) fn pack_plain(key: ObjectKey, kind: Kind, plain: &[u8]) -> Bytes {
     let mut payload = Vec::new();
-    compress(&plain, 1, &mut payload);
+    compress(plain, 1, &mut payload);
     wrap(key, kind, &payload).into()
 }
 
@@ -135,12 +147,20 @@ pub(crate) fn unpack<T: DeserializeOwned>(
 ) -> Result<Unpacked<T>> {
     let payload = unwrap(key, kind, bytes)?;
     let plain = decompress(payload).map_err(|why| Error::corrupt(key, why))?;
+    let (value, extensions) = deserialize(key, &plain)?;
+    Ok(Unpacked { value, extensions, length: payload.len() + OVERHEAD })
+}
+
+/// The inverse of [`serialize`], for bytes from the object at `key`.
+pub(crate) fn deserialize<T: DeserializeOwned>(
+    key: ObjectKey,
+    plain: &[u8],
+) -> Result<(T, Extensions)> {
     let malformed = |why| Error::corrupt(key, why);
     // A feature may change the layout of everything that follows the set of features.
-    let (required, rest) = postcard::take_from_bytes::<Features>(&plain).map_err(malformed)?;
+    let (required, rest) = postcard::take_from_bytes::<Features>(plain).map_err(malformed)?;
     required.check_known(key)?;
-    let (value, extensions) = postcard::from_bytes(rest).map_err(malformed)?;
-    Ok(Unpacked { value, extensions, length: payload.len() + OVERHEAD })
+    postcard::from_bytes(rest).map_err(malformed)
 }
 
 pub(crate) fn checksum(bytes: &[u8], salt: u32) -> u32 {

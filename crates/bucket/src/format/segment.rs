@@ -16,6 +16,8 @@ use crate::{Error, Nonce, ObjectKey, Result};
 const COMMIT_MODES: u16 = 1;
 /// The tag of the extension that holds [`Segment::awaited_homes`].
 const AWAITED_HOMES: u16 = 2;
+/// The tag of the extension that holds [`Segment::carried`].
+const CARRIED: u16 = 3;
 
 /// One group commit: the writes that a replica took since its last segment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +40,10 @@ pub struct Segment {
     /// Resent writes are waiting for these logs to raise their floors, or to be retired.
     #[serde(skip)]
     pub awaited_homes: Vec<LogId>,
+    /// The segment before this one, which is decoded only when its own slot lacks it. Empty in a
+    /// log's first segment, and in one that `repair` has made. See [`Self::previous`].
+    #[serde(skip)]
+    pub carried: Vec<u8>,
 }
 
 impl Segment {
@@ -52,26 +58,47 @@ impl Segment {
             wants_drain: false,
             writes: Vec::new(),
             awaited_homes: Vec::new(),
+            carried: Vec::new(),
         }
     }
 
     /// The object to store at `position`.
     pub fn encode(&self, position: Position) -> Bytes {
-        let (mut required, mut extensions) = (Features::NONE, Extensions::new());
+        let carried = (!self.carried.is_empty()).then(|| (CARRIED, self.carried.clone()));
+        let plain = self.serialize_with(carried.into_iter().collect());
+        frame::pack_plain(ObjectKey::Segment(position), Kind::Segment, &plain)
+    }
+
+    /// Makes this segment carry all of `previous`, except what that one carries (rule X5 in
+    /// `docs/protocol.md`).
+    pub fn carrying(self, previous: &Self) -> Self {
+        Self { carried: previous.serialize_with(Extensions::new()), ..self }
+    }
+
+    /// Checks and decodes the segment that this one carries, if any. This one is at `position`.
+    pub fn previous(&self, position: Position) -> Result<Option<Self>> {
+        if self.carried.is_empty() {
+            return Ok(None);
+        }
+        let key = ObjectKey::Segment(position);
+        let (segment, extensions) = frame::deserialize(key, &self.carried)?;
+        Self::complete(key, segment, extensions).map(Some)
+    }
+
+    fn serialize_with(&self, mut extensions: Extensions) -> Vec<u8> {
+        let mut required = Features::NONE;
         if self.writes.iter().any(|write| write.commit_mode != CommitMode::default()) {
             let commit_modes: Vec<_> = self.writes.iter().map(|write| &write.commit_mode).collect();
             frame::put_extension(&mut extensions, COMMIT_MODES, &commit_modes);
             required = Features::KEYED_WRITES;
         }
         frame::put_extension(&mut extensions, AWAITED_HOMES, &self.awaited_homes);
-        frame::pack(ObjectKey::Segment(position), Kind::Segment, required, self, &extensions)
+        frame::serialize(required, self, &extensions)
     }
-}
 
-impl Entry for Segment {
-    fn decode(key: ObjectKey, bytes: Bytes) -> Result<Self> {
-        let Unpacked::<Self> { value: mut segment, extensions, .. } =
-            frame::unpack(key, Kind::Segment, &bytes)?;
+    /// Adds its `extensions` to a `segment` that was read from `key`, and checks the result.
+    fn complete(key: ObjectKey, mut segment: Self, mut extensions: Extensions) -> Result<Self> {
+        segment.carried = extensions.remove(&CARRIED).unwrap_or_default();
         segment.awaited_homes = frame::get_extension(key, &extensions, AWAITED_HOMES)?;
         let commit_modes: Vec<CommitMode> = frame::get_extension(key, &extensions, COMMIT_MODES)?;
         for (write, commit_mode) in segment.writes.iter_mut().zip(commit_modes) {
@@ -100,6 +127,13 @@ impl Entry for Segment {
             return Err(Error::corrupt(key, "its floor is above its last applied tide"));
         }
         Ok(segment)
+    }
+}
+
+impl Entry for Segment {
+    fn decode(key: ObjectKey, bytes: Bytes) -> Result<Self> {
+        let Unpacked { value, extensions, .. } = frame::unpack(key, Kind::Segment, &bytes)?;
+        Self::complete(key, value, extensions)
     }
 
     fn send_timing(&self) -> SendTiming {

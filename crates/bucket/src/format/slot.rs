@@ -39,7 +39,7 @@ impl SendTiming {
     pub const THROTTLED: u8 = 2;
 }
 
-/// A fencing record that ends a log. Nothing after it counts.
+/// A fencing record. One ends a term's log, and two in a row end a replica's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Seal {
     /// In a term's log, the term that continues from this slot.
@@ -51,8 +51,8 @@ impl Seal {
     pub const SIZE: u64 = frame::OVERHEAD as u64 + 8;
     /// The seal of a replica's log, which has no successor.
     pub const FINAL: Self = Self { successor: Nonce(0) };
-    /// The seal with which `repair` ends a replica's log. Unlike [`Self::FINAL`], it does so even if
-    /// later segments show that its slot once held a segment.
+    /// The seal with which `repair` ends a replica's log. Unlike [`Self::FINAL`], it does so alone,
+    /// and even if later segments show that its slot once held a segment.
     pub const BY_REPAIR: Self = Self { successor: Nonce(1) };
 
     /// The object to store at `key`.

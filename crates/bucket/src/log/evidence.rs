@@ -26,7 +26,8 @@ pub enum Witness {
     /// The object is a term's seal in this slot. Whoever seals a log has read every slot before the
     /// seal. Nothing after it counts.
     Seal(u64),
-    /// The same in a replica's log. There a seal may have landed in a hole, so later objects count.
+    /// The object is a seal in this slot of a replica's log. It may be the second of a pair, so it
+    /// shows nothing about the slot before it. It may have landed in a hole, so later objects count.
     LogSeal(u64),
     /// The object is a seal by `repair`, which also seals behind slots that it cannot read. It shows
     /// nothing, and nothing after it counts.
@@ -48,7 +49,7 @@ pub fn last_stored(witnesses: impl IntoIterator<Item = Witness>) -> u64 {
         match witness {
             Witness::Acknowledged(slot) => last = last.max(slot),
             Witness::Seal(slot) => return last.max(slot.saturating_sub(1)),
-            Witness::LogSeal(slot) => last = last.max(slot.saturating_sub(1)),
+            Witness::LogSeal(slot) => last = last.max(slot.saturating_sub(2)),
             Witness::RepairSeal => break,
         }
     }
@@ -224,7 +225,7 @@ mod tests {
 
     #[test]
     fn a_seal_of_a_replicas_log_hides_nothing_unless_repair_stored_it() {
-        assert_eq!(last_stored([Acknowledged(4), LogSeal(8), Acknowledged(6)]), 7);
+        assert_eq!(last_stored([Acknowledged(4), LogSeal(8), LogSeal(9), Acknowledged(6)]), 7);
         assert_eq!(last_stored([LogSeal(8), Acknowledged(9)]), 9);
         assert_eq!(last_stored([Acknowledged(4), RepairSeal, Acknowledged(9)]), 4);
     }

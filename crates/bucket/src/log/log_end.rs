@@ -1,8 +1,8 @@
 //! Tells the end of a replica's log from a *hole*: a slot whose segment the bucket has lost.
 //!
 //! A hole is free, or holds a seal that arrived after the loss. Either looks like the end of the
-//! log, and only the `evidence` in later slots shows the difference (rule X2 in
-//! `docs/protocol.md`).
+//! log. The next slot normally carries the segment (rule X5 in `docs/protocol.md`). If that is lost
+//! too, only the `evidence` in later slots shows the difference (rule X2).
 
 use std::time::Duration;
 
@@ -10,10 +10,10 @@ use tidemark_crdt::Position;
 use tokio::time::timeout;
 
 use super::evidence::LaterObjects;
-use super::{Log, read_slot};
+use super::{Log, read_confirmed, read_slot};
 use crate::format::{Seal, Segment, Slot};
 use crate::timing::EVIDENCE_WINDOW;
-use crate::{Bucket, ObjectKey, Prefix, Result};
+use crate::{Bucket, Error, ObjectKey, Prefix, Result};
 
 /// Nothing may depend on LIST, so after this long the probes decide.
 const LIST_TIMEOUT: Duration = Duration::from_secs(1);
@@ -32,7 +32,7 @@ const FAR_PROBE_STRIDE: usize = 4;
 /// How far to look for later objects.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Search {
-    /// Probe the next slot. That finds a hole of one slot.
+    /// Probe the next slot. That is enough if only one object is lost.
     NextSlot,
     /// List the log, which finds a hole of any length. If LIST does not work, probe at most this
     /// many slots, the nearest first.
@@ -45,19 +45,24 @@ pub enum Search {
 }
 
 /// What is known about a slot at which a replica's log seemed to end.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Debug)]
 pub enum LogEnd {
-    /// Nothing shows that the slot has held a segment. Only such a slot may be sealed, and only
-    /// such a seal ends the log.
-    End,
+    /// Neither this slot nor the next has a segment, and nothing shows that either had one. Only
+    /// then may they be sealed.
+    Open,
+    /// The same, and the log is sealed here for good.
+    Closed,
     /// The slot must be read again: it has been filled since, or its segment has been swept.
     Filled,
-    /// The slot once held a segment that no snapshot covers.
-    Lost,
+    /// The next slot carries this slot's segment, so the log goes on.
+    Carried(Box<Segment>),
+    /// The slot may have held a segment that no snapshot covers, and no intact object has it. The
+    /// error is for the alarm.
+    Lost(Error),
 }
 
 /// The result of [`examine_log_end`].
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 pub struct Examined {
     /// What is known about the slot.
     pub found: LogEnd,
@@ -76,9 +81,9 @@ pub async fn examine_log_end(
 ) -> Result<Examined> {
     // `repair` has reported all that lies behind its seal as lost.
     if seal == Some(Seal::BY_REPAIR) {
-        return Ok(Examined { found: LogEnd::End, has_list_failed: false });
+        return Ok(Examined { found: LogEnd::Closed, has_list_failed: false });
     }
-    let (bucket, key) = (&bucket.persistent(), ObjectKey::Segment(position));
+    let bucket = &bucket.persistent();
     let key_of = |seq| Log::Replica(position.log).slot(seq);
     let list = async {
         match search {
@@ -114,31 +119,88 @@ pub async fn examine_log_end(
         _ => {}
     }
 
-    let has_changed = async || -> Result<bool> {
-        Ok(match seal {
-            None => bucket.head(key).await?.is_some(),
+    let slot = SeemingEnd { bucket, position, seal };
+    Ok(Examined { found: slot.judge(later).await?, has_list_failed })
+}
+
+/// A slot that was found to hold `seal`, or else to be free.
+struct SeemingEnd<'a> {
+    bucket: &'a Bucket,
+    position: Position,
+    seal: Option<Seal>,
+}
+
+impl SeemingEnd<'_> {
+    /// What the objects that were found `later` in the log show about this slot.
+    async fn judge(
+        &self,
+        mut later: LaterObjects<'_, impl Fn(u64) -> ObjectKey>,
+    ) -> Result<LogEnd> {
+        if later.found().is_empty() {
+            return Ok(LogEnd::Open);
+        }
+        // The usual case in a busy log, which so costs no search for evidence.
+        if self.has_changed().await? {
+            return Ok(LogEnd::Filled);
+        }
+        let by_next = self.judge_by_next().await?;
+        if !matches!(by_next, LogEnd::Open | LogEnd::Closed) || !later.show_stored().await? {
+            return Ok(by_next);
+        }
+        // The order matters: either slot may have been filled, or swept, since the last look.
+        Ok(match self.judge_by_next().await? {
+            carried @ LogEnd::Carried(_) => carried,
+            _ if self.is_lost().await? => LogEnd::Lost(Error::lost(self.key())),
+            _ => LogEnd::Filled,
+        })
+    }
+
+    /// What the next slot alone shows.
+    async fn judge_by_next(&self) -> Result<LogEnd> {
+        let next = self.position.next();
+        let key = ObjectKey::Segment(next);
+        let decode = |bytes| match Slot::<Segment>::decode(key, bytes)? {
+            Slot::Filled(carrier) => Ok((carrier.previous(next)?, carrier.acknowledged)),
+            Slot::Sealed(_) => Ok((None, 0)),
+        };
+        Ok(match read_confirmed(self.bucket, key, decode).await {
+            Ok(Some(((Some(segment), acknowledged), _))) => {
+                // Otherwise the slot's own PUT may be on its way, or have lost to the seal.
+                if acknowledged >= self.position.seq && self.is_lost().await? {
+                    Error::lost(self.key()).raise_alarm();
+                }
+                LogEnd::Carried(Box::new(segment))
+            }
+            // An empty segment from `repair` keeps the owner out of its slot as a seal does.
+            Ok(Some(_)) if self.seal.is_some() => LogEnd::Closed,
+            Ok(_) => LogEnd::Open,
+            Err(error @ Error::Corrupt { .. }) => LogEnd::Lost(error),
+            Err(error) => {
+                self.bucket.halt_if_fatal(&error);
+                return Err(error);
+            }
+        })
+    }
+
+    /// Whether the slot, which is known to have held a segment, lacks it and was not swept.
+    async fn is_lost(&self) -> Result<bool> {
+        Ok(!self.has_changed().await?
+            && !self.bucket.manifest().await?.value.header.vector.includes(self.position))
+    }
+
+    async fn has_changed(&self) -> Result<bool> {
+        Ok(match self.seal {
+            None => self.bucket.head(self.key()).await?.is_some(),
             Some(seal) => {
-                let held = read_slot::<Segment>(bucket, key).await?;
+                let held = read_slot::<Segment>(self.bucket, self.key()).await?;
                 !matches!(held, Some(Slot::Sealed(held)) if held == seal)
             }
         })
-    };
-    let found = if later.found().is_empty() {
-        LogEnd::End
-    } else if has_changed().await? {
-        // The usual case in a busy log, which so costs no search for evidence.
-        LogEnd::Filled
-    } else if !later.show_stored().await? {
-        LogEnd::End
-    } else if has_changed().await?
-        || bucket.manifest().await?.value.header.vector.includes(position)
-    {
-        // The order matters: the segment may have been stored, or swept, since the last look.
-        LogEnd::Filled
-    } else {
-        LogEnd::Lost
-    };
-    Ok(Examined { found, has_list_failed })
+    }
+
+    fn key(&self) -> ObjectKey {
+        ObjectKey::Segment(self.position)
+    }
 }
 
 /// The nearest of the slots that are probed in place of a listing, at `most` so many.

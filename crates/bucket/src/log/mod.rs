@@ -4,7 +4,7 @@
 //! A log has one owner, which fills slots 1, 2, 3… with create-if-absent, several at a time
 //! ([`put_slot`]). A slot counts only when all before it do (rules L1 to L3 in `docs/protocol.md`).
 //! Anyone who has read up to a slot may end the log with a seal in the next slot. `seal` has the
-//! rules for that.
+//! rules for that. A replica's log takes two seals, because its segments `overlap`.
 //!
 //! A 404 for a slot can mean three things. The slot may not be filled yet. It may have been swept,
 //! which only a manifest read after the 404 can tell. Or the bucket may have lost the object, which
@@ -20,6 +20,7 @@ mod evidence;
 mod holes;
 mod log_end;
 mod overdue;
+mod overlap;
 mod prefetch;
 mod rollback;
 mod schedule;
@@ -39,6 +40,7 @@ pub use self::copies::{
 pub use self::evidence::{Witness, last_stored};
 pub use self::holes::{FreeSlot, examine_free_slot};
 pub use self::log_end::{Examined, LogEnd, Search, examine_log_end};
+pub use self::overlap::{read_carried, read_segment};
 pub use self::prefetch::PrefetchBudget;
 pub use self::rollback::check_reachable;
 pub use self::seal::{delete_seals, is_exactly_seal, may_be_seal, seal_term};

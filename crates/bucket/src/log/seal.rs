@@ -12,6 +12,7 @@
 //!   a seal is trusted only once it is *shown to be true*: a manifest that was read after the seal
 //!   does not cover its slot (rule L6). See [`seal_term`].
 //!
+//! A replica's log survives the loss of a seal because it has two (see `overlap`).
 //! The seal of a term survives a loss through its copy (see `copies`). A rollback can undo a seal,
 //! or let one in where a tide was. [`check_seal_unchanged`] and [`check_not_fenced`] detect that.
 
@@ -75,8 +76,7 @@ pub async fn delete_seals(bucket: &Bucket, last_saved: Position, end: Option<Seq
 }
 
 /// Raises an alarm if a log was retired at an `end` before its last saved segment, or has no seal
-/// after that segment. The bucket has then lost a segment that left no evidence, or the seal that
-/// should have stopped the owner.
+/// after that segment. The bucket has then lost both objects of a segment, or both seals.
 fn check_end(last_saved: Position, end: Option<Seq>, seals: &[ObjectKey]) {
     let key = ObjectKey::Segment(last_saved);
     if end.is_some_and(|end| end < last_saved.seq) || seals.iter().all(|&seal| seal <= key) {

@@ -97,3 +97,16 @@ fn a_manifest_keeps_remember_and_the_deadlines_of_its_files() {
         assert_eq!(Manifest::decode(&bytes).unwrap(), manifest);
     }
 }
+
+#[test]
+fn a_segment_carries_all_of_the_one_before_it_except_what_that_one_carried() {
+    let (empty, next) = (Segment::empty(header().id()), POSITION.next());
+    let mut write = tidemark_crdt::Write::new(1, 1, Vec::new());
+    write.commit_mode.guard = Some(tidemark_crdt::RowKey::new("t", "k").unwrap());
+    let (writes, awaited_homes) = (vec![write.into()], vec![5]);
+    let first = Segment { writes, awaited_homes, wants_drain: true, floor: 1, ..empty.clone() };
+    let bytes = empty.clone().carrying(&first.clone().carrying(&empty)).encode(next);
+    let carrier = Segment::decode(ObjectKey::Segment(next), bytes).unwrap();
+    assert_eq!(carrier.previous(next).unwrap(), Some(first));
+    assert_eq!(empty.previous(next).unwrap(), None);
+}

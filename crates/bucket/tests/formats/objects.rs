@@ -52,6 +52,7 @@ pub fn read_with(manifest: &[u8], key: ObjectKey, bytes: &[u8]) -> Result<String
         ObjectKey::Segment(position) => {
             let slot = Slot::<Segment>::decode(key, bytes)?;
             if let Slot::Filled(segment) = &slot {
+                segment.previous(position)?;
                 // The gatherer will encode any segment that decodes, so that must not panic either.
                 let header = Manifest::decode(MANIFEST.1)?.header;
                 let writes = segment.writes.iter().map(|write| (position.log, &**write));

@@ -26,6 +26,7 @@ pub fn encoded() -> [Bytes; 10] {
     let rows = |tide| gather(tide, [2, 5, 2].into_iter().zip(&writes));
     let shared = writes.iter().cloned().map(Arc::new).collect();
     let segment = Segment {
+        carried: Vec::new(),
         awaited_homes: Vec::new(),
         send_timing: SEND_TIMING,
         wall_clock_ms: 1_800_000_000_050,

@@ -76,7 +76,7 @@ impl State {
         Some(own.cut(&self.header, send_timing, wall_clock_ms, now))
     }
 
-    /// Records that the own log is in the bucket up to `position`, and answers those writes.
+    /// Records that the own log is stored up to `position`, and answers the writes that this saves.
     pub fn acknowledge(&mut self, position: Position) {
         let Some(own) = &mut self.own else { return };
         assert_eq!(own.id(), position.log, "a segment of another log was acknowledged");

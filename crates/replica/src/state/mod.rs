@@ -52,7 +52,7 @@ use self::layers::Layers;
 pub(crate) use self::layers::RangeView;
 pub(crate) use self::overlay::OwnOp;
 use self::own_log::EndedSegments;
-pub(crate) use self::own_log::{OwnLog, SavedSegment, Stamped, WriteOutcome};
+pub(crate) use self::own_log::{CutSegment, OwnLog, Stamped, StoredSegment, WriteOutcome};
 use self::recent_keys::RecentKeys;
 pub(crate) use self::row_cache::CachedRow;
 use self::row_cache::RowCache;

@@ -5,6 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::stream::{BoxStream, FuturesUnordered};
 use futures::{Stream, StreamExt, stream};
 use tidemark_bucket::format::{JoinRequest, Seal};
@@ -17,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::push::Pusher;
 use super::segment_repair::run_segment_repair;
 use crate::shared::Shared;
-use crate::state::{OwnLog, SavedSegment};
+use crate::state::{OwnLog, StoredSegment};
 
 /// The pause after a join request could not be stored.
 const JOIN_BACKOFF: Backoff = Backoff::from_millis(200);
@@ -137,13 +138,13 @@ async fn clean_up(shared: &Shared, ended: EndedLog<'_>) {
 }
 
 /// Answers each waiting write as saved, where that can be shown. Returns the last
-/// segment that was saved, and the saved segments that the gatherer may still need.
-async fn complete_writes(ended: EndedLog<'_>) -> (Position, Vec<SavedSegment>) {
+/// segment that was saved, and the stored segments that the gatherer may still need.
+async fn complete_writes(ended: EndedLog<'_>) -> (Position, Vec<StoredSegment>) {
     let EndedLog { mut own, mut stored } = ended;
     let complete = async {
         while let Some((position, put_outcome)) = stored.next().await {
-            // Even behind a seal, a segment that was sent can count: the seal may be false, or the
-            // bucket may lose it. Dropping `own` reports these writes as unknown (rule W5).
+            // Even behind a seal, a segment that was sent can count: the gatherer reads on until
+            // it has two seals in a row. Dropping `own` reports these writes as unknown (rule W5).
             if put_outcome != PutOutcome::Ours && !own.has_saved(position) {
                 break;
             }
@@ -154,10 +155,10 @@ async fn complete_writes(ended: EndedLog<'_>) -> (Position, Vec<SavedSegment>) {
     (Position { log: own.id(), seq: own.saved() }, own.uncovered().collect())
 }
 
-/// Ends the own log at a clean shutdown, when all its segments are stored.
+/// Ends the own log at a clean shutdown, when all its writes are saved.
 pub(super) async fn seal_own_log(shared: &Shared) -> Option<EndedLog<'_>> {
     let own = shared.lock().close_log()?;
-    let key = ObjectKey::Segment(own.next_position());
-    put_slot(&shared.bucket, key, Seal::FINAL.encode(key)).await;
+    let keys = [own.next_position(), own.next_position().next()].map(ObjectKey::Segment);
+    join_all(keys.map(|key| put_slot(&shared.bucket, key, Seal::FINAL.encode(key)))).await;
     Some(EndedLog { own, stored: stream::empty().boxed() })
 }

@@ -3,7 +3,7 @@
 //! A write is **stamped** on arrival with the last tide applied, which fixes what it has seen. The
 //! write reads nothing, so a cold row costs no more than a hot one. It then waits in the
 //! [`OwnLog`](crate::state::OwnLog) for the next segment, which `push` stores, and is answered when
-//! that segment and all before it are in the bucket.
+//! that segment, all before it and the one after it are in the bucket.
 //!
 //! Some writes must first wait: for admission, a session, a drain or a key. Those leave out the
 //! operations that later writes have overruled meanwhile (rule W8 in `docs/protocol.md`).
@@ -89,7 +89,7 @@ impl Replica {
 }
 
 impl Stamped {
-    /// Waits until the write's segment is in the bucket.
+    /// Waits until the write's segment is saved.
     async fn saved(self, shared: &Shared, deadline: Instant) -> Result<Saved, WriteError> {
         let position = self.dot.position;
         match timeout_at(deadline, self.outcome).await {
@@ -103,7 +103,7 @@ impl Stamped {
                 Ok(Saved { position, session })
             }
             Ok(Ok(WriteOutcome::Refused)) => Err(WriteError::refused(Error::NotReady)),
-            // The log has ended, and nothing shows whether the segment lies before its seal.
+            // The log has ended, and nothing shows whether the segment lies before its seals.
             Ok(Err(_)) => Err(WriteError::unknown(Error::NotReady)),
             Err(_) => Err(WriteError::unknown(shared.timeout_error())),
         }

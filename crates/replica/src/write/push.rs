@@ -1,23 +1,24 @@
 //! Pushing the segments of one log: group commit, with several PUTs in flight.
 //!
 //! Writes are acknowledged in the order of the slots, whatever the order in which the PUTs finish
-//! (rule L3 in `docs/protocol.md`).
+//! (rule L3 in `docs/protocol.md`). A write is saved only once the next segment carries it (rule
+//! W5), so a segment with writes is always followed by another, which may be empty.
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt, stream};
 use tidemark_bucket::ObjectKey;
 use tidemark_bucket::log::{PutOutcome, put_slot};
 use tidemark_bucket::timing::MAX_SEGMENTS_IN_FLIGHT;
-use tidemark_crdt::{Position, TideNo};
+use tidemark_crdt::TideNo;
 use tokio::time::{Instant, sleep_until};
 
 use super::log_lifecycle::{EndedLog, close_sealed_log, seal_own_log};
 use super::push_schedule::{Conditions, PushSchedule};
 use super::segment_repair::run_segment_repair;
 use crate::shared::Shared;
+use crate::state::CutSegment;
 
 /// An idle log pushes an empty segment at least this often (rule W4).
 const MAX_IDLE_PUSH_INTERVAL: Duration = Duration::from_secs(10);
@@ -59,16 +60,18 @@ impl<'a> Pusher<'a> {
         loop {
             let status = {
                 let state = shared.lock();
-                state.own_log().map(|own| (own.has_unsent(), state.is_closing()))
+                state
+                    .own_log()
+                    .map(|own| (own.has_unsent() || own.needs_carrier(), state.is_closing()))
             };
-            let Some((has_unsent, closing)) = status else {
+            let Some((must_push, closing)) = status else {
                 return close_sealed_log(shared, storing);
             };
-            if closing && !has_unsent && storing.is_empty() {
+            if closing && !must_push && storing.is_empty() {
                 return seal_own_log(shared).await;
             }
             let earliest = self.schedule.earliest();
-            let due = if has_unsent { earliest } else { earliest.max(self.next_idle_push) };
+            let due = if must_push { earliest } else { earliest.max(self.next_idle_push) };
             // While a segment is being throttled, later writes wait and then share the next one.
             let max_in_flight =
                 if bucket.is_overloaded_with_writes() { 1 } else { MAX_SEGMENTS_IN_FLIGHT };
@@ -77,14 +80,17 @@ impl<'a> Pusher<'a> {
                 biased;
                 // `storing` yields in the order of the slots.
                 Some((position, put_outcome)) = storing.next() => {
-                    if !on_put_outcome(shared, position, put_outcome) {
+                    if put_outcome != PutOutcome::Ours {
                         let in_flight = stream::iter([(position, put_outcome)]).chain(storing);
                         return close_sealed_log(shared, in_flight);
                     }
+                    shared.lock().acknowledge(position);
                 }
                 // A timer would round a push that is already due up to the next millisecond.
                 () = async { if due > Instant::now() { sleep_until(due).await } }, if may_push => {
-                    if let Some((position, bytes)) = self.cut() {
+                    // Encoding compresses megabytes, so it is done without the lock.
+                    for segment in self.cut(max_in_flight - storing.len()) {
+                        let (position, bytes) = segment.encode();
                         let store = put_slot(bucket, ObjectKey::Segment(position), bytes);
                         storing.push_back(store.map(move |put_outcome| (position, put_outcome)));
                     }
@@ -99,14 +105,15 @@ impl<'a> Pusher<'a> {
         }
     }
 
-    /// Cuts and encodes the next segment, unless it would have no writes and the same floor.
-    fn cut(&mut self) -> Option<(Position, Bytes)> {
+    /// Cuts the next segment, unless it would say nothing new. If there is `room` for two, it may
+    /// also cut an empty one that carries the first.
+    fn cut(&mut self, room: usize) -> Vec<CutSegment> {
         let now = Instant::now();
         let mut state = self.shared.lock();
-        let (applied, own) = (state.header(), state.own_log()?);
+        let (applied, Some(own)) = (state.header(), state.own_log()) else { return Vec::new() };
         self.next_idle_push = now + Self::idle_push_interval(self.shared);
-        if !own.has_unsent() && applied.tide == self.floor {
-            return None;
+        if !own.has_unsent() && !own.needs_carrier() && applied.tide == self.floor {
+            return Vec::new();
         }
         self.floor = applied.tide;
         let bucket = &self.shared.bucket;
@@ -117,25 +124,14 @@ impl<'a> Pusher<'a> {
             is_throttled: bucket.needs_longer_gaps(),
             min_gap: own.min_push_gap(),
         };
-        let send_timing = if own.has_full_segment() {
-            self.schedule.push_in_burst(now)
+        let timings = if own.has_full_segment() {
+            vec![self.schedule.push_in_burst(now)]
+        } else if own.has_unsent_to_save() && room >= 2 {
+            self.schedule.push_to_save(now, conditions)
         } else {
-            self.schedule.push(now, own.has_unsent(), conditions)
+            vec![self.schedule.push(now, own.has_unsent(), conditions)]
         };
-        let segment = state.cut_segment(send_timing, bucket.credible_wall_clock_ms(), now)?;
-        // Encoding compresses up to a megabyte, which must not delay the replica's other threads.
-        drop(state);
-        Some(segment.encode())
+        let wall_clock_ms = bucket.credible_wall_clock_ms();
+        timings.into_iter().filter_map(|it| state.cut_segment(it, wall_clock_ms, now)).collect()
     }
-}
-
-/// Handles the outcome of the PUT at `position`. Returns whether the log can continue.
-fn on_put_outcome(shared: &Shared, position: Position, put_outcome: PutOutcome) -> bool {
-    let mut state = shared.lock();
-    if put_outcome == PutOutcome::Ours {
-        state.acknowledge(position);
-    }
-    // The segment can be saved although the slot holds something else. If a tide has covered the
-    // segment, then it was swept, and what the slot holds now is a false seal (rule L6).
-    state.own_log().is_some_and(|own| own.has_saved(position))
 }

@@ -91,6 +91,19 @@ impl PushSchedule {
         }
     }
 
+    /// As [`Self::push`], for a segment whose writes are saved once the next one carries it. Returns
+    /// the timings of the segments to send now.
+    ///
+    /// A log that is steady or short of capacity leaves that to its next push. Any other sends an
+    /// empty segment at once, which saves the writes sooner but takes another PUT.
+    pub fn push_to_save(&mut self, now: Instant, conditions: Conditions) -> Vec<SendTiming> {
+        let timing = self.push(now, true, conditions);
+        match timing.steady || conditions.is_throttled || !conditions.min_gap.is_zero() {
+            true => vec![timing],
+            false => vec![SendTiming { gap_ms: BURST_GAP_MS, ..timing }, timing],
+        }
+    }
+
     /// The timing of a segment that is sent `now` and is not the last of its burst. The next
     /// segment stays due.
     pub fn push_in_burst(&self, now: Instant) -> SendTiming {

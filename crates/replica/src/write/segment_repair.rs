@@ -1,6 +1,6 @@
-//! Storing a saved segment again if the bucket has lost or damaged it.
+//! Storing a segment again if the bucket has lost or damaged it.
 //!
-//! The gatherer cannot read a log beyond such a segment. The owner keeps each segment's bytes until
+//! The gatherer cannot read a log beyond such a segment, unless the next one is intact. The owner keeps each segment's bytes until
 //! a tide covers it, and so can repair it (rule X3 in `docs/protocol.md`).
 
 use std::time::Duration;
@@ -11,20 +11,20 @@ use tidemark_bucket::{Bucket, Error, ObjectKey, Result};
 use tidemark_crdt::Position;
 use tokio::time::sleep;
 
-use crate::state::SavedSegment;
+use crate::state::StoredSegment;
 
-/// A saved segment that no tide has covered after this long is checked for damage or loss.
+/// A stored segment that no tide has covered after this long is checked for damage or loss.
 const CHECK_SEGMENT_AFTER: Duration = Duration::from_secs(2);
 
-/// Keeps checking the oldest saved segment that no tide covers. Never returns.
+/// Keeps checking the oldest stored segment that no tide covers. Never returns.
 pub(super) async fn run_segment_repair(
     bucket: &Bucket,
-    first_uncovered: impl Fn() -> Option<SavedSegment>,
+    first_uncovered: impl Fn() -> Option<StoredSegment>,
 ) {
     let bucket = &bucket.in_background();
     loop {
         sleep(CHECK_SEGMENT_AFTER / 2).await;
-        if let Some(SavedSegment { position, sent_at, bytes }) = first_uncovered()
+        if let Some(StoredSegment { position, sent_at, bytes }) = first_uncovered()
             && sent_at.elapsed() > CHECK_SEGMENT_AFTER
         {
             repair_segment(bucket, position, bytes).await.ok();
@@ -32,7 +32,7 @@ pub(super) async fn run_segment_repair(
     }
 }
 
-/// Makes sure that the saved segment at `position` still has its `bytes`.
+/// Makes sure that the stored segment at `position` still has its `bytes`.
 async fn repair_segment(bucket: &Bucket, position: Position, bytes: Bytes) -> Result<()> {
     let key = ObjectKey::Segment(position);
     let held = bucket.get_versioned(key).await?;

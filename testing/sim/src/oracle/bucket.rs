@@ -1,16 +1,15 @@
 //! The oracle's model of the bucket, updated and checked at every PUT and DELETE.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tidemark_bucket::ObjectKey;
-use tidemark_bucket::format::{Manifest, Seal, Segment, Slot, Tide, TideHeader};
+use tidemark_bucket::format::{Entry, Manifest, Seal, Segment, Slot, Tide, TideHeader};
 use tidemark_bucket::sst::KeyRange;
 use tidemark_crdt::{Dot, LogId, Position, Seq, TideNo};
 use tokio::time::Instant;
 
-use super::losses::Replaced;
 use super::{Oracle, Promise, Violation, WriteId, ensure};
 use crate::machine::Process;
 use crate::store::Objects;
@@ -19,16 +18,22 @@ use crate::world::OPERATOR;
 /// A replica's log.
 #[derive(Clone, Default)]
 pub(super) struct Log {
-    /// The first bytes stored in each slot.
+    /// The segment that each slot has been given.
     pub first: BTreeMap<Seq, Bytes>,
-    /// The writes of each segment that counts: those with no gap or seal before them.
+    /// The writes of each segment that counts: it, and each before it, has been in its own slot or
+    /// in the next.
     pub segments: Vec<Vec<WriteId>>,
-    /// Whether the slot after `segments` holds a seal.
-    pub sealed: bool,
+    /// Every slot that has been given a seal, and the last such seal.
+    pub seals: BTreeMap<Seq, Seal>,
+    /// The slots of `seals` that have been given no segment since.
+    pub sealed: BTreeSet<Seq>,
+    /// The slot at which a tide has retired the log.
+    pub retired_at: Option<Seq>,
+    /// The slots whose objects the bucket has ever lost.
+    pub lost: BTreeSet<Seq>,
     pub owner: Option<Arc<Process>>,
     /// For each slot, when a segment first said that it was filled.
     pub attested_at: Vec<Instant>,
-    pub replaced: Option<Replaced>,
 }
 
 impl Log {
@@ -43,7 +48,25 @@ impl Log {
 
     /// The slot after the last segment that tides may include.
     pub fn end(&self) -> Seq {
-        self.replaced.filter(|slot| slot.ended_log).map_or(self.next_slot(), |slot| slot.seq)
+        self.retired_at.unwrap_or(self.next_slot())
+    }
+
+    /// Whether the bucket has lost the objects of both `seq` and the slot after it.
+    pub fn lost_both(&self, seq: Seq) -> bool {
+        self.lost.contains(&seq) && self.lost.contains(&(seq + 1))
+    }
+
+    /// The segment after those that count, if its slot or the next has had it.
+    fn next_segment(&self, log: LogId) -> Result<Option<Segment>, tidemark_bucket::Error> {
+        let at = Position { log, seq: self.next_slot() };
+        let decode = |at: Position| {
+            let bytes = self.first.get(&at.seq).cloned();
+            bytes.map(|bytes| Segment::decode(ObjectKey::Segment(at), bytes)).transpose()
+        };
+        match decode(at)? {
+            Some(segment) => Ok(Some(segment)),
+            None => decode(at.next())?.map_or(Ok(None), |carrier| carrier.previous(at.next())),
+        }
     }
 
     pub fn has_live_owner(&self) -> bool {
@@ -112,7 +135,7 @@ impl Oracle {
     /// delete it, unless this is a late duplicate of one that the owner deleted, or found lost.
     pub fn may_leave_seal(&self, position: Position) -> bool {
         let Some(log) = self.logs.get(&position.log) else { return false };
-        let is_owed = position.seq == log.next_slot()
+        let is_owed = (log.end()..=log.end() + 1).contains(&position.seq)
             && log.has_live_owner()
             && !self.swept.contains(&ObjectKey::Segment(position))
             && !self.losses.hidden_from_owner.contains(&position);
@@ -129,17 +152,17 @@ impl Oracle {
     ) -> Result<(), Violation> {
         let is_slot = matches!(key, ObjectKey::Segment(_) | ObjectKey::Tide(..));
         self.tally.late_puts += u64::from(is_slot && self.swept.contains(&key));
-        let was_lost = self.losses.missing.remove(&key)
-            || matches!(key, ObjectKey::Segment(at) if self.is_sealed_hole(at));
+        let was_lost = self.losses.missing.remove(&key);
         if was_lost {
             self.refilled(key, bytes)?;
-            if let ObjectKey::Segment(position) = key
-                && &*sender.name == OPERATOR
-                && let Ok(Slot::Filled(segment)) = Slot::<Segment>::decode(key, bytes.clone())
-                && segment.writes.is_empty()
-            {
-                return self.skipped(position);
-            }
+        }
+        if let ObjectKey::Segment(at) = key
+            && &*sender.name == OPERATOR
+            && let Ok(Slot::Filled(segment)) = Slot::<Segment>::decode(key, bytes.clone())
+            && segment.writes.is_empty()
+            && (self.logs.entry(at.log).or_default().sealed.remove(&at.seq) || was_lost)
+        {
+            return self.skipped(at);
         }
         match key {
             ObjectKey::Segment(position) => self.stored_segment(position, bytes, sender),
@@ -161,36 +184,35 @@ impl Oracle {
         bytes: &Bytes,
         sender: &Arc<Process>,
     ) -> Result<(), Violation> {
-        let is_seal = |bytes: &Bytes| bytes.len() as u64 == Seal::SIZE;
         let log = self.logs.entry(at.log).or_default();
+        if let Ok(seal) = Seal::decode(ObjectKey::Segment(at), bytes) {
+            log.seals.insert(at.seq, seal);
+            log.sealed.insert(at.seq);
+            return Ok(());
+        }
+        log.sealed.remove(&at.seq);
         let first = log.first.entry(at.seq).or_insert_with(|| bytes.clone());
-        if !is_seal(bytes) {
-            let owner = log.owner.get_or_insert_with(|| sender.clone());
-            ensure!(Arc::ptr_eq(owner, sender), Saved, "log {} has two owners", at.log);
-            ensure!(is_seal(first) || first == bytes, Saved, "{at:?} was given two segments");
+        let owner = log.owner.get_or_insert_with(|| sender.clone());
+        ensure!(Arc::ptr_eq(owner, sender), Saved, "log {} has two owners", at.log);
+        ensure!(first == bytes, Saved, "{at:?} was given two segments");
+        // Behind the end of a retired log, nothing can be saved unless both its seals were lost.
+        if log.retired_at.is_some_and(|end| !log.lost_both(end)) {
+            return Ok(());
         }
         loop {
             let log = self.logs.entry(at.log).or_default();
             let position = Position { log: at.log, seq: log.next_slot() };
-            let Some(bytes) = log.first.get(&position.seq).cloned() else { return Ok(()) };
-            match Slot::<Segment>::decode(ObjectKey::Segment(position), bytes)
-                .map_err(undecodable)?
-            {
-                Slot::Filled(segment) => {
-                    log.segments.push(Vec::new());
-                    let attested = log.acknowledged().max(segment.acknowledged);
-                    log.attested_at.resize(attested as usize, Instant::now());
-                    for (index, write) in segment.writes.into_iter().enumerate() {
-                        let dot = Dot { position, index };
-                        match write.is_proposal() {
-                            true => drop(self.undecided.insert(dot, write)),
-                            false => drop(self.count(dot, write, None)?),
-                        }
-                    }
-                }
-                Slot::Sealed(_) => {
-                    log.sealed = true;
-                    return Ok(());
+            let Some(segment) = log.next_segment(at.log).map_err(undecodable)? else {
+                return Ok(());
+            };
+            log.segments.push(Vec::new());
+            let attested = log.acknowledged().max(segment.acknowledged);
+            log.attested_at.resize(attested as usize, Instant::now());
+            for (index, write) in segment.writes.into_iter().enumerate() {
+                let dot = Dot { position, index };
+                match write.is_proposal() {
+                    true => drop(self.undecided.insert(dot, write)),
+                    false => drop(self.count(dot, write, None)?),
                 }
             }
         }
@@ -242,19 +264,12 @@ impl Oracle {
         let admitted = last.vector.next_log..header.vector.next_log;
         for id in last.vector.logs.keys().copied().chain(admitted) {
             let from = last.vector.logs.get(&id).map_or(0, |&seq| seq as usize);
-            let ends_early = header.vector.is_retired(id) && self.ends_early(id, from as Seq);
+            if header.vector.is_retired(id) {
+                self.retired(Position { log: id, seq: from as Seq + 1 }, tide)?;
+            }
             let log = self.logs.entry(id).or_default();
             let upto = header.vector.logs.get(&id).map_or(log.end() - 1, |&seq| seq) as usize;
             ensure!(upto <= log.segments.len(), Tides, "tide {tide} passes a gap in log {id}");
-            if header.vector.is_retired(id) {
-                ensure!(
-                    log.sealed || ends_early,
-                    Saved,
-                    "tide {tide} retires log {id}, which is not sealed"
-                );
-                ensure!(upto == from, Tides, "tide {tide} retires log {id}, and takes more of it");
-                self.tally.retired_logs += 1;
-            }
             for write in log.segments[from..upto].concat() {
                 self.gathered(write, &last, &header)?;
             }
@@ -262,6 +277,24 @@ impl Oracle {
         }
         self.tides.push(TrueTide::new(header));
         self.tally.tides += 1;
+        Ok(())
+    }
+
+    /// Checks and records that `tide` retires a log, of which the earlier tides have all before `end`.
+    fn retired(&mut self, end: Position, tide: TideNo) -> Result<(), Violation> {
+        let Position { log: id, seq } = end;
+        let log = self.logs.entry(id).or_default();
+        let has_second =
+            log.seals.contains_key(&(seq + 1)) || self.losses.skipped.contains(&end.next());
+        let is_sealed = log.seals.get(&seq).is_some_and(|&it| has_second || it == Seal::BY_REPAIR);
+        ensure!(is_sealed, Saved, "tide {tide} retires log {id}, which lacks a seal at {seq}");
+        let is_whole = seq >= log.next_slot() || log.lost.range(seq..=seq + 1).next().is_some();
+        ensure!(is_whole, Tides, "tide {tide} retires log {id} before its end");
+        log.retired_at = Some(seq);
+        for write in log.segments[seq as usize - 1..].concat() {
+            self.forfeit(write);
+        }
+        self.tally.retired_logs += 1;
         Ok(())
     }
 
@@ -310,8 +343,9 @@ impl Oracle {
         let (needed, was_filled) = match key {
             ObjectKey::Segment(position) => {
                 let log = self.logs.get(&position.log);
-                let counts = log.is_some_and(|log| position.seq < log.end());
-                let is_end = log.is_some_and(|log| log.sealed && position.seq == log.next_slot());
+                let is_seal = log.is_some_and(|log| log.sealed.contains(&position.seq));
+                let counts = !is_seal && log.is_some_and(|log| position.seq < log.end());
+                let is_end = is_seal && log.is_some_and(|log| position.seq >= log.end());
                 let unread = is_end && !self.newest_tide().vector.is_retired(position.log);
                 (unread || counts && !header.vector.includes(position), counts)
             }

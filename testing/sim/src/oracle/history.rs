@@ -51,7 +51,8 @@ impl Oracle {
         backed_up: Option<Instant>,
         first_process: u64,
     ) {
-        let Self { mut sent, tally, damage_done, clocks, .. } = std::mem::replace(self, earlier);
+        let Self { mut sent, tally, damage_done, may_hide_writes, clocks, .. } =
+            std::mem::replace(self, earlier);
         for (id, write) in sent.iter_mut().enumerate() {
             write.counted = self.sent.get(id).and_then(|it| it.counted.clone());
             if write.counted.is_none() {
@@ -59,7 +60,7 @@ impl Oracle {
             }
         }
         (self.sent, self.tally, self.damage_done) = (sent, tally, damage_done);
-        self.clocks = clocks;
+        (self.clocks, self.may_hide_writes) = (clocks, may_hide_writes);
         self.history = History { first_process, backed_up, is_mixed: false };
     }
 

@@ -7,14 +7,15 @@
 //! | A tide and its copy | Readers wait there until a snapshot covers it, `repair` rebuilds it with the same writes, or it is put back. |
 //! | The manifest | Every process stops until `repair` has put it back. No write is lost. |
 //! | A snapshot file, or its twin | Nothing. A compactor stores it again, without an operator. |
-//! | A segment that no tide includes | Strong reads may miss the writes from there on while it is missing, but only until a later segment says that it was stored. `repair` may put an empty segment there, which loses its own writes. Or its log may end there, and lose them all. |
-//! | A log's seal | The writes that its owner stores from there on may be lost although they were reported saved. |
+//! | Any one segment or seal of a log | No saved write and no right answer. A write that was not saved may never appear. |
+//! | A segment and the next, which carries it | Strong reads may miss the writes from there on while both are missing, but only until a later segment says that the first was stored. `repair` may put an empty segment there, which loses its own writes. Or its log may end there, and lose them all. |
+//! | Both seals of a log | The writes that its owner stores from there on may be lost although they were reported saved. |
 //!
-//! The writes that a log loses in either way are *forfeited*. Each one that was reported saved
-//! must be in a report that `repair` has stored, which may not give up a segment whose owner could write it
-//! again. There is one exception: a log may end without `repair` if nothing in the bucket showed
-//! that the slot had been filled when the seal landed. Its owner must then raise an alarm,
-//! if it is still alive.
+//! The writes that a log loses in either way are *forfeited*. One may have been reported saved only
+//! if two slots in a row were lost. It must then be in a report that `repair` has stored, which may
+//! not give up a segment whose owner could write it again. There is one exception: a log may end
+//! without `repair` if nothing in the bucket showed that the slot had been filled when the seal
+//! landed. Its owner must then raise an alarm, if it is still alive.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -37,7 +38,7 @@ pub(super) struct Losses {
     pub missing: BTreeSet<ObjectKey>,
     /// The slots of the tides whose copies have ever been lost.
     pub lost_copies: BTreeSet<ObjectKey>,
-    /// Every lost slot of a log, and when it was filled again.
+    /// Every lost segment that no tide included, and when it was stored again.
     holes: BTreeMap<Position, Option<Instant>>,
     /// The slots that were missing when their owner last listed its log.
     pub hidden_from_owner: BTreeSet<Position>,
@@ -49,27 +50,25 @@ pub(super) struct Losses {
     reported: Vec<(LogId, RangeInclusive<Seq>)>,
     /// The lost slots that `repair` has filled with an empty segment.
     pub skipped: BTreeSet<Position>,
-}
-
-/// A slot that has held both a segment and a seal, because the first of the two was lost.
-#[derive(Clone, Copy)]
-pub(super) struct Replaced {
-    pub seq: Seq,
-    /// Whether a later segment showed, when the seal landed, that the slot had been filled.
-    was_attested: bool,
-    /// Whether the log was retired at the seal.
-    pub ended_log: bool,
+    /// The holes in which a seal landed although a later segment showed that they had been filled.
+    sealed_when_attested: BTreeSet<Position>,
 }
 
 impl Oracle {
     /// Records that the bucket has lost `key`.
     pub fn lost(&mut self, key: ObjectKey) {
         self.losses.missing.insert(key);
-        if let ObjectKey::Segment(at) = key
-            && !self.newest_tide().vector.includes(at)
-        {
-            self.losses.holes.insert(at, None);
+        let mut is_single = false;
+        if let ObjectKey::Segment(at) = key {
+            let is_included = self.newest_tide().vector.includes(at);
+            let log = self.logs.entry(at.log).or_default();
+            log.lost.insert(at.seq);
+            is_single = !log.lost_both(at.seq) && !log.lost_both(at.seq - 1);
+            if !is_included && log.first.contains_key(&at.seq) {
+                self.losses.holes.insert(at, None);
+            }
         }
+        self.may_hide_writes |= !is_single;
         if let ObjectKey::TideCopy(tide, term) = key {
             self.losses.lost_copies.insert(ObjectKey::Tide(term, tide));
         }
@@ -77,6 +76,11 @@ impl Oracle {
         self.losses.manifest_was_lost |= key == ObjectKey::Manifest;
         self.damage_done = true;
         self.tally.lost_objects += 1;
+    }
+
+    /// Records that objects, or the answers that have them, may be damaged from now on.
+    pub fn damaged(&mut self) {
+        (self.damage_done, self.may_hide_writes) = (true, true);
     }
 
     /// Records that an operator has put `key` back as it was.
@@ -117,7 +121,9 @@ impl Oracle {
     }
 
     fn holds_segment(&self, at: Position) -> bool {
-        self.logs.get(&at.log).is_some_and(|log| at.seq < log.end())
+        self.logs
+            .get(&at.log)
+            .is_some_and(|log| at.seq < log.end() && log.first.contains_key(&at.seq))
     }
 
     /// Whether the rest of the bucket holds a copy of `key`, or shows that it was stored.
@@ -153,7 +159,18 @@ impl Oracle {
                     && self.terms.contains(&seal.successor)
                     && self.is_attested(key, objects)
             }
-            None => self.is_attested(key, objects),
+            // With a carrier behind it, a slot may have been passed without ever being filled.
+            None => match key {
+                ObjectKey::Segment(at) if objects.contains(ObjectKey::Segment(at.next())) => {
+                    let log = &self.logs[&at.log];
+                    let is_carried = !log.sealed.contains(&(at.seq + 1));
+                    let is_passed = self.newest_tide().vector.includes(at) && objects.contains(key);
+                    (log.acknowledged() >= at.seq || !is_carried)
+                        && !is_passed
+                        && self.is_attested(key, objects)
+                }
+                _ => self.is_attested(key, objects),
+            },
         }
     }
 
@@ -168,7 +185,7 @@ impl Oracle {
     /// Whether the log has an owner who is alive and has not been stopped by a seal.
     pub fn can_rewrite(&self, log: LogId) -> bool {
         self.logs.get(&log).is_some_and(|log| {
-            log.has_live_owner() && !log.sealed && log.replaced.is_none_or(|it| it.was_attested)
+            log.has_live_owner() && log.sealed.iter().all(|&seq| seq <= log.acknowledged())
         })
     }
 
@@ -223,17 +240,9 @@ impl Oracle {
             tide.rebuilt = Some(new.header);
         }
         if let ObjectKey::Segment(at) = key {
-            self.losses.holes.entry(at).and_modify(|filled| *filled = Some(Instant::now()));
             self.refilled_segment(at, bytes);
         }
         Ok(())
-    }
-
-    /// Whether a seal has landed in the hole at `at`, and the log has not been retired there.
-    pub(super) fn is_sealed_hole(&self, at: Position) -> bool {
-        let slot = self.logs.get(&at.log).and_then(|log| log.replaced);
-        slot.is_some_and(|slot| slot.seq == at.seq && !slot.ended_log)
-            && self.losses.holes.get(&at) == Some(&None)
     }
 
     /// Records that `repair` has put an empty segment in place of the lost one at `at`.
@@ -252,37 +261,14 @@ impl Oracle {
     }
 
     fn refilled_segment(&mut self, at: Position, bytes: &Bytes) {
-        let vector = self.newest_tide().vector.clone();
-        let log = self.logs.entry(at.log).or_default();
-        let (seq, by_seal) = (at.seq, bytes.len() as u64 == Seal::SIZE);
-        if by_seal && seq < log.next_slot() && !vector.includes(at) {
-            let was_attested = log.acknowledged() >= seq;
-            // The segment is still lost, and its owner or `repair` must replace the seal.
-            if was_attested {
-                self.losses.missing.insert(ObjectKey::Segment(at));
-            }
-            self.losses.holes.entry(at).and_modify(|filled| *filled = None);
-            log.replaced = Some(Replaced { seq, was_attested, ended_log: false });
-        } else if !by_seal && log.sealed && seq == log.next_slot() {
-            let ended_log = vector.is_retired(at.log);
-            log.replaced = Some(Replaced { seq, was_attested: false, ended_log });
-            log.sealed = false;
-            log.first.remove(&seq);
+        let is_attested = self.logs.get(&at.log).is_some_and(|log| log.acknowledged() >= at.seq);
+        if bytes.len() as u64 != Seal::SIZE {
+            self.losses.holes.entry(at).and_modify(|filled| *filled = Some(Instant::now()));
+        } else if is_attested && !self.newest_tide().vector.includes(at) {
+            // The segment is still lost, and its owner or `repair` may have to replace the seal.
+            self.losses.missing.insert(ObjectKey::Segment(at));
+            self.losses.sealed_when_attested.insert(at);
         }
-    }
-
-    /// Records that a tide retires `id`, after an earlier one had included `included` segments.
-    /// Says whether the log ends at a replaced slot.
-    pub(super) fn ends_early(&mut self, id: LogId, included: Seq) -> bool {
-        let log = self.logs.entry(id).or_default();
-        let Some(slot) = log.replaced.as_mut().filter(|slot| slot.seq == included + 1) else {
-            return false;
-        };
-        slot.ended_log = true;
-        for write in log.segments[slot.seq as usize - 1..].concat() {
-            self.forfeit(write);
-        }
-        true
     }
 
     pub(super) fn forfeit(&mut self, write: WriteId) {
@@ -290,21 +276,23 @@ impl Oracle {
         self.tally.forfeited += 1;
     }
 
-    /// The writes at or behind a slot that has been a hole at some time `since` then, although no
-    /// later segment said by then that the slot had been filled.
-    pub(super) fn behind_unattested_holes(&self, since: Instant) -> WriteSet {
+    /// The writes at or behind two slots in a row that have been holes at some time `since` then,
+    /// although no later segment said by then that the first had been filled.
+    pub(super) fn behind_double_holes(&self, since: Instant) -> WriteSet {
         let was_attested = |hole: &Position| {
             let log = self.logs.get(&hole.log);
             log.and_then(|log| log.attested_at.get(hole.seq as usize - 1))
                 .is_some_and(|&at| at <= since)
         };
-        let holes = self.losses.holes.iter();
-        let holes = holes
-            .filter(|(hole, filled)| filled.is_none_or(|at| at >= since) && !was_attested(hole));
+        let was_hole = |at: &Position| {
+            self.losses.holes.get(at).is_some_and(|filled| filled.is_none_or(|at| at >= since))
+        };
+        let holes = self.losses.holes.keys();
+        let holes = holes.filter(|it| was_hole(it) && was_hole(&it.next()) && !was_attested(it));
         let hides = |write: &Counted, hole: &Position| {
             hole.log == write.dot.position.log && *hole <= write.dot.position
         };
-        self.writes_where(|write| holes.clone().any(|(hole, _)| hides(write, hole)))
+        self.writes_where(|write| holes.clone().any(|hole| hides(write, hole)))
     }
 
     /// Records the slots that a `report` of `repair` gives up, if it names any.
@@ -335,15 +323,26 @@ impl Oracle {
     pub fn check_losses(&self, alarms: &[ObjectKey]) -> Result<(), Violation> {
         let saved = self.saved();
         for (&id, log) in &self.logs {
-            let Some(slot) = log.replaced.filter(|slot| slot.ended_log) else { continue };
-            let unreported = (slot.seq..log.next_slot())
+            let emptied = self.losses.skipped.iter().filter(|at| at.log == id);
+            let given_up = emptied.map(|at| at.seq..at.seq + 1);
+            for slots in given_up.chain(log.retired_at.map(|end| end..log.next_slot())) {
+                let mut writes = slots.clone().flat_map(|seq| &log.segments[seq as usize - 1]);
+                let write = writes.find(|&&write| saved.contains(write));
+                let is_allowed = write.is_none() || log.lost_both(slots.start);
+                ensure!(
+                    is_allowed,
+                    Loss,
+                    "one loss in log {id} has cost the saved write {write:?}"
+                );
+            }
+            let Some(seq) = log.retired_at else { continue };
+            let unreported = (seq..log.next_slot())
                 .filter(|&seq| !self.is_reported(id, seq))
                 .flat_map(|seq| &log.segments[seq as usize - 1])
                 .find(|&&write| saved.contains(write));
             let Some(write) = unreported else { continue };
-            let seq = slot.seq;
             ensure!(
-                !slot.was_attested,
+                !self.losses.sealed_when_attested.contains(&Position { log: id, seq }),
                 Loss,
                 "log {id} was sealed at a hole, {seq}, losing {write}"
             );

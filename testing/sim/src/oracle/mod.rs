@@ -163,6 +163,8 @@ pub(crate) struct Oracle {
     pub shown_by: BTreeMap<u64, WriteSet>,
     /// Whether the simulator has damaged any bytes, so that `corrupt` is a valid answer.
     pub damage_done: bool,
+    /// Whether that was anything but the loss of single slots of the logs.
+    pub may_hide_writes: bool,
     pub tally: Tally,
 }
 

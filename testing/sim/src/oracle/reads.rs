@@ -111,7 +111,7 @@ impl Oracle {
 
     /// The writes that a call with `pull=strong` must see.
     pub(super) fn saved_before(&self, asked: &Asked) -> WriteSet {
-        asked.saved.without(&self.forfeited).without(&self.behind_unattested_holes(asked.at))
+        asked.saved.without(&self.forfeited).without(&self.behind_double_holes(asked.at))
     }
 
     /// Rejects the errors that no fault can explain.

@@ -86,8 +86,8 @@ pub(super) enum Told {
     Refused,
 }
 
-/// A write that is in a log, with no gap or seal before it, or a proposal that a tide has accepted.
-/// Nothing may stop it from appearing.
+/// A write that a reader of its log can reach, or a proposal that a tide has accepted. Only a loss
+/// may stop it from appearing.
 #[derive(Clone)]
 pub(super) struct Counted {
     pub id: WriteId,
@@ -153,10 +153,10 @@ impl Oracle {
     }
 
     /// Checks that `writes`, which `process` has shown or stamped a write with, include all that
-    /// was saved before it started. A damaged or lost segment may hide the rest of its log.
+    /// was saved before it started. Damage, or two lost segments, may hide the rest of a log.
     pub fn check_caught_up(&self, process: &Process, writes: &WriteSet) -> Result<(), Violation> {
         let saved = self.saved_when(|at| at < process.started).without(&self.forfeited);
-        let missed = saved.missing_from(writes).filter(|_| !self.damage_done);
+        let missed = saved.missing_from(writes).filter(|_| !self.may_hide_writes);
         ensure!(missed.is_none(), CaughtUp, "{} started without write {missed:?}", process.name);
         Ok(())
     }

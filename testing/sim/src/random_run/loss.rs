@@ -1,7 +1,8 @@
 //! Random runs in which the bucket loses objects.
 //!
 //! One loss is overcome before the next is drawn, since two can destroy each other's evidence. The
-//! manifest is lost only once it has a copy. Only `TideAndCopy` takes both objects of a slot.
+//! manifest is lost only once it has a copy. Only `TideAndCopy` and `TwoSegments` take both
+//! objects that have the same data.
 
 use std::time::Duration;
 
@@ -19,6 +20,8 @@ const SELF_REPAIR_TIMEOUT: Duration = Duration::from_secs(10);
 enum Target {
     /// A segment that the gatherer has probably not read yet.
     UnreadSegment,
+    /// Such a segment, and the next.
+    TwoSegments,
     /// A tide, or a term's seal, that the snapshot lacks.
     RecentTide,
     /// A tide that the snapshot lacks, and its copy.
@@ -37,7 +40,16 @@ pub(super) async fn scenario(world: &World) -> Result<(), Violation> {
     use Target::*;
     let rng = world.rng();
     let workload = Workload::any(rng);
-    let all = [UnreadSegment, RecentTide, TideAndCopy, TermSeal, LogSeal, Manifest, Anything];
+    let all = [
+        UnreadSegment,
+        TwoSegments,
+        RecentTide,
+        TideAndCopy,
+        TermSeal,
+        LogSeal,
+        Manifest,
+        Anything,
+    ];
     let mut targets = vec![rng.pick(&all), rng.pick(&all), rng.pick(&[UnreadSegment, RecentTide])];
     targets.extend([File, DamagedFile].into_iter().filter(|_| rng.chance(0.4)));
     tracing::info!(?targets, "{workload:?}");
@@ -83,7 +95,7 @@ impl Target {
         let rng = world.rng();
         // A loss matters only to processes that have yet to read the object, so some are paused.
         let mut held: Vec<&Node> = match self {
-            Self::UnreadSegment => world.compactors.iter().collect(),
+            Self::UnreadSegment | Self::TwoSegments => world.compactors.iter().collect(),
             _ => world.nodes().filter(|_| rng.chance(0.3)).collect(),
         };
         held.iter().for_each(|node| node.pause());
@@ -99,6 +111,9 @@ impl Target {
             }
             if let (Self::TideAndCopy, ObjectKey::Tide(term, tide)) = (self, key) {
                 world.lose(ObjectKey::TideCopy(tide, term));
+            }
+            if let (Self::TwoSegments, ObjectKey::Segment(at)) = (self, key) {
+                world.lose(ObjectKey::Segment(at.next()));
             }
             // Some processes that could store it again are paused too, or restarted so that they
             // have read nothing.
@@ -133,7 +148,7 @@ impl Target {
             (Self::RecentTide, ObjectKey::Tide(_, tide)) => is_recent(tide),
             (Self::TermSeal, ObjectKey::Tide(_, tide)) => is_recent(tide) && world.is_seal(key),
             (Self::LogSeal, ObjectKey::Segment(_)) => world.is_seal(key),
-            (Self::UnreadSegment, ObjectKey::Segment(at)) => {
+            (Self::UnreadSegment | Self::TwoSegments, ObjectKey::Segment(at)) => {
                 !world.newest_tide().vector.includes(at)
             }
             (Self::Manifest, ObjectKey::Manifest) | (Self::Anything, _) => true,

@@ -153,7 +153,9 @@ impl World {
     /// Sets the probabilities of network faults.
     pub fn set_fault_rates(&self, fault_rates: FaultRates) {
         tracing::info!("{fault_rates:?}");
-        self.context.oracle.lock().damage_done |= fault_rates.garbled > 0.0;
+        if fault_rates.garbled > 0.0 {
+            self.context.oracle.lock().damaged();
+        }
         *self.context.network.fault_rates.lock() = fault_rates;
     }
 
@@ -189,7 +191,7 @@ impl World {
 
     /// Damages an object in the bucket.
     pub fn damage(&self, key: ObjectKey, damage: Damage) {
-        self.context.oracle.lock().damage_done = true;
+        self.context.oracle.lock().damaged();
         self.context.network.damage(key, damage);
     }
 

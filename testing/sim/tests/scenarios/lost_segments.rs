@@ -1,4 +1,4 @@
-//! The bucket loses a segment, or a log's seal.
+//! The bucket loses a segment with the one that carries it, or a log's seals.
 
 use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::Settings;
@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// Has US-East save the rows `names`, one segment after another, and loses the first segment
-/// before any gatherer has read it.
+/// and the one that carries it, before any gatherer has read them.
 async fn lose_first_of(world: &World, names: &[&str]) -> Result<Position, Violation> {
     let [us_east, ..] = regions(world);
     all_ready(world).await?;
@@ -25,9 +25,14 @@ async fn lose_first_of(world: &World, names: &[&str]) -> Result<Position, Violat
     }
     // A hedged PUT that is still on its way would store it again.
     sleep(secs(1) / 5).await;
-    world.lose(ObjectKey::Segment(positions[0]));
+    lose_pair(world, positions[0]);
     world.compactors.iter().for_each(Node::resume);
     Ok(positions[0])
+}
+
+fn lose_pair(world: &World, first: Position) {
+    world.lose(ObjectKey::Segment(first));
+    world.lose(ObjectKey::Segment(first.next()));
 }
 
 #[test]
@@ -54,7 +59,7 @@ fn a_lost_segment_is_stored_again_after_its_owner_has_moved_to_another_log() {
         sleep(secs(1) / 5).await;
         let lost = world.client().write(us_east, set("lost", "booked")).await.unwrap().position;
         world.seal(lost.log);
-        world.lose(ObjectKey::Segment(lost));
+        lose_pair(world, lost);
         assert!(world.client().write(us_east, set("refused", "booked")).await.is_err());
         world.compactors.iter().for_each(Node::resume);
 
@@ -159,7 +164,7 @@ fn a_lost_seal_of_a_dead_owner_is_stored_again() {
 }
 
 #[test]
-fn an_owner_that_resumes_after_its_seal_was_lost_loses_no_write_silently() {
+fn an_owner_that_resumes_after_both_seals_were_lost_loses_no_write_silently() {
     run_scenario(short_timers(), async |world| {
         let [.., sydney] = regions(world);
         all_ready(world).await?;
@@ -170,8 +175,8 @@ fn an_owner_that_resumes_after_its_seal_was_lost_loses_no_write_silently() {
                 |it: &Request| matches!(it, Request::Put { key: ObjectKey::Segment(_), .. });
             sydney.pause_at(false, is_segment).await;
             sleep(secs(15)).await;
-            let seal = world.objects().into_iter().find(|&key| is_log_seal(world, key));
-            world.lose(seal.unwrap());
+            let seals = world.objects().into_iter().filter(|&key| is_log_seal(world, key));
+            seals.for_each(|seal| world.lose(seal));
             sydney.resume();
         };
         client.timeout = secs(300);
@@ -184,19 +189,21 @@ fn an_owner_that_resumes_after_its_seal_was_lost_loses_no_write_silently() {
 }
 
 #[test]
-fn an_owner_who_saved_behind_a_lost_seal_raises_an_alarm_although_its_log_is_sealed_again() {
+fn an_owner_who_saved_behind_two_lost_seals_raises_an_alarm_although_its_log_is_sealed_again() {
     run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
         let ([us_east, ..], compactor) = (regions(world), &world.compactors[0]);
         all_ready(world).await?;
         let last = world.client().write(us_east, set("earlier", "booked")).await.unwrap().position;
         sleep(millis(500)).await;
-        let seal = ObjectKey::Segment(Position { seq: last.seq + 1, ..last });
-        world.seal(last.log);
-        // The gatherer finds the seal and nothing behind it, and gets that answer when it resumes.
-        let lists_log = move |it: &Request| matches!(it, Request::List(prefix) if *prefix == format!("logs/{}/", last.log));
-        compactor.pause_at(true, lists_log).await;
+        let end = last.next().next();
+        world.seal_slot(ObjectKey::Segment(end));
+        world.seal_slot(ObjectKey::Segment(end.next()));
+        // The gatherer finds the seals and nothing behind them, and gets that answer when it resumes.
+        let far = ObjectKey::Segment(Position { seq: end.seq + 32, ..end });
+        let probes_far = move |it: &Request| matches!(it, Request::Get { key, .. } if *key == far);
+        compactor.pause_at(true, probes_far).await;
         sleep(millis(200)).await;
-        world.lose(seal);
+        lose_pair(world, end);
         let behind = world.client().write(us_east, set("S1", "booked")).await.unwrap().position;
         world.seal(last.log);
         compactor.resume();
@@ -219,7 +226,7 @@ fn a_write_that_took_the_slot_of_a_lost_seal_is_kept_if_the_gatherer_has_yet_to_
         all_ready(world).await?;
         let last = world.client().write(us_east, set("earlier", "booked")).await.unwrap().position;
         sleep(millis(500)).await;
-        let seal = ObjectKey::Segment(Position { seq: last.seq + 1, ..last });
+        let seal = ObjectKey::Segment(last.next().next());
         let reads_slot =
             move |it: &Request| matches!(it, Request::Get { key, head: false, .. } if *key == seal);
         compactor.pause_at(true, reads_slot).await;
@@ -252,9 +259,9 @@ fn verify_names_a_lost_segment_of_a_log_that_the_gatherer_found_sealed() {
         let is_retired = || world.newest_tide().vector.is_retired(saved.log);
         expect(world, secs(10), "its log is retired", is_retired).await?;
 
-        world.lose(ObjectKey::Segment(saved));
-        let problems = world.verify().await.unwrap();
-        assert!(problems.iter().any(|problem| problem.key == ObjectKey::Segment(saved)));
+        let last = ObjectKey::Segment(saved.next());
+        world.lose(last);
+        assert!(world.verify().await.unwrap().iter().any(|problem| problem.key == last));
         Ok(())
     });
 }
@@ -262,7 +269,7 @@ fn verify_names_a_lost_segment_of_a_log_that_the_gatherer_found_sealed() {
 #[test]
 fn verify_names_any_lost_segment_of_a_retired_log_whose_owner_has_deleted_the_seal() {
     let settings = Settings { snapshot_every: secs(120), ..Settings::DEFAULT };
-    for lost in 0..2 {
+    for lost in 0..3 {
         run_scenario(Plan { settings, ..Plan::default() }, async |world| {
             let [us_east, ..] = regions(world);
             all_ready(world).await?;
@@ -276,7 +283,9 @@ fn verify_names_any_lost_segment_of_a_retired_log_whose_owner_has_deleted_the_se
             let is_deleted = || !world.objects().into_iter().any(|key| is_log_seal(world, key));
             expect(world, secs(10), "the seal is deleted", is_deleted).await?;
 
-            let lost = ObjectKey::Segment(saved[lost].position);
+            // The slot before the last may never have been filled, for all that the bucket shows.
+            let (first, last) = (saved[0].position, saved[1].position.next());
+            let lost = ObjectKey::Segment([first, first.next(), last][lost]);
             world.lose(lost);
             assert!(world.verify().await.unwrap().iter().any(|problem| problem.key == lost));
             Ok(())

@@ -20,6 +20,7 @@ mod large_tides;
 mod lost_segments;
 mod lost_tides;
 mod outages;
+mod overlap;
 mod partial_outages;
 mod paused_processes;
 mod paused_replica;

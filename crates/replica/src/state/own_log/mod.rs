@@ -3,8 +3,11 @@
 //!
 //! ```text
 //!  … covered by a tide │ saved, and shown on top of the tides │ being pushed │ unsent
-//!               `covered`                                `saved`
+//!               `covered`                               `saved()`
 //! ```
+//!
+//! A segment is *stored* once its PUT and all before it have succeeded. It is *saved* once the next
+//! segment, which carries it, is stored too, or a tide includes it (rule W5 in `docs/protocol.md`).
 
 mod ended;
 mod overruled;
@@ -57,6 +60,7 @@ pub(crate) struct Stamped {
 pub(crate) struct CutSegment {
     position: Position,
     segment: Segment,
+    previous: Option<Segment>,
     /// Shared with the log's [`Sent`], so that the log gets the bytes without a second lock.
     bytes: Arc<OnceLock<Bytes>>,
 }
@@ -64,13 +68,17 @@ pub(crate) struct CutSegment {
 impl CutSegment {
     /// Encodes and compresses the segment. Call this without the lock.
     pub fn encode(self) -> (Position, Bytes) {
-        (self.position, self.bytes.get_or_init(|| self.segment.encode(self.position)).clone())
+        let segment = match &self.previous {
+            Some(previous) => self.segment.carrying(previous),
+            None => self.segment,
+        };
+        (self.position, self.bytes.get_or_init(|| segment.encode(self.position)).clone())
     }
 }
 
 /// A segment that is in the bucket, with what is needed to store it again.
 #[derive(Clone)]
-pub(crate) struct SavedSegment {
+pub(crate) struct StoredSegment {
     pub position: Position,
     pub sent_at: Instant,
     pub bytes: Bytes,
@@ -101,6 +109,11 @@ struct OwnSegment {
 }
 
 impl OwnSegment {
+    /// A proposal waits for a tide instead.
+    fn has_writes_to_save(&self) -> bool {
+        self.writes.iter().any(|write| !write.is_proposal())
+    }
+
     fn complete(&mut self, outcome: impl Fn() -> WriteOutcome) {
         for waiter in self.waiters.drain(..) {
             waiter.send(outcome()).ok();
@@ -118,15 +131,19 @@ pub(crate) struct OwnLog {
     full: VecDeque<(OwnSegment, Arc<TideHeader>)>,
     /// The last unsent segment, which takes new writes.
     open: OwnSegment,
+    /// The last segment that was cut, for the next one to carry.
+    last_cut: Option<Segment>,
+    /// The last segment with a write that waits to be saved.
+    last_to_save: Seq,
     wants_drain: bool,
     /// The homes for the next segment to name.
     awaited_homes: Vec<LogId>,
     /// Whether a tide since the last segment has asked this log for another.
     is_awaited: bool,
-    /// The last segment that a tide includes. It is never above `saved`.
+    /// The last segment that a tide includes.
     covered: Seq,
-    /// The last segment that is known to be in the bucket, with all before it.
-    saved: Seq,
+    /// The last segment that is stored. A tide may have taken a later one from the slot after it.
+    stored: Seq,
     /// The last saved segment that had any writes, and its highest timestamp.
     last_with_writes: (Seq, Timestamp),
     overlay: Overlay,
@@ -148,11 +165,13 @@ impl OwnLog {
             oldest: 1,
             full: VecDeque::new(),
             open: OwnSegment::default(),
+            last_cut: None,
+            last_to_save: 0,
             wants_drain: false,
             awaited_homes: Vec::new(),
             is_awaited: false,
             covered: 0,
-            saved: 0,
+            stored: 0,
             last_with_writes: (0, 0),
             overlay: Overlay::default(),
             written: WrittenRows::default(),
@@ -250,6 +269,16 @@ impl OwnLog {
         has_request || self.is_awaited || !self.open.writes.is_empty()
     }
 
+    /// Whether writes in the last segment cannot be saved until another segment carries them.
+    pub fn needs_carrier(&self) -> bool {
+        self.last_to_save > self.covered && self.last_to_save + 1 == self.next_position().seq
+    }
+
+    /// Whether the last unsent segment has writes that will need a carrier.
+    pub fn has_unsent_to_save(&self) -> bool {
+        self.open.has_writes_to_save()
+    }
+
     /// Whether the unsent writes need more than one segment.
     pub fn has_full_segment(&self) -> bool {
         !self.full.is_empty()
@@ -268,9 +297,12 @@ impl OwnLog {
         let (mut segment, floor) = (self.full.pop_front())
             .unwrap_or_else(|| (std::mem::take(&mut self.open), applied.clone()));
         let (writes, wants_drain) = (segment.writes.clone(), std::mem::take(&mut self.wants_drain));
-        let (applied, floor, acknowledged) = (applied.id(), floor.tide, self.saved);
+        let (applied, floor, acknowledged) = (applied.id(), floor.tide, self.stored);
         let awaited_homes = std::mem::take(&mut self.awaited_homes);
         self.is_awaited = false;
+        if segment.has_writes_to_save() {
+            self.last_to_save = position.seq;
+        }
         let contents = Segment {
             send_timing,
             wall_clock_ms,
@@ -280,18 +312,25 @@ impl OwnLog {
             wants_drain,
             writes,
             awaited_homes,
+            carried: Vec::new(),
         };
+        let previous = self.last_cut.replace(contents.clone());
         let bytes = Arc::new(OnceLock::new());
         segment.sent = Some(Sent { at: now, bytes: bytes.clone() });
         self.segments.push_back(segment);
-        CutSegment { position, segment: contents, bytes }
+        CutSegment { position, segment: contents, previous, bytes }
     }
 
-    /// Notes that every segment up to `upto` is in the bucket, and answers their writes.
+    /// Notes that every segment up to `upto` is stored, and answers the writes that this saves.
     pub fn acknowledge(&mut self, upto: Seq) {
         assert!(upto < self.next_position().seq, "an unsent segment was acknowledged");
-        for seq in self.saved + 1..=upto {
-            self.saved = seq;
+        self.answer_up_to(upto.saturating_sub(1));
+        self.stored = self.stored.max(upto);
+    }
+
+    /// Answers the writes up to the segment `upto`, which is about to count as saved.
+    fn answer_up_to(&mut self, upto: Seq) {
+        for seq in self.saved() + 1..=upto {
             let segment = self.segment_mut(seq);
             if let Some(end) = segment.writes.last().map(|write| write.timestamp) {
                 segment.complete(|| WriteOutcome::Saved(end));
@@ -300,27 +339,28 @@ impl OwnLog {
         }
     }
 
-    /// The last segment that is known to be in the bucket, with all before it.
+    /// The last segment that is saved.
     pub fn saved(&self) -> Seq {
-        self.saved
+        self.covered.max(self.stored.saturating_sub(1))
     }
 
     pub fn has_saved(&self, position: Position) -> bool {
-        position.log == self.id && position.seq <= self.saved
+        position.log == self.id && position.seq <= self.saved()
     }
 
     /// Whether a segment has gone unanswered for so long that more writes would only pile up.
     pub fn is_stalled(&self, now: Instant) -> bool {
-        let sent = self.segment(self.saved + 1).and_then(|segment| segment.sent.as_ref());
+        let unanswered = self.segment(self.stored.max(self.covered) + 1);
+        let sent = unanswered.and_then(|segment| segment.sent.as_ref());
         sent.is_some_and(|sent| now - sent.at > MAX_AGE_FOR_WRITES)
     }
 
-    /// The saved segments that no tide has covered, oldest first.
-    pub fn uncovered(&self) -> impl Iterator<Item = SavedSegment> {
-        (self.covered + 1..=self.saved).map_while(|seq| {
+    /// The stored segments that no tide has covered, oldest first.
+    pub fn uncovered(&self) -> impl Iterator<Item = StoredSegment> {
+        (self.covered + 1..=self.stored).map_while(|seq| {
             let (position, sent) =
                 (Position { log: self.id, seq }, self.segment(seq)?.sent.as_ref()?);
-            Some(SavedSegment { position, sent_at: sent.at, bytes: sent.bytes.get()?.clone() })
+            Some(StoredSegment { position, sent_at: sent.at, bytes: sent.bytes.get()?.clone() })
         })
     }
 
@@ -343,7 +383,8 @@ impl OwnLog {
     fn record_included(&mut self, header: &TideHeader) {
         let Some(&covered) = header.vector.logs.get(&self.id) else { return };
         // A tide can arrive before the answer to a PUT, and also proves that the segment is saved.
-        self.acknowledge(covered);
+        assert!(covered < self.next_position().seq, "a tide covers an unsent segment");
+        self.answer_up_to(covered);
         for seq in self.covered + 1..=covered {
             let segment = self.segment_mut(seq);
             segment.included_in = Some(header.tide);
@@ -356,7 +397,6 @@ impl OwnLog {
         // Nothing has checked that the header of a resync follows the last one, so its vector could
         // be behind.
         self.covered = self.covered.max(covered);
-        assert!(self.covered <= self.saved, "a tide covers a segment that is not saved");
     }
 
     /// Stops showing the segments that `header` covers. Forgets those that the tidemark has passed,
@@ -394,12 +434,12 @@ impl OwnLog {
 
     /// What reads show of the row `key` on top of `tide`, the last tide applied.
     pub fn shown_layer(&self, key: &RowKey, tide: TideNo) -> Option<Row> {
-        self.overlay.layer(key, tide, self.covered, self.saved)
+        self.overlay.layer(key, tide, self.covered, self.saved())
     }
 
     /// The operations that reads show within `keys`, leaving out the segments up to `after`.
     pub fn shown_rows(&self, keys: &KeyRange, after: Seq) -> Vec<(RowKey, Vec<OwnOp>)> {
-        self.overlay.rows(keys, self.covered.max(after), self.saved)
+        self.overlay.rows(keys, self.covered.max(after), self.saved())
     }
 
     /// What the next write has seen of the row `key` on top of `tide`, saved or not.
@@ -414,7 +454,7 @@ impl OwnLog {
 
     /// The last segment that changes the row `key`, if that is not saved yet.
     pub fn last_unsaved_change(&self, key: &RowKey) -> Option<Position> {
-        let certain = self.ops(key, self.saved).filter(|op| !op.write.is_proposal());
+        let certain = self.ops(key, self.saved()).filter(|op| !op.write.is_proposal());
         certain.last().map(|op| op.position)
     }
 

@@ -122,6 +122,7 @@ fn a_row_that_is_read_after_each_of_many_writes() {
     for written in 1..=WRITES {
         log.append(vec![op.clone()], ordinary, &applied, 0, 0);
         if written % 1000 == 0 {
+            cut(&mut log, 1);
             let (seq, _) = cut(&mut log, 1);
             log.acknowledge(seq);
         }
@@ -130,7 +131,7 @@ fn a_row_that_is_read_after_each_of_many_writes() {
     }
 
     let mut next = TideHeader::clone(&header(2));
-    next.vector.logs.insert(1, 99);
+    next.vector.logs.insert(1, 198);
     log.on_tide_applied(&next);
     assert_eq!([log.stamped_layer(&row(), 2), log.shown_layer(&row(), 2)].map(count), [1000; 2]);
 }

@@ -1,0 +1,35 @@
+//! Overlapping segments: each segment also carries the one before it (rule X5 in
+//! `docs/protocol.md`).
+//!
+//! So a segment can be read from its own slot or from the next, and its writes are saved only once
+//! both are stored. A replica's log ends only at two seals in a row, because its owner can fill
+//! the slot of a seal that the bucket has lost.
+
+use tidemark_crdt::Position;
+
+use super::read_slot;
+use crate::format::{Seal, Segment, Slot};
+use crate::{Bucket, Error, ObjectKey, Result};
+
+/// The segment at `position`, if the next slot carries it.
+pub async fn read_carried(bucket: &Bucket, position: Position) -> Result<Option<Segment>> {
+    let next = position.next();
+    match read_slot::<Segment>(bucket, ObjectKey::Segment(next)).await? {
+        Some(Slot::Filled(carrier)) => carrier.previous(next),
+        Some(Slot::Sealed(_)) | None => Ok(None),
+    }
+}
+
+/// What the slot at `position` holds. If it is free, damaged or sealed, and the next slot carries
+/// its segment, this returns that segment.
+pub async fn read_segment(bucket: &Bucket, position: Position) -> Result<Option<Slot<Segment>>> {
+    let held = read_slot(bucket, ObjectKey::Segment(position)).await;
+    if let Ok(None | Some(Slot::Sealed(Seal::FINAL))) | Err(Error::Corrupt { .. }) = held {
+        match read_carried(bucket, position).await {
+            Ok(Some(segment)) => return Ok(Some(Slot::Filled(segment))),
+            Ok(None) | Err(Error::Corrupt { .. }) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    held
+}
