@@ -57,7 +57,7 @@ use tidemark_crdt::LogId;
 use tidemark_folder::FolderLock;
 use tidemark_gatherer::Gatherer;
 
-pub use self::admission::cpu::RequestKind;
+pub use self::admission::cpu::{RequestKind, Requester};
 pub use self::admission::memory::{AnswerBudget, Reservation};
 pub use self::config::{Config, Hold};
 pub use self::error::{Error, Outcome, WriteError};
@@ -160,6 +160,7 @@ impl Replica {
             progress: tide_reader.progress(),
             compaction: shared.config.compaction,
             memory: shared.budget.backlog,
+            long_backlog: shared.config.long_backlog,
         };
         let (is_gathering, replica) = (gathering.activity(), shared.clone());
         let should_fold = move || is_gathering() || replica.lock().is_first_after_compactors();

@@ -36,7 +36,7 @@ mod upload;
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -59,6 +59,8 @@ use crate::{Env, Error, ObjectKey, Result};
 
 /// S3's limit on keys in one listing page, and in one bulk delete.
 const PAGE_SIZE: usize = 1000;
+/// The connections that replicas may use to catch up, when they all do so at once.
+const FLEET_CATCH_UP_CONNECTIONS: usize = 8192;
 /// The round trip from which a bucket counts as far.
 const FAR_RTT: Duration = Duration::from_millis(180);
 
@@ -103,6 +105,7 @@ struct Shared {
     is_http: bool,
     /// What [`Bucket::connect`] was given.
     url: Option<String>,
+    sharing_replicas: AtomicUsize,
 }
 
 impl Bucket {
@@ -146,6 +149,7 @@ impl Bucket {
             lacks_pool: Arc::default(),
             is_http: false,
             url: None,
+            sharing_replicas: 1.into(),
         };
         Self { shared: Arc::new(shared), database: Arc::default(), patience: Patience::Usual }
     }
@@ -211,6 +215,24 @@ impl Bucket {
         self.shared.sender.monitor().min_rtt().unwrap_or_default()
     }
 
+    /// Notes that this many `replicas` may be starting or catching up together with this process.
+    pub fn share_among(&self, replicas: usize) {
+        self.shared.sharing_replicas.store(replicas.max(1), Ordering::Relaxed);
+    }
+
+    /// The number that was last given to [`Self::share_among`].
+    pub fn sharing_replicas(&self) -> usize {
+        self.shared.sharing_replicas.load(Ordering::Relaxed)
+    }
+
+    /// This process's share of the connections with which the fleet catches up on tides.
+    pub(crate) fn catch_up_connections(&self) -> usize {
+        match self.shared.is_http {
+            true => FLEET_CATCH_UP_CONNECTIONS / self.sharing_replicas(),
+            false => usize::MAX,
+        }
+    }
+
     /// Whether the connection pool is in use, and so limits new connections. It is not used behind
     /// a proxy, for example.
     pub fn has_pool(&self) -> bool {
@@ -219,7 +241,11 @@ impl Bucket {
 
     /// How many connections the process may have for the log that the slot `key` is in.
     pub(crate) fn connections_for(&self, key: ObjectKey) -> usize {
-        if self.shared.is_http { pool::connections_for(key) } else { usize::MAX }
+        match key {
+            _ if !self.shared.is_http => usize::MAX,
+            ObjectKey::Tide(..) => pool::connections_for(key).min(self.catch_up_connections()),
+            _ => pool::connections_for(key),
+        }
     }
 
     /// When a read was last answered, if only with "no such object".
@@ -247,6 +273,11 @@ impl Bucket {
     pub fn are_fetches_slow(&self) -> bool {
         let slow = self.shared.sender.monitor().latencies(RequestClass::RangeRead).quantile(0.8);
         slow > Some(SLOW_READ)
+    }
+
+    /// Whether a good part of the latest SSTs took much longer to store than their size explains.
+    pub fn are_file_puts_slow(&self) -> bool {
+        self.shared.sender.monitor().are_file_puts_slow()
     }
 
     /// Whether the latest delete that succeeded took longer than one attempt may.
@@ -355,6 +386,16 @@ impl Bucket {
         self.read_patiently(|| self.shared.sender.send_hedged(class, 0, attempt)).await
     }
 
+    /// Asks for the size of `key` once, so that no retry or hedge hides a failure.
+    pub async fn rehearse_read(&self, key: ObjectKey) -> Result<()> {
+        let path = self.path(key).await?;
+        self.shared.sender.count_requests(RequestClass::read_of(key), 1);
+        match self.shared.sender.with_timeout(0, self.size_of(&path)).await? {
+            Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
     /// Over HTTP this is a GET of one byte. The answer to a HEAD has no body, so its 404 does not
     /// say whether the object is missing, or the bucket, or a gateway's route.
     async fn size_of(&self, path: &Path) -> object_store::Result<u64> {
@@ -443,19 +484,31 @@ impl Bucket {
         self.store(key, body, PutMode::Update(old.0.clone())).await
     }
 
-    /// Sends one PUT of `body` to `key`, on a condition that cannot hold. It stores nothing however
-    /// late it lands, and shows whether this process can write there. `key` must be unused.
+    /// Sends one PUT of `body` to `key`, on a condition that cannot hold. That shows whether this
+    /// process can write there. `key` must be unused, and harmless if the store ignores the condition.
     pub async fn rehearse_put(&self, key: ObjectKey, body: &Bytes) -> Result<()> {
+        use object_store::Error::{AlreadyExists, NotFound, Precondition};
         let manifest = self.database.manifest.lock().as_ref().map(|(it, _)| it.revision.clone());
         let Some(Revision(of_another_key)) = manifest else { return Ok(()) };
         self.shared.sender.count_requests(RequestClass::write_of(key), 1);
-        let put = self.store_once(key, body, PutMode::Update(of_another_key));
-        self.shared.sender.with_timeout(body.len(), put).await?.map(drop)
+        self.shared.sender.count_bytes(RequestClass::write_of(key), body.len());
+        let (path, mode) = (self.path(key).await?, PutMode::Update(of_another_key));
+        let put = self.shared.store.put_opts(&path, body.clone().into(), mode.into());
+        match self.shared.sender.with_timeout(body.len(), put).await? {
+            // Stores differ in how they refuse a condition on a missing key.
+            Ok(_) | Err(AlreadyExists { .. } | Precondition { .. } | NotFound { .. }) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
     }
 
     async fn store(&self, key: ObjectKey, body: Bytes, mode: PutMode) -> Result<Option<Revision>> {
         let attempt = || self.store_once(key, &body, mode.clone());
-        self.shared.sender.send_hedged(RequestClass::write_of(key), body.len(), attempt).await
+        let (sender, began) = (&self.shared.sender, Instant::now());
+        let stored = sender.send_hedged(RequestClass::write_of(key), body.len(), attempt).await?;
+        if let ObjectKey::File(_) | ObjectKey::FileTwin(_) = key {
+            sender.monitor().file_stored(body.len(), began.elapsed());
+        }
+        Ok(stored)
     }
 
     async fn store_once(

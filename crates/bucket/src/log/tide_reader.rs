@@ -213,6 +213,11 @@ impl TideReader {
         Self { next_probe_ahead: Some(Instant::now()), ..self }
     }
 
+    /// Goes on after the snapshot of `manifest`, if that is ahead of the reader.
+    pub fn resync_to(&mut self, manifest: Arc<Manifest>) -> Option<Step> {
+        self.on_check_done(ManifestCheck::Resync(manifest))
+    }
+
     /// Subscribes to the reader's progress.
     pub fn progress(&self) -> watch::Receiver<Progress> {
         self.progress.subscribe()
@@ -276,6 +281,7 @@ impl TideReader {
         let to_keep_up =
             WINDOW_MS.checked_div(last.announcements.send_timing.gap_ms.into()).unwrap_or(0);
         let to_catch_up = if self.is_behind() { REPLAY_WINDOW_BYTES / size } else { 0 };
+        let to_catch_up = to_catch_up.min(self.bucket.catch_up_connections() as u64);
         to_keep_up.max(to_catch_up).clamp(*WINDOW_LIMITS.start(), *WINDOW_LIMITS.end())
     }
 

@@ -387,6 +387,26 @@ fn a_standby_that_dies_between_its_seals_two_puts_causes_no_alarm() {
 }
 
 #[test]
+fn a_standby_that_dies_between_its_seals_two_puts_does_not_double_the_wait() {
+    let mut plan = rare_snapshots();
+    plan.replicas.truncate(1);
+    run_scenario(plan, async |world| {
+        let _clients = Workload::default().start(world);
+        sleep(secs(4)).await;
+        let (first, old_term) = (gatherer(world), world.newest_tide().term);
+        let second = world.compactors.iter().find(|it| it.name() != first.name()).unwrap();
+        first.kill();
+        second.pause_at(false, seals_term).await;
+        second.kill();
+        let terms = world.tally().terms;
+        expect(world, millis(2_400), "the seal is in its slot", || world.tally().terms > terms)
+            .await?;
+        let has_gatherer = || world.newest_tide().term != old_term;
+        expect(world, secs(5), "a replica gathers", has_gatherer).await
+    });
+}
+
+#[test]
 fn a_standby_that_wins_a_lost_copy_has_not_won_the_slot() {
     run_scenario(rare_snapshots(), async |world| {
         all_ready(world).await?;
@@ -407,6 +427,32 @@ fn a_standby_that_wins_a_lost_copy_has_not_won_the_slot() {
         first.kill();
         world.converge().await?;
         world.is_intact().await
+    });
+}
+
+/// No tide follows the true seal, so only the slot can tell the second standby that it has lost.
+#[test]
+fn a_standby_that_wins_the_lost_copy_of_another_seal_begins_no_term() {
+    run_scenario(Plan { compactors: 3, ..rare_snapshots() }, async |world| {
+        all_ready(world).await?;
+        let first = gatherer(world);
+        let mut others = world.compactors.iter().filter(|it| it.name() != first.name());
+        let (loser, winner) = (others.next().unwrap(), others.next().unwrap());
+        world.replicas.iter().chain([winner]).for_each(Node::pause);
+        first.kill();
+        loser.pause_at(false, Request::is_seal).await;
+        winner.resume();
+        winner.pause_at(true, seals_term).await;
+        sleep(millis(300)).await;
+        let last = world.newest_tide();
+        let copy = ObjectKey::TideCopy(last.tide + 1, last.term);
+        world.lose(copy);
+
+        loser.resume();
+        sleep(secs(3)).await;
+        assert!(world.is_seal(copy));
+        world.heal();
+        world.converge().await
     });
 }
 
@@ -432,6 +478,48 @@ fn a_standby_that_resumes_between_its_seals_two_puts_checks_the_manifest_after_t
     });
 }
 
+/// Reads at `replica` until it has passed the tide `lost`, which was `stored` at that time.
+async fn tells_its_age_until_it_passes(
+    world: &World,
+    replica: &Node,
+    lost: u64,
+    stored: Instant,
+) -> Result<(), Violation> {
+    let mut has_passed = false;
+    while !has_passed {
+        sleep(millis(20)).await;
+        assert!(stored.elapsed() < secs(10), "the tide is not put back");
+        let behind = stored.elapsed();
+        let Ok(read) = world.client().read(replica, Vec::new(), Pull::None).await else {
+            continue;
+        };
+        has_passed = read.version.tide() >= lost;
+        let age = read.age;
+        assert!(has_passed || behind <= age + millis(500), "{behind:?} behind, says {age:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_lost_tide_whose_copy_is_swept_does_not_make_old_answers_fresh() {
+    let mut plan = Plan { compactors: 1, ..Plan::default() };
+    plan.settings.snapshot_every = millis(300);
+    run_scenario(plan, async |world| {
+        let [.., sydney] = regions(world);
+        all_ready(world).await?;
+        let _clients = Workload::default().start(world);
+        sleep(secs(3)).await;
+        sydney.pause();
+        sleep(millis(300)).await;
+        let (lost, stored) = (world.newest_tide(), Instant::now());
+        world.lose(lost.id().key());
+        let is_swept = || !world.objects().contains(&lost.id().copy_key());
+        expect(world, secs(10), "the copy is swept", is_swept).await?;
+        sydney.resume();
+        tells_its_age_until_it_passes(world, sydney, lost.tide, stored).await
+    });
+}
+
 #[test]
 fn a_replica_that_meets_a_lost_tide_does_not_call_old_answers_fresh() {
     for paused_for in [millis(400), millis(1_500)] {
@@ -447,22 +535,7 @@ fn a_replica_that_meets_a_lost_tide_does_not_call_old_answers_fresh() {
             world.lose(lost.id().key());
             sydney.resume();
 
-            let mut has_passed = false;
-            while !has_passed {
-                sleep(millis(20)).await;
-                assert!(stored.elapsed() < secs(10), "the tide is not put back");
-                let behind = stored.elapsed();
-                let Ok(read) = world.client().read(sydney, Vec::new(), Pull::None).await else {
-                    continue;
-                };
-                has_passed = read.version.tide() >= lost.tide;
-                let age = read.age;
-                assert!(
-                    has_passed || behind <= age + millis(500),
-                    "{behind:?} behind, says {age:?}"
-                );
-            }
-            Ok(())
+            tells_its_age_until_it_passes(world, sydney, lost.tide, stored).await
         });
     }
 }
