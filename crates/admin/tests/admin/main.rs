@@ -10,6 +10,7 @@ mod keyed;
 mod large_rows;
 mod live;
 mod lost;
+mod overlap;
 mod repair;
 mod restored;
 mod status;

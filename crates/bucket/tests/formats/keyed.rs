@@ -102,7 +102,7 @@ fn a_manifest_keeps_remember_and_the_deadlines_of_its_files() {
 fn a_segment_carries_all_of_the_one_before_it_except_what_that_one_carried() {
     let (empty, next) = (Segment::empty(header().id()), POSITION.next());
     let mut write = tidemark_crdt::Write::new(1, 1, Vec::new());
-    write.commit_mode.guard = Some(tidemark_crdt::RowKey::new("t", "k").unwrap());
+    write.commit_mode.is_proposal = true;
     let (writes, awaited_homes) = (vec![write.into()], vec![5]);
     let first = Segment { writes, awaited_homes, wants_drain: true, floor: 1, ..empty.clone() };
     let bytes = empty.clone().carrying(&first.clone().carrying(&empty)).encode(next);
