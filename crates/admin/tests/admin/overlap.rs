@@ -1,6 +1,8 @@
 //! A segment that the next one carries is not lost to an export, `verify` or `repair`.
 
-use tidemark_admin::repair::Remedy;
+use std::sync::Arc;
+
+use tidemark_admin::repair::{Remedy, repair};
 use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::{Entry, Seal, Segment};
 
@@ -21,6 +23,13 @@ async fn push_overlapping(db: &mut TestDb, rows: &[&str]) -> Vec<ObjectKey> {
     keys
 }
 
+/// Runs `repair`, which must leave nothing open.
+async fn remedies(db: &TestDb) -> Vec<Remedy> {
+    let findings = repair(&db.bucket, true, Arc::new(())).await.unwrap();
+    assert!(findings.iter().all(|finding| !finding.is_open()), "{findings:#?}");
+    findings.into_iter().map(|finding| finding.remedy).collect()
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_lost_damaged_or_sealed_slot_is_named_and_costs_nothing() {
     for fault in ["lost", "damaged", "sealed"] {
@@ -38,7 +47,7 @@ async fn a_lost_damaged_or_sealed_slot_is_named_and_costs_nothing() {
         let problems = db.problems().await;
         assert_eq!(Vec::from_iter(problems.iter().map(|it| it.key)), bad, "{fault}");
         assert!(problems.iter().all(|problem| !problem.needed), "{fault}");
-        assert_eq!(db.repaired().await, [Remedy::Unneeded, Remedy::Unneeded], "{fault}");
+        assert_eq!(remedies(&db).await, [Remedy::Unneeded, Remedy::Unneeded], "{fault}");
     }
 }
 
@@ -68,9 +77,9 @@ async fn of_two_lost_segments_repair_gives_up_only_the_first() {
     db.lose(&slots[..2]).await;
     assert!(db.export().await.is_err());
 
-    let remedies = db.repaired().await;
-    let [Remedy::Skip { slots, .. }, Remedy::Unneeded] = &remedies[..] else {
-        panic!("{remedies:?}")
+    let applied = remedies(&db).await;
+    let [Remedy::Skip { slots, .. }, Remedy::Unneeded] = &applied[..] else {
+        panic!("{applied:?}")
     };
     assert_eq!(slots.start(), slots.end());
     let text = db.export().await.unwrap();
@@ -84,6 +93,6 @@ async fn a_lost_tide_is_rebuilt_with_a_segment_that_only_its_carrier_has() {
     let tide = db.tide().await;
     db.tide().await;
     db.lose(&[slots[0], tide]).await;
-    assert!(db.repaired().await.contains(&Remedy::Rebuild));
+    assert!(remedies(&db).await.contains(&Remedy::Rebuild));
     assert!(db.export().await.unwrap() == db.expected());
 }
