@@ -6,8 +6,8 @@
 
 use std::time::Duration;
 
-use tidemark_bucket::format::{Seal, Segment};
-use tidemark_bucket::log::{Examined, LogEnd, Search, examine_log_end};
+use tidemark_bucket::format::Seal;
+use tidemark_bucket::log::{Carried, Examined, LogEnd, Search, examine_log_end};
 use tidemark_bucket::{Bucket, Error, Result, Task};
 use tidemark_crdt::{Position, Seq, TideNo};
 use tokio::time::Instant;
@@ -30,7 +30,7 @@ pub(crate) enum Drained {
     /// To two slots that are free or sealed. The search behind them goes on.
     ToSeemingEnd,
     /// To this slot, whose segment was found in the next.
-    ToCarried(Seq, Box<Segment>),
+    ToCarried(Seq, Box<Carried>),
     /// The bucket has lost both objects that had the segment of this slot.
     ToHole(Seq, Error),
     /// The log has grown, or a request has failed.
@@ -151,7 +151,7 @@ impl LogDrain {
             LogEnd::Open | LogEnd::Closed if search.is_some() => Drained::ToSeemingEnd,
             LogEnd::Open | LogEnd::Closed => Drained::ToEnd,
             LogEnd::Filled => Drained::NotYet,
-            LogEnd::Carried(segment) => Drained::ToCarried(*seq, segment),
+            LogEnd::Carried(both) => Drained::ToCarried(*seq, both),
             LogEnd::Lost(error) => Drained::ToHole(*seq, error),
         }
     }

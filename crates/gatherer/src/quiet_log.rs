@@ -1,13 +1,12 @@
 //! Looking behind the end of a quiet log.
 //!
 //! A reader probes only the first free slot. If the bucket has lost that segment and its owner is
-//! gone, the next slot has it (rule X5 in `docs/protocol.md`). Without this check, its writes would
+//! gone, the next slot has it (rule X8 in `docs/protocol.md`). Without this check, its writes would
 //! wait for a drain, or for the log to be sealed.
 
 use std::time::Duration;
 
-use tidemark_bucket::format::Segment;
-use tidemark_bucket::log::{Examined, LogEnd, Search, examine_log_end};
+use tidemark_bucket::log::{Carried, Examined, LogEnd, Search, examine_log_end};
 use tidemark_bucket::{Bucket, Result, Task};
 use tidemark_crdt::{Position, Seq};
 use tokio::time::Instant;
@@ -43,12 +42,12 @@ impl QuietCheck {
     }
 
     /// Waits until a check has found the segment of a free slot. Safe to cancel.
-    pub async fn carried(&mut self) -> (Seq, Segment) {
+    pub async fn carried(&mut self) -> (Seq, Carried) {
         if let Some((seq, task)) = &mut self.check {
             let (seq, examined) = (*seq, task.await);
             self.check = None;
-            if let Ok(Examined { found: LogEnd::Carried(segment), .. }) = examined {
-                return (seq, *segment);
+            if let Ok(Examined { found: LogEnd::Carried(both), .. }) = examined {
+                return (seq, *both);
             }
         }
         std::future::pending().await

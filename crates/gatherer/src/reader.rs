@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_bucket::format::{Seal, Segment, TideHeader};
-use tidemark_bucket::log::{Found, Log, LogEnd, PrefetchBudget, Tail, TroubleReport, read_carried};
+use tidemark_bucket::log::{
+    Carried, Found, Log, LogEnd, PrefetchBudget, Tail, TroubleReport, read_carried,
+};
 use tidemark_bucket::{Bucket, Error, ObjectKey, Task};
 use tidemark_crdt::{LogId, Op, Position, Seq, TideNo};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
@@ -238,15 +240,15 @@ impl ReaderTask {
                 found = self.ending.outcome() => {
                     match found {
                         Ok(LogEnd::Closed) => return self.report_sealed(&events).await,
-                        Ok(LogEnd::Carried(segment)) => {
-                            self.on_carried(self.tail.head(), *segment, &events).await?;
+                        Ok(LogEnd::Carried(both)) => {
+                            self.on_carried(self.tail.head(), *both, &events).await?;
                         }
                         found => next_seal = self.on_examined(found.ok(), &events).await?,
                     }
                     continue;
                 }
-                (slot, segment) = self.quiet_check.carried() => {
-                    self.on_carried(slot, segment, &events).await?;
+                (slot, both) = self.quiet_check.carried() => {
+                    self.on_carried(slot, both, &events).await?;
                     continue;
                 }
                 found = self.tail.next(), if self.seal.is_none() => found,
@@ -280,9 +282,7 @@ impl ReaderTask {
                     }
                 }
                 Found::Corrupt(_) => match read_carried(&self.bucket, self.head()).await {
-                    Ok(Some(segment)) => {
-                        self.on_carried(self.tail.head(), segment, &events).await?
-                    }
+                    Ok(Some(both)) => self.on_carried(self.tail.head(), both, &events).await?,
                     Ok(None) | Err(Error::Corrupt { .. }) => {
                         events.send((ReaderEvent::Damaged, None)).await.ok()?;
                     }
@@ -325,18 +325,25 @@ impl ReaderTask {
         Some(())
     }
 
-    /// Takes the `segment` of `slot` from the slot after it, unless the tail has read it meanwhile.
+    /// Takes the segments of `slot` and of the next, unless the tail has read the first meanwhile.
     async fn on_carried(
         &mut self,
         slot: Seq,
-        segment: Segment,
+        both: Carried,
         events: &mpsc::Sender<Buffered>,
     ) -> Option<()> {
-        if slot == self.tail.head() {
+        for (slot, segment) in (slot..).zip(both) {
+            // The head does not move past a segment that is rejected.
+            if slot != self.tail.head() {
+                break;
+            }
             self.seal = None;
             self.tail.skip_to(slot + 1);
-            self.search_again();
             self.on_segment(segment, events).await?;
+        }
+        self.search_again();
+        if self.drain.is_active() {
+            self.drain.examine(self.head(), None);
         }
         Some(())
     }
@@ -414,7 +421,7 @@ impl ReaderTask {
             Drained::ToSeemingEnd => {
                 return events.send((ReaderEvent::ReachedEnd(self.drain.after()), None)).await.ok();
             }
-            Drained::ToCarried(slot, segment) => self.on_carried(slot, *segment, events).await?,
+            Drained::ToCarried(slot, both) => return self.on_carried(slot, *both, events).await,
             Drained::ToHole(slot, error) => self.report_hole(slot, error, events).await?,
             Drained::NotYet => {}
         }

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use tidemark_api::{JsonOp, parse_batch};
 use tidemark_bucket::format::{Features, Manifest, Segment, Settings};
 use tidemark_bucket::{Bucket, Env, ObjectKey, Prefix};
-use tidemark_crdt::{Batch, Change, Json, Op, Position, RowKey, WriteKey, limits};
+use tidemark_crdt::{Batch, Change, Json, Op, RowKey, WriteKey, limits};
 use tidemark_replica::{
     Config, Error, Event, Hold, Outcome, Pull, Replica, RequestOptions, Scan, Session,
 };
@@ -252,7 +252,7 @@ async fn a_segment_whose_floor_is_in_the_future_does_not_stop_the_gatherer() {
     for replica in &replicas {
         let (ops, options) = (batch(json!([incr("a")])), RequestOptions::default());
         let last = replica.write(ops, false, &options).await.unwrap().position;
-        let next = Position { seq: last.seq + 1, ..last };
+        let next = last.next().next();
         bucket.put(ObjectKey::Segment(next), segment.encode(next)).await.unwrap();
     }
     tokio::time::sleep(Duration::from_secs(5)).await;

@@ -139,7 +139,10 @@ async fn after_a_repair_only_the_bad_segment_is_lost_and_strong_reads_work_again
     let cluster = Cluster::new().await;
     let slots = cluster.leave_ungathered(&["k1", "k2", "k3"]).await;
     let bucket = cluster.connect(0);
-    bucket.put(ObjectKey::Segment(slots[1]), "not what was saved".into()).await.unwrap();
+    let [segment, carrier] = [slots[1], slots[1].next()].map(ObjectKey::Segment);
+    for key in [segment, carrier] {
+        bucket.put(key, "not what was saved, and no seal".into()).await.unwrap();
+    }
 
     let (_compactor, reader) = (cluster.compactor().await, cluster.replica().await);
     let findings = repair(&bucket, true, Arc::new(())).await.unwrap();
@@ -149,5 +152,6 @@ async fn after_a_repair_only_the_bad_segment_is_lost_and_strong_reads_work_again
     let strong = RequestOptions { pull: Pull::Strong, ..RequestOptions::default() };
     let rows = reader.read(&["k1", "k2", "k3"].map(row), &strong).await.unwrap().value;
     assert!(rows.iter().flatten().map(|row| row.counters["n"]).eq([1, 0, 1]));
-    assert_eq!(verify(&bucket, Arc::new(())).await.unwrap().problems, []);
+    let problems = verify(&bucket, Arc::new(())).await.unwrap().problems;
+    assert!(problems.iter().all(|it| it.key == carrier && !it.needed), "{problems:?}");
 }

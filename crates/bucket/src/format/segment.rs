@@ -69,7 +69,7 @@ impl Segment {
         frame::pack_plain(ObjectKey::Segment(position), Kind::Segment, &plain)
     }
 
-    /// Makes this segment carry all of `previous`, except what that one carries (rule X5 in
+    /// Makes this segment carry all of `previous`, except what that one carries (rule X8 in
     /// `docs/protocol.md`).
     pub fn carrying(self, previous: &Self) -> Self {
         Self { carried: previous.serialize_with(Extensions::new()), ..self }

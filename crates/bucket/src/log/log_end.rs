@@ -1,7 +1,7 @@
 //! Tells the end of a replica's log from a *hole*: a slot whose segment the bucket has lost.
 //!
 //! A hole is free, or holds a seal that arrived after the loss. Either looks like the end of the
-//! log. The next slot normally carries the segment (rule X5 in `docs/protocol.md`). If that is lost
+//! log. The next slot normally carries the segment (rule X8 in `docs/protocol.md`). If that is lost
 //! too, only the `evidence` in later slots shows the difference (rule X2).
 
 use std::time::Duration;
@@ -10,7 +10,7 @@ use tidemark_crdt::Position;
 use tokio::time::timeout;
 
 use super::evidence::LaterObjects;
-use super::{Log, read_confirmed, read_slot};
+use super::{Carried, Log, read_confirmed, read_slot};
 use crate::format::{Seal, Segment, Slot};
 use crate::timing::EVIDENCE_WINDOW;
 use crate::{Bucket, Error, ObjectKey, Prefix, Result};
@@ -55,7 +55,7 @@ pub enum LogEnd {
     /// The slot must be read again: it has been filled since, or its segment has been swept.
     Filled,
     /// The next slot carries this slot's segment, so the log goes on.
-    Carried(Box<Segment>),
+    Carried(Box<Carried>),
     /// The slot may have held a segment that no snapshot covers, and no intact object has it. The
     /// error is for the alarm.
     Lost(Error),
@@ -120,7 +120,7 @@ pub async fn examine_log_end(
     }
 
     let slot = SeemingEnd { bucket, position, seal };
-    Ok(Examined { found: slot.judge(later).await?, has_list_failed })
+    Ok(Examined { found: slot.judge(later, search).await?, has_list_failed })
 }
 
 /// A slot that was found to hold `seal`, or else to be free.
@@ -131,20 +131,24 @@ struct SeemingEnd<'a> {
 }
 
 impl SeemingEnd<'_> {
-    /// What the objects that were found `later` in the log show about this slot.
+    /// What the objects that `search` has found `later` in the log show about this slot.
     async fn judge(
         &self,
         mut later: LaterObjects<'_, impl Fn(u64) -> ObjectKey>,
+        search: Search,
     ) -> Result<LogEnd> {
-        if later.found().is_empty() {
+        // A seal in the next slot is no evidence. It is read only if the log may end there.
+        let is_only_seal = later.found() == [(self.position.seq + 1, Seal::SIZE)];
+        if later.found().is_empty() || is_only_seal && search != Search::Thorough {
             return Ok(LogEnd::Open);
         }
+        let (has_changed, by_next) = futures::try_join!(self.has_changed(), self.judge_by_next())?;
         // The usual case in a busy log, which so costs no search for evidence.
-        if self.has_changed().await? {
+        if has_changed {
             return Ok(LogEnd::Filled);
         }
-        let by_next = self.judge_by_next().await?;
-        if !matches!(by_next, LogEnd::Open | LogEnd::Closed) || !later.show_stored().await? {
+        let may_end = matches!(by_next, LogEnd::Open | LogEnd::Closed);
+        if !may_end || is_only_seal || !later.show_stored().await? {
             return Ok(by_next);
         }
         // The order matters: either slot may have been filled, or swept, since the last look.
@@ -160,16 +164,16 @@ impl SeemingEnd<'_> {
         let next = self.position.next();
         let key = ObjectKey::Segment(next);
         let decode = |bytes| match Slot::<Segment>::decode(key, bytes)? {
-            Slot::Filled(carrier) => Ok((carrier.previous(next)?, carrier.acknowledged)),
-            Slot::Sealed(_) => Ok((None, 0)),
+            Slot::Filled(carrier) => Ok(carrier.previous(next)?.map(|it| [it, carrier])),
+            Slot::Sealed(_) => Ok(None),
         };
         Ok(match read_confirmed(self.bucket, key, decode).await {
-            Ok(Some(((Some(segment), acknowledged), _))) => {
+            Ok(Some((Some(carried), _))) => {
                 // Otherwise the slot's own PUT may be on its way, or have lost to the seal.
-                if acknowledged >= self.position.seq && self.is_lost().await? {
+                if carried[1].acknowledged >= self.position.seq && self.is_lost().await? {
                     Error::lost(self.key()).raise_alarm();
                 }
-                LogEnd::Carried(Box::new(segment))
+                LogEnd::Carried(Box::new(carried))
             }
             // An empty segment from `repair` keeps the owner out of its slot as a seal does.
             Ok(Some(_)) if self.seal.is_some() => LogEnd::Closed,

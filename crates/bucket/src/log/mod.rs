@@ -40,7 +40,7 @@ pub use self::copies::{
 pub use self::evidence::{Witness, last_stored};
 pub use self::holes::{FreeSlot, examine_free_slot};
 pub use self::log_end::{Examined, LogEnd, Search, examine_log_end};
-pub use self::overlap::{read_carried, read_segment};
+pub use self::overlap::{Carried, read_carried, read_segment};
 pub use self::prefetch::PrefetchBudget;
 pub use self::rollback::check_reachable;
 pub use self::seal::{delete_seals, is_exactly_seal, may_be_seal, seal_term};

@@ -1,4 +1,4 @@
-//! Overlapping segments: each segment also carries the one before it (rule X5 in
+//! Overlapping segments: each segment also carries the one before it (rule X8 in
 //! `docs/protocol.md`).
 //!
 //! So a segment can be read from its own slot or from the next, and its writes are saved only once
@@ -11,11 +11,14 @@ use super::read_slot;
 use crate::format::{Seal, Segment, Slot};
 use crate::{Bucket, Error, ObjectKey, Result};
 
+/// A segment, and the one from the next slot that carried it.
+pub type Carried = [Segment; 2];
+
 /// The segment at `position`, if the next slot carries it.
-pub async fn read_carried(bucket: &Bucket, position: Position) -> Result<Option<Segment>> {
+pub async fn read_carried(bucket: &Bucket, position: Position) -> Result<Option<Carried>> {
     let next = position.next();
     match read_slot::<Segment>(bucket, ObjectKey::Segment(next)).await? {
-        Some(Slot::Filled(carrier)) => carrier.previous(next),
+        Some(Slot::Filled(carrier)) => Ok(carrier.previous(next)?.map(|it| [it, carrier])),
         Some(Slot::Sealed(_)) | None => Ok(None),
     }
 }
@@ -26,7 +29,7 @@ pub async fn read_segment(bucket: &Bucket, position: Position) -> Result<Option<
     let held = read_slot(bucket, ObjectKey::Segment(position)).await;
     if let Ok(None | Some(Slot::Sealed(Seal::FINAL))) | Err(Error::Corrupt { .. }) = held {
         match read_carried(bucket, position).await {
-            Ok(Some(segment)) => return Ok(Some(Slot::Filled(segment))),
+            Ok(Some([segment, _])) => return Ok(Some(Slot::Filled(segment))),
             Ok(None) | Err(Error::Corrupt { .. }) => {}
             Err(error) => return Err(error),
         }

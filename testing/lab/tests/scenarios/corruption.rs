@@ -131,7 +131,8 @@ async fn a_bad_segment_is_written_again_by_its_owner() -> Result<()> {
         test.cluster.kill(Node::Replica(1)).await?;
         kill_compactors(test).await?;
         let corrupt = async {
-            let segment = save_a_big_segment(test, &mut test.session()).await?;
+            let [segment, carrier] = save_a_big_segment(test, &mut test.session()).await?;
+            Damage::FlippedBit.to_object(test, &carrier).await?;
             Damage::FlippedBit.to_object(test, &segment).await
         };
         // While the owner cannot read the bucket, nobody can gather its segment.
@@ -161,14 +162,16 @@ async fn repair_gets_past_a_bad_segment_whose_owner_is_gone() -> Result<()> {
             unrecorded.write(0, [behind.set("status", "booked")]).await.saved()?;
             test.cluster.wipe(owner).await.map(|()| segment)
         };
-        let segment = test.cut_during(owner, NetworkPartition::NO_READS, last_writes).await??;
+        let [segment, carrier] =
+            test.cut_during(owner, NetworkPartition::NO_READS, last_writes).await??;
         Damage::Truncation.to_object(test, &segment).await?;
+        Damage::Truncation.to_object(test, &carrier).await?;
 
         test.note("the other logs go on");
         test.cluster.start_all(test.cluster.compactors().chain(others)).await?;
         test.session().write(1, [later.set("status", "booked")]).await.saved()?;
         ensure!(test.converge().await?.rows == 2, "the rows are not just `kept` and `later`");
-        verify_names(test, std::slice::from_ref(&segment)).await?;
+        verify_names(test, &[segment.clone(), carrier]).await?;
         ensure!(alarms(test) > 0, "nobody has raised an alarm");
 
         // Without its flag, repair only reports. A strong read waits for longer than
@@ -306,11 +309,15 @@ async fn check_recovery(test: &TestRun<'_>) -> Result<()> {
     Ok(())
 }
 
-/// Saves a write through replica 0 that is easy to find by its size, and names its segment.
-async fn save_a_big_segment(test: &TestRun<'_>, session: &mut Session) -> Result<String> {
+/// Saves a write through replica 0 that is easy to find by its size, and names its segment and
+/// the one that carries it.
+async fn save_a_big_segment(test: &TestRun<'_>, session: &mut Session) -> Result<[String; 2]> {
     let big = RowId::new("shipments", "big").set("notes", noise(&mut test.rng(), 20_000));
     session.write(0, [big]).await.saved()?;
-    largest(test.bucket.list("logs/").await?)
+    let listing = test.bucket.list("logs/").await?.into_iter();
+    let mut big: Vec<_> = listing.filter(|&(_, size)| size > 5_000).map(|(key, _)| key).collect();
+    big.sort();
+    big.try_into().ok().context("the write is not in two segments")
 }
 
 fn largest(listing: Listing) -> Result<String> {

@@ -17,7 +17,7 @@ use crate::{
 const DAMAGES: [Damage; 2] = [Damage::FlippedBit, Damage::Truncation];
 
 #[test]
-fn a_damaged_segment_stops_only_its_own_log_until_its_owner_repairs_it() {
+fn two_damaged_segments_stop_only_their_own_log_until_its_owner_repairs_them() {
     for damage in DAMAGES {
         run_scenario(Plan::default(), async |world| {
             let [us_east, london, sydney] = regions(world);
@@ -27,6 +27,7 @@ fn a_damaged_segment_stops_only_its_own_log_until_its_owner_repairs_it() {
             sleep(millis(200)).await;
             let saved = world.client().write(us_east, set("damaged", "booked")).await.unwrap();
             world.damage(ObjectKey::Segment(saved.position), damage);
+            world.damage(ObjectKey::Segment(saved.position.next()), damage);
             us_east.pause();
             world.compactors.iter().for_each(Node::resume);
 

@@ -199,9 +199,13 @@ fn an_owner_who_saved_behind_two_lost_seals_raises_an_alarm_although_its_log_is_
         world.seal_slot(ObjectKey::Segment(end));
         world.seal_slot(ObjectKey::Segment(end.next()));
         // The gatherer finds the seals and nothing behind them, and gets that answer when it resumes.
-        let far = ObjectKey::Segment(Position { seq: end.seq + 32, ..end });
-        let probes_far = move |it: &Request| matches!(it, Request::Get { key, .. } if *key == far);
-        compactor.pause_at(true, probes_far).await;
+        let mut has_listed = false;
+        let reads_second = move |it: &Request| {
+            has_listed |= matches!(it, Request::List(prefix) if prefix.starts_with("logs/"));
+            let second = ObjectKey::Segment(end.next());
+            has_listed && matches!(it, Request::Get { key, head: false, .. } if *key == second)
+        };
+        compactor.pause_at(true, reads_second).await;
         sleep(millis(200)).await;
         lose_pair(world, end);
         let behind = world.client().write(us_east, set("S1", "booked")).await.unwrap().position;

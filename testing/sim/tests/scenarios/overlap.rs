@@ -4,16 +4,15 @@ use futures::future::join_all;
 use tidemark_bucket::ObjectKey;
 use tidemark_crdt::Position;
 use tidemark_replica::{Outcome, Pull};
-use tidemark_sim::{Node, PartialFault, Plan, Request, RequestKind, Violation, World};
+use tidemark_sim::{Damage, Node, PartialFault, Plan, Request, RequestKind, Violation, World};
 use tokio::time::sleep;
 
 use crate::{
     all_ready, expect, key, millis, regions, run_scenario, secs, set, short_timers, shows,
 };
 
-/// Has US-East save the row "last" and die. The bucket then loses the segment `offset` slots after
-/// that write's own, before any gatherer has read it.
-async fn lose_last_write(world: &World, offset: u64) -> Result<Position, Violation> {
+/// Has US-East save the row "last" and die, while the compactors are paused.
+async fn save_and_die(world: &World) -> Result<Position, Violation> {
     let [us_east, ..] = regions(world);
     all_ready(world).await?;
     world.compactors.iter().for_each(Node::pause);
@@ -23,6 +22,12 @@ async fn lose_last_write(world: &World, offset: u64) -> Result<Position, Violati
     us_east.kill();
     // A hedged PUT that is still on its way would store it again.
     sleep(millis(200)).await;
+    Ok(saved)
+}
+
+/// As [`save_and_die`]. The bucket then loses the segment `offset` slots after that write's own.
+async fn lose_last_write(world: &World, offset: u64) -> Result<Position, Violation> {
+    let saved = save_and_die(world).await?;
     world.lose(ObjectKey::Segment(Position { seq: saved.seq + offset, ..saved }));
     world.compactors.iter().for_each(Node::resume);
     Ok(saved)
@@ -65,6 +70,19 @@ fn a_saved_write_whose_segment_is_lost_appears_without_a_drain() {
         let saved = lose_last_write(world, 0).await?;
         let is_gathered = || world.newest_tide().vector.includes(saved);
         expect(world, secs(7), "a tide has it", is_gathered).await?;
+        nothing_was_lost(world).await
+    });
+}
+
+#[test]
+fn a_damaged_segment_is_read_from_the_next() {
+    run_scenario(Plan::default(), async |world| {
+        let saved = save_and_die(world).await?;
+        world.damage(ObjectKey::Segment(saved), Damage::FlippedBit);
+        world.compactors.iter().for_each(Node::resume);
+        let is_gathered = || world.newest_tide().vector.includes(saved);
+        expect(world, secs(2), "a tide has it", is_gathered).await?;
+        assert!(world.has_alarm_about(ObjectKey::Segment(saved)));
         nothing_was_lost(world).await
     });
 }

@@ -73,7 +73,8 @@ async fn false_seals_over_stored_segments(world: &World) -> Result<(), Violation
     let mut segments = 0;
     let is_second_segment = move |request: &Request| {
         segments += u32::from(is_segment(request));
-        segments == 2
+        // The second PUT is the empty segment that carries the first.
+        segments == 3
     };
     let pause = async {
         sydney.pause_at(true, is_second_segment).await;

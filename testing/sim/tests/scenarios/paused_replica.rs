@@ -47,7 +47,8 @@ async fn scenario(world: &World) -> Result<(), Violation> {
     let mut segments = 0;
     let is_second_segment = move |request: &Request| {
         segments += u32::from(matches!(request, Request::Put { key: ObjectKey::Segment(_), .. }));
-        segments == 2
+        // The second PUT is the empty segment that carries the first.
+        segments == 3
     };
     let writes =
         [write_after(0, "in-flight"), write_after(50, "in-hand"), write_after(900, "in-socket")];
@@ -69,7 +70,7 @@ async fn scenario(world: &World) -> Result<(), Violation> {
         _ => false,
     };
     let left = world.objects().into_iter().filter(is_what_it_missed).count();
-    assert!(left <= 2, "only its log's seal and the first term's are left, not {left} objects");
+    assert!(left <= 3, "only its log's seals and the first term's are left, not {left} objects");
     let is_folded = || world.manifest().files().all(|file| file.meta.tombstones == 0);
     expect(world, secs(120), "the tombstones are gone", is_folded).await?;
 

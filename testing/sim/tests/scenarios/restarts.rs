@@ -70,6 +70,7 @@ fn a_damaged_segment_that_waits_for_repair_does_not_keep_a_replica_from_starting
         let damaged = world.client().write(us_east, set("S1", "booked")).await.unwrap().position;
         us_east.kill();
         world.damage(ObjectKey::Segment(damaged), Damage::FlippedBit);
+        world.damage(ObjectKey::Segment(damaged.next()), Damage::FlippedBit);
         world.compactors.iter().for_each(Node::resume);
         // The first start leaves a drain unfinished, and the second needs another.
         for name in ["S2", "S3"] {
