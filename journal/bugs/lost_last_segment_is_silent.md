@@ -11,4 +11,13 @@ An owner now stops at any seal, even in a slot that a tide has passed, so that `
 
 **The tests** are the scenarios in `overlap.rs`, the admin's tests of the same name, and the `loss` runs, whose oracle no longer excuses a single lost segment.
 
-**The cost.** COST
+**The cost.** Measured once with three replicas on the local store (two near, one far), with small writes at random times. Each cell has the value before and after.
+
+| Writes a second, at each replica | Saved, near: p50 | p99 | Saved, far: p50 | p99 | PUTs a write | Bytes a write |
+|---|---|---|---|---|---|---|
+| 1 | 89, 90 ms | 152, 162 ms | 308, 308 ms | 347, 318 ms | 1.00, 1.94 | 111, 255 |
+| 8 | 121, 147 ms | 203, 307 ms | 330, 311 ms | 391, 389 ms | 0.78, 1.64 | 98, 238 |
+| 60 | 153, 269 ms | 213, 331 ms | 352, 432 ms | 397, 478 ms | 0.20, 0.23 | 51, 90 |
+
+So a busy log saves one push gap later, and a quiet one takes twice the PUTs. The gatherer downloads every write twice. It also sends a HEAD for each log in
+each drain, and one every 4 s for a quiet log.

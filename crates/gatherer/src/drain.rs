@@ -10,13 +10,15 @@ use tidemark_bucket::format::Seal;
 use tidemark_bucket::log::{Carried, Examined, LogEnd, Search, examine_log_end};
 use tidemark_bucket::{Bucket, Error, Result, Task};
 use tidemark_crdt::{Position, Seq, TideNo};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 /// In a fleet of up to this many live logs, every drain for a strong read lists them all.
 const SMALL_FLEET: usize = 8;
 /// A LIST costs as much as a dozen GETs. So the drains list a log again only after this long for
 /// each further log, which bounds the rate for a fleet of any size.
 const LIST_GAP_PER_LOG: Duration = Duration::from_millis(20);
+/// While the store throttles, a drain's search waits until this long after that of the last drain.
+const THROTTLED_SEARCH_GAP: Duration = Duration::from_secs(1);
 /// A LIST that gets no answer delays its drain, so for this long after that the drains hardly wait.
 const HASTE_AFTER_FAILURE: Duration = Duration::from_secs(5);
 /// If LIST does not work, the logs share this many probes in its place.
@@ -61,8 +63,14 @@ pub(crate) struct LogDrain {
     list_failed_at: Option<Instant>,
     /// The tide after which the latest drain began.
     after: TideNo,
+    /// Whether a strong read waits for that drain.
+    is_strong: bool,
+    /// The last slot that an examination found to be the end.
+    examined_end: Option<Seq>,
     /// How that drain looks for a hole of several slots, if it does.
     search: Option<Search>,
+    /// When the latest search was to begin.
+    search_at: Option<Instant>,
 }
 
 impl LogDrain {
@@ -75,7 +83,10 @@ impl LogDrain {
             next_listing: Instant::now(),
             list_failed_at: None,
             after: 0,
+            is_strong: false,
+            examined_end: None,
             search: None,
+            search_at: None,
         }
     }
 
@@ -88,12 +99,18 @@ impl LogDrain {
         // A read that the first drain is for has already waited for a takeover.
         let is_hasty = self.after == 0
             || self.list_failed_at.is_some_and(|at| at.elapsed() < HASTE_AFTER_FAILURE);
-        self.after = after;
+        let is_throttled = self.bucket.is_throttled();
+        (self.after, self.is_strong) = (after, is_strong);
+        if is_strong {
+            let paced = self.search_at.filter(|_| is_throttled).map(|at| at + THROTTLED_SEARCH_GAP);
+            self.search_at = paced.map(|at| at.min(Instant::now() + THROTTLED_SEARCH_GAP));
+            self.search_at = self.search_at.max(Some(Instant::now()));
+        }
         self.search = (is_strong && Instant::now() >= self.next_listing).then(|| {
             let gap = LIST_GAP_PER_LOG * live_logs.saturating_sub(SMALL_FLEET) as u32;
             self.next_listing = Instant::now() + gap;
             let probes = (PROBES_WITHOUT_LIST / live_logs.max(1)).max(MIN_PROBES_WITHOUT_LIST);
-            if is_hasty { Search::Hasty(probes) } else { Search::Listing(probes) }
+            if is_hasty && !is_throttled { Search::Hasty(probes) } else { Search::Listing(probes) }
         });
     }
 
@@ -113,10 +130,20 @@ impl LogDrain {
 
     /// Begins to examine `slot`, at which the log probably ends, unless that has begun already.
     pub fn examine(&mut self, slot: Position, seal: Option<Seal>) {
-        if self.examination.as_ref().is_none_or(|it| it.seq != slot.seq) {
+        // A fleet that restarts asks for many drains. On a store that throttles, probing behind the
+        // same slot in each of them would keep the fleet from starting.
+        if !self.is_strong && self.examined_end == Some(slot.seq) && self.bucket.limits_reads() {
+            self.examination = None;
+        } else if self.examination.as_ref().is_none_or(|it| it.seq != slot.seq) {
             let start = |search| {
                 let bucket = self.bucket.clone();
-                let examine = async move { examine_log_end(&bucket, slot, seal, search).await };
+                let search_at = self.search_at.filter(|_| self.is_strong);
+                let examine = async move {
+                    if let Some(at) = search_at.filter(|&at| at > Instant::now()) {
+                        sleep_until(at).await;
+                    }
+                    examine_log_end(&bucket, slot, seal, search).await
+                };
                 self.bucket.env().spawn(examine)
             };
             let (next_slot, search) = (Some(start(Search::NextSlot)), self.search.map(start));
@@ -136,9 +163,10 @@ impl LogDrain {
     /// [`Drained::ToSeemingEnd`], the caller must then stop the search or begin it again. Safe to
     /// cancel.
     pub async fn outcome(&mut self) -> Drained {
-        let Some(examination) = self.examination.as_mut().filter(|_| self.has_found_end) else {
+        if !self.has_found_end {
             return std::future::pending().await;
-        };
+        }
+        let Some(examination) = &mut self.examination else { return Drained::ToEnd };
         let Examination { seq, next_slot, search } = examination;
         let step = if next_slot.is_some() { next_slot } else { &mut *search };
         let examined = step.as_mut().expect("the search was stopped or begun again").await;
@@ -149,7 +177,10 @@ impl LogDrain {
         }
         match found {
             LogEnd::Open | LogEnd::Closed if search.is_some() => Drained::ToSeemingEnd,
-            LogEnd::Open | LogEnd::Closed => Drained::ToEnd,
+            LogEnd::Open | LogEnd::Closed => {
+                self.examined_end = Some(*seq);
+                Drained::ToEnd
+            }
             LogEnd::Filled => Drained::NotYet,
             LogEnd::Carried(both) => Drained::ToCarried(*seq, both),
             LogEnd::Lost(error) => Drained::ToHole(*seq, error),

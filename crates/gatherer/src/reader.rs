@@ -160,7 +160,7 @@ impl Readers {
             last_cut,
             memory: self.memory.clone(),
             seal: None,
-            has_met_seal: false,
+            must_end: false,
             lost_slot: None,
         };
         let task = self.bucket.env().spawn(reader.run(receiver, sender));
@@ -207,8 +207,9 @@ struct ReaderTask {
     quiet_check: QuietCheck,
     /// The seal that the tail has found at its head, while `ending` examines it.
     seal: Option<Seal>,
-    /// The owner stops at any seal, so the reader then ends the log without being asked.
-    has_met_seal: bool,
+    /// The reader ends the log without being asked once it has met a seal, since the owner stops
+    /// there. It also does so if it was about to seal a slot whose PUT has never landed.
+    must_end: bool,
     /// The last slot that was found to be a hole.
     lost_slot: Option<Seq>,
 }
@@ -241,6 +242,7 @@ impl ReaderTask {
                     match found {
                         Ok(LogEnd::Closed) => return self.report_sealed(&events).await,
                         Ok(LogEnd::Carried(both)) => {
+                            self.must_end = true;
                             self.on_carried(self.tail.head(), *both, &events).await?;
                         }
                         found => next_seal = self.on_examined(found.ok(), &events).await?,
@@ -264,7 +266,7 @@ impl ReaderTask {
                 // covers a slot that this gatherer has not read. So a later gatherer has replaced
                 // this one, and no further tide of this term counts.
                 Found::Seal(seal) => {
-                    (self.seal, self.has_met_seal) = (Some(seal), true);
+                    (self.seal, self.must_end) = (Some(seal), true);
                     self.ending.start(self.head(), self.seal);
                     self.note_end(Instant::now());
                 }
@@ -274,7 +276,7 @@ impl ReaderTask {
                     }
                     self.note_end(asked);
                     self.quiet_check.found_free(self.head());
-                    if (commands.borrow().seal || self.has_met_seal)
+                    if (commands.borrow().seal || self.must_end)
                         && !self.ending.is_busy()
                         && Instant::now() >= next_seal
                     {
