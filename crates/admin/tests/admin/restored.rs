@@ -28,16 +28,16 @@ async fn the_writes_after_a_lost_segment_are_gathered() {
     let cluster = Cluster::new().await;
     let slots = cluster.leave_ungathered(&["k1", "k2", "k3"]).await;
     let bucket = cluster.connect(0);
-    bucket.delete(&[ObjectKey::Segment(slots[1])]).await.unwrap();
+    bucket.delete(&[slots[1], slots[1].next()].map(ObjectKey::Segment)).await.unwrap();
 
     let (_compactor, reader) = (cluster.compactor().await, cluster.replica().await);
     let findings = repair(&bucket, true, Arc::new(())).await.unwrap();
-    assert!(
-        matches!(&findings[..], [it] if matches!(it.remedy, Remedy::Skip { .. })),
-        "{findings:?}"
-    );
+    let remedies = Vec::from_iter(findings.iter().map(|it| &it.remedy));
+    assert!(matches!(remedies[..], [Remedy::Skip { .. }, Remedy::Unneeded]), "{findings:?}");
     assert_eq!(counts(&reader, ["k1", "k2", "k3"]).await, [1, 0, 1]);
-    assert_eq!(verify(&bucket, Arc::new(())).await.unwrap().problems, []);
+    let problems = verify(&bucket, Arc::new(())).await.unwrap().problems;
+    let carrier = ObjectKey::Segment(slots[1].next());
+    assert!(problems.iter().all(|it| it.key == carrier && !it.needed), "{problems:?}");
 }
 
 /// The old objects replace all others, except for the last few that the processes go on to write.
