@@ -778,5 +778,5 @@ One lost segment or seal no longer costs anything ([the fix](bugs/lost_last_segm
 | `verify_names_a_lost_segment_of_a_log_that_the_gatherer_found_sealed`, `verify_names_any_lost_segment_of_a_retired_log…` | They lose the log's last slot, and not the one before it. | Weaker for that one slot: nothing shows that it was ever filled, and its carrier has its writes. |
 | `a_false_seal_in_a_…_log_refuses_no_write`, `a_replica_paused_for_ten_minutes…` | They pause at the third PUT, and the second test allows two seals. | The second PUT is now the first write's carrier. |
 | `a_write_that_took_the_slot_of_a_lost_seal…`, `a_segment_whose_floor_is_in_the_future…` | The first free slot is one further. | The same. |
-| `gatherers_that_die_during_a_long_upload…` | It kills the gatherer 2 s later. The limits are the same. | The gatherer first downloads the large write twice, so the upload begins later. |
+| `gatherers_that_die_during_a_long_upload…` | The compactors download twice as fast, and the allowance for a copy's download is halved. | They download the large write twice. On the old link that took 5 s, and the gatherer offered its place before it was killed. |
 | `a_row_that_is_read_after_each_of_many_writes`, `a_seal_of_a_replicas_log_hides_nothing…`, the admin's `TestDb::seal` | A carrier for each segment, and two seals for a log. | The format. |

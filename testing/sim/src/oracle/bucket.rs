@@ -56,16 +56,31 @@ impl Log {
         self.lost.contains(&seq) && self.lost.contains(&(seq + 1))
     }
 
+    fn segment(&self, at: Position) -> Result<Option<Segment>, tidemark_bucket::Error> {
+        let bytes = self.first.get(&at.seq).cloned();
+        bytes.map(|bytes| Segment::decode(ObjectKey::Segment(at), bytes)).transpose()
+    }
+
+    /// Whether the segment at `at` carries exactly the one before it, as far as both are known.
+    fn carries_truly(&self, at: Position) -> bool {
+        let before = Position { seq: at.seq - 1, ..at };
+        if !self.first.contains_key(&at.seq) {
+            return true;
+        }
+        let (Ok(Some(carrier)), Ok(Some(before))) = (self.segment(at), self.segment(before)) else {
+            return true;
+        };
+        carrier.previous(at).ok().flatten() == Some(Segment { carried: Vec::new(), ..before })
+    }
+
     /// The segment after those that count, if its slot or the next has had it.
     fn next_segment(&self, log: LogId) -> Result<Option<Segment>, tidemark_bucket::Error> {
         let at = Position { log, seq: self.next_slot() };
-        let decode = |at: Position| {
-            let bytes = self.first.get(&at.seq).cloned();
-            bytes.map(|bytes| Segment::decode(ObjectKey::Segment(at), bytes)).transpose()
-        };
-        match decode(at)? {
+        match self.segment(at)? {
             Some(segment) => Ok(Some(segment)),
-            None => decode(at.next())?.map_or(Ok(None), |carrier| carrier.previous(at.next())),
+            None => {
+                self.segment(at.next())?.map_or(Ok(None), |carrier| carrier.previous(at.next()))
+            }
         }
     }
 
@@ -195,6 +210,9 @@ impl Oracle {
         let owner = log.owner.get_or_insert_with(|| sender.clone());
         ensure!(Arc::ptr_eq(owner, sender), Saved, "log {} has two owners", at.log);
         ensure!(first == bytes, Saved, "{at:?} was given two segments");
+        for carrier in [at, at.next()] {
+            ensure!(log.carries_truly(carrier), Saved, "{carrier:?} carries something else");
+        }
         // Behind the end of a retired log, nothing can be saved unless both its seals were lost.
         if log.retired_at.is_some_and(|end| !log.lost_both(end)) {
             return Ok(());

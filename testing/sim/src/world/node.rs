@@ -194,6 +194,11 @@ impl Node {
         self.0.link.download.set(bytes_per_second);
     }
 
+    /// Sets that limit for downloads alone.
+    pub fn set_download_bandwidth(&self, bytes_per_second: u64) {
+        self.0.link.download.set(Some(bytes_per_second));
+    }
+
     /// Makes computation take time, for this program and those that follow it.
     pub fn set_cpu_cost(&self, cost: CpuCost) {
         tracing::info!("{} has a {cost:?}", self.name());

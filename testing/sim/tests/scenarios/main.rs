@@ -51,19 +51,12 @@ use tidemark_sim::{
 };
 
 /// The lines of a trace that are shown with a failure.
-const TRACE_SHOWN: usize = 800; // OVL
+const TRACE_SHOWN: usize = 80;
 const TEN_YEARS_MS: i64 = 10 * 365 * 86_400_000;
 
 /// Runs `scenario` with each of a few seeds.
 fn run_scenario(plan: Plan, scenario: impl AsyncFn(&World) -> Result<(), Violation> + Sync) {
-    check_each(0..6, |seed| {
-        simulate(
-            seed,
-            plan.clone(),
-            std::env::var("OVL").map_or(Level::INFO, |_| Level::TRACE),
-            &scenario,
-        )
-    });
+    check_each(0..6, |seed| simulate(seed, plan.clone(), Level::INFO, &scenario));
 }
 
 /// Makes a run for each of `numbers`, and fails the test at the first that breaks a promise.

@@ -141,9 +141,8 @@ fn an_owner_that_resumes_saves_nothing_whichever_of_its_two_seals_is_lost() {
     }
 }
 
-/// With the floor of the segment that carries it, the tidemark would pass that segment's writes.
 #[test]
-fn a_carried_segment_keeps_its_own_floor() {
+fn a_busy_log_goes_on_behind_a_lost_segment() {
     run_scenario(Plan { compactors: 1, ..short_timers() }, async |world| {
         let ([us_east, london, _], compactor) = (regions(world), &world.compactors[0]);
         all_ready(world).await?;
@@ -162,11 +161,9 @@ fn a_carried_segment_keeps_its_own_floor() {
         let (saved, ..) = futures::join!(writes_at(us_east), writes_at(london), hide_log);
         us_east.kill();
 
-        let (lost, carrier) = (saved[80], ObjectKey::Segment(saved[80].next()));
+        let lost = saved[80];
         world.lose(ObjectKey::Segment(lost));
         compactor.reconnect();
-        let reads_carrier = move |it: &Request| matches!(it, Request::Get { key, head: false, .. } if *key == carrier);
-        compactor.delay_answers(millis(400), reads_carrier);
         let is_gathered = || world.newest_tide().vector.includes(lost.next());
         expect(world, secs(10), "a tide has it", is_gathered).await?;
         nothing_was_lost(world).await

@@ -162,14 +162,7 @@ fn far_replicas_recover_with_time_to_spare_without_a_compactor_or_list() {
             // This leaves 1.5 s of the 10 s that are promised.
             expect(world, millis(7_500), "it takes writes", || starting.is_ready()).await
         };
-        check_each(0..24, |seed| {
-            simulate(
-                seed,
-                plan.clone(),
-                std::env::var("OVL").map_or(Level::INFO, |_| Level::TRACE),
-                scenario,
-            )
-        });
+        check_each(0..24, |seed| simulate(seed, plan.clone(), Level::INFO, scenario));
     }
 }
 

@@ -125,6 +125,8 @@ fn a_gatherer_that_dies_after_others_stalled_in_their_computation_is_replaced_in
 fn gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any() {
     run_large_with_seeds(48, 2, async |world| {
         world.compactors.iter().for_each(|node| node.set_bandwidth(Some(1_500_000)));
+        // Each write is downloaded twice: in its segment, and in the next.
+        world.compactors.iter().for_each(|node| node.set_download_bandwidth(3_000_000));
         let _clients = Workload::default().start(world);
         save(world, &world.replicas[0], 4_000_000).await;
         world.catches_up_within(secs(60)).await?;
@@ -132,9 +134,8 @@ fn gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any() {
         save(world, &world.replicas[1], 4_000_000).await;
         let mut rounds_without_copy = 0;
         for _ in 0..5 {
-            // The segment and its carrier take 2 s each to download, and the copy and the tide 2 s
-            // each to upload.
-            sleep(millis(std::env::var("OVS").map_or(5_500, |it| it.parse().unwrap()))).await;
+            // The download takes 2 s, and the uploads of the copy and the tide 2 s each.
+            sleep(millis(3_500)).await;
             let is_gathering =
                 |node: &&Node| node.compactor_status().is_some_and(|it| it.gathering);
             let terms = world.tally().terms;
@@ -147,7 +148,7 @@ fn gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any() {
             let last = world.newest_tide();
             let size = |ahead| world.size_of(ObjectKey::TideCopy(last.tide + ahead, last.term));
             let large: u64 = (1..=24).map_while(size).filter(|&size| size > 1 << 20).sum();
-            let transfers = millis(2 * large / 1_500);
+            let transfers = millis(large / 3_000 + large / 1_500);
             expect(world, limit + transfers, "the term is sealed", is_sealed).await?;
             rounds_without_copy += u32::from(large == 0);
             if large > 0 {
