@@ -22,6 +22,9 @@ use crate::state::CutSegment;
 
 /// An idle log pushes an empty segment at least this often (rule W4).
 const MAX_IDLE_PUSH_INTERVAL: Duration = Duration::from_secs(10);
+/// It does not while this many PUTs are unanswered. The gatherer can read past a slot whose PUT hangs,
+/// so such pushes would keep it from ending a log that answers no write by itself.
+const MAX_IN_FLIGHT_WHILE_IDLE: usize = 8;
 
 /// Pushes the segments of one log.
 pub(super) struct Pusher<'a> {
@@ -75,7 +78,8 @@ impl<'a> Pusher<'a> {
             // While a segment is being throttled, later writes wait and then share the next one.
             let max_in_flight =
                 if bucket.is_overloaded_with_writes() { 1 } else { MAX_SEGMENTS_IN_FLIGHT };
-            let may_push = storing.len() < max_in_flight;
+            let may_push = storing.len() < max_in_flight
+                && (must_push || storing.len() < MAX_IN_FLIGHT_WHILE_IDLE);
             tokio::select! {
                 biased;
                 // `storing` yields in the order of the slots.
