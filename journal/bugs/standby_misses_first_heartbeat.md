@@ -11,7 +11,7 @@ term of a gatherer that had been sending heartbeats for 300 ms. That false takeo
 
 **Cost.** Two more small GETs, and a takeover is later by as much as their round trip exceeds the shortest. Not measured.
 
-**Changed tests.** `a_damaged_segment_stops_only_its_own_log_until_its_owner_repairs_it` now waits 200 ms after it has paused the
+**Changed tests.** `two_damaged_segments_stop_only_their_own_log_until_its_owner_repairs_them` now waits 200 ms after it has paused the
 compactors. A GET that was already on its way could read the segment before the test damaged it, and then no alarm was due. Its checks are unchanged.
 A review found it as strict: the wait only makes sure that the damage comes before the first read, which its checks assume.
 Which request read the segment was not traced.

@@ -40,7 +40,7 @@ async fn a_lost_damaged_or_sealed_slot_is_named_and_costs_nothing() {
             match fault {
                 "lost" => db.lose(&[key]).await,
                 "damaged" => db.flip(key, |size| size / 2).await,
-                _ => drop(db.bucket.put(key, Seal::FINAL.encode(key)).await.unwrap()),
+                _ => db.bucket.put(key, Seal::FINAL.encode(key)).await.unwrap(),
             }
         }
         assert!(db.export().await.unwrap() == whole, "{fault}");
