@@ -1,14 +1,14 @@
 //! One log's part in a drain (rule R5 in `docs/protocol.md`).
 //!
 //! A free slot alone does not show that the log has been read to its end, because the bucket may
-//! have lost that segment. So for a strong read the slots after it are examined too, while the reader
-//! goes on. The same holds for a seal, which may have landed in a hole.
+//! have lost that segment. So the next slot, which would carry it, is probed too. For a strong read
+//! the later slots are also searched, in case both are lost. The same holds for a seal.
 
 use std::time::Duration;
 
 use tidemark_bucket::format::Seal;
-use tidemark_bucket::log::{Examined, LogEnd, Search, examine_log_end};
-use tidemark_bucket::{Bucket, Result, Task};
+use tidemark_bucket::log::{Carried, Examined, LogEnd, Search, examine_log_end};
+use tidemark_bucket::{Bucket, Error, Result, Task};
 use tidemark_crdt::{Position, Seq, TideNo};
 use tokio::time::{Instant, sleep_until};
 
@@ -29,12 +29,23 @@ const MIN_PROBES_WITHOUT_LIST: usize = 4;
 /// How far a log has been read.
 pub(crate) enum Drained {
     ToEnd,
-    /// To a free or sealed slot, which is still being examined.
+    /// To two slots that are free or sealed. The search behind them goes on.
     ToSeemingEnd,
-    /// The bucket has lost the segment in this slot.
-    ToHole(Seq),
+    /// To this slot, whose segment was found in the next.
+    ToCarried(Seq, Box<Carried>),
+    /// The bucket has lost both objects that had the segment of this slot.
+    ToHole(Seq, Error),
     /// The log has grown, or a request has failed.
     NotYet,
+}
+
+/// The examination of one slot.
+struct Examination {
+    seq: Seq,
+    /// The probe of the next slot, until it has been answered.
+    next_slot: Option<Task<Result<Examined>>>,
+    /// The search for a longer hole, if the drain makes one.
+    search: Option<Task<Result<Examined>>>,
 }
 
 /// The search for the end of one log.
@@ -43,18 +54,20 @@ pub(crate) struct LogDrain {
     /// Only a probe that was sent after this time counts. `None` while no drain waits for this log.
     since: Option<Instant>,
     /// The examination of a slot, which began after `since`.
-    examination: Option<(Seq, Task<Result<Examined>>)>,
+    examination: Option<Examination>,
     /// Whether a probe that counts has found that slot free or sealed.
     has_found_end: bool,
-    /// Whether the latest drain has been told of such a slot.
-    has_reported_end: bool,
     /// The earliest time for the next listing.
     next_listing: Instant,
     /// When a drain last waited for LIST in vain.
     list_failed_at: Option<Instant>,
     /// The tide after which the latest drain began.
     after: TideNo,
-    /// How that drain looks for a hole. `None` if no strong read waits for it.
+    /// Whether a strong read waits for that drain.
+    is_strong: bool,
+    /// The last slot that an examination found to be the end.
+    examined_end: Option<Seq>,
+    /// How that drain looks for a hole of several slots, if it does.
     search: Option<Search>,
     /// When the latest search was to begin.
     search_at: Option<Instant>,
@@ -67,10 +80,11 @@ impl LogDrain {
             since: None,
             examination: None,
             has_found_end: false,
-            has_reported_end: false,
             next_listing: Instant::now(),
             list_failed_at: None,
             after: 0,
+            is_strong: false,
+            examined_end: None,
             search: None,
             search_at: None,
         }
@@ -86,14 +100,13 @@ impl LogDrain {
         let is_hasty = self.after == 0
             || self.list_failed_at.is_some_and(|at| at.elapsed() < HASTE_AFTER_FAILURE);
         let is_throttled = self.bucket.is_throttled();
-        (self.after, self.has_reported_end) = (after, false);
-        self.search = is_strong.then(|| {
+        (self.after, self.is_strong) = (after, is_strong);
+        if is_strong {
             let paced = self.search_at.filter(|_| is_throttled).map(|at| at + THROTTLED_SEARCH_GAP);
             self.search_at = paced.map(|at| at.min(Instant::now() + THROTTLED_SEARCH_GAP));
             self.search_at = self.search_at.max(Some(Instant::now()));
-            if Instant::now() < self.next_listing {
-                return Search::NextSlot;
-            }
+        }
+        self.search = (is_strong && Instant::now() >= self.next_listing).then(|| {
             let gap = LIST_GAP_PER_LOG * live_logs.saturating_sub(SMALL_FLEET) as u32;
             self.next_listing = Instant::now() + gap;
             let probes = (PROBES_WITHOUT_LIST / live_logs.max(1)).max(MIN_PROBES_WITHOUT_LIST);
@@ -117,16 +130,24 @@ impl LogDrain {
 
     /// Begins to examine `slot`, at which the log probably ends, unless that has begun already.
     pub fn examine(&mut self, slot: Position, seal: Option<Seal>) {
-        let Some(search) = self.search else { return };
-        if self.examination.as_ref().is_none_or(|(seq, _)| *seq != slot.seq) {
-            let (bucket, search_at) = (self.bucket.clone(), self.search_at);
-            let examine = async move {
-                if let Some(at) = search_at.filter(|&at| at > Instant::now()) {
-                    sleep_until(at).await;
-                }
-                examine_log_end(&bucket, slot, seal, search).await
+        // A fleet that restarts asks for many drains. On a store that throttles, probing behind the
+        // same slot in each of them would keep the fleet from starting.
+        if !self.is_strong && self.examined_end == Some(slot.seq) && self.bucket.limits_reads() {
+            self.examination = None;
+        } else if self.examination.as_ref().is_none_or(|it| it.seq != slot.seq) {
+            let start = |search| {
+                let bucket = self.bucket.clone();
+                let search_at = self.search_at.filter(|_| self.is_strong);
+                let examine = async move {
+                    if let Some(at) = search_at.filter(|&at| at > Instant::now()) {
+                        sleep_until(at).await;
+                    }
+                    examine_log_end(&bucket, slot, seal, search).await
+                };
+                self.bucket.env().spawn(examine)
             };
-            self.examination = Some((slot.seq, self.bucket.env().spawn(examine)));
+            let (next_slot, search) = (Some(start(Search::NextSlot)), self.search.map(start));
+            self.examination = Some(Examination { seq: slot.seq, next_slot, search });
         }
     }
 
@@ -138,25 +159,31 @@ impl LogDrain {
         }
     }
 
-    /// Waits until a slot has been found free or sealed, and has been examined if that is needed.
-    /// Except after [`Drained::ToSeemingEnd`], the caller must then stop the search or begin it
-    /// again. Safe to cancel.
+    /// Waits until a slot has been found free or sealed, and has been examined. Except after
+    /// [`Drained::ToSeemingEnd`], the caller must then stop the search or begin it again. Safe to
+    /// cancel.
     pub async fn outcome(&mut self) -> Drained {
         if !self.has_found_end {
             return std::future::pending().await;
         }
-        let Some((seq, task)) = &mut self.examination else { return Drained::ToEnd };
-        if !std::mem::replace(&mut self.has_reported_end, true) {
-            return Drained::ToSeemingEnd;
-        }
-        let Ok(Examined { found, has_list_failed }) = task.await else { return Drained::NotYet };
+        let Some(examination) = &mut self.examination else { return Drained::ToEnd };
+        let Examination { seq, next_slot, search } = examination;
+        let step = if next_slot.is_some() { next_slot } else { &mut *search };
+        let examined = step.as_mut().expect("the search was stopped or begun again").await;
+        *step = None;
+        let Ok(Examined { found, has_list_failed }) = examined else { return Drained::NotYet };
         if has_list_failed && matches!(self.search, Some(Search::Listing(_))) {
             self.list_failed_at = Some(Instant::now());
         }
         match found {
-            LogEnd::End => Drained::ToEnd,
+            LogEnd::Open | LogEnd::Closed if search.is_some() => Drained::ToSeemingEnd,
+            LogEnd::Open | LogEnd::Closed => {
+                self.examined_end = Some(*seq);
+                Drained::ToEnd
+            }
             LogEnd::Filled => Drained::NotYet,
-            LogEnd::Lost => Drained::ToHole(*seq),
+            LogEnd::Carried(both) => Drained::ToCarried(*seq, both),
+            LogEnd::Lost(error) => Drained::ToHole(*seq, error),
         }
     }
 }
