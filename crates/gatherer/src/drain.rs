@@ -159,6 +159,18 @@ impl LogDrain {
         }
     }
 
+    /// Notes that the tail has found the slot after `slot` free, by a probe that was sent at `asked`.
+    /// It does when it reads a backlog. The drain then need not wait for its own probe of that slot.
+    pub fn found_next_free(&mut self, slot: Position, asked: Instant) {
+        if self.since.is_some_and(|since| asked >= since)
+            && let Some(examination) = self.examination.as_mut().filter(|it| it.seq == slot.seq)
+            && let Some(probe) = &mut examination.next_slot
+        {
+            let examined = Examined { found: LogEnd::Open, has_list_failed: false };
+            *probe = self.bucket.env().spawn(async { Ok(examined) });
+        }
+    }
+
     /// Waits until a slot has been found free or sealed, and has been examined. Except after
     /// [`Drained::ToSeemingEnd`], the caller must then stop the search or begin it again. Safe to
     /// cancel.

@@ -403,6 +403,9 @@ impl ReaderTask {
     fn note_end(&mut self, asked: Instant) {
         if !self.is_at_hole() {
             self.drain.found_end(self.head(), self.seal, asked);
+            if let Some(asked) = self.tail.next_free_at() {
+                self.drain.found_next_free(self.head(), asked);
+            }
         }
     }
 

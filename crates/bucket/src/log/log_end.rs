@@ -45,7 +45,8 @@ pub enum Search {
     /// Probe the next slot. That is enough if only one object is lost.
     NextSlot,
     /// List the log, which finds a hole of any length. If LIST does not work, probe at most this
-    /// many slots, the nearest first.
+    /// many slots, the nearest first. The next slot is left out: the caller must also search with
+    /// [`Self::NextSlot`], whose result comes sooner.
     Listing(usize),
     /// The same, but the probes hardly wait for LIST.
     Hasty(usize),
@@ -97,11 +98,12 @@ pub async fn examine_log_end(
     let key_of = |seq| Log::Replica(position.log).slot(seq);
     let distances = match (search, seal) {
         (Search::Thorough, None) => (1..=EVIDENCE_WINDOW).chain(FAR_DISTANCES).collect(),
-        _ => vec![1],
+        (Search::Thorough | Search::NextSlot, _) => vec![1],
+        (Search::Listing(_) | Search::Hasty(_), _) => Vec::new(),
     };
     let list = |head_start, most| {
         let mut in_place = distances_without_list(most);
-        in_place.retain(|it| !distances.contains(it));
+        in_place.retain(|it| *it > 1 && !distances.contains(it));
         look_far(bucket, position, head_start, in_place)
     };
     let far = async {

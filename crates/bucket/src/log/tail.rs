@@ -75,6 +75,8 @@ pub struct Tail<T> {
     requests: FuturesUnordered<BoxFuture<'static, (Ms, Answer<T>)>>,
     /// The slots that were fetched and have not been delivered.
     fetched: BTreeMap<u64, Slot<T>>,
+    /// The slots beyond the head that were found free, each with the time of the latest such probe.
+    free: BTreeMap<u64, Ms>,
     /// The time in the last [`Found::Nothing`].
     reported_end_at: Ms,
     /// See [`Self::set_quiet_interval`].
@@ -104,6 +106,7 @@ impl<T: Entry> Tail<T> {
             schedule: Schedule::new(head, max_window),
             requests: FuturesUnordered::new(),
             fetched: BTreeMap::new(),
+            free: BTreeMap::new(),
             reported_end_at: Ms::NEG_INFINITY,
             quiet_interval: Duration::ZERO,
             last_entry_at: Instant::now(),
@@ -141,6 +144,11 @@ impl<T: Entry> Tail<T> {
     /// The first slot not yet returned.
     pub fn head(&self) -> u64 {
         self.schedule.head()
+    }
+
+    /// When a probe was sent that found the slot after the head free, if any did.
+    pub fn next_free_at(&self) -> Option<Instant> {
+        self.instant(*self.free.get(&(self.head() + 1))?)
     }
 
     /// The most entries of this `size` that the tail can read in one round trip.
@@ -334,6 +342,13 @@ impl<T: Entry> Tail<T> {
     }
 
     fn record_presence(&mut self, probe: Probe, sent: Ms, is_present: bool) {
+        if is_present {
+            self.free.remove(&probe.slot());
+        } else {
+            self.free.insert(probe.slot(), sent);
+        }
+        let head = self.head();
+        self.free.retain(|&slot, _| slot > head);
         // A request that was unusually slow may have reached the store late, for example after
         // opening a connection. Its hit does not show that the entry was stored when the request
         // was sent.
