@@ -197,7 +197,8 @@ impl DatabaseClock {
             return;
         }
         let is_large = target_ms > self.ms() + MAX_SMALL_STEP_MS;
-        let is_after_outage = is_large && !self.is_current && !self.has_tried_step;
+        // A takeover is a short outage. After several, the next may come before a long poll ends.
+        let is_after_outage = !self.is_current && !self.has_tried_step;
         self.has_tried_step |= is_large;
         // If this machine's clock has jumped too, all machines may have been suspended.
         self.is_current &= now.wall_ms <= self.ms() + MAX_SMALL_STEP_MS;

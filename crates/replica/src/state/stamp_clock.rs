@@ -120,7 +120,7 @@ impl StampClock {
 
     /// Whether the gatherer may be waiting for this machine's wall clock, to make up an outage.
     pub fn is_report_due(&self, header: &TideHeader) -> bool {
-        !header.clock_is_current
+        (!header.clock_is_current || header.clock_step_ms > 0)
             && self.awaited_segment.is_none()
             && self.env.timer() - self.tide_cut_after >= REPORT_INTERVAL
     }
