@@ -789,9 +789,9 @@ One lost segment or seal no longer costs anything ([the fix](bugs/lost_last_segm
 |---|---|---|
 | The oracle | Stricter: a saved write may be forfeited, and a strong read or a starting replica may miss one, only if two slots in a row were lost. A log may be retired only at two seals. A segment counts once its slot or the next has had it. | The causes of the excuses have gone. |
 | The `loss` runs | A new target loses a segment with its carrier. | Otherwise `repair` would hardly be tried on segments. |
-| `lost_segments.rs`, `two_damaged_segments_stop_only_their_own_log…` (renamed), `a_damaged_segment_that_waits_for_repair…`, the admin's `after_a_repair_only_the_bad_segment_is_lost…` and `the_writes_after_a_lost_segment…`, the lab's two tests of a bad segment | They lose or damage the carrier too, or both seals. The checks are the same, except that the admin's tests let `verify` still name the bad carrier, as not needed. | One object no longer has those effects. `overlap.rs` has the single losses. |
+| `lost_segments.rs`, `two_damaged_segments_stop_only_their_own_log…` (renamed), `a_damaged_segment_that_waits_for_repair…`, the admin's `after_a_repair_only_the_bad_segment_is_lost…` and `the_writes_after_a_lost_segment…`, the lab's two tests of a bad segment | They lose or damage the carrier too, or both seals. The checks are the same. | One object no longer has those effects. `overlap.rs` has the single losses. |
 | `verify_names_a_lost_segment_of_a_log_that_the_gatherer_found_sealed`, `verify_names_any_lost_segment_of_a_retired_log…` | They lose the log's last slot, and not the one before it. | Weaker for that one slot: nothing shows that it was ever filled, and its carrier has its writes. |
 | `a_false_seal_in_a_…_log_refuses_no_write`, `a_replica_paused_for_ten_minutes…` | They pause at the third PUT, and the second test allows two seals. | The second PUT is now the first write's carrier. |
 | `a_write_that_took_the_slot_of_a_lost_seal…`, `a_segment_whose_floor_is_in_the_future…` | The first free slot is one further. | The same. |
 | `gatherers_that_die_during_a_long_upload…` | The compactors download twice as fast, and the allowance for a copy's download is halved. | They download the large write twice. On the old link that took 5 s, and the gatherer offered its place before it was killed. |
-| `a_row_that_is_read_after_each_of_many_writes`, `a_seal_of_a_replicas_log_hides_nothing…`, the admin's `TestDb::seal` | A carrier for each segment, and two seals for a log. | The format. |
+| `a_row_that_is_read_after_each_of_many_writes`, `a_seal_of_a_replicas_log_hides_nothing…`, the admin's `TestDb::seal`, the compactor's `late_garbage_is_found_and_seals_stay` | A carrier for each segment, and two seals for a log. | The format. |

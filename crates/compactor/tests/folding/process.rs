@@ -230,7 +230,7 @@ async fn late_garbage_is_found_and_seals_stay() {
     let mut writer = LogWriter::join(&rig).await;
     writer.count_for(3).await;
     let log = writer.position.log;
-    let seal = writer.seal().await;
+    let seals = writer.seal().await;
     sleep(secs(10)).await;
 
     let file = |epoch| ObjectKey::File(FileName { epoch, id: Nonce(1) });
@@ -250,7 +250,7 @@ async fn late_garbage_is_found_and_seals_stay() {
         assert!(!exists(&rig, key).await, "{key} is still there");
     }
     assert!(exists(&rig, first_seal).await && exists(&rig, file(2)).await);
-    assert_eq!(rig.list(Prefix::Logs).await.iter().map(|it| it.key).collect::<Vec<_>>(), [seal]);
+    assert_eq!(rig.list(Prefix::Logs).await.iter().map(|it| it.key).collect::<Vec<_>>(), seals);
 }
 
 #[tokio::test(start_paused = true)]

@@ -76,10 +76,13 @@ impl LogWriter {
         }
     }
 
-    /// Ends its log, and returns where.
-    pub async fn seal(self) -> ObjectKey {
-        let key = ObjectKey::Segment(Position { seq: self.position.seq + 1, ..self.position });
-        assert_eq!(put_slot(&self.bucket, key, Seal::FINAL.encode(key)).await, PutOutcome::Ours);
-        key
+    /// Ends its log, and returns the two seals.
+    pub async fn seal(self) -> [ObjectKey; 2] {
+        let keys = [self.position.next(), self.position.next().next()].map(ObjectKey::Segment);
+        for key in keys {
+            let outcome = put_slot(&self.bucket, key, Seal::FINAL.encode(key)).await;
+            assert_eq!(outcome, PutOutcome::Ours);
+        }
+        keys
     }
 }
