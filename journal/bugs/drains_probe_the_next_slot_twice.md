@@ -6,6 +6,6 @@ counted up to 281 probes. In `far_replicas_that_all_restart_behind_several_terms
 **The cause.** A drain must probe the slot after a log's first free one. The search for a longer hole probed it again. And a drain that had read a
 backlog waited a round trip for that probe, although the log's reader had just found the same slot free.
 
-**The fix.** The search leaves that slot out. The reader's own probe counts if it was sent after the drain began.
+**The fix.** The search leaves that slot out. The reader's own probe counts if it was sent after the drain began. The examination of a slot stops when the reader has passed it.
 
 **The tests** are those scenarios. **The cost** is none.

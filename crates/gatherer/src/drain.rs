@@ -159,10 +159,17 @@ impl LogDrain {
         }
     }
 
+    /// Notes that the log goes on, so that a guess at its end need not be examined any further.
+    pub fn found_segment(&mut self) {
+        if !self.has_found_end {
+            self.examination = None;
+        }
+    }
+
     /// Notes that the tail has found the slot after `slot` free, by a probe that was sent at `asked`.
     /// It does when it reads a backlog. The drain then need not wait for its own probe of that slot.
     pub fn found_next_free(&mut self, slot: Position, asked: Instant) {
-        if self.since.is_some_and(|since| asked >= since)
+        if self.since.is_some_and(|since| since <= asked)
             && let Some(examination) = self.examination.as_mut().filter(|it| it.seq == slot.seq)
             && let Some(probe) = &mut examination.next_slot
         {

@@ -275,6 +275,9 @@ impl ReaderTask {
                         events.send((ReaderEvent::Damaged, None)).await.ok()?;
                     }
                     self.note_end(asked);
+                    if let Some(asked) = self.tail.next_free_at() {
+                        self.drain.found_next_free(self.head(), asked);
+                    }
                     self.quiet_check.found_free(self.head());
                     if (commands.borrow().seal || self.must_end)
                         && !self.ending.is_busy()
@@ -303,6 +306,7 @@ impl ReaderTask {
     ) -> Option<()> {
         self.ending.stop();
         self.quiet_check.postpone();
+        self.drain.found_segment();
         if self.last_cut.borrow().rules_out(segment.applied) {
             events.send((ReaderEvent::Damaged, None)).await.ok()?;
             self.reject_last_segment().await?;
@@ -403,9 +407,6 @@ impl ReaderTask {
     fn note_end(&mut self, asked: Instant) {
         if !self.is_at_hole() {
             self.drain.found_end(self.head(), self.seal, asked);
-            if let Some(asked) = self.tail.next_free_at() {
-                self.drain.found_next_free(self.head(), asked);
-            }
         }
     }
 
