@@ -55,6 +55,20 @@ fn a_segment_keeps_its_receipts_proposals_and_awaited_homes() {
 }
 
 #[test]
+fn a_segment_keeps_the_one_that_it_carries() {
+    let (empty, next) = (Segment::empty(header().id()), POSITION.next());
+    let writes = vec![keyed_write("tidemark:1800000000.b", true).into()];
+    let carried =
+        Segment { writes, awaited_homes: vec![5], wants_drain: true, floor: 37, ..empty.clone() };
+    let carrier = Segment { acknowledged: 16, ..empty }.carrying(&carried);
+    for bytes in fixture("v3-carrier-segment", carrier.encode(next)) {
+        let read = Segment::decode(ObjectKey::Segment(next), bytes).unwrap();
+        assert_eq!(read.previous(next).unwrap().as_ref(), Some(&carried));
+        assert_eq!(read, carrier);
+    }
+}
+
+#[test]
 fn a_tide_keeps_its_receipts_and_says_what_it_dropped() {
     let (header, write) = (header(), keyed_write("tidemark:1800000000.a@2", false));
     let mut timing = Announcements::from(SendTiming::default());
