@@ -2,6 +2,7 @@
 
 use futures::future::join_all;
 use tidemark_bucket::ObjectKey;
+use tidemark_bucket::format::Settings;
 use tidemark_crdt::Position;
 use tidemark_replica::{Outcome, Pull};
 use tidemark_sim::{Damage, Node, PartialFault, Plan, Request, RequestKind, Violation, World};
@@ -94,6 +95,74 @@ fn a_seal_that_lands_on_a_lost_segment_does_not_end_the_log() {
         world.seal_slot(ObjectKey::Segment(saved));
         let is_retired = || world.newest_tide().vector.is_retired(saved.log);
         expect(world, secs(5), "the log is sealed again, and retired", is_retired).await?;
+        nothing_was_lost(world).await
+    });
+}
+
+#[test]
+fn a_false_seal_and_a_seal_on_a_lost_segment_are_no_pair() {
+    let settings = Settings { retire_after: secs(60), ..short_timers().settings };
+    run_scenario(Plan { settings, ..Plan::default() }, async |world| {
+        let [us_east, ..] = regions(world);
+        all_ready(world).await?;
+        let log = world.client().write(us_east, set("first", "booked")).await.unwrap().position.log;
+        let is_in_log = |key: &ObjectKey| matches!(key, ObjectKey::Segment(at) if at.log == log);
+        let is_swept = || !world.objects().iter().any(is_in_log);
+        expect(world, secs(30), "the log is swept", is_swept).await?;
+
+        let saved = lose_last_write(world, 0).await?;
+        for seq in [saved.seq - 1, saved.seq] {
+            let key = ObjectKey::Segment(Position { seq, ..saved });
+            world.seal_slot(key);
+            assert!(world.is_seal(key));
+        }
+        nothing_was_lost(world).await
+    });
+}
+
+/// The owner learns from a tide that its log has ended, while it still repeats both PUTs of a write.
+#[test]
+fn an_owner_keeps_its_seals_while_its_last_puts_can_still_save_a_write() {
+    run_scenario(Plan::default(), async |world| {
+        let [us_east, ..] = regions(world);
+        all_ready(world).await?;
+        let log = world.client().write(us_east, set("last", "booked")).await.unwrap().position.log;
+        sleep(secs(1)).await;
+        us_east.impair(PartialFault::denying(RequestKind::Put, format!("logs/{log}/").leak()));
+        let end_log = async {
+            sleep(millis(100)).await;
+            world.seal(log);
+            expect(world, secs(5), "the owner has left its log", || us_east.home() != Some(log))
+                .await?;
+            sleep(millis(500)).await;
+            us_east.reconnect();
+            Ok(())
+        };
+        let mut client = world.client();
+        let (ended, written) = futures::join!(end_log, client.write(us_east, set("S1", "booked")));
+        ended?;
+        assert!(written.is_err());
+        nothing_was_lost(world).await
+    });
+}
+
+/// The oracle compares the segment that is carried with the original, whose floor is lower.
+#[test]
+fn a_segment_is_read_with_its_own_floor_from_a_carrier_that_has_seen_later_tides() {
+    run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
+        let ([us_east, london, _], compactor) = (regions(world), &world.compactors[0]);
+        all_ready(world).await?;
+        let log = world.client().write(us_east, set("first", "booked")).await.unwrap().position.log;
+        compactor.impair(PartialFault::denying(RequestKind::Get, format!("logs/{log}/").leak()));
+        sleep(millis(200)).await;
+        let earlier = world.client().write(us_east, set("S1", "booked")).await.unwrap().position;
+        let mut client = world.client();
+        client.write(london, set("S2", "booked")).await.unwrap();
+        client.write(us_east, set("last", "booked")).await.unwrap();
+        us_east.kill();
+        sleep(millis(200)).await;
+        world.lose(ObjectKey::Segment(earlier.next()));
+        compactor.reconnect();
         nothing_was_lost(world).await
     });
 }
