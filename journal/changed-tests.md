@@ -788,6 +788,7 @@ One lost segment or seal no longer costs anything ([the fix](bugs/lost_last_segm
 | Test | Change | Reason |
 |---|---|---|
 | The oracle | Stricter: a saved write may be forfeited, and a strong read or a starting replica may miss one, only if two slots in a row were lost. A log may be retired only at two seals. A segment counts once its slot or the next has had it. | The causes of the excuses have gone. |
+| `a_hole_in_a_dead_owners_log_is_not_sealed…`, and the admin's tests of a bad carrier | They expect one more remedy, and the oracle lets `repair` store a segment again unchanged. | `repair` puts back a segment that the next one carries, so that `verify` finds nothing afterwards. |
 | The `loss` runs | A new target loses a segment with its carrier. | Otherwise `repair` would hardly be tried on segments. |
 | `lost_segments.rs`, `two_damaged_segments_stop_only_their_own_log…` (renamed), `a_damaged_segment_that_waits_for_repair…`, the admin's `after_a_repair_only_the_bad_segment_is_lost…` and `the_writes_after_a_lost_segment…`, the lab's two tests of a bad segment | They lose or damage the carrier too, or both seals. The checks are the same. | One object no longer has those effects. `overlap.rs` has the single losses. |
 | `verify_names_a_lost_segment_of_a_log_that_the_gatherer_found_sealed`, `verify_names_any_lost_segment_of_a_retired_log…` | They lose the log's last slot, and not the one before it. | Weaker for that one slot: nothing shows that it was ever filled, and its carrier has its writes. |

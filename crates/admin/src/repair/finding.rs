@@ -56,6 +56,8 @@ pub enum Remedy {
     },
     /// Put the tide's copy back.
     RestoreTide,
+    /// Store a segment again from the next one, which carries it.
+    RestoreSegment,
     /// Store a snapshot file again from its twin, or the twin from the file.
     RestoreFile,
     /// Give up some tides, and begin a new term in their place.
@@ -201,6 +203,9 @@ impl Finding {
                 "  Lost: nothing.\n{action}put back the manifest's copy, of generation {generation}."
             ),
             Remedy::RestoreTide => write!(f, "  Lost: nothing.\n{action}put its copy back."),
+            Remedy::RestoreSegment => {
+                write!(f, "  Lost: nothing.\n{action}store it again from the next segment.")
+            }
             Remedy::RestoreFile => {
                 write!(f, "  Lost: nothing.\n{action}store it again from its intact twin.")
             }

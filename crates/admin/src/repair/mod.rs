@@ -7,7 +7,7 @@
 //! | A seal among those tides | `reseal`: find its successor again | Nothing |
 //! | Lost tides before intact ones | `replay` them as one tide, in a new term | Their own causal order |
 //! | Tides that cannot be recovered | `truncate` the chain, and gather the segments again | Some causal order |
-//! | A missing or corrupt segment that the next one carries | None is needed | Nothing |
+//! | A missing or corrupt segment that the next one carries | `carried`: store it again from there | Nothing |
 //! | Any other such segment that no tide includes | `segment`: put an empty one in its place | Its own writes |
 //! | A corrupt slot that may have held a seal | `retire` its log at the slot before | The writes from there on |
 //! | A segment that has seen lost tides | `segment`: lower its `seen` | Some causal order |
@@ -25,6 +25,7 @@
 //! A repair that finds more damage behind a repaired
 //! tide gives up only what the plan had shown, and leaves the rest for another run.
 
+mod carried;
 mod finding;
 mod manifest;
 mod owners;
@@ -232,8 +233,13 @@ impl<'a> Round<'a> {
         let History { walk, problems, .. } = self.history;
         let mut handled: BTreeSet<_> = earlier.iter().map(|done| done.problem.key).collect();
         let (mut findings, blocked) = (Vec::new(), walk.damage.is_some());
+        let mut carried = Vec::new();
         for problem @ Problem { key, damage, needed, .. } in problems {
             if !handled.insert(*key) {
+                continue;
+            }
+            if let Some(slot) = self.carried_slot(problem).await? {
+                carried.push((problem, slot));
                 continue;
             }
             let (remedy, applied) = match *key {
@@ -255,6 +261,10 @@ impl<'a> Round<'a> {
                 ObjectKey::Tide(_, tide) if tide > walk.head.tide => (Remedy::Unneeded, false),
                 _ => (Remedy::Unrepairable("it was written that way"), false),
             };
+            findings.push(Finding { problem: problem.clone(), remedy, applied });
+        }
+        for (problem, slot) in carried {
+            let (remedy, applied) = self.restore_carried(slot).await?;
             findings.push(Finding { problem: problem.clone(), remedy, applied });
         }
         Ok(findings)

@@ -1,6 +1,6 @@
 //! Choosing a remedy for a segment that stops its log.
 //!
-//! A segment that the next one carries stops nothing, and needs no remedy. Any other
+//! A segment that the next one carries stops nothing (see `carried`). Any other
 //! missing or corrupt segment becomes an empty one, so that the saved writes after it are
 //! gathered. The writes after a seal were never saved, and may depend on those that the seal kept out.
 //! So if no later object attests a corrupt one, and it is no larger than a seal, the log ends there
@@ -75,7 +75,7 @@ impl Round<'_> {
         history.walk.head.vector.includes(before) || held.is_some_and(|it| !it.is_seal())
     }
 
-    async fn is_larger_than_seal(&self, slot: Position) -> Result<bool> {
+    pub(super) async fn is_larger_than_seal(&self, slot: Position) -> Result<bool> {
         Ok(self.bucket.head(ObjectKey::Segment(slot)).await?.is_some_and(|size| !may_be_seal(size)))
     }
 
@@ -188,9 +188,9 @@ pub(super) fn is_mended(key: ObjectKey, bytes: Bytes) -> bool {
 }
 
 /// The write is conditional, so it never replaces a segment that the owner has written again.
-async fn fill_unless_intact(bucket: &Bucket, key: ObjectKey, empty: Bytes) -> Result<()> {
+pub(super) async fn fill_unless_intact(bucket: &Bucket, key: ObjectKey, new: Bytes) -> Result<()> {
     match bucket.get_versioned(key).await? {
         Some(old) if is_mended(key, old.value.clone()) => Ok(()),
-        old => replace(bucket, key, old, empty).await.map(drop),
+        old => replace(bucket, key, old, new).await.map(drop),
     }
 }

@@ -152,6 +152,5 @@ async fn after_a_repair_only_the_bad_segment_is_lost_and_strong_reads_work_again
     let strong = RequestOptions { pull: Pull::Strong, ..RequestOptions::default() };
     let rows = reader.read(&["k1", "k2", "k3"].map(row), &strong).await.unwrap().value;
     assert!(rows.iter().flatten().map(|row| row.counters["n"]).eq([1, 0, 1]));
-    let problems = verify(&bucket, Arc::new(())).await.unwrap().problems;
-    assert!(problems.iter().all(|it| it.key == carrier && !it.needed), "{problems:?}");
+    assert_eq!(verify(&bucket, Arc::new(())).await.unwrap().problems, []);
 }

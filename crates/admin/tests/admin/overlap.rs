@@ -6,7 +6,7 @@ use tidemark_admin::repair::{Remedy, repair};
 use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::{Entry, Seal, Segment};
 
-use crate::test_db::{TestDb, incr};
+use crate::test_db::{TestDb, delete, incr};
 
 /// Pushes a write to each of `rows` in log 1, each segment carrying the one before.
 async fn push_overlapping(db: &mut TestDb, rows: &[&str]) -> Vec<ObjectKey> {
@@ -23,19 +23,13 @@ async fn push_overlapping(db: &mut TestDb, rows: &[&str]) -> Vec<ObjectKey> {
     keys
 }
 
-/// Runs `repair`, which must leave nothing open.
-async fn remedies(db: &TestDb) -> Vec<Remedy> {
-    let findings = repair(&db.bucket, true, Arc::new(())).await.unwrap();
-    assert!(findings.iter().all(|finding| !finding.is_open()), "{findings:#?}");
-    findings.into_iter().map(|finding| finding.remedy).collect()
-}
-
 #[tokio::test(start_paused = true)]
-async fn a_lost_damaged_or_sealed_slot_is_named_and_costs_nothing() {
+async fn a_lost_damaged_or_sealed_slot_is_named_and_stored_again() {
     for fault in ["lost", "damaged", "sealed"] {
         let mut db = TestDb::in_use().await;
         let slots = push_overlapping(&mut db, &["a", "b", "c", "d"]).await;
         let (whole, bad) = (db.export().await.unwrap(), [slots[0], slots[2]]);
+        let originals = [db.bytes(bad[0]).await, db.bytes(bad[1]).await];
         for key in bad {
             match fault {
                 "lost" => db.lose(&[key]).await,
@@ -47,7 +41,8 @@ async fn a_lost_damaged_or_sealed_slot_is_named_and_costs_nothing() {
         let problems = db.problems().await;
         assert_eq!(Vec::from_iter(problems.iter().map(|it| it.key)), bad, "{fault}");
         assert!(problems.iter().all(|problem| !problem.needed), "{fault}");
-        assert_eq!(remedies(&db).await, [Remedy::Unneeded, Remedy::Unneeded], "{fault}");
+        assert_eq!(db.repaired().await, [Remedy::RestoreSegment, Remedy::RestoreSegment]);
+        assert_eq!([db.bytes(bad[0]).await, db.bytes(bad[1]).await], originals, "{fault}");
     }
 }
 
@@ -77,8 +72,8 @@ async fn of_two_lost_segments_repair_gives_up_only_the_first() {
     db.lose(&slots[..2]).await;
     assert!(db.export().await.is_err());
 
-    let applied = remedies(&db).await;
-    let [Remedy::Skip { slots, .. }, Remedy::Unneeded] = &applied[..] else {
+    let applied = db.repaired().await;
+    let [Remedy::Skip { slots, .. }, Remedy::RestoreSegment] = &applied[..] else {
         panic!("{applied:?}")
     };
     assert_eq!(slots.start(), slots.end());
@@ -93,6 +88,77 @@ async fn a_lost_tide_is_rebuilt_with_a_segment_that_only_its_carrier_has() {
     let tide = db.tide().await;
     db.tide().await;
     db.lose(&[slots[0], tide]).await;
-    assert!(remedies(&db).await.contains(&Remedy::Rebuild));
+    assert!(db.repaired().await.contains(&Remedy::Rebuild));
+    assert!(db.export().await.unwrap() == db.expected());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_segment_that_nothing_acknowledges_is_stored_again_but_a_damaged_seal_is_not() {
+    for is_seal in [false, true] {
+        let mut db = TestDb::in_use().await;
+        db.pipelined = true;
+        let key = push_overlapping(&mut db, &["a", "b"]).await[0];
+        if is_seal {
+            db.bucket.put(key, Seal::FINAL.encode(key)).await.unwrap();
+        }
+        let original = db.bytes(key).await;
+        db.flip(key, |size| size / 2).await;
+        let findings = repair(&db.bucket, true, Arc::new(())).await.unwrap();
+        assert_eq!(findings[0].remedy == Remedy::RestoreSegment, !is_seal, "{findings:?}");
+        assert_eq!(db.bytes(key).await == original, !is_seal);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_tide_is_rebuilt_with_the_last_segments_of_a_log_that_went_on_behind_a_seal() {
+    let mut db = TestDb::in_use().await;
+    db.pipelined = true;
+    let passed = push_overlapping(&mut db, &["a", "b"]).await[0];
+    db.bucket.put(passed, Seal::FINAL.encode(passed)).await.unwrap();
+    db.seal(1).await;
+    let tide = db.tide().await;
+    db.retire(1);
+    db.pipelined = false;
+    db.tide().await;
+    db.lose(&[tide]).await;
+    assert_eq!(db.repaired().await, [Remedy::Rebuild]);
+    assert!(db.export().await.unwrap() == db.expected());
+}
+
+/// Each write has seen tides that are lost, and so not the delete that has their numbers.
+#[tokio::test(start_paused = true)]
+async fn a_carried_segment_from_another_chain_cannot_bring_a_deleted_row_back() {
+    for is_lost_before_repair in [false, true] {
+        let mut db = TestDb::in_use().await;
+        let mut other = db.clone();
+        let lost = [other.tide().await, other.tide().await];
+        let slots = push_overlapping(&mut other, &["first", "k0007", "last"]).await;
+        other.lose(&lost).await;
+        db.take_over().await;
+        db.push(2, vec![delete("k0007")]).await;
+        db.tide().await;
+
+        if is_lost_before_repair {
+            db.lose(&[slots[1]]).await;
+        }
+        let remedies = db.repaired().await;
+        assert!(matches!(remedies[0], Remedy::Restamp { .. }), "{remedies:?}");
+        for lost in [&[][..], &slots[..1], &slots[1..2]] {
+            db.lose(lost).await;
+            let text = db.export().await.unwrap();
+            assert!(text.contains("first") && text.contains("last") && !text.contains("k0007"));
+            assert_eq!(db.repaired().await.len(), lost.len());
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_carried_segment_of_tides_that_cannot_be_rebuilt_is_gathered_again() {
+    let mut db = TestDb::in_use().await;
+    let lost = [db.tide().await, db.tide().await];
+    let slots = push_overlapping(&mut db, &["a", "b", "c"]).await;
+    let ungathered = db.tide().await;
+    db.lose(&[lost[0], lost[1], ungathered, slots[1]]).await;
+    assert!(db.repaired().await.contains(&Remedy::RestoreSegment));
     assert!(db.export().await.unwrap() == db.expected());
 }

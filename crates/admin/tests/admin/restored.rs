@@ -33,11 +33,9 @@ async fn the_writes_after_a_lost_segment_are_gathered() {
     let (_compactor, reader) = (cluster.compactor().await, cluster.replica().await);
     let findings = repair(&bucket, true, Arc::new(())).await.unwrap();
     let remedies = Vec::from_iter(findings.iter().map(|it| &it.remedy));
-    assert!(matches!(remedies[..], [Remedy::Skip { .. }, Remedy::Unneeded]), "{findings:?}");
+    assert!(matches!(remedies[..], [Remedy::Skip { .. }, Remedy::RestoreSegment]), "{findings:?}");
     assert_eq!(counts(&reader, ["k1", "k2", "k3"]).await, [1, 0, 1]);
-    let problems = verify(&bucket, Arc::new(())).await.unwrap().problems;
-    let carrier = ObjectKey::Segment(slots[1].next());
-    assert!(problems.iter().all(|it| it.key == carrier && !it.needed), "{problems:?}");
+    assert_eq!(verify(&bucket, Arc::new(())).await.unwrap().problems, []);
 }
 
 /// The old objects replace all others, except for the last few that the processes go on to write.

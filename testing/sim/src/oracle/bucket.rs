@@ -61,6 +61,12 @@ impl Log {
         bytes.map(|bytes| Segment::decode(ObjectKey::Segment(at), bytes)).transpose()
     }
 
+    /// Whether the slot `at` has been given `segment`, apart from what that carries.
+    fn was_given(&self, at: Position, segment: &Segment) -> bool {
+        let Ok(Some(first)) = self.segment(at) else { return false };
+        *segment == Segment { carried: segment.carried.clone(), ..first }
+    }
+
     /// Whether the segment at `at` carries exactly the one before it, as far as both are known.
     fn carries_truly(&self, at: Position) -> bool {
         let before = Position { seq: at.seq - 1, ..at };
@@ -174,10 +180,15 @@ impl Oracle {
         if let ObjectKey::Segment(at) = key
             && &*sender.name == OPERATOR
             && let Ok(Slot::Filled(segment)) = Slot::<Segment>::decode(key, bytes.clone())
-            && segment.writes.is_empty()
-            && (self.logs.entry(at.log).or_default().sealed.remove(&at.seq) || was_lost)
         {
-            return self.skipped(at);
+            let log = self.logs.entry(at.log).or_default();
+            let was_sealed = log.sealed.remove(&at.seq);
+            if log.was_given(at, &segment) {
+                return Ok(());
+            }
+            if segment.writes.is_empty() && (was_sealed || was_lost) {
+                return self.skipped(at);
+            }
         }
         match key {
             ObjectKey::Segment(position) => self.stored_segment(position, bytes, sender),

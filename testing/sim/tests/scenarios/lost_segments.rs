@@ -87,7 +87,8 @@ fn a_hole_in_a_dead_owners_log_is_not_sealed_but_waits_for_repair() {
 
         world.recover_from_losses().await?;
         world.quiesce().await?;
-        assert_eq!((world.tally().repairs, world.tally().forfeited), (1, 1));
+        // `repair` gives up the segment, and stores its carrier again.
+        assert_eq!((world.tally().repairs, world.tally().forfeited), (2, 1));
         world.nothing_was_lost_silently()
     });
 }
