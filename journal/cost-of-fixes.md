@@ -47,4 +47,4 @@ This compares `8234eb5` with `ee3f044`, with the same command as [the peak](#the
 
 Visible p99 is worse in each pair, as a tide's extra PUT would make it, but the ranges overlap. The snapshot takes twice the bytes, which these dollars hardly show.
 
-**The eight wrong answers are not explained.** Their text was not kept. Nothing shows that a later commit has removed their cause.
+The text of the eight wrong answers was not kept. They were probably [a mistake of the checker](bugs/benchmark_checker_blames_waiting_write.md).

@@ -60,8 +60,12 @@ pub struct Write {
     pub dot: Option<Dot>,
     /// The tide that gathered the write.
     pub tide: Bounds,
-    /// The last tide that the replica had applied when it stamped the write.
+    /// The last tide that the write has wholly seen. For a write that waited, this is anywhere from
+    /// its arrival to its stamp (rule W8).
     pub seen: Bounds,
+    /// The segment of another log that its session token names. The write has seen that log so far,
+    /// but need not have seen the rest of the tide which brought that segment.
+    pub token: Option<Dot>,
     /// The write arrived after `sent_at`, and was saved by `answered_at`.
     pub sent_at: Micros,
     pub answered_at: Micros,
@@ -77,6 +81,7 @@ impl Write {
             dot: None,
             tide: origin,
             seen: origin,
+            token: None,
             sent_at: 0,
             answered_at: 0,
             changes: row.into_changes(),
@@ -111,8 +116,8 @@ impl Write {
         }
     }
 
-    /// Whether `other` is in this write's causal past: the tides it had seen, and what its own log
-    /// had when it arrived.
+    /// Whether `other` is in this write's causal past: the tides it had seen, what its token
+    /// covers, and what its own log had when it arrived.
     pub fn saw(&self, other: &Write) -> Truth {
         if let (Some(mine), Some(theirs)) = (self.dot, other.dot)
             && mine.log == theirs.log
@@ -128,7 +133,8 @@ impl Write {
         let may_share_a_log =
             self.may_be_from(other.replica) && (self.dot.is_none() || other.dot.is_none());
         let last_seen = if may_share_a_log { self.tide.latest } else { self.seen.latest };
-        if other.tide.latest <= self.seen.earliest {
+        let is_in_token = self.token.zip(other.dot).is_some_and(|(token, dot)| token.covers(dot));
+        if is_in_token || other.tide.latest <= self.seen.earliest {
             Truth::Yes
         } else if other.tide.earliest <= last_seen {
             Truth::Maybe

@@ -45,6 +45,20 @@ pub struct WriteRecord {
     pub first_row: bool,
 }
 
+impl WriteRecord {
+    /// The slots of other logs that the session knew, given where this write was `saved`: those
+    /// that its token's tide includes, and the one segment that the token names beyond that tide.
+    pub fn foreign_past(&self, saved: Dot) -> (Vec<Dot>, Option<Dot>) {
+        // Another log's segment can only have reached this replica in a tide.
+        // Which log is the replica's own is not told for a write that is saved in a tide.
+        let is_foreign =
+            |other: &Dot| other.is_tide() || other.log != saved.log && !saved.is_tide();
+        let mut in_tides: Vec<Dot> = self.after.plus.iter().copied().filter(is_foreign).collect();
+        let in_token = in_tides.pop_if(|it| !it.is_tide() && self.after.plus.last() == Some(it));
+        (in_tides, in_token)
+    }
+}
+
 /// Entries, in shards that share no row.
 #[derive(Debug)]
 pub struct Journal {

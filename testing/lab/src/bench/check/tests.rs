@@ -7,6 +7,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::conflicts::judge;
 use super::history::{Answer, Bounds, Dot, NEVER, Version, Write};
+use super::journal::WriteRecord;
 use super::row::{Change, Row};
 
 /// A write by replica `log`, which had seen tide `seen` and was gathered in `tide`.
@@ -16,6 +17,7 @@ fn saved(log: u64, seen: u64, tide: u64, changes: &[Change]) -> Write {
         dot: Some(Dot { log, seq: tide }),
         tide: Bounds { earliest: tide, latest: tide },
         seen: Bounds { earliest: seen, latest: seen },
+        token: None,
         sent_at: tide,
         answered_at: tide,
         changes: changes.to_vec(),
@@ -94,6 +96,31 @@ fn a_delete_beats_all_that_has_not_seen_it() {
     assert!(allows(&writes, at(3, &[])) && allows(&writes, at(4, &[incr(4)])));
     assert!(!allows(&writes, at(3, &[incr(1)])), "a deleted row is back");
     assert!(!allows(&writes, at(4, &[incr(6)])), "a concurrent write beat the delete");
+}
+
+#[test]
+fn a_write_that_waits_has_seen_its_token_but_maybe_not_the_rest_of_that_tide() {
+    let token = Some(Dot { log: 1, seq: 3 });
+    let seen = Bounds { earliest: 1, latest: 3 };
+    let waited = Write { token, seen, ..saved(2, 0, 4, &[incr(1)]) };
+    let after_delete_in = |log| [saved(log, 1, 3, &[Change::Delete]), waited.clone()];
+    assert!(allows(&after_delete_in(1), at(4, &[incr(1)])));
+    assert!(!allows(&after_delete_in(1), at(4, &[])), "it lost to its own session's delete");
+    assert!(allows(&after_delete_in(3), at(4, &[])), "a delete that came meanwhile may win");
+}
+
+#[test]
+fn only_the_last_segment_of_a_session_is_beyond_its_tokens_tide() {
+    let [tide, first, second, own] = [0, 1, 2, 3].map(|log| Dot { log, seq: 5 });
+    let past = |plus: &[Dot]| {
+        let after = Version { tide: 1, plus: plus.to_vec() };
+        let (replica, saved, first_row) = (None, Some(own), true);
+        WriteRecord { replica, after, saved, answered_at: 0, sent_at: 0, first_row }
+            .foreign_past(own)
+    };
+    assert_eq!(past(&[first, second]), (vec![first], Some(second)));
+    assert_eq!(past(&[first, own]), (vec![first], None));
+    assert_eq!(past(&[first, tide]), (vec![first, tide], None));
 }
 
 #[test]

@@ -15,7 +15,7 @@ use tokio::task::spawn_blocking;
 
 use crate::bench::check::Findings;
 use crate::bench::check::conflicts::judge;
-use crate::bench::check::history::{Answer, Bounds, Dot, NEVER, Write};
+use crate::bench::check::history::{Answer, Bounds, NEVER, Write};
 use crate::bench::check::journal::{Entry, Journal, Shard, WriteRecord};
 use crate::bench::check::row::{Change, Row, RowId};
 use crate::bench::check::scans::Scans;
@@ -150,25 +150,25 @@ impl RowVerifier {
     fn bound_write(&self, record: &WriteRecord, changes: Vec<Change>) -> Write {
         let mut tide = Bounds { earliest: 0, latest: NEVER };
         let mut seen = Bounds { earliest: record.after.tide, latest: NEVER };
+        let mut token = None;
         if let Some(dot) = record.saved {
-            // Another log's segment can only have reached this replica in a tide.
-            // Which log is the replica's own is not told for a write that is saved in a tide.
-            let is_foreign =
-                |other: &&Dot| other.is_tide() || other.log != dot.log && !dot.is_tide();
-            let foreign = record.after.plus.iter().filter(is_foreign);
-            let foreign = foreign.map(|&other| self.tides.of(other).earliest);
-            seen.earliest = foreign.fold(seen.earliest, u64::max);
+            let (in_tides, in_token) = record.foreign_past(dot);
+            let in_tides = in_tides.into_iter().map(|other| self.tides.of(other).earliest);
+            seen.earliest = in_tides.fold(seen.earliest, u64::max);
+            token = in_token;
             tide = self.tides.of(dot);
             let replica = record.replica.map(|replica| &self.fleet.replicas[replica]);
             let shown = replica.and_then(|replica| replica.tide_shown_after(record.answered_at));
             seen.latest = shown.unwrap_or(NEVER).min(tide.latest.saturating_sub(1));
         }
-        tide.earliest = tide.earliest.max(seen.earliest + 1);
+        let waited_for = token.map_or(0, |token| self.tides.of(token).earliest);
+        tide.earliest = tide.earliest.max(seen.earliest.max(waited_for) + 1);
         Write {
             replica: record.replica,
             dot: record.saved.filter(|dot| !dot.is_tide()),
             tide,
             seen,
+            token,
             sent_at: record.sent_at,
             answered_at: record.answered_at,
             changes,
