@@ -795,3 +795,8 @@ One lost segment or seal no longer costs anything ([the fix](bugs/lost_last_segm
 | `a_write_that_took_the_slot_of_a_lost_seal…`, `a_segment_whose_floor_is_in_the_future…` | The first free slot is one further. | The same. |
 | `gatherers_that_die_during_a_long_upload…` | The compactors download twice as fast, and the allowance for a copy's download is halved. | They download the large write twice. On the old link that took 5 s, and the gatherer offered its place before it was killed. |
 | `a_row_that_is_read_after_each_of_many_writes`, `a_seal_of_a_replicas_log_hides_nothing…`, the admin's `TestDb::seal` | A carrier for each segment, and two seals for a log. | The format. |
+
+## The benchmark's checker and a write that fails over
+
+It took such a write to have seen the whole tide that brought its session's last segment. No promise says so, and it [rejected right answers](bugs/benchmark_checker_blames_waiting_write.md).
+It now demands what D12 does: all that the replica had shown, and all that the token covers.
