@@ -415,9 +415,10 @@ impl Standby {
                 FreeSlot::End => return Some(at),
                 // These slots have copies, so nothing else may be put in them.
                 FreeSlot::Unconfirmed(slots) => {
-                    let held = store_from_copies(&self.bucket, &slots).await.ok()?;
+                    let store = store_from_copies(&self.bucket, &slots);
+                    let (held, free_for) = futures::join!(store, self.still_free_after(&at));
                     let first = at.header.tide + 1;
-                    at = self.pass_tides(at, slots.iter().zip(held))?;
+                    at = self.pass_tides(at, slots.iter().zip(held.ok()?), free_for)?;
                     // Later copies may show that the bucket has lost the slot between.
                     let passed = (at.header.tide + 1 - first) as usize;
                     if passed == 0 || passed == slots.len() {
@@ -436,16 +437,27 @@ impl Standby {
     async fn find_end_beyond(&self, at: Progress) -> Option<Progress> {
         let slots = [TideId { term: at.term, tide: at.header.tide + 1 }];
         let held = store_from_copies(&self.bucket, &slots).await.ok()?;
-        let at = self.pass_tides(at, slots.iter().zip(held))?;
+        let at = self.pass_tides(at, slots.iter().zip(held), Duration::ZERO)?;
         if at.header.id() == slots[0] { self.find_end(at).await } else { None }
     }
 
-    /// Moves `at` over the tides that follow it without a gap in these `slots`. Returns `None` if
-    /// the term is sealed there, or its gatherer is alive.
+    /// The length of an idle gatherer's silence, if the slot after `at` is still free. Otherwise zero.
+    async fn still_free_after(&self, at: &Progress) -> Duration {
+        let key = ObjectKey::Tide(at.term, at.header.tide + 1);
+        let is_free = self.rank() == Role::Compactor
+            && !at.send_timing.steady
+            && matches!(self.bucket.head(key).await, Ok(None));
+        at.silence.filter(|_| is_free).map_or(Duration::ZERO, |(first, last)| last - first)
+    }
+
+    /// Moves `at` over the tides that follow it without a gap in these `slots`, the first of which
+    /// has been `free_for` so long. Returns `None` if the term is sealed there, or its gatherer is
+    /// alive.
     fn pass_tides<'a>(
         &self,
         mut at: Progress,
         slots: impl Iterator<Item = (&'a TideId, Option<Slot<Tide>>)>,
+        free_for: Duration,
     ) -> Option<Progress> {
         let silent_after = at.header.tide;
         for (id, held) in slots {
@@ -454,12 +466,13 @@ impl Standby {
             invariants::check_monotonic(&at.header, &header).ok()?;
             let send_timing = announcements.send_timing;
             // A compactor prepares so early that it can meet the next tide of an idle gatherer
-            // between its two PUTs.
+            // between its two PUTs. But if the second is overdue, the gatherer has died there.
             let pause =
                 Duration::from_millis(send_timing.at_ms.saturating_sub(at.send_timing.at_ms));
             let was_idle = self.rank() == Role::Compactor
                 && !at.send_timing.steady
-                && pause > HEARTBEAT_TIDE_INTERVAL / 2;
+                && pause > HEARTBEAT_TIDE_INTERVAL / 2
+                && pause + MIN_TIDE_GAP > free_for;
             // A tide that was cut after the free slot was filled also shows that it is alive.
             if was_idle || header.acknowledged > silent_after {
                 return None;

@@ -168,6 +168,20 @@ fn gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any() {
 }
 
 #[test]
+fn an_idle_gatherer_that_dies_between_the_copy_of_a_tide_and_its_slot_is_replaced_as_fast_as_any() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        sleep(secs(5)).await;
+        let (idle, terms) = (gatherer(world), world.tally().terms);
+        let is_copy =
+            |it: &Request| matches!(it, Request::Put { key: ObjectKey::TideCopy(..), .. });
+        idle.pause_at(true, is_copy).await;
+        idle.kill();
+        expect(world, secs(2), "the term is sealed", || world.tally().terms > terms).await
+    });
+}
+
+#[test]
 fn a_gatherer_that_sends_heartbeats_but_never_stores_its_tide_is_replaced() {
     run_large(1, async |world| {
         let stuck = gatherer(world);
