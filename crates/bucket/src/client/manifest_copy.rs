@@ -123,7 +123,9 @@ impl Bucket {
         if let Trust::Since(at) = &mut *self.database.trust.lock() {
             *at = began.max(*at);
         }
-        Ok(manifest)
+        // The check passes if the newest manifest is right. `repair` may have replaced this one.
+        let known = self.database.manifest.lock().as_ref().map(|(known, _)| known.clone());
+        Ok(known.filter(|it| it.value.generation > manifest.value.generation).unwrap_or(manifest))
     }
 
     /// A command may read an old manifest, but nobody may swap one.

@@ -9,8 +9,8 @@ use tidemark_sim::{
 use tokio::time::sleep;
 
 use crate::{
-    all_ready, gatherer, key, millis, regions, run_scenario, seals_term, secs, set, short_timers,
-    shows,
+    all_ready, expect, gatherer, key, millis, regions, run_scenario, seals_term, secs, set,
+    short_timers, shows,
 };
 
 async fn outdated_processes_stop(world: &World) -> Result<(), Violation> {
@@ -153,6 +153,47 @@ fn a_replica_that_was_paused_since_an_old_manifest_does_not_believe_it() {
         all_ready(world).await?;
         assert!(shows(world, london, "later").await);
         world.quiesce().await
+    });
+}
+
+/// The old manifest would verify a 404 for a tide that was swept long ago. The send times of the
+/// later tides would then carry that false age forward.
+#[test]
+fn a_replica_that_starts_on_an_old_manifest_during_its_repair_tells_its_true_age() {
+    let mut plan = short_timers();
+    plan.settings.snapshot_every = secs(16);
+    run_scenario(plan, async |world| {
+        let sydney = &regions(world)[2];
+        all_ready(world).await?;
+        let backup = world.back_up();
+        sleep(secs(20)).await;
+        let folded = world.manifest().header.tide;
+        expect(world, secs(20), "it folds", || world.manifest().header.tide > folded).await?;
+        sleep(secs(15)).await;
+        world.nodes().for_each(Node::kill);
+        sleep(secs(1)).await;
+        world.put_back_old_manifest(&backup);
+
+        // It has read the old manifest twice when it learns of the copies.
+        let is_pointer =
+            |it: &Request| matches!(it, Request::Get { key: ObjectKey::NewestCopy, .. });
+        sydney.delay_answers(secs(3), is_pointer);
+        sydney.start();
+        sleep(millis(1_500)).await;
+        world.repair().await.unwrap();
+        sydney.pause();
+        sydney.reconnect();
+        // A compactor would fold the later tides at once.
+        world.replicas[0].start();
+        let _clients = Workload::default().start(world);
+        sleep(secs(8)).await;
+        sydney.resume();
+        for _ in 0..500 {
+            sleep(millis(20)).await;
+            world.client().read(sydney, Vec::new(), Pull::None).await.ok();
+        }
+        assert!(sydney.is_ready() && world.tally().halts == 0);
+        Ok(())
     });
 }
 
