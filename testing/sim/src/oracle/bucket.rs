@@ -61,6 +61,16 @@ impl Log {
         bytes.map(|bytes| Segment::decode(ObjectKey::Segment(at), bytes)).transpose()
     }
 
+    /// Whether a segment that is still among `objects` says that the slot `at` was filled.
+    pub fn shows_filled(&self, at: Position, objects: &Objects) -> bool {
+        let later = self.first.range(at.seq + 1..).map(|(&seq, _)| Position { seq, ..at });
+        later
+            .filter(|it| {
+                objects.contains(ObjectKey::Segment(*it)) && !self.sealed.contains(&it.seq)
+            })
+            .any(|it| matches!(self.segment(it), Ok(Some(later)) if later.acknowledged >= at.seq))
+    }
+
     /// Whether the segment at `at` carries exactly the one before it, as far as both are known.
     fn carries_truly(&self, at: Position) -> bool {
         let before = Position { seq: at.seq - 1, ..at };
@@ -355,7 +365,7 @@ impl Oracle {
 
     /// Records that `key` was deleted. Says whether it is a slot that its owner once filled.
     pub fn deleted(&mut self, key: ObjectKey) -> Result<bool, Violation> {
-        self.swept.insert(key);
+        let is_repeated = !self.swept.insert(key);
         self.losses.missing.remove(&key);
         let Manifest { header, .. } = &**self.manifest();
         let (needed, was_filled) = match key {
@@ -364,8 +374,19 @@ impl Oracle {
                 let is_seal = log.is_some_and(|log| log.sealed.contains(&position.seq));
                 let counts = !is_seal && log.is_some_and(|log| position.seq < log.end());
                 let is_end = is_seal && log.is_some_and(|log| position.seq >= log.end());
-                let unread = is_end && !self.newest_tide().vector.is_retired(position.log);
-                (unread || counts && !header.vector.includes(position), counts)
+                let is_retired = self.newest_tide().vector.is_retired(position.log);
+                // The owner's PUT can land again where the owner has deleted a seal, and so can that
+                // DELETE. The log was read without this object, and the carrier still has its writes.
+                let carrier = ObjectKey::Segment(position.next());
+                let is_spare = is_repeated
+                    && is_retired
+                    && log.is_some_and(|log| {
+                        log.seals.contains_key(&position.seq)
+                            && log.first.contains_key(&(position.seq + 1))
+                    })
+                    && !self.swept.contains(&carrier);
+                let is_unfolded = counts && !is_spare && !header.vector.includes(position);
+                (is_end && !is_retired || is_unfolded, counts)
             }
             ObjectKey::Tide(_, tide) => match self.tide_slots.get(&key) {
                 Some(TideSlot::Filled(..)) => (tide > header.tide, true),

@@ -169,6 +169,11 @@ impl Oracle {
                         && !is_passed
                         && self.is_attested(key, objects)
                 }
+                // The carrier is lost too, and may have been the only evidence.
+                ObjectKey::Segment(at) if self.logs[&at.log].lost_both(at.seq) => {
+                    self.newest_tide().vector.includes(at)
+                        || self.logs[&at.log].shows_filled(at, objects)
+                }
                 _ => self.is_attested(key, objects),
             },
         }
