@@ -90,8 +90,15 @@ impl TideSchedule {
 
     /// Whether a tide is due at `tick` even if there is nothing to put in it.
     pub fn is_tide_due(&self, tick: Instant) -> bool {
-        self.last_tide
-            .is_none_or(|last| last < self.steady_until || tick - last >= HEARTBEAT_TIDE_INTERVAL)
+        // A fixed gap may be long, and the next tick would then come far too late.
+        let is_last_chance =
+            |silence| silence + self.fixed_gap.unwrap_or_default() > HEARTBEAT_TIDE_INTERVAL;
+        self.last_tide.is_none_or(|last| {
+            let silence = tick - last;
+            last < self.steady_until
+                || silence >= HEARTBEAT_TIDE_INTERVAL
+                || is_last_chance(silence)
+        })
     }
 
     /// Notes that something is waiting for the tide of `tick`, so that the fleet is not idle.

@@ -6,7 +6,27 @@ use tidemark_replica::{Hold, Pull};
 use tidemark_sim::{Node, Plan, Region, ReplicaPlan, Request, Workload};
 use tokio::time::sleep;
 
-use crate::{all_ready, expect, gatherer, key, regions, run_scenario, secs, set, short_timers};
+use crate::{
+    all_ready, expect, gatherer, key, millis, regions, run_scenario, secs, set, short_timers,
+};
+
+/// Longer pauses would count as outages, and the standbys would take the longest for a death.
+#[test]
+fn an_idle_gatherer_keeps_its_place_and_the_uptime_whatever_its_gap() {
+    for gap in [300, 900] {
+        run_scenario(Plan { tide_gap: Some(millis(gap)), ..Plan::default() }, async |world| {
+            all_ready(world).await?;
+            sleep(secs(10)).await;
+            let before = world.newest_tide();
+            sleep(secs(100)).await;
+            let after = world.newest_tide();
+            assert_eq!(after.term, before.term, "the gatherer was replaced");
+            let counted = after.keys.uptime - before.keys.uptime;
+            assert!(counted > secs(96), "the uptime has counted {counted:?} of 100 s");
+            Ok(())
+        });
+    }
+}
 
 /// The tides of an idle database come only once a second, so their silence takes longer to notice.
 fn changes_flow_within_three_seconds_of(fault: fn(&Node)) {
