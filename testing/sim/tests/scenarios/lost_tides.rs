@@ -3,7 +3,7 @@
 use tidemark_bucket::ObjectKey;
 use tidemark_bucket::format::Settings;
 use tidemark_replica::{Hold, Pull};
-use tidemark_sim::{Damage, Node, Plan, Request, Violation, Workload, World};
+use tidemark_sim::{Damage, Node, Plan, Region, ReplicaPlan, Request, Violation, Workload, World};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -403,6 +403,23 @@ fn a_standby_that_dies_between_its_seals_two_puts_does_not_double_the_wait() {
             .await?;
         let has_gatherer = || world.newest_tide().term != old_term;
         expect(world, secs(5), "a replica gathers", has_gatherer).await
+    });
+}
+
+/// A known issue: it waits one timeout for the sealed term, and another for the term that the seal names.
+#[test]
+#[should_panic(expected = "all are ready")]
+fn a_far_replica_that_starts_behind_half_a_seal_takes_writes_within_ten_seconds() {
+    let replicas = vec![ReplicaPlan::roomy(Region::Sydney, Hold::Hot)];
+    run_scenario(Plan { replicas, ..Plan::default() }, async |world| {
+        all_ready(world).await?;
+        let first = gatherer(world);
+        let second = world.compactors.iter().find(|it| it.name() != first.name()).unwrap();
+        [first, &world.replicas[0]].into_iter().for_each(Node::kill);
+        second.pause_at(false, seals_term).await;
+        second.kill();
+        world.replicas[0].start();
+        all_ready(world).await
     });
 }
 
