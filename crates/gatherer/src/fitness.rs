@@ -33,6 +33,7 @@ const CHECKED_TIDES: u64 = 4;
 /// It rehearses the PUTs of this many tides, and of their copies.
 const CHECKED_PUTS: u64 = 8;
 const REHEARSED_READS: u64 = 16;
+const REHEARSED_MANIFEST_READS: usize = 8;
 /// One failure or slow answer gives a reader at least this long to reach the end of its log.
 const RECOVERY_TIME: Duration = Duration::from_secs(1);
 /// Trouble counts for this long after its latest sign, which is more than a request's timeout. A
@@ -205,13 +206,15 @@ pub(crate) async fn can_read(bucket: &Bucket, header: &TideHeader, logs: &[LogId
     matches!(checks.await, Ok((Ok(_), true))) && !bucket.has_read_trouble()
 }
 
-/// Whether reads of `logs` after the tide `header` are answered promptly at the first attempt.
-/// Hedges would hide from [`can_read`] that half of them are lost.
+/// Whether reads of `logs` after the tide `header`, and of the manifest, which a takeover needs, are
+/// answered promptly at the first attempt. Hedges would hide from [`can_read`] that half of them
+/// are lost.
 pub(crate) async fn reads_reliably(bucket: &Bucket, header: &TideHeader, logs: &[LogId]) -> bool {
     let included = logs.iter().filter_map(|log| Some((*log, *header.vector.logs.get(log)?)));
     let slots = included.cycle().zip(1..=REHEARSED_READS);
     let keys =
         slots.map(|((log, seq), ahead)| ObjectKey::Segment(Position { log, seq: seq + ahead }));
+    let keys = keys.chain([ObjectKey::Manifest; REHEARSED_MANIFEST_READS]);
     let reads = try_join_all(keys.map(|key| bucket.rehearse_read(key)));
     matches!(timeout(SLOW_READ, reads).await, Ok(Ok(_)))
 }

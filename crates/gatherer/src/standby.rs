@@ -458,6 +458,7 @@ impl Standby {
             let pause =
                 Duration::from_millis(send_timing.at_ms.saturating_sub(at.send_timing.at_ms));
             let was_idle = self.rank() == Role::Compactor
+                && !stops_at_once(&at, self.wants_handover(&at))
                 && !at.send_timing.steady
                 && pause > HEARTBEAT_TIDE_INTERVAL / 2;
             // A tide that was cut after the free slot was filled also shows that it is alive.
@@ -533,8 +534,8 @@ impl Standby {
         let timeout =
             if self.wants_handover(at) { usual } else { signals.false_takeovers.lengthen(usual) };
         // An idle gatherer waits between tides. One that sends heartbeats has cut its next tide.
-        let idle_time =
-            if steady || signals.has_heartbeat { Duration::ZERO } else { HEARTBEAT_TIDE_INTERVAL };
+        let may_be_idle = !steady && !signals.has_heartbeat && !stops_at_once(at, has_asked);
+        let idle_time = if may_be_idle { HEARTBEAT_TIDE_INTERVAL } else { Duration::ZERO };
         match self.rank() {
             Role::Compactor if never_gathered => Duration::ZERO,
             Role::Compactor => timeout + idle_time,
@@ -564,4 +565,9 @@ impl Standby {
             false => self.bucket.round_trip().min(MAX_DISTANCE) + range.mul_f64(jitter),
         }
     }
+}
+
+/// Whether the gatherer of `at` has been asked to stop, and has no backlog to finish first.
+fn stops_at_once(at: &Progress, is_asked: bool) -> bool {
+    is_asked && at.header.takeovers_since(at.header.caught_up) == 0
 }

@@ -266,6 +266,49 @@ fn a_handover_takes_no_longer_because_the_gaps_are_long() {
     );
 }
 
+/// The replica may stop between the two PUTs of a tide, depending on when it is asked.
+#[test]
+fn a_handover_in_an_idle_database_takes_no_longer_than_in_a_busy_one() {
+    let replicas = vec![ReplicaPlan::roomy(Region::Sydney, Hold::Hot)];
+    let plan = Plan { replicas, compactors: 1, ..Plan::default() };
+    let scenario = async |world: &World| {
+        all_ready(world).await?;
+        world.compactors[0].kill();
+        sleep(world.rng().millis(20_000..=21_000)).await;
+        world.compactors[0].start();
+        let (began, mut last, mut stored_at) =
+            (Instant::now(), world.newest_tide(), Instant::now());
+        while last.gatherer.role == Role::Replica {
+            sleep(millis(10)).await;
+            let pause = stored_at.elapsed();
+            assert!(pause < millis(1_900), "no tide for {pause:?}");
+            assert!(began.elapsed() < secs(10), "the replica still gathers");
+            if world.newest_tide().tide > last.tide {
+                (last, stored_at) = (world.newest_tide(), Instant::now());
+            }
+        }
+        world.converge().await
+    };
+    check_each(0..24, |seed| simulate(seed, plan.clone(), Level::INFO, scenario));
+}
+
+#[test]
+fn a_compactor_that_rarely_reaches_the_manifest_asks_for_no_handover() {
+    run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
+        all_ready(world).await?;
+        let (compactor, denied) =
+            (&world.compactors[0], PartialFault::denying(RequestKind::Get, "manifest"));
+        compactor.pause();
+        sleep(secs(10)).await;
+        compactor.impair(PartialFault { kind: None, share: 0.8, effect: Effect::Lost, ..denied });
+        let term = world.newest_tide().term;
+        compactor.resume();
+        sleep(secs(90)).await;
+        assert_eq!(world.newest_tide().term, term, "the replica was replaced");
+        Ok(())
+    });
+}
+
 #[test]
 fn compactors_that_cannot_swap_the_manifest_leave_a_takeover_to_the_replicas() {
     let denied = PartialFault::denying(RequestKind::Put, "manifest");
