@@ -806,4 +806,4 @@ It now demands what D12 does: all that the replica had shown, and all that the t
 | Check | Change | Reason |
 |---|---|---|
 | A segment that no snapshot covers must not be deleted | It may be if its slot had a seal and was deleted before, its log is retired, and its carrier has not been deleted. | `restore` 1000000312, `faults` 1000004079: the owner's PUT and its DELETE of the seal both landed twice. The log was read without that object. |
-| `verify` must name a lost segment that the bucket proves | If the carrier is lost too, the proof must be a tide, or a segment that is still in the bucket. | `loss` 1000004123: the only evidence was the lost carrier. |
+| `verify` must name a lost segment that the bucket proves, and no log may end there | If the carrier is lost too, the proof must be a tide, or a segment that is still in the bucket. | `loss` 1000004123, `keyed-mixed` 1000005619: the only evidence was the lost carrier. |

@@ -179,7 +179,7 @@ impl Oracle {
         self.tally.late_puts += u64::from(is_slot && self.swept.contains(&key));
         let was_lost = self.losses.missing.remove(&key);
         if was_lost {
-            self.refilled(key, bytes)?;
+            self.refilled(key, bytes, objects)?;
         }
         if let ObjectKey::Segment(at) = key
             && &*sender.name == OPERATOR

@@ -235,7 +235,12 @@ impl Oracle {
     }
 
     /// Records that `bytes` were stored in place of the lost object `key`.
-    pub(super) fn refilled(&mut self, key: ObjectKey, bytes: &Bytes) -> Result<(), Violation> {
+    pub(super) fn refilled(
+        &mut self,
+        key: ObjectKey,
+        bytes: &Bytes,
+        objects: &Objects,
+    ) -> Result<(), Violation> {
         ensure!(!self.would_fork(key, bytes), Loss, "{key} was lost, and now holds something else");
         if let ObjectKey::Tide(term, number) = key
             && let Ok(Slot::Filled(new)) = Slot::<Tide>::decode(key, bytes.clone())
@@ -245,7 +250,7 @@ impl Oracle {
             tide.rebuilt = Some(new.header);
         }
         if let ObjectKey::Segment(at) = key {
-            self.refilled_segment(at, bytes);
+            self.refilled_segment(at, bytes, objects);
         }
         Ok(())
     }
@@ -265,8 +270,11 @@ impl Oracle {
         Ok(())
     }
 
-    fn refilled_segment(&mut self, at: Position, bytes: &Bytes) {
-        let is_attested = self.logs.get(&at.log).is_some_and(|log| log.acknowledged() >= at.seq);
+    fn refilled_segment(&mut self, at: Position, bytes: &Bytes, objects: &Objects) {
+        let is_attested = self.logs.get(&at.log).is_some_and(|log| {
+            log.acknowledged() >= at.seq
+                && (!log.lost_both(at.seq) || log.shows_filled(at, objects))
+        });
         if bytes.len() as u64 != Seal::SIZE {
             self.losses.holes.entry(at).and_modify(|filled| *filled = Some(Instant::now()));
         } else if is_attested && !self.newest_tide().vector.includes(at) {
