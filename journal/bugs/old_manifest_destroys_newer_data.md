@@ -23,4 +23,4 @@ raised by compare-and-swap, because a late PUT could set it back and hide the ne
 **Cost.** A start takes one GET more, in parallel with another, and a compactor's also takes a GET and a LIST. The first start on a new database, and each swap by a command, take a round trip more. Each manifest costs one more small PUT.
 A compactor that starts while LIST fails deletes no segments until LIST works.
 
-**Left.** An old manifest together with an old `copies/DB/newest`, or a lost one while LIST fails: see `docs/lost-objects.md`.
+**Left.** An old manifest together with an old `copies/DB/newest`: see [its entry](old_manifest_and_pointer_start_second_history.md).

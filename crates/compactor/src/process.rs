@@ -73,7 +73,10 @@ impl Compactor {
             env.spawn_background(background_bucket.clone().restore_reported_files());
         // A standby that has listed the copies now can sweep later, even if LIST fails by then.
         let bucket = gather_bucket.clone();
-        let listing_copies = env.spawn(async move { _ = bucket.require_listed_copies().await });
+        let listing_copies = env.spawn(async move {
+            bucket.require_listed_copies().await.ok();
+            bucket.make_requested_listings().await;
+        });
         let (stop, stopping) = watch::channel(false);
         let standby = FoldTask {
             bucket: gather_bucket.clone(),

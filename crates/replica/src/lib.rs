@@ -89,7 +89,7 @@ struct Tasks {
     gathering: Gatherer,
     pushing: Mutex<Option<Task<()>>>,
     _folding: Option<Task<()>>,
-    _background: [Task<()>; 6],
+    _background: [Task<()>; 7],
 }
 
 impl Replica {
@@ -174,6 +174,7 @@ impl Replica {
                 env.spawn(admission::cpu::run_rounds(shared.clone())),
                 env.spawn(read::run_tombstone_scans(shared.clone())),
                 env.spawn(bucket.clone().restore_reported_files()),
+                env.spawn(bucket.clone().make_requested_listings()),
                 ticking,
             ],
         };

@@ -14,6 +14,7 @@ use tokio::sync::SetOnce;
 use tokio::time::Instant;
 
 use super::class::RequestClass;
+use super::copy_listing::PendingListing;
 use super::manifest_copy::{Pointer, Trust};
 use super::twins::SuspectFiles;
 use crate::format::Manifest;
@@ -34,6 +35,7 @@ pub(super) struct Database {
     pub pointer: Mutex<Option<Pointer>>,
     /// Whether a listing has shown that no copy is newer than the manifest.
     pub has_listed_copies: AtomicBool,
+    pub pending_listing: PendingListing,
     pub suspect_files: SuspectFiles,
     halted: SetOnce<Error>,
 }

@@ -20,8 +20,8 @@ use crate::log::read_confirmed;
 use crate::timing::MIN_TIDE_RETENTION;
 use crate::{Bucket, Error, Listed, ObjectKey, Prefix, Result, Versioned};
 
-/// How long to wait for a listing of the copies, if the pointer to the newest is of no use.
-const LIST_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long to wait for a listing of the copies.
+pub(super) const LIST_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long to wait for another task's check of the copies, before making one too.
 const TURN_TIMEOUT: Duration = Duration::from_secs(1);
 /// The sweeper leaves one or two copies, so a listing of this many is nearly always complete.
@@ -130,9 +130,10 @@ impl Bucket {
     pub(super) async fn check_copies_before_swap(&self) -> Result<()> {
         let is_command = *self.database.trust.lock() == Trust::Always;
         match is_command {
-            true => self.check_copies(ready(())).await,
-            false => self.check_copies_if_due(ready(())).await,
+            true => self.check_copies(ready(())).await?,
+            false => self.check_copies_if_due(ready(())).await?,
         }
+        self.confirm_manifest().await
     }
 
     /// Several tasks read the manifest at a start, and one check serves them all.
@@ -163,6 +164,7 @@ impl Bucket {
     /// Halts the process if a copy shows that the manifest has gone back.
     /// It waits for a `read` of the manifest that is under way, which usually saves another.
     async fn check_copies(&self, read: impl Future<Output = ()>) -> Result<()> {
+        self.request_listing();
         let (pointer, ()) = futures::join!(self.read_pointer(), read);
         let (known, _) = self.known_manifest().expect("the manifest has been read");
         let is_checked = match pointer?.and_then(|pointer| pointer.value) {
@@ -170,8 +172,8 @@ impl Bucket {
             None => false,
         };
         if !is_checked {
-            // If this fails, the process goes on. Its sweeper waits for a listing.
-            timeout(LIST_TIMEOUT, self.list_manifest_copies()).await.ok();
+            // If this fails, the process goes on, and the listing is repeated in the background.
+            timeout(LIST_TIMEOUT, self.list_if_pending()).await.ok();
         }
         self.check_not_halted()
     }
@@ -187,16 +189,18 @@ impl Bucket {
         Ok(())
     }
 
-    async fn list_manifest_copies(&self) -> Result<()> {
-        let mut after = ObjectKey::ManifestCopy(0);
+    pub(super) async fn list_manifest_copies(&self) -> Result<()> {
+        let (mut after, began) = (ObjectKey::ManifestCopy(0), Instant::now());
         loop {
             let listed = self.list_after(Prefix::Copies, after, COPIES_PER_LISTING).await?;
             self.check_listed_copies(&listed).await?;
             match listed.get(COPIES_PER_LISTING - 1).map(|last| last.key) {
                 Some(last @ ObjectKey::ManifestCopy(_)) => after = last,
-                _ => return Ok(()),
+                _ => break,
             }
         }
+        self.note_listed(began);
+        Ok(())
     }
 
     /// Halts the process if a copy among `listed` is newer than the manifest. Sends no request

@@ -19,6 +19,7 @@
 mod class;
 mod clock;
 mod connect;
+mod copy_listing;
 mod credentials;
 mod database;
 mod date;

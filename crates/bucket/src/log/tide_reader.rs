@@ -179,19 +179,21 @@ impl TideReader {
     /// Starts after the tide with `header`.
     pub fn catching_up(bucket: Bucket, header: Arc<TideHeader>, catch_up: CatchUp) -> Self {
         let (term, prefetch_budget) = (header.term, PrefetchBudget::new(catch_up.memory));
+        let tail = tail(&bucket, term, header.tide + 1, &prefetch_budget);
+        let progress = watch::Sender::new(Progress {
+            header,
+            term,
+            send_timing: SendTiming::default(),
+            current_at: None,
+            silence: None,
+            offer: None,
+            sealed_term: None,
+        });
         Self {
-            tail: tail(&bucket, term, header.tide + 1, &prefetch_budget),
+            tail,
             prefetch_budget,
             bucket,
-            progress: watch::Sender::new(Progress {
-                header,
-                term,
-                send_timing: SendTiming::default(),
-                current_at: None,
-                silence: None,
-                offer: None,
-                sealed_term: None,
-            }),
+            progress,
             verified_at: None,
             suspended_at: None,
             last_miss_took: Duration::ZERO,
@@ -610,11 +612,16 @@ fn tail(bucket: &Bucket, term: Nonce, head: TideNo, budget: &Arc<PrefetchBudget>
 
 /// Finds out why the next slot of a reader that is `at` some tide was free at `free_at`.
 async fn explain_free(bucket: Bucket, at: Progress, free_at: Instant) -> Result<ManifestCheck> {
-    let Progress { header: last, term, send_timing, .. } = at;
+    let Progress { header: last, term, send_timing, current_at, .. } = at;
     let (tide, slot) = (last.tide + 1, ObjectKey::Tide(term, last.tide + 1));
     match examine_as_reader(&bucket.in_background(), &last, term).await? {
         FreeSlot::Filled if bucket.limits_reads() => {
             explain_filled(bucket, TideId { term, tide }, free_at, term, send_timing.gap_ms).await
+        }
+        // After an old manifest, a swept slot looks like the end. A process that has just started
+        // answers nothing before a tide has admitted it.
+        FreeSlot::End if current_at.is_some() => {
+            bucket.confirm_manifest().await.map(|()| ManifestCheck::NotYet(free_at))
         }
         FreeSlot::End | FreeSlot::Filled | FreeSlot::Unconfirmed(_) => {
             Ok(ManifestCheck::NotYet(free_at))

@@ -52,7 +52,12 @@ impl Network {
     /// Loses the manifest, and leaves that of `old` in its place.
     pub fn replace_manifest(&self, old: &Objects) {
         self.lose(ObjectKey::Manifest);
-        self.objects.lock().0.insert(ObjectKey::Manifest, old.0[&ObjectKey::Manifest].clone());
+        self.replace(ObjectKey::Manifest, old);
+    }
+
+    /// Stores `key` as it is in `old`.
+    pub fn replace(&self, key: ObjectKey, old: &Objects) {
+        self.objects.lock().0.insert(key, old.0[&key].clone());
     }
 
     /// Undoes the loss of a slot of the tides whose copy was lost too, if `sender` may still be

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidemark_admin::configure::{Configured, set_remember};
 use tidemark_admin::repair::{Finding, repair};
 use tidemark_admin::verify::{Problem, verify};
-use tidemark_bucket::Bucket;
+use tidemark_bucket::{Bucket, ObjectKey};
 use tokio::time::{Duration, Instant, sleep};
 
 use super::{OPERATOR, World};
@@ -125,6 +125,12 @@ impl World {
     pub fn put_back_old_manifest(&self, backup: &Backup) {
         tracing::info!("FAULT: an old manifest is put back");
         self.context.network.replace_manifest(&backup.objects);
+    }
+
+    /// Puts the object `key` of `backup` in the bucket, and changes nothing else.
+    pub fn put_back_old_object(&self, backup: &Backup, key: ObjectKey) {
+        tracing::info!("FAULT: an old {key} is put back");
+        self.context.network.replace(key, &backup.objects);
     }
 
     fn roll_back(&self, backup: &Backup) {

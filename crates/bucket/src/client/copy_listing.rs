@@ -1,0 +1,107 @@
+//! Confirming the manifest by a listing of its copies (rule X5 in `docs/protocol.md`).
+//!
+//! The pointer to the newest copy may have gone back together with the manifest. So each look at the
+//! pointer leaves a listing to be made, which runs in the background until it succeeds. Only the
+//! steps that an old manifest would make wrong wait for it, and only briefly.
+//!
+//! If LIST fails, the manifest's own copy decides. That is swept as soon as a newer manifest has a
+//! copy, and the tides after it only later.
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout_at};
+
+use super::manifest_copy::LIST_TIMEOUT;
+use crate::{Backoff, Bucket, Error, ObjectKey, Result};
+
+const RETRY_BACKOFF: Backoff = Backoff::from_millis(5000);
+/// A publisher can die before it stores its copy, so this many generations are tried.
+const MAX_GENERATIONS_WITHOUT_COPY: usize = 8;
+
+/// The listing that is still to be made, if any.
+#[derive(Default)]
+pub(super) struct PendingListing {
+    state: Mutex<Option<Pending>>,
+    added: Notify,
+    /// Held by the task that lists.
+    turn: tokio::sync::Mutex<()>,
+}
+
+#[derive(Clone, Copy)]
+struct Pending {
+    /// Nothing waits for the listing after this time.
+    deadline: Instant,
+    /// A listing counts only if it began at this time or later.
+    requested_at: Instant,
+    has_found_own_copy: bool,
+}
+
+impl Bucket {
+    /// Asks for a listing that begins after this call.
+    pub(super) fn request_listing(&self) {
+        let (listing, now) = (&self.database.pending_listing, Instant::now());
+        let mut state = listing.state.lock();
+        let deadline = state.map_or(now + LIST_TIMEOUT, |pending| pending.deadline);
+        *state = Some(Pending { deadline, requested_at: now, has_found_own_copy: false });
+        listing.added.notify_one();
+    }
+
+    /// Notes that a listing which `began` then has found no copy that is newer than the manifest.
+    pub(super) fn note_listed(&self, began: Instant) {
+        self.database.pending_listing.state.lock().take_if(|it| it.requested_at <= began);
+    }
+
+    /// Makes each requested listing, for ever. Replicas and compactors run this. It sends nothing
+    /// while the store throttles.
+    pub async fn make_requested_listings(self) {
+        loop {
+            self.database.pending_listing.added.notified().await;
+            while self.limits_reads()
+                || self.is_fleet_throttled()
+                || self.list_if_pending().await.is_err()
+            {
+                RETRY_BACKOFF.wait(self.env()).await;
+            }
+        }
+    }
+
+    pub(super) async fn list_if_pending(&self) -> Result<()> {
+        let _turn = self.database.pending_listing.turn.lock().await;
+        if self.pending_listing().is_some() { self.list_manifest_copies().await } else { Ok(()) }
+    }
+
+    fn pending_listing(&self) -> Option<Pending> {
+        *self.database.pending_listing.state.lock()
+    }
+
+    /// Fails if the manifest may be an old one whose next tides have been swept. Sends no request
+    /// once the listing has been made.
+    pub(crate) async fn confirm_manifest(&self) -> Result<()> {
+        // A manifest that is not opened can only be marked so. The first takeover waits instead.
+        let is_opened = self.known_manifest().is_some_and(|(known, _)| known.opened);
+        let awaited = self.pending_listing().filter(|it| is_opened && it.deadline > Instant::now());
+        if let Some(pending) = awaited {
+            timeout_at(pending.deadline, Box::pin(self.list_if_pending())).await.ok();
+        }
+        self.check_not_halted()?;
+        let Some(pending) = self.pending_listing().filter(|it| !it.has_found_own_copy) else {
+            return Ok(());
+        };
+        let (known, _) = self.known_manifest().expect("the manifest has been read");
+        for generation in (0..=known.generation).rev().take(MAX_GENERATIONS_WITHOUT_COPY) {
+            if self.persistent().head(ObjectKey::ManifestCopy(generation)).await?.is_some() {
+                if let Some(now) = &mut *self.database.pending_listing.state.lock() {
+                    now.has_found_own_copy = now.requested_at == pending.requested_at;
+                }
+                return Ok(());
+            }
+        }
+        // A process that has swapped the manifest since has confirmed it.
+        if self.read_manifest().await?.value.generation > known.generation {
+            return Ok(());
+        }
+        let why = "the manifest has no copy, and a listing must show that it is the newest";
+        tracing::warn!(why, "waiting for LIST");
+        Err(Error::Unreachable(why.into()))
+    }
+}
