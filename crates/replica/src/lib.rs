@@ -49,6 +49,7 @@ use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tidemark_bucket::format::{GathererInfo, Role};
 use tidemark_bucket::{Bucket, Env, Task};
@@ -89,7 +90,7 @@ struct Tasks {
     gathering: Gatherer,
     pushing: Mutex<Option<Task<()>>>,
     _folding: Option<Task<()>>,
-    _background: [Task<()>; 7],
+    _background: [Task<()>; 8],
 }
 
 impl Replica {
@@ -175,6 +176,7 @@ impl Replica {
                 env.spawn(read::run_tombstone_scans(shared.clone())),
                 env.spawn(bucket.clone().restore_reported_files()),
                 env.spawn(bucket.clone().make_requested_listings()),
+                env.spawn(report_failure(shared.clone()).map(drop)),
                 ticking,
             ],
         };
@@ -232,8 +234,7 @@ impl Replica {
     /// Waits for an error that the replica cannot recover from, such as a bucket that was replaced
     /// or rolled back. From then on it refuses every call, and a new replica must be started.
     pub fn failed(&self) -> impl Future<Output = tidemark_bucket::Error> + use<> {
-        let bucket = self.shared.bucket.clone();
-        async move { bucket.halted().await }
+        report_failure(self.shared.clone())
     }
 
     /// Saves the writes that are stamped, refuses more, and seals the replica's log. The replica
@@ -250,4 +251,14 @@ impl Replica {
             pushing.await;
         }
     }
+}
+
+/// Waits for a fatal error. If that is a rollback, it first logs the rows that the bucket may lack.
+async fn report_failure(shared: Arc<Shared>) -> tidemark_bucket::Error {
+    let error = shared.bucket.halted().await;
+    if matches!(error, tidemark_bucket::Error::Diverged(_)) {
+        // The lock stays held, so that no other caller returns before the rows are logged.
+        shared.lock().take_recent_rows().report();
+    }
+    error
 }

@@ -22,6 +22,7 @@ mod log_end;
 mod overdue;
 mod overlap;
 mod prefetch;
+mod recheck;
 mod rollback;
 mod schedule;
 mod seal;

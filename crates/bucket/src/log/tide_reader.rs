@@ -26,6 +26,7 @@ use tokio::time::Instant;
 use super::cut_time::CutTimeBound;
 use super::holes::{check_same_chain, examine_as_reader, examine_damaged_slot};
 use super::overdue::OverdueCheck;
+use super::recheck::recheck_tides;
 use super::seal::{check_not_fenced, check_seal_unchanged};
 use super::{Found, FreeSlot, Log, PrefetchBudget, Tail, read_slot};
 use crate::format::{Manifest, Seal, SendTiming, Tide, TideHeader, TideId, invariants};
@@ -164,6 +165,7 @@ pub struct TideReader {
     fence_check: Option<(Instant, Task<()>)>,
     catch_up: CatchUp,
     prefetch_budget: Arc<PrefetchBudget>,
+    _rechecking: Task<()>,
 }
 
 impl TideReader {
@@ -192,6 +194,7 @@ impl TideReader {
         Self {
             tail,
             prefetch_budget,
+            _rechecking: bucket.env().spawn(recheck_tides(bucket.clone(), progress.subscribe())),
             bucket,
             progress,
             verified_at: None,

@@ -70,9 +70,13 @@ impl LocalSnapshot {
 
         let newest = shared.lock().manifest().clone();
         let saved = disk.get(ObjectKey::Manifest).await.ok().flatten();
-        let saved = saved.and_then(|bytes| Manifest::decode(&bytes).ok()).filter(|saved| {
-            saved.database == shared.database
-                && saved.header.tide + MAX_TIDES_BEHIND >= newest.header.tide
+        let saved = saved.and_then(|bytes| Manifest::decode(&bytes).ok());
+        let saved = saved.filter(|saved| saved.database == shared.database);
+        if let Some(saved) = saved.as_ref().filter(|it| it.header.diverges_from(&newest.header)) {
+            report_rollback(&saved.header);
+        }
+        let saved = saved.filter(|saved| {
+            saved.header.tide + MAX_TIDES_BEHIND >= newest.header.tide
                 && saved.files().all(is_complete)
                 && wants_local_snapshot(&shared, saved.files().map(File::size).sum())
         });
@@ -311,12 +315,23 @@ async fn is_in_history(bucket: &Bucket, header: &TideHeader, manifest: &Manifest
     let heads: Vec<_> = slots
         .filter_map(|tide| Some(bucket.head(ObjectKey::Tide(header.term_of(tide)?, tide))))
         .collect();
-    header.descends_from(manifest.header.id())
-        && try_join_all(heads)
-            .await
-            .is_ok_and(|sizes| sizes.iter().all(|size| size.is_some_and(|size| !may_be_seal(size))))
-        // A gatherer that outlived the rollback may have stored those tides since.
-        && check_reachable(bucket, &manifest.header, header).await.is_ok()
+    if !header.descends_from(manifest.header.id()) {
+        return false;
+    }
+    let Ok(sizes) = try_join_all(heads).await else { return false };
+    // A gatherer that outlived the rollback may have stored those tides since.
+    let reached = check_reachable(bucket, &manifest.header, header).await;
+    if matches!(reached, Err(Error::Diverged(_))) {
+        report_rollback(header);
+    }
+    reached.is_ok() && sizes.iter().all(|size| size.is_some_and(|size| !may_be_seal(size)))
+}
+
+/// Raises an alarm because the disk has the tide with `header`, which the bucket does not lead to.
+fn report_rollback(header: &TideHeader) {
+    let why = "this replica's disk has it, but the bucket's history does not. The bucket was rolled \
+               back, and lacks the writes that were saved since its backup";
+    Error::corrupt(header.id().key(), why).raise_alarm();
 }
 
 /// The bytes of `file`, unless other background fetches keep it waiting for too long.

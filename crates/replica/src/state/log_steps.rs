@@ -38,7 +38,10 @@ impl State {
         self.wake.pusher |= !own.has_unsent();
         let timestamp = self.clock.stamp_after_wait(own.id(), past.timestamp, &self.header);
         self.last_stamped_arrival = self.last_stamped_arrival.max(past.number);
-        Some(own.append(ops, commit_mode, &self.header, timestamp, past.number))
+        let rows = Vec::from_iter(ops.iter().map(|op| op.row.clone()));
+        let stamped = own.append(ops, commit_mode, &self.header, timestamp, past.number);
+        self.recent_rows.add(stamped.dot.position, rows);
+        Some(stamped)
     }
 
     /// Records that the write with `key` was just stamped by the fast path.

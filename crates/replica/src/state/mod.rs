@@ -28,6 +28,7 @@ mod log_steps;
 mod overlay;
 mod own_log;
 mod recent_keys;
+mod recent_rows;
 mod row_cache;
 mod stamp_clock;
 mod tide_steps;
@@ -54,6 +55,7 @@ pub(crate) use self::overlay::OwnOp;
 use self::own_log::EndedSegments;
 pub(crate) use self::own_log::{CutSegment, OwnLog, Stamped, StoredSegment, WriteOutcome};
 use self::recent_keys::RecentKeys;
+use self::recent_rows::RecentRows;
 pub(crate) use self::row_cache::CachedRow;
 use self::row_cache::RowCache;
 pub(crate) use self::stamp_clock::ClockReadings;
@@ -91,6 +93,7 @@ pub(crate) struct State {
     last_stamped_arrival: u64,
     drain_marks: DrainMarks,
     keys: RecentKeys,
+    recent_rows: RecentRows,
     health: Health,
     /// The newest manifest seen. It may be ahead of `header`, or behind `layers`.
     manifest: Arc<Manifest>,
@@ -139,6 +142,7 @@ impl State {
             last_stamped_arrival: 0,
             drain_marks: DrainMarks::default(),
             keys: RecentKeys::default(),
+            recent_rows: RecentRows::default(),
             health: Health::new(now),
             manifest,
             manifest_read_at: now,

@@ -35,11 +35,15 @@ pub(super) async fn supervise(node: Node, process: Arc<Process>) {
         }
         sleep(RESTART_AFTER).await;
     };
+    let failed = match &program {
+        Program::Replica(replica) => replica.failed().boxed(),
+        Program::Compactor(..) => async move { bucket.halted().await }.boxed(),
+    };
     if let Some(incarnation) = &mut *machine.incarnation.lock() {
         incarnation.program = Some(program);
     }
 
-    let why = bucket.halted().await.to_string();
+    let why = failed.await.to_string();
     machine.context.oracle.check(|oracle| oracle.halted(&process, &why));
     let simulator = machine.context.simulator.clone();
     let restart = async move {

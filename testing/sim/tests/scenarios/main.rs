@@ -29,6 +29,7 @@ mod proposals;
 mod random_runs;
 mod replay;
 mod restarts;
+mod rollbacks;
 mod scans;
 mod sessions;
 mod slowness;

@@ -1,0 +1,157 @@
+//! The bucket goes back, wholly or in part. Every process that knows better must say so.
+
+use tidemark_bucket::ObjectKey;
+use tidemark_bucket::format::Settings;
+use tidemark_replica::{Hold, Pull};
+use tidemark_sim::{Failure, Node, Plan, Promise, RequestKind, Violation, Workload, World};
+use tokio::time::sleep;
+
+use crate::{
+    all_ready, expect, gatherer, key, millis, regions, run_scenario, secs, set, short_timers, shows,
+};
+
+/// Saves the row `name`, and returns the slot of its segment.
+async fn save(world: &World, replica: &Node, name: &str) -> Option<ObjectKey> {
+    let saved = world.client().write(replica, set(name, "booked")).await;
+    saved.ok().map(|saved| ObjectKey::Segment(saved.position))
+}
+
+/// Every process from before the rollback stops, and an alarm names each of the `saved` segments.
+async fn all_stop_and_name(world: &World, saved: &[ObjectKey]) -> Result<(), Violation> {
+    world.within(secs(10), Promise::History, || world.outdated_have_stopped()).await?;
+    let unnamed = Vec::from_iter(saved.iter().filter(|&&key| !world.has_alarm_about(key)));
+    assert!(unnamed.is_empty(), "no alarm names {unnamed:?}");
+    Ok(())
+}
+
+#[test]
+fn running_replicas_stop_after_a_rollback_and_name_what_they_saved() {
+    // Without a compactor, the manifest is the same as in the backup.
+    for compactors in [0, 1] {
+        run_scenario(Plan { compactors, ..Plan::default() }, async |world| {
+            let [_, london, _] = regions(world);
+            all_ready(world).await?;
+            let _clients = Workload::default().start(world);
+            sleep(secs(5)).await;
+            let backup = world.back_up();
+            let before = save(world, london, "before").await.unwrap();
+            sleep(secs(15)).await;
+            world.restore_carelessly(&backup);
+            let after = save(world, london, "after").await;
+            all_stop_and_name(world, &Vec::from_iter(after.into_iter().chain([before]))).await
+        });
+    }
+}
+
+#[test]
+fn a_replica_that_was_paused_during_a_rollback_stops_and_names_what_it_saved() {
+    // A gatherer that resumes finds its next slots free, and can follow its own tides.
+    for is_gatherer in [false, true] {
+        run_scenario(Plan { compactors: 0, ..Plan::default() }, async |world| {
+            all_ready(world).await?;
+            let _clients = Workload::default().start(world);
+            sleep(secs(5)).await;
+            let has_role = |it: &&Node| (it.name() == gatherer(world).name()) == is_gatherer;
+            let paused = world.replicas.iter().find(has_role).unwrap();
+            let backup = world.back_up();
+            let saved = save(world, paused, "undone").await.unwrap();
+            sleep(secs(8)).await;
+            paused.pause();
+            let others = || world.nodes().filter(|it| it.name() != paused.name());
+            others().for_each(Node::kill);
+            sleep(secs(1)).await;
+            world.restore_carelessly(&backup);
+            others().for_each(Node::start);
+            sleep(secs(10)).await;
+            world.fail_requests(RequestKind::List, Failure::Hang);
+            paused.resume();
+            all_stop_and_name(world, &[saved]).await
+        });
+    }
+}
+
+#[test]
+fn a_replica_whose_disk_has_tides_that_were_rolled_back_raises_an_alarm() {
+    // The restored history may or may not have passed the disk's tide when the replica starts.
+    for head_start in [secs(0), secs(60)] {
+        let mut plan = short_timers();
+        plan.replicas.iter_mut().for_each(|it| (it.hold, it.disk) = (Hold::All, u64::MAX));
+        run_scenario(plan, async |world| {
+            let [us_east, ..] = regions(world);
+            all_ready(world).await?;
+            let backup = world.back_up();
+            save(world, us_east, "undone").await.unwrap();
+            sleep(secs(10)).await;
+            world.restore(&backup).await;
+            world.compactors.iter().for_each(Node::start);
+            sleep(head_start).await;
+            assert_eq!(world.alarms(), 0);
+            us_east.start();
+            expect(world, secs(10), "it is ready", || us_east.is_ready()).await?;
+            assert!(world.alarms() > 0);
+            Ok(())
+        });
+    }
+}
+
+/// Such a write has seen a tide whose number the new history gives out again. It must not pass for
+/// one that has seen a later request for a drain.
+#[test]
+fn no_strong_read_passes_over_a_write_that_an_old_process_saved_after_a_rollback() {
+    let settings = Settings { retire_after: secs(600), ..Settings::DEFAULT };
+    run_scenario(Plan { compactors: 1, settings, ..Plan::default() }, async |world| {
+        let [us_east, london, sydney] = regions(world);
+        all_ready(world).await?;
+        sleep(secs(2)).await;
+        let backup = world.back_up();
+        sleep(secs(3)).await;
+        [us_east, sydney, &world.compactors[0]].into_iter().for_each(Node::kill);
+        world.restore_carelessly(&backup);
+        let is_saved = save(world, london, "late").await.is_some();
+        london.kill();
+        world.nodes().for_each(Node::start);
+        for _ in 0..10 {
+            sleep(millis(500)).await;
+            let read = world.client().read(us_east, vec![key("late")], Pull::Strong).await;
+            assert!(!is_saved || !read.is_ok_and(|read| read.value[0].is_none()));
+        }
+        assert!(!is_saved || world.alarms() > 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn processes_that_start_on_an_old_manifest_and_an_old_pointer_begin_no_second_history() {
+    // In the first case only a listing shows the fault, and in the second only the missing copy.
+    for (has_old_copy, compactors) in [(true, 0), (true, 1), (false, 0), (false, 1)] {
+        run_scenario(short_timers(), async |world| {
+            let [us_east, london, _] = regions(world);
+            all_ready(world).await?;
+            let copy = || ObjectKey::ManifestCopy(world.manifest().generation);
+            expect(world, secs(5), "it has a copy", || world.objects().contains(&copy())).await?;
+            let (backup, copy) = (world.back_up(), copy());
+            save(world, us_east, "later").await.unwrap();
+            sleep(secs(40)).await;
+            world.nodes().for_each(Node::kill);
+            sleep(secs(1)).await;
+            world.put_back_old_manifest(&backup);
+            world.put_back_old_object(&backup, ObjectKey::NewestCopy);
+            match has_old_copy {
+                true => world.put_back_old_object(&backup, copy),
+                false => world.fail_requests(RequestKind::List, Failure::Hang),
+            }
+            world.replicas.iter().chain(&world.compactors[..compactors]).for_each(Node::start);
+            for _ in 0..200 {
+                sleep(millis(100)).await;
+                assert!(!world.replicas.iter().any(Node::is_ready));
+            }
+
+            world.heal();
+            expect(world, secs(30), "there is an alarm", || world.alarms() > 0).await?;
+            world.recover_from_old_manifest().await?;
+            all_ready(world).await?;
+            assert!(shows(world, london, "later").await);
+            world.quiesce().await
+        });
+    }
+}
