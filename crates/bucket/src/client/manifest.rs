@@ -108,7 +108,9 @@ impl Bucket {
     /// Makes sure that the manifest's revision changes during this call, so that every swap which has
     /// been sent fails. Returns `false` if the manifest covers the `first` tide of a new term.
     ///
-    /// Anyone's change will do. A far process could otherwise lose to a compactor for ever.
+    /// Another process's change is not enough: it may be a duplicate of a swap from before a
+    /// rollback, on which the next such swap builds. It counts only if manifests are published so
+    /// often that this process could lose to the compactor for ever.
     pub(crate) async fn mark_takeover(&self, first: TideId) -> Result<bool> {
         // A swap that succeeds shows that this was still the manifest, so it need not be read first.
         let mut old = self.known_or_read_manifest().await?;
@@ -119,7 +121,8 @@ impl Bucket {
                 return Ok(true);
             }
             let read = read?;
-            if is_read_in_this_call && read.revision != old.revision {
+            let cannot_win = read.value.settings.snapshot_every < 2 * self.min_rtt();
+            if cannot_win && is_read_in_this_call && read.revision != old.revision {
                 return Ok(read.value.header.tide < first.tide);
             }
             (old, is_read_in_this_call) = (read, true);
@@ -204,4 +207,44 @@ fn check_follows(earlier: &Manifest, later: &Manifest) -> Result<()> {
         |it: &Manifest| format!("generation {} at tide {}", it.generation, it.header.tide);
     let (earlier, later) = (describe(earlier), describe(later));
     Err(Error::Diverged(format!("its manifest has {later}, which does not follow from {earlier}")))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+    use tokio::time::sleep;
+
+    use super::*;
+    use crate::Env;
+
+    #[tokio::test(start_paused = true)]
+    async fn swaps_that_land_again_after_a_rollback_do_not_stand_for_a_takeovers_own() {
+        let (store, round_trip) = (InMemory::new(), Duration::from_millis(100));
+        let old = Bucket::new(Arc::new(store.clone()), Env::system(0));
+        crate::init(&old, Default::default()).await.unwrap();
+        let (wait_get_per_call, wait_put_per_call) = (round_trip, round_trip);
+        let config = ThrottleConfig { wait_get_per_call, wait_put_per_call, ..Default::default() };
+        let standby = Bucket::new(Arc::new(ThrottledStore::new(store, config)), Env::system(0));
+        standby.open_manifest().await.unwrap();
+        standby.manifest().await.unwrap();
+        let mut published = old.manifest().await.unwrap();
+
+        let land = async |on: &Versioned<Arc<Manifest>>| {
+            old.swap_manifest(on, Manifest::clone(&on.value)).await.unwrap()
+        };
+        let duplicates = async {
+            sleep(round_trip / 2).await;
+            for _ in 0..2 {
+                published = land(&published).await.unwrap();
+                sleep(round_trip).await;
+            }
+        };
+        let first = TideId { term: Nonce(1), tide: 2 };
+        let (is_marked, ()) = futures::join!(standby.mark_takeover(first), duplicates);
+        assert!(is_marked.unwrap());
+        assert!(land(&published).await.is_none(), "the next swap of the old history has landed");
+    }
 }
