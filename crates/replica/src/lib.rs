@@ -90,6 +90,7 @@ struct Tasks {
     gathering: Gatherer,
     pushing: Mutex<Option<Task<()>>>,
     _folding: Option<Task<()>>,
+    _watching_next_slot: Option<Task<()>>,
     _background: [Task<()>; 8],
 }
 
@@ -167,6 +168,8 @@ impl Replica {
         let should_fold = move || is_gathering() || replica.lock().is_first_after_compactors();
         let tasks = Tasks {
             _folding: (!is_reaper).then(|| env.spawn(stand_in.run(should_fold))),
+            _watching_next_slot: (!is_reaper)
+                .then(|| env.spawn(pull::watch_next_slot(shared.clone(), tide_reader.progress()))),
             gathering,
             pushing: Mutex::new(Some(env.spawn(write::run_logs(shared.clone())))),
             _background: [

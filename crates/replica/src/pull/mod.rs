@@ -8,6 +8,7 @@
 mod resync;
 mod staging;
 mod startup;
+mod unfilled_slot;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,6 +23,7 @@ use tokio::time::Instant;
 use self::resync::resync;
 use self::staging::stage;
 use self::startup::Startup;
+pub(crate) use self::unfilled_slot::watch_next_slot;
 use crate::Hold;
 use crate::cache::{CachedSst, KeyOutline, KeyOutlineBuilder, KeySummary};
 use crate::shared::Shared;

@@ -199,7 +199,7 @@ fn answer<T>(
     options: &RequestOptions,
     value: T,
 ) -> Option<ReadResult<T>> {
-    let (version, age) = (state.version(), state.age(Instant::now())?);
+    let (version, age) = (state.version(), state.reported_age(Instant::now())?);
     let session = shared.session_at(&version);
     let (stale, memory) = (age > MAX_FRESH_AGE, shared.answers.empty(Priority::Request));
     let answer = ReadResult { value, version, stale, age, session, cold: false, memory };

@@ -95,6 +95,8 @@ pub(crate) struct State {
     keys: RecentKeys,
     recent_rows: RecentRows,
     health: Health,
+    /// A tide whose successor may have been lost, and when that had last certainly not been stored.
+    doubted: Option<(TideNo, Instant)>,
     /// The newest manifest seen. It may be ahead of `header`, or behind `layers`.
     manifest: Arc<Manifest>,
     manifest_read_at: Instant,
@@ -144,6 +146,7 @@ impl State {
             keys: RecentKeys::default(),
             recent_rows: RecentRows::default(),
             health: Health::new(now),
+            doubted: None,
             manifest,
             manifest_read_at: now,
             overruled_writes: 0,
@@ -242,6 +245,17 @@ impl State {
     pub fn age(&self, now: Instant) -> Option<Duration> {
         self.pull_age(now)
             .filter(|_| self.admitted_in.is_some_and(|it| self.header.caught_up >= it))
+    }
+
+    /// The age that an answer reports: [`Self::age`], unless the next tide may have been lost.
+    pub fn reported_age(&self, now: Instant) -> Option<Duration> {
+        let doubted = self.doubted.filter(|&(tide, _)| tide == self.header.tide);
+        Some(self.age(now)?.max(doubted.map_or(Duration::ZERO, |(_, since)| now - since)))
+    }
+
+    /// Records that the tide after `tide` may have been stored at any time after `since`, and lost.
+    pub fn doubt_age(&mut self, tide: TideNo, since: Instant) {
+        self.doubted = Some((tide, since));
     }
 
     /// See [`Health::is_cut_off`].

@@ -539,3 +539,52 @@ fn a_replica_that_meets_a_lost_tide_does_not_call_old_answers_fresh() {
         });
     }
 }
+
+#[test]
+fn a_lost_last_tide_of_a_dead_gatherer_does_not_make_old_answers_fresh() {
+    for is_busy in [false, true] {
+        run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
+            let [us_east, london, sydney] = regions(world);
+            all_ready(world).await?;
+            let clients = is_busy.then(|| Workload::default().start(world));
+            sleep(secs(3)).await;
+            // No other replica is left to put the tide back.
+            [london, sydney].into_iter().for_each(Node::kill);
+            let last = world.newest_tide().tide + 3;
+            let is_last = move |it: &Request| matches!(it, Request::Put { key: ObjectKey::Tide(_, tide), .. } if *tide == last);
+            world.compactors[0].pause_at(true, is_last).await;
+            world.compactors[0].kill();
+            us_east.pause();
+            sleep(millis(100)).await;
+            let (lost, stored) = (world.newest_tide(), Instant::now());
+            world.lose(lost.id().key());
+            us_east.resume();
+            drop(clients);
+
+            loop {
+                sleep(millis(20)).await;
+                let behind = stored.elapsed();
+                assert!(behind < secs(10), "the tide is not put back");
+                let read = world.client().read(us_east, Vec::new(), Pull::None).await.unwrap();
+                if read.version.tide() >= lost.tide {
+                    return Ok(());
+                }
+                assert!(read.stale || behind <= secs(1), "{behind:?} behind, says {:?}", read.age);
+            }
+        });
+    }
+}
+
+#[test]
+fn no_answer_of_a_healthy_idle_database_is_stale() {
+    run_scenario(Plan::default(), async |world| {
+        all_ready(world).await?;
+        sleep(secs(10)).await;
+        for replica in regions(world).iter().cycle().take(3_000) {
+            sleep(millis(10)).await;
+            let read = world.client().read(replica, Vec::new(), Pull::Recent).await.unwrap();
+            assert!(!read.stale, "{} says {:?}", replica.name(), read.age);
+        }
+        Ok(())
+    });
+}
