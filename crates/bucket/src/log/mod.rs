@@ -19,6 +19,7 @@ mod delay;
 mod evidence;
 mod holes;
 mod log_end;
+mod old_seals;
 mod overdue;
 mod overlap;
 mod prefetch;
@@ -41,6 +42,7 @@ pub use self::copies::{
 pub use self::evidence::{Witness, last_stored};
 pub use self::holes::{FreeSlot, examine_free_slot};
 pub use self::log_end::{Examined, LogEnd, Search, examine_log_end};
+pub use self::old_seals::restore_old_seals;
 pub use self::overlap::{Carried, read_carried, read_segment};
 pub use self::prefetch::PrefetchBudget;
 pub use self::rollback::check_reachable;

@@ -11,11 +11,12 @@
 //! listing is processed page by page, so the sweeper's memory does not grow with the bucket.
 //!
 //! `rules` says what may be deleted, and `retention` whether it has been kept for long enough.
-//! `forks` holds back the tides that are left of another history.
+//! `forks` holds back the tides that are left of another history. `scrub` checks what is kept.
 
 mod forks;
 mod retention;
 mod rules;
+mod scrub;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -98,6 +99,8 @@ impl Sweeper {
             spawn(bucket, task.clone().sweep_requests_and_garbage(Prefix::Copies)),
             spawn(bucket, task.clone().sweep_superseded(Prefix::Tides)),
             spawn(bucket, task.sweep_superseded(Prefix::Snapshots)),
+            spawn(bucket, scrub::scrub_seals(bucket.clone())),
+            spawn(bucket, scrub::scrub_files(bucket.clone())),
         ];
         Self { tracker, failures, _tasks: tasks }
     }

@@ -31,6 +31,7 @@ mod replay;
 mod restarts;
 mod rollbacks;
 mod scans;
+mod scrubbing;
 mod sessions;
 mod slowness;
 mod takeovers;
