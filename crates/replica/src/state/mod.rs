@@ -28,6 +28,7 @@ mod log_steps;
 mod overlay;
 mod own_log;
 mod recent_keys;
+mod recent_rows;
 mod row_cache;
 mod stamp_clock;
 mod tide_steps;
@@ -54,6 +55,7 @@ pub(crate) use self::overlay::OwnOp;
 use self::own_log::EndedSegments;
 pub(crate) use self::own_log::{CutSegment, OwnLog, Stamped, StoredSegment, WriteOutcome};
 use self::recent_keys::RecentKeys;
+use self::recent_rows::RecentRows;
 pub(crate) use self::row_cache::CachedRow;
 use self::row_cache::RowCache;
 pub(crate) use self::stamp_clock::ClockReadings;
@@ -91,7 +93,10 @@ pub(crate) struct State {
     last_stamped_arrival: u64,
     drain_marks: DrainMarks,
     keys: RecentKeys,
+    recent_rows: RecentRows,
     health: Health,
+    /// A tide whose successor may have been lost, and when that had last certainly not been stored.
+    doubted: Option<(TideNo, Instant)>,
     /// The newest manifest seen. It may be ahead of `header`, or behind `layers`.
     manifest: Arc<Manifest>,
     manifest_read_at: Instant,
@@ -139,7 +144,9 @@ impl State {
             last_stamped_arrival: 0,
             drain_marks: DrainMarks::default(),
             keys: RecentKeys::default(),
+            recent_rows: RecentRows::default(),
             health: Health::new(now),
+            doubted: None,
             manifest,
             manifest_read_at: now,
             overruled_writes: 0,
@@ -238,6 +245,17 @@ impl State {
     pub fn age(&self, now: Instant) -> Option<Duration> {
         self.pull_age(now)
             .filter(|_| self.admitted_in.is_some_and(|it| self.header.caught_up >= it))
+    }
+
+    /// The age that an answer reports: [`Self::age`], unless the next tide may have been lost.
+    pub fn reported_age(&self, now: Instant) -> Option<Duration> {
+        let doubted = self.doubted.filter(|&(tide, _)| tide == self.header.tide);
+        Some(self.age(now)?.max(doubted.map_or(Duration::ZERO, |(_, since)| now - since)))
+    }
+
+    /// Records that the tide after `tide` may have been stored at any time after `since`, and lost.
+    pub fn doubt_age(&mut self, tide: TideNo, since: Instant) {
+        self.doubted = Some((tide, since));
     }
 
     /// See [`Health::is_cut_off`].
