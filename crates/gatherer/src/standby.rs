@@ -42,7 +42,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tidemark_bucket::format::{Role, Seal, SendTiming, Slot, Tide, TideId, invariants};
-use tidemark_bucket::log::{FreeSlot, Progress, examine_free_slot, seal_term, store_from_copies};
+use tidemark_bucket::log::{
+    FreeSlot, Progress, examine_busy_slot, examine_free_slot, seal_term, store_from_copies,
+};
 use tidemark_bucket::timing::{
     COMPACTOR_HEAD_START, COMPACTOR_TAKEOVER_TIMEOUT, HEARTBEAT_TIDE_INTERVAL, MAX_FRESH_AGE,
     MAX_TAKEOVER_STAGGER, MIN_REPLICA_SILENCE, MIN_TIDE_GAP, REPLICA_TAKEOVER_TIMEOUT,
@@ -406,9 +408,18 @@ impl Standby {
         loop {
             // Many standbys may be at this work. Once one has sealed the term, the others stop.
             let mut progress = self.progress.clone();
+            // A compactor has little time to prepare, and is one of few.
+            let hurries =
+                self.is_compactor() && at.send_timing.steady && !self.bucket.limits_reads();
+            let examine = async {
+                match hurries {
+                    true => examine_busy_slot(&self.bucket, &at.header, at.term).await,
+                    false => examine_free_slot(&self.bucket, &at.header, at.term).await,
+                }
+            };
             let found = tokio::select! {
                 biased;
-                found = examine_free_slot(&self.bucket, &at.header, at.term) => found.ok()?,
+                found = examine => found.ok()?,
                 _ = progress.wait_for(|now| now.term != at.term) => return None,
             };
             match found {

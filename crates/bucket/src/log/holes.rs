@@ -48,6 +48,18 @@ pub async fn examine_free_slot(
     FreeSlotCheck::new(&bucket.persistent(), last, term).run(EVIDENCE_WINDOW).await
 }
 
+/// As [`examine_free_slot`], if tides were probably in flight. It looks for their copies at once,
+/// which saves a round trip.
+pub async fn examine_busy_slot(
+    bucket: &Bucket,
+    last: &TideHeader,
+    term: Nonce,
+) -> Result<FreeSlot> {
+    let bucket = &bucket.persistent();
+    let check = FreeSlotCheck { expects_copies: true, ..FreeSlotCheck::new(bucket, last, term) };
+    check.run(EVIDENCE_WINDOW).await
+}
+
 /// As [`examine_free_slot`], for a reader that will not seal the slot. It does not look for later
 /// copies, which nearly every gatherer leaves when it dies.
 pub(super) async fn examine_as_reader(
@@ -100,11 +112,12 @@ struct FreeSlotCheck<'a> {
     bucket: &'a Bucket,
     last: &'a TideHeader,
     slot: TideId,
+    expects_copies: bool,
 }
 
 impl<'a> FreeSlotCheck<'a> {
     fn new(bucket: &'a Bucket, last: &'a TideHeader, term: Nonce) -> Self {
-        Self { bucket, last, slot: TideId { term, tide: last.tide + 1 } }
+        Self { bucket, last, slot: TideId { term, tide: last.tide + 1 }, expects_copies: false }
     }
 
     /// If the slot has a tide's copy, this also probes the copies of `later_copies` more slots.
@@ -113,8 +126,12 @@ impl<'a> FreeSlotCheck<'a> {
     }
 
     async fn examine(&self, later_copies: u64) -> Result<FreeSlot> {
-        let Self { bucket, last, slot } = *self;
-        let (mut later, copy, size_of_last, size, manifest) = futures::try_join!(
+        let Self { bucket, last, slot, expects_copies } = *self;
+        let key_of = |tide| ObjectKey::TideCopy(tide, slot.term);
+        // Any of the copies may be missing, and probing them one by one would delay a takeover.
+        let in_flight = |is_wanted: bool| Vec::from_iter((1..=later_copies).filter(|_| is_wanted));
+        let (mut copies, mut later, copy, size_of_last, size, manifest) = futures::try_join!(
+            LaterObjects::probe(bucket, key_of, slot.tide, in_flight(expects_copies)),
             later_slots(bucket, slot),
             bucket.head(slot.copy_key()),
             bucket.head(last.id().key()),
@@ -131,11 +148,8 @@ impl<'a> FreeSlotCheck<'a> {
             self.restore_last().await?;
         }
         let has_tide_copy = copy.is_some_and(|size| !may_be_seal(size));
-        let key_of = |tide| ObjectKey::TideCopy(tide, slot.term);
-        // Any of the copies may be missing, and probing them one by one would delay a takeover.
-        let in_flight = (1..=later_copies).filter(|_| has_tide_copy).collect();
-        let copies = LaterObjects::probe(bucket, key_of, slot.tide, in_flight);
-        let (held_tide, copies) = futures::try_join!(later.show_stored(), copies)?;
+        let (held_tide, ()) =
+            futures::try_join!(later.show_stored(), copies.probe_more(in_flight(has_tide_copy)))?;
         if held_tide {
             return self.restore(true).await;
         }
@@ -145,7 +159,8 @@ impl<'a> FreeSlotCheck<'a> {
         if !has_tide_copy && has_successor(bucket, slot).await? {
             return self.restore(false).await;
         }
-        let later_copies = copies.found().into_iter().map(|(tide, _)| TideId { tide, ..slot });
+        let found = copies.found().into_iter().filter(|_| has_tide_copy);
+        let later_copies = found.map(|(tide, _)| TideId { tide, ..slot });
         Ok(FreeSlot::Unconfirmed([slot].into_iter().chain(later_copies).collect()))
     }
 
@@ -232,7 +247,7 @@ mod tests {
         let first = bucket.manifest().await.unwrap().value.header.clone();
         let last = &TideHeader { tide: 2, ..TideHeader::clone(&first) };
         let slot = TideId { tide: 3, ..last.id() };
-        let check = FreeSlotCheck { bucket, last, slot };
+        let check = FreeSlotCheck::new(bucket, last, slot.term);
         assert!(matches!(check.restore_last().await, Err(Error::Diverged(_))));
 
         bucket.put(slot.key(), Seal { successor: Nonce(1) }.encode(slot.key())).await.unwrap();

@@ -17,7 +17,8 @@
 //! - One slot in eight also gets a *calibration probe*, a HEAD near the median. Half of those miss,
 //!   which delays no entry and keeps the estimate right.
 //! - While the median is unknown, every slot in the window is due. That is how a reader catches up.
-//! - When the log is not steady, or has stopped, only the head is probed, once in each gap.
+//! - When the log is not steady, or has stopped, only the head is probed, once in each gap. A far
+//!   reader of tides that have just stopped also probes the slots in which the seal may come.
 
 use std::collections::BTreeMap;
 
@@ -42,6 +43,11 @@ const HITS_BEFORE_LAG_CHECK: u32 = 3;
 /// readahead. As a lower bound of the delay, it would make a reader that is up to date believe that
 /// it is seconds behind.
 const MAX_MISS_AGE: Ms = 500.0;
+/// A near gatherer that stops leaves up to two tides that have only a copy. Its successor stores
+/// those first, so the seal comes in one of this many slots.
+const SEAL_SLOTS: u64 = 3;
+/// A compactor has sealed a steady log when its next tide is this long overdue.
+const SEAL_EXPECTED_FOR: Ms = 1000.0;
 
 /// A request to send.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -117,6 +123,8 @@ pub(super) struct Schedule {
     /// Whether GETs are hedged: each slot gets a second GET soon after the first, without waiting
     /// for an answer.
     pub hedges: bool,
+    /// Whether to look for a seal behind the head too, which saves a round trip in a takeover.
+    pub looks_for_seal: bool,
     /// Whether a slot gets only one GET at a time, because each GET that hits downloads the entry.
     pub expects_large_entries: bool,
     /// Whether the store throttles this reader, so that requests matter more than timing.
@@ -145,6 +153,7 @@ impl Schedule {
             end_seen_at: Ms::NEG_INFINITY,
             min_interval: 0.0,
             hedges: false,
+            looks_for_seal: false,
             expects_large_entries: false,
             is_throttled: false,
             fetch_time: 0.0,
@@ -228,7 +237,7 @@ impl Schedule {
             return Some(self.paused_until);
         }
         let mut wake = Ms::INFINITY;
-        let window = if self.has_stopped() { 1 } else { self.window };
+        let window = if self.has_stopped() { self.polled_slots() } else { self.window };
         let mut allowed = self.congestion_window as u64;
         for slot in self.head..self.head + window {
             if self.slots.get(&slot).is_some_and(|probes| probes.is_fetched) {
@@ -297,6 +306,15 @@ impl Schedule {
         head.is_some_and(|head| !head.is_fetched && head.last_miss >= Some(overdue))
     }
 
+    /// How many slots, from `head` on, are probed in each gap once the log has stopped.
+    fn polled_slots(&self) -> u64 {
+        let missed = self.slots.get(&self.head).and_then(|head| head.last_miss);
+        let overdue_by = missed.zip(self.due(self.head)).map(|(missed, due)| missed - due);
+        let is_cheap = self.is_steady() && !self.is_throttled && !self.expects_large_entries;
+        let expects_seal = overdue_by.is_some_and(|by| by < SEAL_EXPECTED_FOR);
+        if self.looks_for_seal && is_cheap && expects_seal { SEAL_SLOTS } else { 1 }
+    }
+
     /// When to send a calibration probe for `slot`, if it should get one and it is not too late.
     fn next_calibration(&self, slot: u64, now: Ms) -> Option<Ms> {
         let median = self.delay.median().filter(|_| self.is_steady())?;
@@ -359,6 +377,7 @@ impl Schedule {
         let [last, earlier] = probes.sent.map(|at| at.filter(|&at| at >= oldest));
         let Some(last) = last else { return Some(due) };
         let interval = self.gap().max(self.min_interval);
+        let is_polled = slot < self.head + self.polled_slots();
         let is_predictable = self.is_steady() && due.is_finite();
         if is_predictable && !self.has_stopped() {
             return if self.hedges && earlier.is_none() && last < due + self.gap() {
@@ -367,22 +386,21 @@ impl Schedule {
             } else {
                 // Two free slots in a row suggest that the log has stopped, and that a seal is
                 // coming.
+                let since = self.due(self.head).map(|due| due - self.jitter());
                 let has_missed = |slot| {
-                    self.slots
-                        .get(&slot)
-                        .is_some_and(|it| !it.is_fetched && it.last_miss >= Some(due))
+                    self.slots.get(&slot).is_some_and(|it| !it.is_fetched && it.last_miss >= since)
                 };
-                let is_urgent = slot == self.head && has_missed(slot) && has_missed(slot + 1);
+                let is_urgent = is_polled && has_missed(self.head) && has_missed(self.head + 1);
                 // The interval doubles with each miss, up to one gap.
                 (probes.in_flight == 0 || is_urgent)
                     .then(|| last + (last - due).clamp(MIN_GAP, interval))
             };
         }
-        // The log is not steady or has stopped, so only the head is probed again. Until a probe has
-        // missed, the reader is probably behind, and the GET in flight is enough.
+        // The log is not steady or has stopped, so only the first slots are probed again. Until a
+        // probe has missed, the reader is probably behind, and the GET in flight is enough.
         let may_repeat = probes.last_miss.is_some() || probes.in_flight == 0;
         let is_recently_due = due.is_finite() && last < due + interval;
-        (slot == self.head && (may_repeat || is_recently_due)).then_some(last + interval)
+        (is_polled && (may_repeat || is_recently_due)).then_some(last + interval)
     }
 
     /// Records the answer to `probe`, which was sent at `sent`. For a hit, the caller should move

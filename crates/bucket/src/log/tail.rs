@@ -233,11 +233,12 @@ impl<T: Entry> Tail<T> {
                 let sent = self.schedule.advance(entry.send_timing());
                 // A write is visible everywhere only once the last replica has its tide. For a far
                 // replica, a GET that is early, slow or lost would add a long round trip, so it
-                // hedges.
-                self.schedule.hedges = matches!(self.log, Log::Term(_))
+                // hedges, and looks for a seal in several slots at once.
+                let saves_round_trips = matches!(self.log, Log::Term(_))
                     && self.bucket.is_far()
-                    && self.bucket.is_erratic()
                     && entry.send_timing().pressure == 0;
+                self.schedule.hedges = saves_round_trips && self.bucket.is_erratic();
+                self.schedule.looks_for_seal = saves_round_trips;
                 let absent_until = self.schedule.head_absent_until();
                 let last_until = absent_until.and_then(|until| self.instant(until.min(sent)));
                 Some(Found::Entry(entry, last_until))

@@ -248,28 +248,15 @@ fn a_log_that_waits_for_repair_does_not_make_takeovers_slower() {
     }
 }
 
-/// Still open. The standby stores the old term's last tides from their copies, so Sydney finds a
-/// tide in the slot that it is probing, and asks for the seal only one round trip of 300 ms later.
-#[test]
-#[should_panic(expected = "to show")]
-fn sydney_follows_a_takeover_without_needless_round_trips() {
-    sydney_follows_a_takeover_within(secs(2));
-}
-
-/// The limit allows for that round trip, and for the PUT of the copy of the last write's tide.
-#[test]
-fn sydney_follows_a_takeover_with_at_most_one_needless_round_trip() {
-    sydney_follows_a_takeover_within(millis(2_400));
-}
-
 /// The slowest write is that of a session which moves to another replica during the takeover. It
 /// waits there for the session's previous write, and only then is stamped and pushed.
-fn sydney_follows_a_takeover_within(limit: Duration) {
+#[test]
+fn sydney_follows_a_takeover_without_needless_round_trips() {
     let regions = [Region::UsEast, Region::London, Region::Sydney, Region::Sydney];
     let replicas = regions.map(|region| ReplicaPlan::roomy(region, Hold::Hot)).into();
     let mut plan = Plan { replicas, ..Plan::default() };
     plan.compaction.file_size = 4 << 20;
-    run_scenario(plan, async |world| {
+    let scenario = async |world: &World| {
         all_ready(world).await?;
         let session = async |number: usize| {
             sleep(millis(10 * number as u64)).await;
@@ -286,9 +273,10 @@ fn sydney_follows_a_takeover_within(limit: Duration) {
         };
         let (times, ()) = tokio::join!(join_all((0..600).map(session)), fault);
         let slowest = times.into_iter().max().unwrap();
-        assert!(slowest < limit, "a write took {slowest:?} to show");
+        assert!(slowest < secs(2), "a write took {slowest:?} to show");
         Ok(())
-    });
+    };
+    check_each(0..48, |seed| simulate(seed, plan.clone(), Level::INFO, scenario));
 }
 
 #[test]
