@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use tidemark_bucket::format::{Features, Manifest, Settings};
-use tidemark_bucket::timing::MAX_AGE_FOR_WRITES;
 use tidemark_bucket::{Bucket, Nonce};
 use tidemark_crdt::TideNo;
 use tokio::sync::futures::Notified;
@@ -158,7 +157,7 @@ impl Shared {
         }
         // A replica that can push but not pull cannot raise its floor, and so stops the tidemark.
         // If it went on writing, its segments would win every slot against the gatherer's seal.
-        let caught_up = state.age(now).is_some_and(|age| age <= MAX_AGE_FOR_WRITES);
+        let caught_up = state.age(now).is_some() && state.has_pulled_lately(now);
         match state.own_log().map(|own| own.is_stalled(now)) {
             Some(true) => Err(Error::BucketUnreachable),
             Some(false) if caught_up => Ok(()),

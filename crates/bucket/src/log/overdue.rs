@@ -27,6 +27,8 @@ pub(super) struct OverdueCheck {
     search: Option<(TideId, BoxFuture<'static, Option<Instant>>)>,
     /// The time of the last 404 that a search has let count.
     cleared_at: Option<Instant>,
+    /// The time of the last 404 that needed a search.
+    pub doubted_at: Option<Instant>,
 }
 
 impl OverdueCheck {
@@ -46,6 +48,7 @@ impl OverdueCheck {
         if verified_at.max(self.cleared_at).is_some_and(|at| sent_at - at <= limit) {
             return true;
         }
+        self.doubted_at = self.doubted_at.max(Some(sent_at));
         self.search.get_or_insert_with(|| {
             let bucket = bucket.in_background();
             let search = async move {

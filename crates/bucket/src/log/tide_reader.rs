@@ -218,6 +218,12 @@ impl TideReader {
         self.on_check_done(ManifestCheck::Resync(manifest))
     }
 
+    /// As [`Progress::current_at`], but a 404 counts without the search for a lost tide. In a series
+    /// of takeovers, each slot is filled before a far reader's search has ended.
+    pub fn pulled_at(&self) -> Option<Instant> {
+        self.progress.borrow().current_at.max(self.overdue.doubted_at)
+    }
+
     /// Subscribes to the reader's progress.
     pub fn progress(&self) -> watch::Receiver<Progress> {
         self.progress.subscribe()
@@ -396,7 +402,7 @@ impl TideReader {
                     );
                     progress.current_at = progress.current_at.max(trusted.then_some(sent_at));
                 });
-                trusted.then_some(Step::Current)
+                (unverified_for <= TRUST_404_FOR).then_some(Step::Current)
             }
             Found::Corrupt(_) => {
                 let slot = TideId { term: self.progress.borrow().term, tide: self.tail.head() };

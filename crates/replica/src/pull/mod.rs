@@ -81,7 +81,7 @@ pub(crate) async fn run_pull(shared: Arc<Shared>, mut tide_reader: TideReader) {
         {
             let mut state = shared.lock();
             tide_reader.note_suspend(state.suspended_at());
-            state.record_pull(progress.borrow().current_at);
+            state.record_pull(progress.borrow().current_at, tide_reader.pulled_at());
         }
         tokio::task::consume_budget().await;
     }

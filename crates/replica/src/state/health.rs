@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tidemark_bucket::timing::CUT_OFF_TIMEOUT;
+use tidemark_bucket::timing::{CUT_OFF_TIMEOUT, MAX_AGE_FOR_WRITES};
 use tokio::time::Instant;
 
 /// More than this between two ticks means that the process was paused.
@@ -20,6 +20,8 @@ const SOCKET_BACKLOG_TIME: Duration = Duration::from_millis(750);
 pub(super) struct Health {
     /// The last time at which the tides applied were all that existed.
     current_at: Option<Instant>,
+    /// The same, unless the bucket has just lost the next tide.
+    pub pulled_at: Option<Instant>,
     started: Instant,
     last_tick: Instant,
     /// The wall clock at the last tick.
@@ -36,6 +38,7 @@ impl Health {
     pub fn new(now: Instant) -> Self {
         Self {
             current_at: None,
+            pulled_at: None,
             started: now,
             last_tick: now,
             last_wall_ms: None,
@@ -56,6 +59,12 @@ impl Health {
     /// The time since the last pull, or `None` before the replica has first had the newest tide.
     pub fn age(&self, now: Instant) -> Option<Duration> {
         self.current_at.map(|at| now - at + self.missed)
+    }
+
+    /// Whether the replica has looked for the next tide recently enough to take writes (rule W7).
+    pub fn has_pulled_lately(&self, now: Instant) -> bool {
+        let pulled_at = self.current_at.max(self.pulled_at);
+        pulled_at.is_some_and(|at| now - at + self.missed <= MAX_AGE_FOR_WRITES)
     }
 
     /// Whether the bucket has stopped answering, given when it last answered a read. The time in

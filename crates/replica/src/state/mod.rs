@@ -240,6 +240,11 @@ impl State {
             .filter(|_| self.admitted_in.is_some_and(|it| self.header.caught_up >= it))
     }
 
+    /// See [`Health::has_pulled_lately`].
+    pub fn has_pulled_lately(&self, now: Instant) -> bool {
+        self.health.has_pulled_lately(now)
+    }
+
     /// See [`Health::is_cut_off`].
     pub fn is_cut_off(&self, last_read: Option<Instant>, now: Instant) -> bool {
         self.health.is_cut_off(last_read, now)

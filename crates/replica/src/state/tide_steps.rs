@@ -136,9 +136,11 @@ impl State {
     }
 
     /// Ends one step of the tide reader: a tide, a resync, or a probe that found no new tide.
-    /// `current_at` is the last time at which the tides applied were all that existed.
-    pub fn record_pull(&mut self, current_at: Option<Instant>) {
+    /// `current_at` is the last time at which the tides applied were all that existed, and
+    /// `pulled_at` the last at which they seemed to be.
+    pub fn record_pull(&mut self, current_at: Option<Instant>, pulled_at: Option<Instant>) {
         self.health.record_pull(current_at);
+        self.health.pulled_at = pulled_at;
         self.wake.waiters = true;
         // The pusher must close a log that was retired, and push at once for one that is awaited.
         self.wake.pusher |= self.own.as_ref().is_none_or(OwnLog::is_awaited);

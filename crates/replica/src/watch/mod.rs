@@ -23,7 +23,6 @@ use futures::FutureExt;
 use futures::future::select;
 use tidemark_bucket::Backoff;
 use tidemark_bucket::sst::KeyRange;
-use tidemark_bucket::timing::MAX_AGE_FOR_WRITES;
 use tidemark_crdt::{RowKey, TideNo};
 use tokio::time::{Instant, timeout_at};
 use xxhash_rust::xxh3::xxh3_128;
@@ -126,7 +125,7 @@ impl Replica {
         }
         let version = {
             let mut state = shared.lock();
-            if !has_pulled_within(&state, MAX_AGE_FOR_WRITES) {
+            if !state.has_pulled_lately(Instant::now()) {
                 let cut_off = shared.is_cut_off(&mut state);
                 return Err(if cut_off { Error::BucketUnreachable } else { Error::NotReady });
             }

@@ -33,6 +33,7 @@ mod scans;
 mod sessions;
 mod slowness;
 mod takeovers;
+mod takeovers_in_a_row;
 mod throttling;
 mod twins;
 mod waiting_writes;
