@@ -178,7 +178,7 @@ Earlier commits had two more failures of `clocks`, 3873 and 3958, and about 0.2%
 
 ## After the copy of a tide was stored first
 
-At `273c1d1`, four new runs from seed 800000000 had [one cause](bugs/far_standby_never_swaps_the_manifest.md). One more is open. In `partial` 800000609 the gatherer's reads of the logs
+At `273c1d1`, four new runs from seed 800000000 had [one cause](bugs/far_standby_never_swaps_the_manifest.md). One more had [another](bugs/far_standby_misses_each_offer.md). In `partial` 800000609 the gatherer's reads of the logs
 are throttled, so it makes an offer only every few seconds. The only standby is in Sydney, and finishes its check of each offer too late to seal the free slot. No answer is wrong.
 `restore` 800010271 is open too, and was not traced: a replica that starts as the faults end takes no writes in time.
 

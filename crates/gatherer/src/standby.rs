@@ -50,6 +50,7 @@ use tidemark_bucket::timing::{
     MAX_TAKEOVER_STAGGER, MIN_REPLICA_SILENCE, MIN_TIDE_GAP, REPLICA_TAKEOVER_TIMEOUT,
 };
 use tidemark_bucket::{Bucket, Nonce, ObjectKey};
+use tidemark_crdt::LogId;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tracing::Instrument;
@@ -82,10 +83,11 @@ const MAX_DISTANCE: Duration = Duration::from_millis(500);
 const STAY_OUT_MARGIN: Duration = Duration::from_millis(300);
 /// A replica leaves an offer to the compactors for this long.
 const OFFER_HEAD_START: Duration = Duration::from_millis(300);
-/// The result of a standby's check of its own reads is used for this long.
+/// A standby whose check of its own reads has failed repeats it after this long.
 const READ_CHECK_TTL: Duration = Duration::from_secs(2);
-/// The offers of a term belong together while they are at most this far apart.
-const MAX_OFFER_INTERVAL: Duration = Duration::from_secs(6);
+/// The offers of a term belong together while they are at most this far apart. A check that has
+/// passed is used for as long.
+const MAX_OFFER_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A process that is ready to gather.
 pub(crate) struct Standby {
@@ -101,16 +103,25 @@ pub(crate) struct Standby {
 /// What a standby remembers from one attempt to take over to the next.
 #[derive(Default)]
 struct Watch {
-    /// The term of a series of offers, and when the series was first and last seen.
-    offers: Option<(Nonce, Instant, Instant)>,
-    /// The result of [`can_read`] for those offers, and when it came.
-    read_check: Option<(bool, Instant)>,
+    offers: Option<Offers>,
     /// The last offer that this process has tried to accept.
     tried: Option<TideId>,
     /// The term that this process has asked to stop.
     asked: Option<Nonce>,
     /// The term that this process has tried to begin, without success.
     not_begun: Option<Nonce>,
+}
+
+/// A series of offers in one term.
+struct Offers {
+    term: Nonce,
+    /// The logs that the latest offer named.
+    logs: Vec<LogId>,
+    /// When the series was first and last seen.
+    first: Instant,
+    last: Instant,
+    /// The result of [`can_read`] for these offers, and when it came.
+    read_check: Option<(bool, Instant)>,
 }
 
 /// Why a standby tries to take over.
@@ -280,31 +291,36 @@ impl Standby {
     /// read what the gatherer cannot.
     async fn accepts_offer(&self, at: &Progress, stagger: Duration, watch: &mut Watch) -> bool {
         let now = Instant::now();
-        watch
-            .offers
-            .take_if(|(term, _, last)| *term != at.term || now - *last > MAX_OFFER_INTERVAL);
-        let Some(logs) = &at.offer else { return false };
-        let (_, first, last) = watch.offers.get_or_insert((at.term, now, now));
-        *last = now;
+        watch.offers.take_if(|it| it.term != at.term || now - it.last > MAX_OFFER_INTERVAL);
+        if let Some(logs) = at.offer.clone() {
+            let (first, read_check) = watch.offers.take().map_or((now, None), |it| {
+                let is_recent = |&(is_able, checked): &(bool, Instant)| {
+                    now - checked <= if is_able { MAX_OFFER_INTERVAL } else { READ_CHECK_TTL }
+                };
+                (it.first, it.read_check.filter(is_recent))
+            });
+            watch.offers = Some(Offers { term: at.term, logs, first, last: now, read_check });
+        }
+        let Some(offers) = &mut watch.offers else { return false };
         let goes_first = self.is_compactor() && !self.stay_out.is_in_force();
-        let is_early = !goes_first && now - *first < OFFER_HEAD_START + stagger;
+        let is_early = !goes_first && now - offers.first < OFFER_HEAD_START + stagger;
         if is_early || watch.tried == Some(at.header.id()) {
             return false;
         }
-        watch
-            .read_check
-            .take_if(|(_, checked)| *checked < *first || now - *checked > READ_CHECK_TTL);
-        if watch.read_check.is_none() {
-            let is_able = can_read(&self.bucket, &at.header, logs).await;
-            watch.read_check = Some((is_able, Instant::now()));
+        // An offer is too short for a far standby to check its reads and then seal. So the check
+        // does not wait for the next offer, and its result is kept for that one.
+        let Some((is_able, _)) = offers.read_check else {
+            let is_able = can_read(&self.bucket, &at.header, &offers.logs).await;
+            offers.read_check = Some((is_able, Instant::now()));
             // A later tide may have come meanwhile.
             return false;
-        }
+        };
         // A seal that comes too late would also keep this process from the next offer.
         let is_in_time = at.silence.is_none_or(|(free_since, _)| {
             now - free_since + 2 * self.bucket.round_trip() < HEARTBEAT_TIDE_INTERVAL
         });
-        let accepts = is_in_time && watch.read_check.is_some_and(|(is_able, _)| is_able);
+        let accepts =
+            at.offer.is_some() && is_in_time && is_able && !self.bucket.has_read_trouble();
         watch.tried = accepts.then(|| at.header.id());
         accepts
     }
