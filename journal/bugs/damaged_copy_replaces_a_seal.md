@@ -11,4 +11,8 @@ Later the copy became readable again and the seal was damaged. A reader restored
 
 **Cost.** Two more round trips, only for a slot with a damaged copy.
 
-**What is left.** A winner that dies between the two PUTs leaves the damaged copy, and so does the seal of `repair`. The same two further faults then have the same result.
+**A standby that dies between the two PUTs** leaves the damaged copy, and a term without tides. Whoever seals that term now replaces the copy, for one more GET beside its check of the seal.
+The test is `the_successor_of_a_standby_that_died_replaces_the_damaged_copy_of_its_seal`.
+
+**What is left.** A tide's winner that dies there leaves the damaged copy until the next snapshot, and the seal of `repair` leaves it too. The same two further faults then have the same result.
+The store has then damaged both objects of one slot, which is among the [limits](../../docs/lost-objects.md#limits).

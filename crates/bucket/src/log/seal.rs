@@ -100,8 +100,18 @@ pub async fn seal_term(bucket: &Bucket, at: &Progress, term: Nonce) -> bool {
     let next = at.header.tide + 1;
     if let Some(earlier) = at.sealed_term {
         let (slot, seal) = (TideId { term: earlier, tide: next }, Seal { successor: at.term });
-        if check_seal_unchanged(bucket, slot, seal).await.is_err() {
+        let (checked, copy) = futures::join!(
+            check_seal_unchanged(bucket, slot, seal),
+            bucket.get_versioned(slot.copy_key())
+        );
+        if checked.is_err() {
             return false;
+        }
+        // That seal's term has no tide, so its writer may have died before it replaced a damaged
+        // copy. The copy may have been another tide's, and must not become readable again.
+        let bytes = seal.encode(slot.key());
+        if let Some(copy) = copy.ok().flatten().filter(|copy| copy.value != bytes) {
+            bucket.swap(slot.copy_key(), bytes, &copy.revision).await.ok();
         }
     }
     let (slot, seal) = (TideId { term: at.term, tide: next }, Seal { successor: term });
@@ -253,6 +263,22 @@ mod tests {
         assert!(!claim_slot(&bucket, slot, second.clone(), || ()).await);
         bucket.delete(&[slot.key()]).await.unwrap();
         assert!(claim_slot(&bucket, slot, second, || ()).await);
+    }
+
+    #[tokio::test]
+    async fn the_successor_of_a_standby_that_died_replaces_the_damaged_copy_of_its_seal() {
+        let bucket = Bucket::new(Arc::new(InMemory::new()), Env::system(0));
+        crate::init(&bucket, Settings::default()).await.unwrap();
+        let first = bucket.manifest().await.unwrap().value.header.clone();
+        let slot = TideId { tide: 2, ..first.id() };
+        let seal = Seal { successor: Nonce(2) }.encode(slot.key());
+        bucket.put(slot.copy_key(), "damaged".into()).await.unwrap();
+        bucket.put(slot.key(), seal.clone()).await.unwrap();
+
+        let at = crate::log::TideReader::new(bucket.clone(), first).progress().borrow().clone();
+        let at = Progress { term: Nonce(2), sealed_term: Some(slot.term), ..at };
+        assert!(seal_term(&bucket, &at, Nonce(3)).await);
+        assert_eq!(bucket.get(slot.copy_key()).await.unwrap(), Some(seal));
     }
 
     #[tokio::test]
