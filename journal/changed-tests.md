@@ -800,3 +800,10 @@ One lost segment or seal no longer costs anything ([the fix](bugs/lost_last_segm
 
 It took such a write to have seen the whole tide that brought its session's last segment. No promise says so, and it [rejected right answers](bugs/benchmark_checker_blames_waiting_write.md).
 It now demands what D12 does: all that the replica had shown, and all that the token covers.
+
+## Takeovers
+
+| Test | Change | Reason |
+|---|---|---|
+| `sydney_follows_a_takeover_without_needless_round_trips` | It is an ordinary test again, with its 2 s, and has 48 seeds in place of 6. Its sibling with 2.4 s is deleted. | [The round trips are gone](bugs/far_replica_follows_a_takeover_late.md). The sibling differed only in its limit. |
+| The lab's `paused_replica` | It allowed any one missed object to stay. It now allows only objects of a seal's size: two in the paused log, and those among the tides and their copies. | The test was wrong. A takeover leaves a seal and its copy for good (rule L5), and a replica's log ends at two seals. No other object may stay now. |

@@ -19,6 +19,8 @@ const ELSEWHERE: usize = 0;
 
 /// Half of what the random keys of the deleted rows take, however well they are compressed.
 const SNAPSHOT_WITHOUT_TOMBSTONES: u64 = 8 << 10;
+/// Every other object of a log is larger.
+const SEAL_SIZE: u64 = 22;
 const SWEEP_ALLOWANCE: Duration = Duration::from_secs(45);
 
 /// A replica is paused with writes in flight and more queued in its sockets. Its rows are deleted
@@ -60,6 +62,25 @@ struct Scenario<'a> {
     /// Where the replica saved the rows, before its pause.
     first_slot: Slot,
     max_pause: Duration,
+}
+
+/// The `missed` objects that are still there `now`, besides the seals that must stay: the pair that
+/// ends the paused `log`, and the seal and its copy that each takeover leaves.
+fn unswept<'a>(missed: &'a Listing, now: &Listing, log: u64) -> Vec<&'a String> {
+    let (log, mut log_seals) = (log.to_string(), 0);
+    let mut is_needed_seal = |name: &str| match name.split('/').collect::<Vec<_>>()[..] {
+        ["tides", ..] => true,
+        ["copies", .., last] => last.starts_with("tide-"),
+        ["logs", .., owner, _] if owner == log => {
+            log_seals += 1;
+            log_seals <= 2
+        }
+        _ => false,
+    };
+    let is_left = |name: &&String| {
+        now.get(*name).is_some_and(|&size| !(size == SEAL_SIZE && is_needed_seal(name)))
+    };
+    missed.keys().filter(is_left).collect()
 }
 
 struct SentWrite {
@@ -118,8 +139,8 @@ impl<'a> Scenario<'a> {
             let version = session.get(ELSEWHERE, &self.ledger).await?.version;
             ensure!(!version.logs.contains_key(&self.first_slot.log), "it is not retired");
             let now = self.test.bucket.list("").await?;
-            let left: Vec<_> = missed.keys().filter(|&name| now.contains_key(name)).collect();
-            ensure!(left.len() <= 1, "more than a seal is left of what it missed: {left:?}");
+            let left = unswept(&missed, &now, self.first_slot.log);
+            ensure!(left.is_empty(), "more than seals are left of what it missed: {left:?}");
             let snapshot = self.test.bucket.bytes("snapshots/").await?;
             ensure!(snapshot < SNAPSHOT_WITHOUT_TOMBSTONES, "the snapshot has {snapshot} bytes");
             Ok(())
