@@ -167,3 +167,13 @@ Overlapping the seal's check with the first tide would save 80 ms near the bucke
   With both corrections, 144 seeds pass.
 - After a tide without writes, the timeout includes the second for which an idle gatherer pauses. That second was also
   added after each heartbeat, although a gatherer that sends heartbeats has already cut its next tide. It is now left out.
+
+## What still stops a takeover, or causes a needless one
+
+Each has a scenario that is expected to fail.
+
+- **Nobody may PUT the manifest** (`a_fleet_that_cannot_swap_the_manifest_takes_over`). Writes are saved, and spread once the swap is allowed again. The promises cover a store without LIST or DELETE,
+  but not one that refuses PUTs. A term that began without the swap could lose its writes after a rollback (rule X6), so it waits.
+- **Every link is slower than about 300 kB/s** (`gatherers_on_equally_slow_links_do_not_replace_each_other`). A reader has several GETs of one slot in flight, and each that hits downloads a large
+  segment, so the other reads time out and the gatherer offers its place. It may also claim time for an upload only as if it stored 500 kB a second. That limit lets a faster standby replace it,
+  and it cannot know that there is none. In the simulator at 100 kB/s, one write of 340 kB did not show within 400 s.

@@ -8,8 +8,8 @@ use tidemark_bucket::format::Role;
 use tidemark_bucket::log::may_be_seal;
 use tidemark_replica::Hold;
 use tidemark_sim::{
-    Effect, Level, Node, PartialFault, Plan, Region, ReplicaPlan, Request, RequestKind, Workload,
-    World, large_write, simulate,
+    Effect, Level, Node, PartialFault, Plan, Region, ReplicaPlan, Request, RequestKind, Violation,
+    Workload, World, large_write, simulate,
 };
 use tokio::time::{Instant, sleep};
 
@@ -485,4 +485,54 @@ fn a_gatherer_with_a_few_lucky_reads_goes_on_making_offers_until_a_far_replica_a
         expect(world, secs(90), "a replica gathers", is_replaced).await
     };
     check_each(0..40, |seed| simulate(seed, plan.clone(), Level::INFO, scenario));
+}
+
+/// By then the gatherer makes an offer only every few seconds.
+#[test]
+fn a_far_replica_that_could_not_read_at_first_accepts_one_of_the_next_two_offers() {
+    let replicas = vec![ReplicaPlan::roomy(Region::Sydney, Hold::Hot)];
+    let plan = Plan { replicas, compactors: 1, tide_gap: Some(millis(300)), ..Plan::default() };
+    let scenario = async |world: &World| {
+        all_ready(world).await?;
+        let logs = PartialFault::denying(RequestKind::Get, "logs/");
+        world.nodes().for_each(|node| node.impair(logs));
+        sleep(world.rng().millis(15_000..=20_000)).await;
+        world.replicas[0].reconnect();
+        let is_replaced = || world.newest_tide().gatherer.role == Role::Replica;
+        expect(world, secs(13), "the replica gathers", is_replaced).await
+    };
+    check_each(0..40, |seed| simulate(seed, plan.clone(), Level::INFO, scenario));
+}
+
+/// Kills the gatherer of a fleet in which nobody may swap the manifest, and saves a write.
+async fn lose_gatherer_while_no_swap_is_allowed(world: &World) -> Result<(), Violation> {
+    all_ready(world).await?;
+    world.nodes().for_each(|it| it.impair(PartialFault::denying(RequestKind::Put, "manifest")));
+    gatherer(world).kill();
+    sleep(secs(1)).await;
+    world.client().write(&world.replicas[0], set("S1", "booked")).await.unwrap();
+    Ok(())
+}
+
+/// Still open. A term that began without that swap could be replaced after a rollback (rule X6).
+#[test]
+#[should_panic(expected = "lacks write")]
+fn a_fleet_that_cannot_swap_the_manifest_takes_over() {
+    run_scenario(Plan::default(), async |world| {
+        lose_gatherer_while_no_swap_is_allowed(world).await?;
+        world.catches_up_within(secs(10)).await
+    });
+}
+
+#[test]
+fn a_fleet_that_cannot_swap_the_manifest_saves_writes_and_spreads_them_once_it_can() {
+    run_scenario(Plan::default(), async |world| {
+        lose_gatherer_while_no_swap_is_allowed(world).await?;
+        for replica in world.replicas.iter().cycle().take(60) {
+            world.client().write(replica, set("S2", "booked")).await.unwrap();
+            sleep(millis(500)).await;
+        }
+        world.nodes().for_each(Node::reconnect);
+        world.catches_up_within(secs(10)).await
+    });
 }

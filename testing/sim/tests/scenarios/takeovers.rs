@@ -71,6 +71,22 @@ fn gatherers_on_slow_links_do_not_keep_replacing_each_other() {
 }
 
 /// Each gatherer stores small tides, and then decodes the large segments for seconds on end.
+/// Still open. The link carries each large segment several times, so that other reads time out.
+/// And a gatherer may claim time for an upload only as if it stored 500 kB a second.
+#[test]
+#[should_panic(expected = "needless takeovers")]
+fn gatherers_on_equally_slow_links_do_not_replace_each_other() {
+    run_large(3, async |world| {
+        world.compactors.iter().for_each(|node| node.set_bandwidth(Some(200_000)));
+        let terms = world.tally().terms;
+        save(world, &world.replicas[0], 4_000_000).await;
+        world.replicas.iter().for_each(|node| node.set_bandwidth(Some(200_000)));
+        sleep(secs(200)).await;
+        assert!(world.tally().terms == terms, "{} needless takeovers", world.tally().terms - terms);
+        Ok(())
+    });
+}
+
 #[test]
 fn small_segments_do_not_hide_that_no_gatherer_lasts_long_enough_for_the_large_ones() {
     run_large(5, async |world| {
