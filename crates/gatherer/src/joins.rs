@@ -11,7 +11,7 @@ use futures::FutureExt;
 use futures::future::join_all;
 use tidemark_bucket::format::{JoinRequest, TideHeader};
 use tidemark_bucket::log::{Progress, TroubleReport, WITHDRAWN_JOIN, withdraw_joins};
-use tidemark_bucket::timing::JOIN_POLL_INTERVAL;
+use tidemark_bucket::timing::{JOIN_POLL_INTERVAL, SLOW_READ};
 use tidemark_bucket::{Bucket, Nonce, ObjectKey, Prefix, Result, Task};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -74,8 +74,8 @@ pub(crate) fn watch_joins(
             let (began, mut has_failed) = (Instant::now(), false);
             if !is_complete {
                 // One of so many reads is often slow, so the speed of a single one is judged.
-                let sample = report.watch(&bucket, bucket.head(ObjectKey::Mailbox(0)));
-                let (named, _) = futures::join!(find_without_listing(&bucket, term), sample);
+                let sample = report.watch(&bucket, sample_read(&bucket));
+                let (named, ()) = futures::join!(find_without_listing(&bucket, term), sample);
                 found.extend(successes(named, &mut has_failed));
             }
             let requests = report.watch(&bucket, read(&bucket, &found, &known)).await;
@@ -98,6 +98,20 @@ pub(crate) fn watch_joins(
         }
     });
     JoinWatcher { latest, trouble, _task: task }
+}
+
+/// Waits for a read of a mailbox. A slow one is sent once more, since one slow answer does not show
+/// that this process reads worse than a standby.
+async fn sample_read(bucket: &Bucket) {
+    let again = async {
+        sleep(SLOW_READ / 2).await;
+        bucket.head(ObjectKey::Mailbox(0)).await
+    };
+    tokio::select! {
+        biased;
+        _ = bucket.head(ObjectKey::Mailbox(0)) => {}
+        _ = again => {}
+    }
 }
 
 fn withdraw_in_background(bucket: &Bucket, joins: Vec<ObjectKey>) -> Task<()> {

@@ -1,0 +1,11 @@
+# One slow answer made a gatherer offer its place
+
+**How it showed.** `a_store_that_is_only_slow_refuses_nothing_and_stretches_no_gap` failed in 4 of 60 seeds, with a needless takeover.
+
+**Cause.** While a listing is slow, the gatherer judges its reads of the join requests by one HEAD. If that took 2.5 s and had no hedge, the next tide was an offer.
+
+**Fix** (`sample_read` in `gatherer/src/joins.rs`). The HEAD is sent again after half a second, and either answer counts.
+
+**Test.** The same scenario, whose seeds 2 and 5 fail without the fix.
+
+**Cost.** One more HEAD beside 18 reads, only if both the listing and the first HEAD are slow.
