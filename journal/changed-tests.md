@@ -807,3 +807,4 @@ It now demands what D12 does: all that the replica had shown, and all that the t
 |---|---|---|
 | `sydney_follows_a_takeover_without_needless_round_trips` | It is an ordinary test again, with its 2 s, and has 48 seeds in place of 6. Its sibling with 2.4 s is deleted. | [The round trips are gone](bugs/far_replica_follows_a_takeover_late.md). The sibling differed only in its limit. |
 | The lab's `paused_replica` | It allowed any one missed object to stay. It now allows only objects of a seal's size: two in the paused log, and those among the tides and their copies. | The test was wrong. A takeover leaves a seal and its copy for good (rule L5), and a replica's log ends at two seals. No other object may stay now. |
+| `gatherers_that_die_during_a_long_upload…` | If a large tide is in its slot, and the standby has not read it, the 2 s grow by the time of one download. Such a round does not count as one that was held to 2 s. | In seed 47 the upload ends 0.2 s before the kill. The standby needs 0.7 s to download that tide before it can find the end of the log, and then 1.5 s of silence, since the last tide is empty. |

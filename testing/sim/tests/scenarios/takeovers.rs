@@ -155,7 +155,9 @@ fn gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any() {
             let is_gathering =
                 |node: &&Node| node.compactor_status().is_some_and(|it| it.gathering);
             let terms = world.tally().terms;
-            world.compactors.iter().find(is_gathering).expect("a compactor gathers").restart();
+            let victim = world.compactors.iter().find(is_gathering).expect("a compactor gathers");
+            let standby = world.compactors.iter().find(|it| it.name() != victim.name()).unwrap();
+            victim.restart();
             let is_sealed = || world.tally().terms > terms;
             // No seal may take a slot that has a copy. So if a large copy is stored already, a standby
             // must first download it and store it in its slot.
@@ -164,9 +166,14 @@ fn gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any() {
             let last = world.newest_tide();
             let size = |ahead| world.size_of(ObjectKey::TideCopy(last.tide + ahead, last.term));
             let large: u64 = (1..=24).map_while(size).filter(|&size| size > 1 << 20).sum();
-            let transfers = millis(large / 3_000 + large / 1_500);
+            // If the upload had just ended, the standby must download that tide to find the end.
+            let read = standby.compactor_status().expect("the standby runs").tide;
+            let size = |tide| world.size_of(ObjectKey::Tide(last.term, tide));
+            let unread: u64 =
+                (read + 1..=last.tide).filter_map(size).filter(|&it| it > 1 << 20).sum();
+            let transfers = millis((large + unread) / 3_000 + large / 1_500);
             expect(world, limit + transfers, "the term is sealed", is_sealed).await?;
-            rounds_without_copy += u32::from(large == 0);
+            rounds_without_copy += u32::from(large + unread == 0);
             if large > 0 {
                 // The next round needs another long upload, and standbys that are not replaying this one.
                 world.catches_up_within(secs(60)).await?;
