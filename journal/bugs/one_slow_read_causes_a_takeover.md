@@ -6,6 +6,9 @@
 
 **Fix** (`sample_read` in `gatherer/src/joins.rs`). The HEAD is sent again after half a second, and either answer counts.
 
-**Test.** The same scenario, whose seeds 2 and 5 fail without the fix.
+**Test.** The same scenario, whose seed 2 fails without the fix.
 
 **Cost.** One more HEAD beside 18 reads, only if both the listing and the first HEAD are slow.
+
+**What is left.** Seed 5 still fails. Slow answers for one log lead to an offer, which a replica accepts. It hands over just before the answers are quick again,
+and the compactor's GET of the last slot is one of the slow ones. So no tide comes for 2.9 s. No promise is broken.
