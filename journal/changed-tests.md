@@ -808,3 +808,11 @@ It now demands what D12 does: all that the replica had shown, and all that the t
 |---|---|---|
 | A segment that no snapshot covers must not be deleted | It may be if its slot had a seal and was deleted before, its log is retired, and its carrier has not been deleted. | `restore` 1000000312, `faults` 1000004079: the owner's PUT and its DELETE of the seal both landed twice. The log was read without that object. |
 | `verify` must name a lost segment that the bucket proves, and no log may end there | If the carrier is lost too, the proof must be a tide, or a segment that is still in the bucket. | `loss` 1000004123, `keyed-mixed` 1000005619: the only evidence was the lost carrier. |
+
+## Takeovers
+
+| Test | Change | Reason |
+|---|---|---|
+| `sydney_follows_a_takeover_without_needless_round_trips` | It is an ordinary test again, with its 2 s, and has 48 seeds in place of 6. Its sibling with 2.4 s is deleted. | [The round trips are gone](bugs/far_replica_follows_a_takeover_late.md). The sibling differed only in its limit. |
+| The lab's `paused_replica` | It allowed any one missed object to stay. It now allows only objects of a seal's size: two in the paused log, and those among the tides and their copies. | The test was wrong. A takeover leaves a seal and its copy for good (rule L5), and a replica's log ends at two seals. No other object may stay now. |
+| `gatherers_that_die_during_a_long_upload…` | If a large tide is in its slot, and the standby has not read it, the 2 s grow by the time of one download. Such a round does not count as one that was held to 2 s. | In seed 47 the upload ends 0.2 s before the kill. The standby needs 0.7 s to download that tide before it can find the end of the log, and then 1.5 s of silence, since the last tide is empty. |

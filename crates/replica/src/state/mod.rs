@@ -258,6 +258,11 @@ impl State {
         self.doubted = Some((tide, since));
     }
 
+    /// See [`Health::has_pulled_lately`].
+    pub fn has_pulled_lately(&self, now: Instant) -> bool {
+        self.health.has_pulled_lately(now)
+    }
+
     /// See [`Health::is_cut_off`].
     pub fn is_cut_off(&self, last_read: Option<Instant>, now: Instant) -> bool {
         self.health.is_cut_off(last_read, now)

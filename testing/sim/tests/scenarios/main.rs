@@ -35,6 +35,7 @@ mod scrubbing;
 mod sessions;
 mod slowness;
 mod takeovers;
+mod takeovers_in_a_row;
 mod throttling;
 mod twins;
 mod waiting_writes;
