@@ -2,12 +2,11 @@
 //!
 //! A free slot alone does not show that the log has been read to its end, because the bucket may
 //! have lost that segment. So the next slot, which would carry it, is probed too. For a strong read
-//! the later slots are also searched, in case both are lost. The same holds for a seal.
+//! the later slots are also searched, in case both are lost. The same holds for a sealed or damaged slot.
 
 use std::time::Duration;
 
-use tidemark_bucket::format::Seal;
-use tidemark_bucket::log::{Carried, Examined, LogEnd, Search, examine_log_end};
+use tidemark_bucket::log::{Carried, Examined, LogEnd, NoSegment, Search, examine_log_end};
 use tidemark_bucket::{Bucket, Error, Result, Task};
 use tidemark_crdt::{Position, Seq, TideNo};
 use tokio::time::{Instant, sleep_until};
@@ -65,8 +64,6 @@ pub(crate) struct LogDrain {
     after: TideNo,
     /// Whether a strong read waits for that drain.
     is_strong: bool,
-    /// The last slot that an examination found to be the end.
-    examined_end: Option<Seq>,
     /// How that drain looks for a hole of several slots, if it does.
     search: Option<Search>,
     /// When the latest search was to begin.
@@ -84,7 +81,6 @@ impl LogDrain {
             list_failed_at: None,
             after: 0,
             is_strong: false,
-            examined_end: None,
             search: None,
             search_at: None,
         }
@@ -129,12 +125,8 @@ impl LogDrain {
     }
 
     /// Begins to examine `slot`, at which the log probably ends, unless that has begun already.
-    pub fn examine(&mut self, slot: Position, seal: Option<Seal>) {
-        // A fleet that restarts asks for many drains. On a store that throttles, probing behind the
-        // same slot in each of them would keep the fleet from starting.
-        if !self.is_strong && self.examined_end == Some(slot.seq) && self.bucket.limits_reads() {
-            self.examination = None;
-        } else if self.examination.as_ref().is_none_or(|it| it.seq != slot.seq) {
+    pub fn examine(&mut self, slot: Position, reason: NoSegment) {
+        if self.examination.as_ref().is_none_or(|it| it.seq != slot.seq) {
             let start = |search| {
                 let bucket = self.bucket.clone();
                 let search_at = self.search_at.filter(|_| self.is_strong);
@@ -142,7 +134,7 @@ impl LogDrain {
                     if let Some(at) = search_at.filter(|&at| at > Instant::now()) {
                         sleep_until(at).await;
                     }
-                    examine_log_end(&bucket, slot, seal, search).await
+                    examine_log_end(&bucket, slot, reason, search).await
                 };
                 self.bucket.env().spawn(examine)
             };
@@ -151,11 +143,11 @@ impl LogDrain {
         }
     }
 
-    /// Notes that a probe which was sent at `asked` has found `seal` in `slot`, or else nothing.
-    pub fn found_end(&mut self, slot: Position, seal: Option<Seal>, asked: Instant) {
+    /// Notes that a probe which was sent at `asked` has found no segment in `slot`.
+    pub fn found_end(&mut self, slot: Position, reason: NoSegment, asked: Instant) {
         if !self.has_found_end && self.since.is_some_and(|since| asked >= since) {
             self.has_found_end = true;
-            self.examine(slot, seal);
+            self.examine(slot, reason);
         }
     }
 
@@ -163,10 +155,9 @@ impl LogDrain {
     /// [`Drained::ToSeemingEnd`], the caller must then stop the search or begin it again. Safe to
     /// cancel.
     pub async fn outcome(&mut self) -> Drained {
-        if !self.has_found_end {
+        let Some(examination) = self.examination.as_mut().filter(|_| self.has_found_end) else {
             return std::future::pending().await;
-        }
-        let Some(examination) = &mut self.examination else { return Drained::ToEnd };
+        };
         let Examination { seq, next_slot, search } = examination;
         let step = if next_slot.is_some() { next_slot } else { &mut *search };
         let examined = step.as_mut().expect("the search was stopped or begun again").await;
@@ -177,10 +168,7 @@ impl LogDrain {
         }
         match found {
             LogEnd::Open | LogEnd::Closed if search.is_some() => Drained::ToSeemingEnd,
-            LogEnd::Open | LogEnd::Closed => {
-                self.examined_end = Some(*seq);
-                Drained::ToEnd
-            }
+            LogEnd::Open | LogEnd::Closed => Drained::ToEnd,
             LogEnd::Filled => Drained::NotYet,
             LogEnd::Carried(both) => Drained::ToCarried(*seq, both),
             LogEnd::Lost(error) => Drained::ToHole(*seq, error),

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use tidemark_bucket::format::Seal;
-use tidemark_bucket::log::{LogEnd, Search, examine_log_end};
+use tidemark_bucket::log::{LogEnd, NoSegment, Search, examine_log_end};
 use tidemark_bucket::{Bucket, ObjectKey, Result, Task};
 use tidemark_crdt::Position;
 use tokio::sync::Semaphore;
@@ -28,26 +28,26 @@ impl LogEnding {
         self.step.is_some()
     }
 
-    /// Begins to examine `slot`, which holds `seal`, or else is free and is to be sealed.
-    pub fn start(&mut self, slot: Position, seal: Option<Seal>) {
+    /// Begins to examine `slot`, which has no segment for this `reason`, and to seal the log there.
+    pub fn start(&mut self, slot: Position, reason: NoSegment) {
         let (bucket, permits) = (self.bucket.clone(), self.permits.clone());
         let step = async move {
             let _permit = permits.acquire().await;
-            let examine = async |seal| {
-                examine_log_end(&bucket, slot, seal, Search::Thorough).await.map(|it| it.found)
+            let examine = async || {
+                examine_log_end(&bucket, slot, reason, Search::Thorough).await.map(|it| it.found)
             };
-            let found = examine(seal).await?;
+            let found = examine().await?;
             // A slot that is filled could get a seal only if the bucket lost the segment meanwhile.
             if !matches!(found, LogEnd::Open) {
                 return Ok(found);
             }
             // If the owner's segment wins the first slot, the log goes on.
-            if seal.is_none() && !store_seal(&bucket, slot).await? {
+            if reason == NoSegment::Free && !store_seal(&bucket, slot).await? {
                 return Ok(found);
             }
             store_seal(&bucket, slot.next()).await?;
             // The reader will see a new first seal, and start the other step.
-            if seal.is_some() { examine(seal).await } else { Ok(found) }
+            if reason == NoSegment::Free { Ok(found) } else { examine().await }
         };
         self.step = Some(self.bucket.env().spawn(step));
     }

@@ -53,7 +53,8 @@ struct Drain {
     /// The round began after this tide was cut.
     after: TideNo,
     unread: BTreeSet<LogId>,
-    /// Those of `unread` in which no free or sealed slot has been reached yet.
+    /// Those of `unread` in which this round has not reached a slot without a segment. An earlier
+    /// report of damage does not count, since the owner may have filled the next slot meanwhile.
     behind: BTreeSet<LogId>,
 }
 
@@ -168,9 +169,9 @@ impl HeaderBuilder {
     }
 
     /// The next tide's `caught_up`. It rises once the drain has reached what seems to be the end of
-    /// all logs but the damaged ones. It does not wait for the search for holes, which may use LIST.
+    /// each log. It does not wait for the search for holes, which may use LIST, or for their repair.
     fn caught_up(&self) -> TideNo {
-        let drain = self.drain.as_ref().filter(|it| it.behind.is_subset(&self.next.damaged_logs));
+        let drain = self.drain.as_ref().filter(|it| it.behind.is_empty());
         drain.map_or(self.next.caught_up, |drain| drain.after)
     }
 
@@ -207,7 +208,7 @@ impl HeaderBuilder {
         }
     }
 
-    /// As [`Self::read_to_end`], but what seems to be the end may yet turn out to be a hole.
+    /// As [`Self::read_to_end`], but what seems to be the end may be a hole.
     pub fn reached_end(&mut self, log: LogId, after: TideNo) {
         if let Some(drain) = self.drain.as_mut().filter(|drain| drain.after <= after) {
             drain.behind.remove(&log);

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use tidemark_bucket::log::{Carried, Examined, LogEnd, Search, examine_log_end};
+use tidemark_bucket::log::{Carried, Examined, LogEnd, NoSegment, Search, examine_log_end};
 use tidemark_bucket::{Bucket, Result, Task};
 use tidemark_crdt::{Position, Seq};
 use tokio::time::Instant;
@@ -36,7 +36,7 @@ impl QuietCheck {
         if self.check.is_none() && Instant::now() >= self.due && !self.bucket.limits_reads() {
             self.postpone();
             let bucket = self.bucket.clone();
-            let check = async move { examine_log_end(&bucket, slot, None, Search::NextSlot).await };
+            let check = async move { examine_log_end(&bucket, slot, NoSegment::Free, Search::NextSlot).await };
             self.check = Some((slot.seq, self.bucket.env().spawn(check)));
         }
     }

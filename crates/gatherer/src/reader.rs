@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_bucket::format::{Seal, Segment, TideHeader};
+use tidemark_bucket::format::{Segment, TideHeader};
 use tidemark_bucket::log::{
-    Carried, Found, Log, LogEnd, PrefetchBudget, Tail, TroubleReport, read_carried,
+    Carried, Found, Log, LogEnd, NoSegment, PrefetchBudget, Tail, TroubleReport, read_carried,
 };
 use tidemark_bucket::{Bucket, Error, ObjectKey, Task};
 use tidemark_crdt::{LogId, Op, Position, Seq, TideNo};
@@ -62,7 +62,7 @@ pub(crate) enum ReaderEvent {
     Segment(Segment, Seq, Instant),
     /// Every segment that was saved before the tide with this number was cut has been reported.
     ReadToEnd(TideNo),
-    /// The same, unless the bucket has lost several segments. The search for that goes on.
+    /// The same, unless the bucket has lost several segments. That is known, or the search goes on.
     ReachedEnd(TideNo),
     /// The next segment is lost or unusable, so the log cannot be read to its end.
     Damaged,
@@ -159,9 +159,10 @@ impl Readers {
             trouble: trouble.clone(),
             last_cut,
             memory: self.memory.clone(),
-            seal: None,
+            at_head: NoSegment::Free,
             must_end: false,
             lost_slot: None,
+            drain_at_hole: 0,
         };
         let task = self.bucket.env().spawn(reader.run(receiver, sender));
         self.by_log.insert(log, Reader { trouble, events, commands, _task: task });
@@ -205,13 +206,15 @@ struct ReaderTask {
     drain: LogDrain,
     ending: LogEnding,
     quiet_check: QuietCheck,
-    /// The seal that the tail has found at its head, while `ending` examines it.
-    seal: Option<Seal>,
+    /// What the tail has found at its head. It does not read on while `ending` examines a seal.
+    at_head: NoSegment,
     /// The reader ends the log without being asked once it has met a seal, since the owner stops
     /// there. It also does so if it was about to seal a slot whose PUT has never landed.
     must_end: bool,
     /// The last slot that was found to be a hole.
     lost_slot: Option<Seq>,
+    /// The last drain that has found the head to be a hole still, and need not look again.
+    drain_at_hole: TideNo,
 }
 
 impl ReaderTask {
@@ -253,46 +256,67 @@ impl ReaderTask {
                     self.on_carried(slot, both, &events).await?;
                     continue;
                 }
-                found = self.tail.next(), if self.seal.is_none() => found,
+                found = self.tail.next(), if !self.is_at_seal() => found,
             };
             match &found {
                 Found::Entry(..) => {}
                 Found::Nothing(asked) => self.trouble.read_up_to(*asked),
                 Found::Seal(_) | Found::Corrupt(_) => self.trouble.clear(),
             }
-            match found {
-                Found::Entry(segment, _) => self.on_segment(segment, &events).await?,
+            let asked = match found {
+                Found::Entry(segment, _) => {
+                    self.on_segment(segment, &events).await?;
+                    continue;
+                }
                 // This seal need not be shown to be true (rule L6). If it is false, then a snapshot
                 // covers a slot that this gatherer has not read. So a later gatherer has replaced
                 // this one, and no further tide of this term counts.
                 Found::Seal(seal) => {
-                    (self.seal, self.must_end) = (Some(seal), true);
-                    self.ending.start(self.head(), self.seal);
+                    (self.at_head, self.must_end) = (NoSegment::Sealed(seal), true);
+                    self.ending.start(self.head(), self.at_head);
                     self.note_end(Instant::now());
+                    continue;
                 }
                 Found::Nothing(asked) => {
-                    if self.is_at_hole() {
-                        events.send((ReaderEvent::Damaged, None)).await.ok()?;
-                    }
-                    self.note_end(asked);
+                    self.at_head = NoSegment::Free;
                     self.quiet_check.found_free(self.head());
-                    if (commands.borrow().seal || self.must_end)
-                        && !self.ending.is_busy()
-                        && Instant::now() >= next_seal
-                    {
-                        self.ending.start(self.head(), None);
-                    }
+                    asked
                 }
-                Found::Corrupt(_) => match read_carried(&self.bucket, self.head()).await {
-                    Ok(Some(both)) => self.on_carried(self.tail.head(), both, &events).await?,
-                    Ok(None) | Err(Error::Corrupt { .. }) => {
-                        events.send((ReaderEvent::Damaged, None)).await.ok()?;
+                Found::Corrupt(_) => {
+                    self.on_damaged(&events).await?;
+                    if self.at_head != NoSegment::Damaged {
+                        continue;
                     }
-                    // The tail will report the slot again.
-                    Err(_) => {}
-                },
+                    Instant::now()
+                }
+            };
+            if self.is_at_hole() {
+                events.send((ReaderEvent::Damaged, None)).await.ok()?;
+            }
+            self.note_end(asked);
+            if (commands.borrow().seal || self.must_end)
+                && !self.ending.is_busy()
+                && Instant::now() >= next_seal
+            {
+                self.ending.start(self.head(), self.at_head);
             }
         }
+    }
+
+    /// Takes the segment of the damaged head from the next slot, or else notes the damage.
+    async fn on_damaged(&mut self, events: &mpsc::Sender<Buffered>) -> Option<()> {
+        match read_carried(&self.bucket, self.head()).await {
+            Ok(Some(both)) => return self.on_carried(self.tail.head(), both, events).await,
+            Err(Error::Corrupt { .. }) => self.lost_slot = Some(self.tail.head()),
+            Ok(None) => {}
+            // The tail will report the slot again.
+            Err(_) => return Some(()),
+        }
+        // The drain may have been examining the slot as a free one.
+        if std::mem::replace(&mut self.at_head, NoSegment::Damaged) != NoSegment::Damaged {
+            self.search_again();
+        }
+        Some(())
     }
 
     /// Reports the `segment` that the tail has just passed.
@@ -301,20 +325,24 @@ impl ReaderTask {
         mut segment: Segment,
         events: &mpsc::Sender<Buffered>,
     ) -> Option<()> {
+        self.at_head = NoSegment::Free;
         self.ending.stop();
         self.quiet_check.postpone();
         if self.last_cut.borrow().rules_out(segment.applied) {
             events.send((ReaderEvent::Damaged, None)).await.ok()?;
+            events.send((ReaderEvent::ReachedEnd(self.drain.after()), None)).await.ok()?;
             self.reject_last_segment().await?;
             self.search_again();
             return Some(());
         }
         // The limit on the readers' memory does not count this.
-        segment.carried = Vec::new();
+        let carried = std::mem::take(&mut segment.carried).len();
         let (arrived, floor) = (Instant::now(), segment.floor);
         let event = ReaderEvent::Segment(segment, self.tail.head() - 1, arrived);
         let buffered = MAX_BUFFERED_SEGMENTS - events.capacity();
-        let memory = self.reserve(event.size(), buffered).await;
+        let size = event.size();
+        self.expect_segments_of(size + carried);
+        let memory = self.reserve(size, buffered).await;
         events.send((event, memory)).await.ok()?;
         // All later writes were stamped after the drain began. A busy log may never be found at
         // its end otherwise.
@@ -339,22 +367,24 @@ impl ReaderTask {
             if slot != self.tail.head() {
                 break;
             }
-            self.seal = None;
             self.tail.skip_to(slot + 1);
             self.on_segment(segment, events).await?;
         }
         self.search_again();
         if self.drain.is_active() {
-            self.drain.examine(self.head(), None);
+            self.drain.examine(self.head(), self.at_head);
         }
         Some(())
     }
 
-    /// Waits for room for a segment of `size` bytes, and expects the next ones to be as large.
-    /// The log has `buffered` segments before it.
-    async fn reserve(&mut self, size: usize, buffered: usize) -> Option<OwnedSemaphorePermit> {
+    /// Fetches only as many slots at once as fit in memory, if each has this `size`.
+    fn expect_segments_of(&mut self, size: usize) {
         self.tail
             .set_max_window((MAX_WINDOW_BYTES / size.max(1)).clamp(2, MAX_WINDOW as usize) as u64);
+    }
+
+    /// Waits for room for a segment of `size` bytes. The log has `buffered` segments before it.
+    async fn reserve(&mut self, size: usize, buffered: usize) -> Option<OwnedSemaphorePermit> {
         if size <= SMALL_SEGMENT && buffered < RESERVED_SEGMENTS {
             return None;
         }
@@ -365,6 +395,10 @@ impl ReaderTask {
     /// The first slot that has not been read.
     fn head(&self) -> Position {
         Position { log: self.log, seq: self.tail.head() }
+    }
+
+    fn is_at_seal(&self) -> bool {
+        matches!(self.at_head, NoSegment::Sealed(_))
     }
 
     fn is_at_hole(&self) -> bool {
@@ -391,18 +425,17 @@ impl ReaderTask {
         self.drain.plan(command.drain_after, command.is_drain_strong, live_logs);
         let since = self.tail.find_end();
         self.drain.start(since);
-        if self.seal.is_some() {
-            self.note_end(since);
-        } else if !self.is_at_hole() {
+        match self.at_head {
             // If the head is found free, this saves the drain a round trip.
-            self.drain.examine(self.head(), None);
+            NoSegment::Free => self.drain.examine(self.head(), self.at_head),
+            NoSegment::Sealed(_) | NoSegment::Damaged => self.note_end(since),
         }
     }
 
-    /// Tells the drain that the head was free or sealed when it was `asked` for.
+    /// Tells the drain that the head had no segment when it was `asked` for.
     fn note_end(&mut self, asked: Instant) {
-        if !self.is_at_hole() {
-            self.drain.found_end(self.head(), self.seal, asked);
+        if !self.is_at_hole() || self.drain_at_hole != self.drain.after() {
+            self.drain.found_end(self.head(), self.at_head, asked);
         }
     }
 
@@ -419,16 +452,30 @@ impl ReaderTask {
         events: &mpsc::Sender<Buffered>,
     ) -> Option<()> {
         match drained {
+            Drained::ToEnd | Drained::ToSeemingEnd if self.is_at_hole() => {
+                self.stop_at_hole(events).await?;
+            }
             Drained::ToEnd => self.end_drain(events).await?,
             Drained::ToSeemingEnd => {
                 return events.send((ReaderEvent::ReachedEnd(self.drain.after()), None)).await.ok();
             }
             Drained::ToCarried(slot, both) => return self.on_carried(slot, *both, events).await,
-            Drained::ToHole(slot, error) => self.report_hole(slot, error, events).await?,
+            Drained::ToHole(slot, error) => {
+                self.report_hole(slot, error, events).await?;
+                if self.is_at_hole() {
+                    self.stop_at_hole(events).await?;
+                }
+            }
             Drained::NotYet => {}
         }
         self.search_again();
         Some(())
+    }
+
+    /// Lets new replicas start, and leaves the drain waiting until the hole is filled.
+    async fn stop_at_hole(&mut self, events: &mpsc::Sender<Buffered>) -> Option<()> {
+        self.drain_at_hole = self.drain.after();
+        events.send((ReaderEvent::ReachedEnd(self.drain.after()), None)).await.ok()
     }
 
     async fn end_drain(&mut self, events: &mpsc::Sender<Buffered>) -> Option<()> {
@@ -450,7 +497,8 @@ impl ReaderTask {
         }
         let pause = if self.is_at_hole() { DAMAGE_RECHECK_INTERVAL } else { SEAL_INTERVAL };
         // The owner or `repair` replaces a seal that has landed in a hole.
-        if self.seal.take().is_some() {
+        if self.is_at_seal() {
+            self.at_head = NoSegment::Free;
             sleep(pause).await;
             self.tail.skip_to(self.tail.head());
             self.search_again();
@@ -523,6 +571,35 @@ mod tests {
         assert_eq!((take_all(2), take_all(1)), (1, buffered));
         sleep(Duration::from_secs(10)).await;
         assert_eq!(take_all(1), 24 - buffered);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn empty_segments_that_carry_large_ones_are_not_fetched_many_at_once() {
+        let bucket = Bucket::new(Arc::new(InMemory::new()), Env::system(0));
+        tidemark_bucket::init(&bucket, Default::default()).await.unwrap();
+        let header = Arc::new(TideHeader::first(Nonce(1)));
+        let value = Json::of(&"x".repeat(60_000)).unwrap();
+        let row = RowKey::new("table", "key").unwrap();
+        let op = Op { row, change: Change::Set { field: "field".into(), value } };
+        let empty = Segment::empty(header.id());
+        let writes = vec![Arc::new(Write::new(1, 1, vec![op.clone(); 60]))];
+        let large = Segment { writes, ..empty.clone() };
+        let pair = [large.clone().carrying(&empty), empty.clone().carrying(&large)];
+        let slots = Vec::from_iter((1..=64).map(|seq| Position { log: 1, seq }));
+        for (&at, segment) in slots.iter().zip(pair.iter().cycle()) {
+            bucket.put(ObjectKey::Segment(at), segment.encode(at)).await.unwrap();
+        }
+        let mut readers = Readers::start(&bucket, &header);
+        readers.add(1, 0);
+        sleep(Duration::from_secs(10)).await;
+
+        // What the reader delivers after this was in its memory.
+        bucket.delete(&Vec::from_iter(slots.into_iter().map(ObjectKey::Segment))).await.unwrap();
+        let reader = readers.by_log.get_mut(&1).unwrap();
+        let buffered = std::iter::from_fn(|| reader.take()).count();
+        sleep(Duration::from_secs(10)).await;
+        let fetched = std::iter::from_fn(|| reader.take()).count();
+        assert!(fetched <= 4, "{fetched} segments were fetched besides {buffered}");
     }
 
     #[tokio::test(start_paused = true)]

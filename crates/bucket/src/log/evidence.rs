@@ -100,16 +100,21 @@ impl<'a, K: Fn(u64) -> ObjectKey> LaterObjects<'a, K> {
         self.probed.iter().filter_map(|&(slot, size)| Some((slot, size?))).collect()
     }
 
-    /// Whether the later objects show that the slot held an entry. If the first probes found
-    /// anything, this probes all slots that can have been in flight.
+    /// Whether the later objects show that the slot held an entry.
     pub async fn show_stored(&mut self) -> Result<bool> {
+        Ok(self.last_stored().await? >= self.slot)
+    }
+
+    /// The last slot that the later objects show to have held an entry, or 0. If the first probes
+    /// found anything, this probes all slots that can have been in flight.
+    pub async fn last_stored(&mut self) -> Result<u64> {
         if self.found().is_empty() {
-            return Ok(false);
+            return Ok(0);
         }
         self.probe_more((1..=EVIDENCE_WINDOW).collect()).await?;
         let read = |(slot, size)| read_witness(self.bucket, (self.key_of)(slot), slot, size);
         let mut earlier = self.found();
-        let Some(last) = earlier.pop() else { return Ok(false) };
+        let Some(last) = earlier.pop() else { return Ok(0) };
         // The last entry, if intact, acknowledges all that the earlier ones do, unless a seal hides it.
         let last = read(last).await?;
         let has_seal = earlier.iter().any(|&(_, size)| may_be_seal(size));
@@ -117,7 +122,7 @@ impl<'a, K: Fn(u64) -> ObjectKey> LaterObjects<'a, K> {
             earlier.clear();
         }
         let earlier = try_join_all(Vec::from_iter(earlier.into_iter().map(read))).await?;
-        Ok(last_stored(earlier.into_iter().flatten().chain(last)) >= self.slot)
+        Ok(last_stored(earlier.into_iter().flatten().chain(last)))
     }
 }
 

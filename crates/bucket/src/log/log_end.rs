@@ -3,6 +3,9 @@
 //! A hole is free, or holds a seal that arrived after the loss. Either looks like the end of the
 //! log. The next slot normally carries the segment (rule X8 in `docs/protocol.md`). If that is lost
 //! too, only the `evidence` in later slots shows the difference (rule X2).
+//!
+//! A segment's writes are saved only if the next slot was filled too. So a log may end at a lost or
+//! damaged segment if a seal has won the next slot, and at a damaged one with nothing behind it.
 
 use std::time::Duration;
 
@@ -11,7 +14,7 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::evidence::LaterObjects;
-use super::{Carried, Log, read_confirmed, read_slot};
+use super::{Carried, Log, read_confirmed};
 use crate::format::{Seal, Segment, Slot};
 use crate::timing::EVIDENCE_WINDOW;
 use crate::{Backoff, Bucket, Error, ObjectKey, Prefix, Result};
@@ -54,11 +57,22 @@ pub enum Search {
     Thorough,
 }
 
+/// Why a reader has found no segment in a slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NoSegment {
+    /// The slot is free.
+    Free,
+    /// The slot holds this seal.
+    Sealed(Seal),
+    /// The slot holds a damaged segment or a damaged seal.
+    Damaged,
+}
+
 /// What is known about a slot at which a replica's log seemed to end.
 #[derive(Debug)]
 pub enum LogEnd {
-    /// Neither this slot nor the next has a segment, and nothing shows that either had one. Only
-    /// then may they be sealed.
+    /// Neither this slot nor the next has an intact segment, and nothing suggests that a write
+    /// from here on was saved. Only then may they be sealed.
     Open,
     /// The same, and the log is sealed here for good.
     Closed,
@@ -80,23 +94,23 @@ pub struct Examined {
     pub has_list_failed: bool,
 }
 
-/// Examines the slot at `position`, which was found to hold `seal`, or else to be free.
+/// Examines the slot at `position`, which has no segment for this `reason`.
 ///
 /// If an owner died before its last few PUTs were acknowledged, those segments leave no evidence.
 pub async fn examine_log_end(
     bucket: &Bucket,
     position: Position,
-    seal: Option<Seal>,
+    reason: NoSegment,
     search: Search,
 ) -> Result<Examined> {
     // `repair` has reported all that lies behind its seal as lost.
-    if seal == Some(Seal::BY_REPAIR) {
+    if reason == NoSegment::Sealed(Seal::BY_REPAIR) {
         return Ok(Examined { found: LogEnd::Closed, has_list_failed: false });
     }
     let bucket = &bucket.persistent();
     let key_of = |seq| Log::Replica(position.log).slot(seq);
-    let distances = match (search, seal) {
-        (Search::Thorough, None) => (1..=EVIDENCE_WINDOW).chain(FAR_DISTANCES).collect(),
+    let distances = match (search, reason) {
+        (Search::Thorough, NoSegment::Free) => (1..=EVIDENCE_WINDOW).chain(FAR_DISTANCES).collect(),
         _ => vec![1],
     };
     let list = |head_start, most| {
@@ -116,15 +130,25 @@ pub async fn examine_log_end(
     let (mut later, (far, has_list_failed)) = futures::try_join!(near, far)?;
     later.add(far);
 
-    let slot = SeemingEnd { bucket, position, seal };
+    let slot = SeemingEnd { bucket, position, reason };
     Ok(Examined { found: slot.judge(later, search).await?, has_list_failed })
 }
 
-/// A slot that was found to hold `seal`, or else to be free.
+/// What the slot after a seeming end holds.
+enum NextSlot {
+    Free,
+    Sealed,
+    Damaged(Error),
+    Carrier(Box<Carried>),
+    /// A seal, or a segment that carries nothing. Either keeps the owner out of its slot.
+    FromRepair,
+}
+
+/// A slot that was found to have no segment.
 struct SeemingEnd<'a> {
     bucket: &'a Bucket,
     position: Position,
-    seal: Option<Seal>,
+    reason: NoSegment,
 }
 
 impl SeemingEnd<'_> {
@@ -136,51 +160,88 @@ impl SeemingEnd<'_> {
     ) -> Result<LogEnd> {
         // A seal in the next slot is no evidence. It is read only if the log may end there.
         let is_only_seal = later.found() == [(self.position.seq + 1, Seal::SIZE)];
-        if later.found().is_empty() || is_only_seal && search != Search::Thorough {
+        let is_last = later.found().is_empty() || is_only_seal && search != Search::Thorough;
+        // Damage is always confirmed, since it may have happened in transit.
+        if is_last && self.reason != NoSegment::Damaged {
             return Ok(LogEnd::Open);
         }
-        let (has_changed, by_next) = futures::try_join!(self.has_changed(), self.judge_by_next())?;
+        let (has_changed, next) = futures::try_join!(self.has_changed(), self.read_next())?;
         // The usual case in a busy log, which so costs no search for evidence.
         if has_changed {
             return Ok(LogEnd::Filled);
         }
-        let may_end = matches!(by_next, LogEnd::Open | LogEnd::Closed);
-        if !may_end || is_only_seal || !later.show_stored().await? {
-            return Ok(by_next);
+        if let NextSlot::Carrier(both) = next {
+            return self.carried(both).await;
+        }
+        if let NextSlot::Damaged(error) = &next {
+            error.raise_alarm();
+        }
+        if is_only_seal && matches!(next, NextSlot::Sealed) || !self.is_hole(&next, &mut later).await? {
+            let is_open = self.reason == NoSegment::Free || matches!(next, NextSlot::Free);
+            return Ok(if is_open { LogEnd::Open } else { LogEnd::Closed });
         }
         // The order matters: either slot may have been filled, or swept, since the last look.
-        Ok(match self.judge_by_next().await? {
-            carried @ LogEnd::Carried(_) => carried,
+        Ok(match self.read_next().await? {
+            NextSlot::Carrier(both) => return self.carried(both).await,
             _ if self.is_lost().await? => LogEnd::Lost(Error::lost(self.key())),
             _ => LogEnd::Filled,
         })
     }
 
-    /// What the next slot alone shows.
-    async fn judge_by_next(&self) -> Result<LogEnd> {
-        let next = self.position.next();
-        let key = ObjectKey::Segment(next);
-        let decode = |bytes| match Slot::<Segment>::decode(key, bytes)? {
-            Slot::Filled(carrier) => Ok(carrier.previous(next)?.map(|it| [it, carrier])),
-            Slot::Sealed(_) => Ok(None),
-        };
-        Ok(match read_confirmed(self.bucket, key, decode).await {
-            Ok(Some((Some(carried), _))) => {
-                // Otherwise the slot's own PUT may be on its way, or have lost to the seal.
-                if carried[1].acknowledged >= self.position.seq && self.is_lost().await? {
+    /// Whether writes from this slot on may have been saved, given that `next` does not carry it.
+    async fn is_hole(
+        &self,
+        next: &NextSlot,
+        later: &mut LaterObjects<'_, impl Fn(u64) -> ObjectKey>,
+    ) -> Result<bool> {
+        let slot = self.position.seq;
+        Ok(match (self.reason, next) {
+            // They were not, unless that seal has landed in a hole.
+            (_, NextSlot::Sealed) => {
+                let stored = later.last_stored().await?;
+                if stored == slot && self.reason == NoSegment::Free && self.is_lost().await? {
                     Error::lost(self.key()).raise_alarm();
                 }
-                LogEnd::Carried(Box::new(carried))
+                stored > slot
             }
-            // An empty segment from `repair` keeps the owner out of its slot as a seal does.
-            Ok(Some(_)) if self.seal.is_some() => LogEnd::Closed,
-            Ok(_) => LogEnd::Open,
-            Err(error @ Error::Corrupt { .. }) => LogEnd::Lost(error),
+            (NoSegment::Damaged, NextSlot::Free) | (NoSegment::Free, NextSlot::Damaged(_)) => {
+                later.probe_more((1..=EVIDENCE_WINDOW).collect()).await?;
+                later.found().last().is_some_and(|&(last, _)| last > slot + 1)
+            }
+            (NoSegment::Damaged, _) => true,
+            _ => later.show_stored().await?,
+        })
+    }
+
+    async fn read_next(&self) -> Result<NextSlot> {
+        let next = self.position.next();
+        let key = ObjectKey::Segment(next);
+        let decode = |bytes| {
+            Ok(match Slot::<Segment>::decode(key, bytes)? {
+                Slot::Filled(carrier) => match carrier.previous(next)? {
+                    Some(previous) => NextSlot::Carrier(Box::new([previous, carrier])),
+                    None => NextSlot::FromRepair,
+                },
+                Slot::Sealed(Seal::BY_REPAIR) => NextSlot::FromRepair,
+                Slot::Sealed(_) => NextSlot::Sealed,
+            })
+        };
+        match read_confirmed(self.bucket, key, decode).await {
+            Ok(held) => Ok(held.map_or(NextSlot::Free, |(held, _)| held)),
+            Err(error @ Error::Corrupt { .. }) => Ok(NextSlot::Damaged(error)),
             Err(error) => {
                 self.bucket.halt_if_fatal(&error);
-                return Err(error);
+                Err(error)
             }
-        })
+        }
+    }
+
+    async fn carried(&self, both: Box<Carried>) -> Result<LogEnd> {
+        // Otherwise the slot's own PUT may be on its way, or have lost to the seal.
+        if both[1].acknowledged >= self.position.seq && self.is_lost().await? {
+            Error::lost(self.key()).raise_alarm();
+        }
+        Ok(LogEnd::Carried(both))
     }
 
     /// Whether the slot, which is known to have held a segment, lacks it and was not swept.
@@ -190,13 +251,21 @@ impl SeemingEnd<'_> {
     }
 
     async fn has_changed(&self) -> Result<bool> {
-        Ok(match self.seal {
-            None => self.bucket.head(self.key()).await?.is_some(),
-            Some(seal) => {
-                let held = read_slot::<Segment>(self.bucket, self.key()).await?;
-                !matches!(held, Some(Slot::Sealed(held)) if held == seal)
+        let key = self.key();
+        if self.reason == NoSegment::Free {
+            return Ok(self.bucket.head(key).await?.is_some());
+        }
+        let decode = |bytes| Slot::<Segment>::decode(key, bytes);
+        let now = match read_confirmed(self.bucket, key, decode).await {
+            Ok(Some((Slot::Sealed(seal), _))) => NoSegment::Sealed(seal),
+            Err(Error::Corrupt { .. }) => NoSegment::Damaged,
+            Ok(_) => return Ok(true),
+            Err(error) => {
+                self.bucket.halt_if_fatal(&error);
+                return Err(error);
             }
-        })
+        };
+        Ok(now != self.reason)
     }
 
     fn key(&self) -> ObjectKey {

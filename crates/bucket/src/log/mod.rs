@@ -39,7 +39,7 @@ pub use self::copies::{
 };
 pub use self::evidence::{Witness, last_stored};
 pub use self::holes::{FreeSlot, examine_free_slot};
-pub use self::log_end::{Examined, LogEnd, Search, examine_log_end};
+pub use self::log_end::{Examined, LogEnd, NoSegment, Search, examine_log_end};
 pub use self::overlap::{Carried, read_carried, read_segment};
 pub use self::prefetch::PrefetchBudget;
 pub use self::rollback::check_reachable;

@@ -31,6 +31,8 @@ pub(super) struct Log {
     pub retired_at: Option<Seq>,
     /// The slots whose objects the bucket has ever lost.
     pub lost: BTreeSet<Seq>,
+    /// The slots whose objects have ever been damaged.
+    pub damaged: BTreeSet<Seq>,
     pub owner: Option<Arc<Process>>,
     /// For each slot, when a segment first said that it was filled.
     pub attested_at: Vec<Instant>,
@@ -302,14 +304,24 @@ impl Oracle {
     fn retired(&mut self, end: Position, tide: TideNo) -> Result<(), Violation> {
         let Position { log: id, seq } = end;
         let log = self.logs.entry(id).or_default();
-        let has_second =
-            log.seals.contains_key(&(seq + 1)) || self.losses.skipped.contains(&end.next());
-        let is_sealed = log.seals.get(&seq).is_some_and(|&it| has_second || it == Seal::BY_REPAIR);
+        // One of the two slots may hold a damaged segment in place of a seal.
+        let [first, second] = [seq, seq + 1].map(|slot| log.seals.get(&slot));
+        let is_sealed = match (first, second) {
+            (Some(_), Some(_)) | (Some(&Seal::BY_REPAIR), None) => true,
+            (Some(_), None) => {
+                log.damaged.contains(&(seq + 1)) || self.losses.skipped.contains(&end.next())
+            }
+            (None, second) => second.is_some() && log.damaged.contains(&seq),
+        };
         ensure!(is_sealed, Saved, "tide {tide} retires log {id}, which lacks a seal at {seq}");
-        let is_whole = seq >= log.next_slot() || log.lost.range(seq..=seq + 1).next().is_some();
+        let [is_lost, is_damaged] =
+            [&log.lost, &log.damaged].map(|slots| slots.range(seq..=seq + 1).next().is_some());
+        let is_whole = seq >= log.next_slot() || is_lost || is_damaged;
         ensure!(is_whole, Tides, "tide {tide} retires log {id} before its end");
         log.retired_at = Some(seq);
         for write in log.segments[seq as usize - 1..].concat() {
+            let is_allowed = is_lost || !self.saved().contains(write);
+            ensure!(is_allowed, Saved, "damage in log {id} has cost the saved write {write}");
             self.forfeit(write);
         }
         self.tally.retired_logs += 1;

@@ -83,6 +83,14 @@ impl Oracle {
         (self.damage_done, self.may_hide_writes) = (true, true);
     }
 
+    /// Records that the object at `key` is damaged.
+    pub fn damaged_object(&mut self, key: ObjectKey) {
+        self.damaged();
+        if let ObjectKey::Segment(at) = key {
+            self.logs.entry(at.log).or_default().damaged.insert(at.seq);
+        }
+    }
+
     /// Records that an operator has put `key` back as it was.
     pub fn found(&mut self, key: ObjectKey) {
         self.losses.missing.remove(&key);

@@ -22,7 +22,7 @@ impl World {
 
     /// Damages `key` until a process stores it again.
     pub fn damage_for_good(&self, key: ObjectKey, damage: Damage) {
-        self.context.oracle.lock().damaged();
+        self.context.oracle.lock().damaged_object(key);
         self.context.network.damage_for_good(key, damage);
     }
 

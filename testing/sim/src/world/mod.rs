@@ -191,7 +191,7 @@ impl World {
 
     /// Damages an object in the bucket.
     pub fn damage(&self, key: ObjectKey, damage: Damage) {
-        self.context.oracle.lock().damaged();
+        self.context.oracle.lock().damaged_object(key);
         self.context.network.damage(key, damage);
     }
 

@@ -17,6 +17,7 @@ mod histories;
 mod holes;
 mod keyed;
 mod large_tides;
+mod log_ends;
 mod lost_segments;
 mod lost_tides;
 mod outages;

@@ -1,0 +1,134 @@
+//! One lost or damaged object at the end of a log hides no saved write, and needs no `repair`.
+
+use tidemark_bucket::ObjectKey;
+use tidemark_crdt::Position;
+use tidemark_replica::Pull;
+use tidemark_sim::{Damage, Node, Plan, Request, Violation, World};
+use tokio::time::sleep;
+
+use crate::{
+    all_ready, expect, key, millis, regions, run_scenario, secs, set, short_timers, shows,
+};
+
+/// Has US-East save a row, and returns the first free slot of its log. Nobody gathers.
+async fn save_ungathered(world: &World) -> Result<Position, Violation> {
+    all_ready(world).await?;
+    world.compactors.iter().for_each(Node::pause);
+    // The requests that they had already sent must not find it.
+    sleep(millis(200)).await;
+    let saved = world.client().write(&regions(world)[0], set("last", "booked")).await.unwrap();
+    Ok(saved.position.next().next())
+}
+
+/// Kills US-East after a write, fills the slots `sealed` with seals, and lets `fault` strike the
+/// slot `struck`. Slot 0 has the write's carrier. The log must then end with no operator.
+fn log_ends_by_itself(sealed: &'static [u64], struck: u64, fault: Option<Damage>) {
+    run_scenario(short_timers(), async |world| {
+        let [us_east, london, _] = regions(world);
+        let free = save_ungathered(world).await?;
+        us_east.kill();
+        // A hedged PUT that is still on its way would store a lost segment again.
+        sleep(millis(200)).await;
+        let slot = |number| ObjectKey::Segment(Position { seq: free.seq - 1 + number, ..free });
+        sealed.iter().for_each(|&number| world.seal_slot(slot(number)));
+        match fault {
+            Some(damage) => world.damage_for_good(slot(struck), damage),
+            None => world.lose(slot(struck)),
+        }
+        world.compactors.iter().for_each(Node::resume);
+
+        let read = world.client().read(london, vec![key("last")], Pull::Strong).await;
+        assert!(read.unwrap().value[0].is_some());
+        let is_retired = || world.newest_tide().vector.is_retired(free.log);
+        expect(world, secs(20), "the log is retired", is_retired).await?;
+        assert!(world.has_alarm_about(slot(struck)));
+        world.converge().await?;
+        world.nothing_was_lost_silently()
+    });
+}
+
+#[test]
+fn a_dead_owners_log_ends_although_its_last_segment_is_damaged() {
+    log_ends_by_itself(&[], 0, Some(Damage::FlippedBit));
+    log_ends_by_itself(&[], 0, Some(Damage::Truncation));
+}
+
+#[test]
+fn a_sealed_log_ends_although_one_of_its_seals_is_damaged() {
+    for struck in [1, 2] {
+        log_ends_by_itself(&[1, 2], struck, Some(Damage::FlippedBit));
+    }
+}
+
+#[test]
+fn a_sealed_log_ends_although_its_last_segment_is_lost_or_damaged() {
+    for fault in [None, Some(Damage::FlippedBit)] {
+        log_ends_by_itself(&[1, 2], 0, fault);
+    }
+}
+
+#[test]
+fn a_replica_that_starts_has_a_write_that_was_saved_after_its_log_was_found_damaged() {
+    run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
+        let ([us_east, london, sydney], compactor) = (regions(world), &world.compactors[0]);
+        all_ready(world).await?;
+        sydney.kill();
+        compactor.pause();
+        sleep(millis(200)).await;
+        // The carrier is held up, and a later segment says that the write's own slot is filled.
+        let is_carrier = |it: &Request| matches!(it, Request::Put { key: ObjectKey::Segment(at), .. } if at.seq == 2);
+        us_east.lose_requests(is_carrier);
+        let lost = Position { log: us_east.home().unwrap(), seq: 1 };
+        assert_eq!(world.newest_tide().vector.logs[&lost.log], 0);
+        let faults = async {
+            sleep(millis(300)).await;
+            let mut impatient = world.client();
+            impatient.timeout = millis(300);
+            impatient.write(us_east, set("behind", "booked")).await.unwrap_err();
+            us_east.pause();
+            world.lose(ObjectKey::Segment(lost));
+            compactor.resume();
+            let mut reader = world.client();
+            reader.timeout = secs(3);
+            reader.read(london, vec![key("last")], Pull::Strong).await.unwrap_err();
+            assert!(world.newest_tide().damaged_logs.contains(&lost.log));
+            us_east.lose_requests(|it| matches!(it, Request::Get { key: ObjectKey::Segment(at), .. } if at.seq == 1));
+            us_east.resume();
+        };
+        let mut client = world.client();
+        client.timeout = secs(30);
+        let (saved, ()) = futures::join!(client.write(us_east, set("last", "booked")), faults);
+        assert_eq!(saved.unwrap().position, lost);
+        us_east.kill();
+
+        sydney.start();
+        expect(world, secs(10), "it is ready", || sydney.is_ready()).await?;
+        assert!(shows(world, sydney, "last").await);
+        world.converge().await
+    });
+}
+
+#[test]
+fn a_replica_that_starts_while_the_gatherer_is_throttled_has_a_write_whose_segment_is_lost() {
+    run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
+        let ([us_east, london, _], compactor) = (regions(world), &world.compactors[0]);
+        all_ready(world).await?;
+        compactor.refuse_requests(0.15);
+        // The drain for this start finds nothing behind the slot that the write will take.
+        london.restart();
+        sleep(secs(3)).await;
+        expect(world, secs(20), "it is ready", || london.is_ready()).await?;
+
+        compactor.pause();
+        sleep(millis(200)).await;
+        let saved = world.client().write(us_east, set("last", "booked")).await.unwrap().position;
+        us_east.kill();
+        sleep(millis(200)).await;
+        world.lose(ObjectKey::Segment(saved));
+        compactor.resume();
+        london.restart();
+        expect(world, secs(20), "it is ready again", || london.is_ready()).await?;
+        assert!(shows(world, london, "last").await);
+        world.quiesce().await
+    });
+}
