@@ -83,6 +83,9 @@ pub enum ObjectKey {
     /// How many live gatherers were replaced while the tides had this `caught_up`. It is also
     /// stored among the copies.
     FalseTakeovers(TideNo),
+    /// A slot up to which this log is saved, for a gatherer whose LIST fails. Its replica stores
+    /// this among the copies, while many segments are waiting for a tide.
+    SavedMark(LogId),
     /// What `repair` was about to give up, as text. It is stored among the copies, which an operator
     /// may write, and is never swept.
     LossReport(Nonce),
@@ -116,6 +119,7 @@ impl ObjectKey {
                 ["manifest", generation] => Self::ManifestCopy(generation.parse().ok()?),
                 ["newest"] => Self::NewestCopy,
                 ["alive", tide, term] => Self::Heartbeat(tide.parse().ok()?, Nonce::parse(term)?),
+                ["saved", log] => Self::SavedMark(log.parse().ok()?),
                 ["accepted", "loss", id] => Self::LossReport(Nonce::parse(id)?),
                 ["false", "takeovers", caught_up] => Self::FalseTakeovers(caught_up.parse().ok()?),
                 _ => return None,
@@ -179,6 +183,7 @@ impl fmt::Display for ObjectKey {
             Self::NewestCopy => write!(f, "copies/newest"),
             Self::Heartbeat(tide, term) => write!(f, "copies/alive-{tide:012}-{term}"),
             Self::FalseTakeovers(caught_up) => write!(f, "copies/false-takeovers-{caught_up:012}"),
+            Self::SavedMark(log) => write!(f, "copies/saved-{log}"),
             Self::LossReport(id) => write!(f, "copies/accepted-loss-{id}"),
             Self::File(FileName { epoch, id }) => {
                 write!(f, "snapshots/{:02x}/{epoch}/{id}", id.0 >> 56)

@@ -150,6 +150,7 @@ impl StatusTracker {
                 ObjectKey::TideCopy(..)
                 | ObjectKey::ManifestCopy(_)
                 | ObjectKey::Heartbeat(..)
+                | ObjectKey::SavedMark(_)
                 | ObjectKey::FalseTakeovers(_),
             ) => (&mut swept.copies, "copy"),
             Some(

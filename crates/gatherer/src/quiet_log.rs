@@ -36,7 +36,9 @@ impl QuietCheck {
         if self.check.is_none() && Instant::now() >= self.due && !self.bucket.limits_reads() {
             self.postpone();
             let bucket = self.bucket.clone();
-            let check = async move { examine_log_end(&bucket, slot, NoSegment::Free, Search::NextSlot).await };
+            let check = async move {
+                examine_log_end(&bucket, slot, NoSegment::Free, Search::NextSlot).await
+            };
             self.check = Some((slot.seq, self.bucket.env().spawn(check)));
         }
     }

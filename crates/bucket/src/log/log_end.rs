@@ -9,11 +9,12 @@
 
 use std::time::Duration;
 
-use tidemark_crdt::Position;
+use tidemark_crdt::{Position, Seq};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::evidence::LaterObjects;
+use super::saved_mark::read_saved_mark;
 use super::{Carried, Log, read_confirmed};
 use crate::format::{Seal, Segment, Slot};
 use crate::timing::EVIDENCE_WINDOW;
@@ -120,17 +121,17 @@ pub async fn examine_log_end(
     };
     let far = async {
         match search {
-            Search::NextSlot => Ok((Vec::new(), false)),
+            Search::NextSlot => Ok(Far::default()),
             Search::Listing(most) => list(PROMPT_HEAD_START + 2 * bucket.min_rtt(), most).await,
             Search::Hasty(most) => list(HASTY_HEAD_START + bucket.min_rtt(), most).await,
             Search::Thorough => list(HEAD_START, usize::MAX).await,
         }
     };
     let near = LaterObjects::probe(bucket, key_of, position.seq, distances.clone());
-    let (mut later, (far, has_list_failed)) = futures::try_join!(near, far)?;
-    later.add(far);
+    let (mut later, Far { occupied, saved, has_list_failed }) = futures::try_join!(near, far)?;
+    later.add(occupied);
 
-    let slot = SeemingEnd { bucket, position, reason };
+    let slot = SeemingEnd { bucket, position, reason, is_saved: saved >= position.seq };
     Ok(Examined { found: slot.judge(later, search).await?, has_list_failed })
 }
 
@@ -149,6 +150,8 @@ struct SeemingEnd<'a> {
     bucket: &'a Bucket,
     position: Position,
     reason: NoSegment,
+    /// Whether the log's mark says that this slot's segment was saved.
+    is_saved: bool,
 }
 
 impl SeemingEnd<'_> {
@@ -162,7 +165,7 @@ impl SeemingEnd<'_> {
         let is_only_seal = later.found() == [(self.position.seq + 1, Seal::SIZE)];
         let is_last = later.found().is_empty() || is_only_seal && search != Search::Thorough;
         // Damage is always confirmed, since it may have happened in transit.
-        if is_last && self.reason != NoSegment::Damaged {
+        if is_last && !self.is_saved && self.reason != NoSegment::Damaged {
             return Ok(LogEnd::Open);
         }
         let (has_changed, next) = futures::try_join!(self.has_changed(), self.read_next())?;
@@ -176,7 +179,8 @@ impl SeemingEnd<'_> {
         if let NextSlot::Damaged(error) = &next {
             error.raise_alarm();
         }
-        if is_only_seal && matches!(next, NextSlot::Sealed) || !self.is_hole(&next, &mut later).await? {
+        let is_plain_end = is_only_seal && matches!(next, NextSlot::Sealed);
+        if !self.is_saved && (is_plain_end || !self.is_hole(&next, &mut later).await?) {
             let is_open = self.reason == NoSegment::Free || matches!(next, NextSlot::Free);
             return Ok(if is_open { LogEnd::Open } else { LogEnd::Closed });
         }
@@ -282,15 +286,23 @@ fn distances_without_list(most: usize) -> Vec<u64> {
 /// Occupied slots, each with the size of its object.
 type Occupied = Vec<(u64, u64)>;
 
+/// What [`look_far`] has found.
+#[derive(Default)]
+struct Far {
+    occupied: Occupied,
+    /// The log's mark, if that was read.
+    saved: Seq,
+    has_list_failed: bool,
+}
+
 /// Finds occupied slots after `position`, by LIST or else by probes at these `distances`, whichever
-/// is done first. The probes begin when LIST has failed or has had its `head_start`. Also returns
-/// whether they were first.
+/// is done first. The probes begin when LIST has failed or has had its `head_start`.
 async fn look_far(
     bucket: &Bucket,
     position: Position,
     head_start: Duration,
     distances: Vec<u64>,
-) -> Result<(Occupied, bool)> {
+) -> Result<Far> {
     let has_failed = Notify::new();
     let list = async {
         loop {
@@ -303,12 +315,18 @@ async fn look_far(
     };
     let probe = async {
         timeout(head_start, has_failed.notified()).await.ok();
-        probe_without_list(bucket, position, &distances).await
+        let probes = probe_without_list(bucket, position, &distances);
+        let mark = read_saved_mark(bucket, position.log);
+        // A throttled store nearly always answers a LIST before the probes are done.
+        match bucket.is_throttled() {
+            true => Ok((probes.await?, mark.await?)),
+            false => futures::try_join!(probes, mark),
+        }
     };
     tokio::select! {
         biased;
-        listed = list => Ok((listed, false)),
-        probed = probe => Ok((probed?, true)),
+        occupied = list => Ok(Far { occupied, ..Far::default() }),
+        probed = probe => probed.map(|(occupied, saved)| Far { occupied, saved, has_list_failed: true }),
     }
 }
 

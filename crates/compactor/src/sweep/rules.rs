@@ -64,6 +64,8 @@ impl<'a> SweepRules<'a> {
                 Verdict::Needed
             }
             ObjectKey::Heartbeat(..) | ObjectKey::FalseTakeovers(_) => Verdict::Garbage,
+            ObjectKey::SavedMark(log) if header.vector.is_retired(log) => Verdict::Garbage,
+            ObjectKey::SavedMark(_) => Verdict::Needed,
             // A later epoch may be about to publish its file.
             ObjectKey::File(name) | ObjectKey::FileTwin(name)
                 if name.epoch > *epoch || self.files.contains(&name) =>

@@ -131,7 +131,7 @@ async fn clean_up(shared: &Shared, ended: EndedLog<'_>) {
     tokio::select! {
         biased;
         () = retired => {}
-        () = run_segment_repair(&shared.bucket, first_uncovered) => {}
+        () = run_segment_repair(&shared.bucket, first_uncovered, || last_saved.seq) => {}
     }
     let end = shared.lock().forget_log(last_saved.log);
     delete_seals(&shared.bucket, last_saved, end).await;

@@ -18,7 +18,7 @@ use super::log_lifecycle::{EndedLog, close_sealed_log, seal_own_log};
 use super::push_schedule::{Conditions, PushSchedule};
 use super::segment_repair::run_segment_repair;
 use crate::shared::Shared;
-use crate::state::CutSegment;
+use crate::state::{CutSegment, OwnLog};
 
 /// An idle log pushes an empty segment at least this often (rule W4).
 const MAX_IDLE_PUSH_INTERVAL: Duration = Duration::from_secs(10);
@@ -57,9 +57,11 @@ impl<'a> Pusher<'a> {
     pub async fn run(mut self) -> Option<EndedLog<'a>> {
         let (shared, bucket) = (self.shared, &self.shared.bucket);
         let mut storing = FuturesOrdered::new();
-        let mut repairing = std::pin::pin!(run_segment_repair(bucket, || {
-            shared.lock().own_log()?.uncovered().next()
-        }));
+        let mut repairing = std::pin::pin!(run_segment_repair(
+            bucket,
+            || shared.lock().own_log()?.uncovered().next(),
+            || shared.lock().own_log().map_or(0, OwnLog::saved),
+        ));
         loop {
             let status = {
                 let state = shared.lock();

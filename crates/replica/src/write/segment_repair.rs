@@ -1,14 +1,16 @@
 //! Storing a segment again if the bucket has lost or damaged it.
 //!
-//! The gatherer cannot read a log beyond such a segment, unless the next one is intact. The owner keeps each segment's bytes until
-//! a tide covers it, and so can repair it (rule X3 in `docs/protocol.md`).
+//! The gatherer cannot read a log beyond such a segment, unless the next one is intact. The owner
+//! keeps each segment's bytes until a tide covers it, and so can repair it (rule X3 in
+//! `docs/protocol.md`). In case it dies first, it also marks how far a long backlog is saved (X2).
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_bucket::format::Seal;
+use tidemark_bucket::log::{SAVED_MARK_INTERVAL, store_saved_mark};
 use tidemark_bucket::{Bucket, Error, ObjectKey, Result};
-use tidemark_crdt::Position;
+use tidemark_crdt::{Position, Seq};
 use tokio::time::sleep;
 
 use crate::state::StoredSegment;
@@ -20,14 +22,26 @@ const CHECK_SEGMENT_AFTER: Duration = Duration::from_secs(2);
 pub(super) async fn run_segment_repair(
     bucket: &Bucket,
     first_uncovered: impl Fn() -> Option<StoredSegment>,
+    last_saved: impl Fn() -> Seq,
 ) {
     let bucket = &bucket.in_background();
+    let mut marked = 0;
     loop {
         sleep(CHECK_SEGMENT_AFTER / 2).await;
         if let Some(StoredSegment { position, sent_at, bytes }) = first_uncovered()
             && sent_at.elapsed() > CHECK_SEGMENT_AFTER
         {
-            repair_segment(bucket, position, bytes).await.ok();
+            let last = Position { seq: last_saved(), ..position };
+            let mark = async {
+                if last.seq >= marked.max(position.seq) + SAVED_MARK_INTERVAL
+                    && !bucket.is_throttled()
+                    && !bucket.is_overloaded_with_writes()
+                    && store_saved_mark(bucket, last).await.is_ok()
+                {
+                    marked = last.seq;
+                }
+            };
+            futures::join!(repair_segment(bucket, position, bytes), mark).0.ok();
         }
     }
 }

@@ -314,14 +314,14 @@ impl Oracle {
             (None, second) => second.is_some() && log.damaged.contains(&seq),
         };
         ensure!(is_sealed, Saved, "tide {tide} retires log {id}, which lacks a seal at {seq}");
-        let [is_lost, is_damaged] =
-            [&log.lost, &log.damaged].map(|slots| slots.range(seq..=seq + 1).next().is_some());
-        let is_whole = seq >= log.next_slot() || is_lost || is_damaged;
+        let has_fault = |slot| log.lost.contains(slot) || log.damaged.contains(slot);
+        let is_whole = seq >= log.next_slot() || [seq, seq + 1].iter().any(has_fault);
+        let lost_both = log.lost_both(seq);
         ensure!(is_whole, Tides, "tide {tide} retires log {id} before its end");
         log.retired_at = Some(seq);
         for write in log.segments[seq as usize - 1..].concat() {
-            let is_allowed = is_lost || !self.saved().contains(write);
-            ensure!(is_allowed, Saved, "damage in log {id} has cost the saved write {write}");
+            let is_allowed = lost_both || !self.saved().contains(write);
+            ensure!(is_allowed, Saved, "one fault in log {id} has cost the saved write {write}");
             self.forfeit(write);
         }
         self.tally.retired_logs += 1;

@@ -91,6 +91,26 @@ fn a_strong_read_does_not_pass_over_a_long_hole() {
 }
 
 #[test]
+fn a_hole_that_no_probe_crosses_is_neither_read_past_nor_sealed_while_list_fails() {
+    for outage in LIST_OUTAGES.into_iter().flatten() {
+        run_scenario(Plan::default(), async |world| {
+            let [us_east, london, _] = regions(world);
+            let hole = make_hole(world, 140, 1).await?;
+            us_east.kill();
+            fail_lists(world, Some(outage));
+            gather(world);
+
+            sleep(secs(2)).await;
+            let strong = world.client().read(london, vec![key("behind")], Pull::Strong).await;
+            assert!(strong.is_err(), "a strong read passes over a hole");
+            sleep(2 * world.plan().settings.retire_after).await;
+            assert!(!world.newest_tide().vector.is_retired(hole.log));
+            repair_keeps_the_write_behind(world, 140).await
+        });
+    }
+}
+
+#[test]
 fn a_strong_read_does_not_pass_over_a_hole_after_a_takeover() {
     run_scenario(Plan::default(), async |world| {
         let [us_east, london, _] = regions(world);

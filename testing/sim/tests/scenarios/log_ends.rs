@@ -42,6 +42,7 @@ fn log_ends_by_itself(sealed: &'static [u64], struck: u64, fault: Option<Damage>
         let is_retired = || world.newest_tide().vector.is_retired(free.log);
         expect(world, secs(20), "the log is retired", is_retired).await?;
         assert!(world.has_alarm_about(slot(struck)));
+        world.heal();
         world.converge().await?;
         world.nothing_was_lost_silently()
     });
@@ -92,7 +93,9 @@ fn a_replica_that_starts_has_a_write_that_was_saved_after_its_log_was_found_dama
             reader.timeout = secs(3);
             reader.read(london, vec![key("last")], Pull::Strong).await.unwrap_err();
             assert!(world.newest_tide().damaged_logs.contains(&lost.log));
-            us_east.lose_requests(|it| matches!(it, Request::Get { key: ObjectKey::Segment(at), .. } if at.seq == 1));
+            us_east.lose_requests(
+                |it| matches!(it, Request::Get { key: ObjectKey::Segment(at), .. } if at.seq == 1),
+            );
             us_east.resume();
         };
         let mut client = world.client();
@@ -104,7 +107,7 @@ fn a_replica_that_starts_has_a_write_that_was_saved_after_its_log_was_found_dama
         sydney.start();
         expect(world, secs(10), "it is ready", || sydney.is_ready()).await?;
         assert!(shows(world, sydney, "last").await);
-        world.converge().await
+        world.quiesce().await
     });
 }
 

@@ -76,15 +76,17 @@ fn a_saved_write_whose_segment_is_lost_appears_without_a_drain() {
 
 #[test]
 fn a_damaged_segment_is_read_from_the_next() {
-    run_scenario(Plan::default(), async |world| {
-        let saved = save_and_die(world).await?;
-        world.damage(ObjectKey::Segment(saved), Damage::FlippedBit);
-        world.compactors.iter().for_each(Node::resume);
-        let is_gathered = || world.newest_tide().vector.includes(saved);
-        expect(world, secs(2), "a tide has it", is_gathered).await?;
-        assert!(world.has_alarm_about(ObjectKey::Segment(saved)));
-        nothing_was_lost(world).await
-    });
+    for damage in [Damage::FlippedBit, Damage::Truncation] {
+        run_scenario(Plan::default(), async |world| {
+            let saved = save_and_die(world).await?;
+            world.damage(ObjectKey::Segment(saved), damage);
+            world.compactors.iter().for_each(Node::resume);
+            let is_gathered = || world.newest_tide().vector.includes(saved);
+            expect(world, secs(2), "a tide has it", is_gathered).await?;
+            assert!(world.has_alarm_about(ObjectKey::Segment(saved)));
+            nothing_was_lost(world).await
+        });
+    }
 }
 
 #[test]
