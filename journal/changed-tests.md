@@ -800,3 +800,26 @@ One lost segment or seal no longer costs anything ([the fix](bugs/lost_last_segm
 
 It took such a write to have seen the whole tide that brought its session's last segment. No promise says so, and it [rejected right answers](bugs/benchmark_checker_blames_waiting_write.md).
 It now demands what D12 does: all that the replica had shown, and all that the token covers.
+
+A second reader's verdicts on these changes:
+
+| Test | Verdict |
+|---|---|
+| The oracle | Stricter, but for one gap, now closed. It let a retirement drop a saved write after one loss, and objected only in runs that call `nothing_was_lost_silently`. Now it objects at once, in every run. |
+| The `loss` runs | Stricter. They still run `repair` for any lost segment that no tide has, so only the scenarios show that one loss needs none. |
+| The tests that also lose or damage the carrier | As strict. The single fault had lost its case with a truncated segment, which `a_damaged_segment_is_read_from_the_next` now has. |
+| The admin's two tests that let `verify` name the carrier | Weaker while they allow that, since `verify` used to find nothing after `repair`. `repair` must put the carrier back. |
+| The two `verify_names_…` | Weaker for one slot, and rightly so: a replica that is killed between its two PUTs leaves the same bucket. The second test still loses a write's own segment. |
+| The false seals, the paused replica, the first free slot, the format | As strict. `TestDb::push` stores no carriers, so most of the admin's tests use logs that no replica writes any more. |
+| `gatherers_that_die_during_a_long_upload…` | As strict about the takeover: the download takes as long as before, and the limit is the same. But it is **easier on the system**. The old form still fails, also with a longer wait before the kill. A gatherer on a slow link now offers its place at half the size of write. That is a cost of the overlap, and no test shows it. |
+
+## A log that ends at a damaged object
+
+These changes to the oracle have had no second reader.
+
+| Change | Reason |
+|---|---|
+| A damaged object may stand in for one of a retired log's two seals. No saved write may lie there or behind. | [The fix](bugs/one_fault_at_log_end_needs_repair.md). |
+| `verify` need not name a lost segment whose only witness is lost too. | Nothing in the bucket shows it (`loss` 8102007). |
+| `repair` may empty a slot that was never filled, and whose carrier is lost. It must report that, as for any other. | The oracle took `repair` for a second owner (`loss` 8101034). |
+| A live log's `copies/saved-LOG` may stay in the bucket. | [The fix](bugs/strong_read_misses_behind_long_hole.md). |

@@ -9,12 +9,17 @@ And a drain listed only the first 16 logs, so that with occasional strong reads 
 If LIST fails, the logs share 400 probes. In a gatherer's first drain, and for 5 s after a failure, those wait for LIST only 0.1 s and a round trip. [On a throttled store](hole_search_floods_throttled_store.md) they are paced.
 `caught_up` does not wait for any of this, so a LIST that hangs delays neither a takeover nor the first drain of its replica.
 
-**What is left.** Without LIST, a reader can only try keys, and a log that goes on beyond the last key tried looks exactly like one that has ended. So no number of probes is enough.
-An object at a fixed key that names the log's end would have to be stored before each write is reported saved, which doubles the time and the PUTs of saving, and it can be lost with the segments.
+**A second fix**, for a hole of 270 slots, which no probe crossed. After a minute the log was even sealed there. A hole can be long only if many segments are in no tide, and the owner knows when they are.
+So while its oldest such segment is over 2 s old, it stores `copies/DB/saved-LOG` after every 24 segments. A search that gets no listing reads this mark. A hole either begins before the mark, or is short.
+No write waits for the mark, and it is not stored while the gatherer keeps up or the store throttles.
+
+**What is left.** While LIST fails, a hole that the probes do not cross is still missed if the mark is lost too, or was not stored: the store throttled, or the owner died within 3 s of the first lost segment.
+In a fleet of over a dozen logs, the probes of a strong read do not cross every hole that begins after the mark. Closing these would take a PUT to a fixed key before each write is saved, also on a throttled store, and that object can be lost as well.
 The only complete cure is to fail every strong read while LIST fails, also on a store that has lost nothing. The few seconds between two listings in a large fleet are a matter of cost:
 without them, 300 logs would take 300 LISTs for every drain.
 
-**The tests** are `a_strong_read_does_not_pass_over_a_long_hole`, `one_drain_finds_a_hole_in_any_log_of_a_large_fleet` and `the_first_drain_of_a_gatherer_finds_a_long_hole`.
+**The tests** are `a_strong_read_does_not_pass_over_a_long_hole`, `a_hole_that_no_probe_crosses_is_neither_read_past_nor_sealed_while_list_fails`, `one_drain_finds_a_hole_in_any_log_of_a_large_fleet` and `the_first_drain_of_a_gatherer_finds_a_long_hole`.
 
 **The cost**, by calculation. While strong reads keep coming, 300 quiet logs take about 50 LISTs a second, in bursts of 300, and eight take eight for each drain. A busy log can be listed more than once in a drain.
 While LIST hangs, a drain takes 0.1 s and a round trip more, and once in 5 s 0.4 s and two round trips. Each one that lists sends up to 400 more probes, or 1,200 for 300 logs.
+The mark takes one more GET for each such log, and at most one PUT for 24 segments while nobody gathers.

@@ -63,6 +63,16 @@ impl Log {
         bytes.map(|bytes| Segment::decode(ObjectKey::Segment(at), bytes)).transpose()
     }
 
+    /// Whether a segment among `objects` says that the slot `at` was filled.
+    pub fn has_witness_for(&self, at: Position, objects: &Objects) -> bool {
+        let later = self.first.range(at.seq + 1..).map(|(&seq, _)| Position { seq, ..at });
+        later
+            .filter(|it| {
+                objects.contains(ObjectKey::Segment(*it)) && !self.sealed.contains(&it.seq)
+            })
+            .any(|it| matches!(self.segment(it), Ok(Some(it)) if it.acknowledged >= at.seq))
+    }
+
     /// Whether the segment at `at` carries exactly the one before it, as far as both are known.
     fn carries_truly(&self, at: Position) -> bool {
         let before = Position { seq: at.seq - 1, ..at };
@@ -177,7 +187,9 @@ impl Oracle {
             && &*sender.name == OPERATOR
             && let Ok(Slot::Filled(segment)) = Slot::<Segment>::decode(key, bytes.clone())
             && segment.writes.is_empty()
-            && (self.logs.entry(at.log).or_default().sealed.remove(&at.seq) || was_lost)
+            && let log = self.logs.entry(at.log).or_default()
+            // The slot's own PUT may never have landed, if the bucket has lost its carrier.
+            && (log.sealed.remove(&at.seq) || was_lost || !log.first.contains_key(&at.seq))
         {
             return self.skipped(at);
         }

@@ -177,6 +177,11 @@ impl Oracle {
                         && !is_passed
                         && self.is_attested(key, objects)
                 }
+                // The only segment that said so may have been lost with it.
+                ObjectKey::Segment(at) => {
+                    self.newest_tide().vector.includes(at)
+                        || self.logs[&at.log].has_witness_for(at, objects)
+                }
                 _ => self.is_attested(key, objects),
             },
         }
