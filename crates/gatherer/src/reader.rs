@@ -294,6 +294,9 @@ impl ReaderTask {
                 events.send((ReaderEvent::Damaged, None)).await.ok()?;
             }
             self.note_end(asked);
+            if let (NoSegment::Free, Some(asked)) = (self.at_head, self.tail.next_free_at()) {
+                self.drain.found_next_free(self.head(), asked);
+            }
             if (commands.borrow().seal || self.must_end)
                 && !self.ending.is_busy()
                 && Instant::now() >= next_seal
@@ -328,6 +331,7 @@ impl ReaderTask {
         self.at_head = NoSegment::Free;
         self.ending.stop();
         self.quiet_check.postpone();
+        self.drain.found_segment();
         if self.last_cut.borrow().rules_out(segment.applied) {
             events.send((ReaderEvent::Damaged, None)).await.ok()?;
             events.send((ReaderEvent::ReachedEnd(self.drain.after()), None)).await.ok()?;
