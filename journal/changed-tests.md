@@ -797,11 +797,6 @@ One lost segment or seal no longer costs anything ([the fix](bugs/lost_last_segm
 | `gatherers_that_die_during_a_long_upload…` | The compactors download twice as fast, and the allowance for a copy's download is halved. | They download the large write twice. On the old link that took 5 s, and the gatherer offered its place before it was killed. |
 | `a_row_that_is_read_after_each_of_many_writes`, `a_seal_of_a_replicas_log_hides_nothing…`, the admin's `TestDb::seal`, the compactor's `late_garbage_is_found_and_seals_stay` | A carrier for each segment, and two seals for a log. | The format. |
 
-## The benchmark's checker and a write that fails over
-
-It took such a write to have seen the whole tide that brought its session's last segment. No promise says so, and it [rejected right answers](bugs/benchmark_checker_blames_waiting_write.md).
-It now demands what D12 does: all that the replica had shown, and all that the token covers.
-
 A second reader's verdicts on these changes:
 
 | Test | Verdict |
@@ -824,3 +819,8 @@ These changes to the oracle have had no second reader.
 | `verify` need not name a lost segment whose only witness is lost too. | Nothing in the bucket shows it (`loss` 8102007). |
 | `repair` may empty a slot that was never filled, and whose carrier is lost. It must report that, as for any other. | The oracle took `repair` for a second owner (`loss` 8101034). |
 | A live log's `copies/saved-LOG` may stay in the bucket. | [The fix](bugs/strong_read_misses_behind_long_hole.md). |
+
+## The benchmark's checker and a write that fails over
+
+It took such a write to have seen the whole tide that brought its session's last segment. No promise says so, and it [rejected right answers](bugs/benchmark_checker_blames_waiting_write.md).
+It now demands what D12 does: all that the replica had shown, and all that the token covers.
