@@ -340,13 +340,11 @@ impl ReaderTask {
             return Some(());
         }
         // The limit on the readers' memory does not count this.
-        let carried = std::mem::take(&mut segment.carried).len();
+        segment.carried = Vec::new();
         let (arrived, floor) = (Instant::now(), segment.floor);
         let event = ReaderEvent::Segment(segment, self.tail.head() - 1, arrived);
         let buffered = MAX_BUFFERED_SEGMENTS - events.capacity();
-        let size = event.size();
-        self.expect_segments_of(size + carried);
-        let memory = self.reserve(size, buffered).await;
+        let memory = self.reserve(event.size(), buffered).await;
         events.send((event, memory)).await.ok()?;
         // All later writes were stamped after the drain began. A busy log may never be found at
         // its end otherwise.
@@ -381,14 +379,11 @@ impl ReaderTask {
         Some(())
     }
 
-    /// Fetches only as many slots at once as fit in memory, if each has this `size`.
-    fn expect_segments_of(&mut self, size: usize) {
+    /// Waits for room for a segment of `size` bytes, and expects the next ones to be as large.
+    /// The log has `buffered` segments before it.
+    async fn reserve(&mut self, size: usize, buffered: usize) -> Option<OwnedSemaphorePermit> {
         self.tail
             .set_max_window((MAX_WINDOW_BYTES / size.max(1)).clamp(2, MAX_WINDOW as usize) as u64);
-    }
-
-    /// Waits for room for a segment of `size` bytes. The log has `buffered` segments before it.
-    async fn reserve(&mut self, size: usize, buffered: usize) -> Option<OwnedSemaphorePermit> {
         if size <= SMALL_SEGMENT && buffered < RESERVED_SEGMENTS {
             return None;
         }
@@ -575,35 +570,6 @@ mod tests {
         assert_eq!((take_all(2), take_all(1)), (1, buffered));
         sleep(Duration::from_secs(10)).await;
         assert_eq!(take_all(1), 24 - buffered);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn empty_segments_that_carry_large_ones_are_not_fetched_many_at_once() {
-        let bucket = Bucket::new(Arc::new(InMemory::new()), Env::system(0));
-        tidemark_bucket::init(&bucket, Default::default()).await.unwrap();
-        let header = Arc::new(TideHeader::first(Nonce(1)));
-        let value = Json::of(&"x".repeat(60_000)).unwrap();
-        let row = RowKey::new("table", "key").unwrap();
-        let op = Op { row, change: Change::Set { field: "field".into(), value } };
-        let empty = Segment::empty(header.id());
-        let writes = vec![Arc::new(Write::new(1, 1, vec![op.clone(); 60]))];
-        let large = Segment { writes, ..empty.clone() };
-        let pair = [large.clone().carrying(&empty), empty.clone().carrying(&large)];
-        let slots = Vec::from_iter((1..=64).map(|seq| Position { log: 1, seq }));
-        for (&at, segment) in slots.iter().zip(pair.iter().cycle()) {
-            bucket.put(ObjectKey::Segment(at), segment.encode(at)).await.unwrap();
-        }
-        let mut readers = Readers::start(&bucket, &header);
-        readers.add(1, 0);
-        sleep(Duration::from_secs(10)).await;
-
-        // What the reader delivers after this was in its memory.
-        bucket.delete(&Vec::from_iter(slots.into_iter().map(ObjectKey::Segment))).await.unwrap();
-        let reader = readers.by_log.get_mut(&1).unwrap();
-        let buffered = std::iter::from_fn(|| reader.take()).count();
-        sleep(Duration::from_secs(10)).await;
-        let fetched = std::iter::from_fn(|| reader.take()).count();
-        assert!(fetched <= 4, "{fetched} segments were fetched besides {buffered}");
     }
 
     #[tokio::test(start_paused = true)]
