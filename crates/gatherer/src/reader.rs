@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_bucket::format::{Seal, Segment, TideHeader};
+use tidemark_bucket::format::{Segment, TideHeader};
 use tidemark_bucket::log::{
-    Carried, Found, Log, LogEnd, PrefetchBudget, Tail, TroubleReport, read_carried,
+    Carried, Found, Log, LogEnd, NoSegment, PrefetchBudget, Tail, TroubleReport, read_carried,
 };
 use tidemark_bucket::{Bucket, Error, ObjectKey, Task};
 use tidemark_crdt::{LogId, Op, Position, Seq, TideNo};
@@ -62,7 +62,7 @@ pub(crate) enum ReaderEvent {
     Segment(Segment, Seq, Instant),
     /// Every segment that was saved before the tide with this number was cut has been reported.
     ReadToEnd(TideNo),
-    /// The same, unless the bucket has lost several segments. The search for that goes on.
+    /// The same, unless the bucket has lost several segments. That is known, or the search goes on.
     ReachedEnd(TideNo),
     /// The next segment is lost or unusable, so the log cannot be read to its end.
     Damaged,
@@ -159,9 +159,10 @@ impl Readers {
             trouble: trouble.clone(),
             last_cut,
             memory: self.memory.clone(),
-            seal: None,
+            at_head: NoSegment::Free,
             must_end: false,
             lost_slot: None,
+            drain_at_hole: 0,
         };
         let task = self.bucket.env().spawn(reader.run(receiver, sender));
         self.by_log.insert(log, Reader { trouble, events, commands, _task: task });
@@ -205,13 +206,15 @@ struct ReaderTask {
     drain: LogDrain,
     ending: LogEnding,
     quiet_check: QuietCheck,
-    /// The seal that the tail has found at its head, while `ending` examines it.
-    seal: Option<Seal>,
+    /// What the tail has found at its head. It does not read on while `ending` examines a seal.
+    at_head: NoSegment,
     /// The reader ends the log without being asked once it has met a seal, since the owner stops
     /// there. It also does so if it was about to seal a slot whose PUT has never landed.
     must_end: bool,
     /// The last slot that was found to be a hole.
     lost_slot: Option<Seq>,
+    /// The last drain that has found the head to be a hole still, and need not look again.
+    drain_at_hole: TideNo,
 }
 
 impl ReaderTask {
@@ -253,49 +256,70 @@ impl ReaderTask {
                     self.on_carried(slot, both, &events).await?;
                     continue;
                 }
-                found = self.tail.next(), if self.seal.is_none() => found,
+                found = self.tail.next(), if !self.is_at_seal() => found,
             };
             match &found {
                 Found::Entry(..) => {}
                 Found::Nothing(asked) => self.trouble.read_up_to(*asked),
                 Found::Seal(_) | Found::Corrupt(_) => self.trouble.clear(),
             }
-            match found {
-                Found::Entry(segment, _) => self.on_segment(segment, &events).await?,
+            let asked = match found {
+                Found::Entry(segment, _) => {
+                    self.on_segment(segment, &events).await?;
+                    continue;
+                }
                 // This seal need not be shown to be true (rule L6). If it is false, then a snapshot
                 // covers a slot that this gatherer has not read. So a later gatherer has replaced
                 // this one, and no further tide of this term counts.
                 Found::Seal(seal) => {
-                    (self.seal, self.must_end) = (Some(seal), true);
-                    self.ending.start(self.head(), self.seal);
+                    (self.at_head, self.must_end) = (NoSegment::Sealed(seal), true);
+                    self.ending.start(self.head(), self.at_head);
                     self.note_end(Instant::now());
+                    continue;
                 }
                 Found::Nothing(asked) => {
-                    if self.is_at_hole() {
-                        events.send((ReaderEvent::Damaged, None)).await.ok()?;
-                    }
-                    self.note_end(asked);
-                    if let Some(asked) = self.tail.next_free_at() {
-                        self.drain.found_next_free(self.head(), asked);
-                    }
+                    self.at_head = NoSegment::Free;
                     self.quiet_check.found_free(self.head());
-                    if (commands.borrow().seal || self.must_end)
-                        && !self.ending.is_busy()
-                        && Instant::now() >= next_seal
-                    {
-                        self.ending.start(self.head(), None);
-                    }
+                    asked
                 }
-                Found::Corrupt(_) => match read_carried(&self.bucket, self.head()).await {
-                    Ok(Some(both)) => self.on_carried(self.tail.head(), both, &events).await?,
-                    Ok(None) | Err(Error::Corrupt { .. }) => {
-                        events.send((ReaderEvent::Damaged, None)).await.ok()?;
+                Found::Corrupt(_) => {
+                    self.on_damaged(&events).await?;
+                    if self.at_head != NoSegment::Damaged {
+                        continue;
                     }
-                    // The tail will report the slot again.
-                    Err(_) => {}
-                },
+                    Instant::now()
+                }
+            };
+            if self.is_at_hole() {
+                events.send((ReaderEvent::Damaged, None)).await.ok()?;
+            }
+            self.note_end(asked);
+            if let (NoSegment::Free, Some(asked)) = (self.at_head, self.tail.next_free_at()) {
+                self.drain.found_next_free(self.head(), asked);
+            }
+            if (commands.borrow().seal || self.must_end)
+                && !self.ending.is_busy()
+                && Instant::now() >= next_seal
+            {
+                self.ending.start(self.head(), self.at_head);
             }
         }
+    }
+
+    /// Takes the segment of the damaged head from the next slot, or else notes the damage.
+    async fn on_damaged(&mut self, events: &mpsc::Sender<Buffered>) -> Option<()> {
+        match read_carried(&self.bucket, self.head()).await {
+            Ok(Some(both)) => return self.on_carried(self.tail.head(), both, events).await,
+            Err(Error::Corrupt { .. }) => self.lost_slot = Some(self.tail.head()),
+            Ok(None) => {}
+            // The tail will report the slot again.
+            Err(_) => return Some(()),
+        }
+        // The drain may have been examining the slot as a free one.
+        if std::mem::replace(&mut self.at_head, NoSegment::Damaged) != NoSegment::Damaged {
+            self.search_again();
+        }
+        Some(())
     }
 
     /// Reports the `segment` that the tail has just passed.
@@ -304,11 +328,13 @@ impl ReaderTask {
         mut segment: Segment,
         events: &mpsc::Sender<Buffered>,
     ) -> Option<()> {
+        self.at_head = NoSegment::Free;
         self.ending.stop();
         self.quiet_check.postpone();
         self.drain.found_segment();
         if self.last_cut.borrow().rules_out(segment.applied) {
             events.send((ReaderEvent::Damaged, None)).await.ok()?;
+            events.send((ReaderEvent::ReachedEnd(self.drain.after()), None)).await.ok()?;
             self.reject_last_segment().await?;
             self.search_again();
             return Some(());
@@ -343,13 +369,12 @@ impl ReaderTask {
             if slot != self.tail.head() {
                 break;
             }
-            self.seal = None;
             self.tail.skip_to(slot + 1);
             self.on_segment(segment, events).await?;
         }
         self.search_again();
         if self.drain.is_active() {
-            self.drain.examine(self.head(), None);
+            self.drain.examine(self.head(), self.at_head);
         }
         Some(())
     }
@@ -369,6 +394,10 @@ impl ReaderTask {
     /// The first slot that has not been read.
     fn head(&self) -> Position {
         Position { log: self.log, seq: self.tail.head() }
+    }
+
+    fn is_at_seal(&self) -> bool {
+        matches!(self.at_head, NoSegment::Sealed(_))
     }
 
     fn is_at_hole(&self) -> bool {
@@ -395,18 +424,17 @@ impl ReaderTask {
         self.drain.plan(command.drain_after, command.is_drain_strong, live_logs);
         let since = self.tail.find_end();
         self.drain.start(since);
-        if self.seal.is_some() {
-            self.note_end(since);
-        } else if !self.is_at_hole() {
+        match self.at_head {
             // If the head is found free, this saves the drain a round trip.
-            self.drain.examine(self.head(), None);
+            NoSegment::Free => self.drain.examine(self.head(), self.at_head),
+            NoSegment::Sealed(_) | NoSegment::Damaged => self.note_end(since),
         }
     }
 
-    /// Tells the drain that the head was free or sealed when it was `asked` for.
+    /// Tells the drain that the head had no segment when it was `asked` for.
     fn note_end(&mut self, asked: Instant) {
-        if !self.is_at_hole() {
-            self.drain.found_end(self.head(), self.seal, asked);
+        if !self.is_at_hole() || self.drain_at_hole != self.drain.after() {
+            self.drain.found_end(self.head(), self.at_head, asked);
         }
     }
 
@@ -423,16 +451,30 @@ impl ReaderTask {
         events: &mpsc::Sender<Buffered>,
     ) -> Option<()> {
         match drained {
+            Drained::ToEnd | Drained::ToSeemingEnd if self.is_at_hole() => {
+                self.stop_at_hole(events).await?;
+            }
             Drained::ToEnd => self.end_drain(events).await?,
             Drained::ToSeemingEnd => {
                 return events.send((ReaderEvent::ReachedEnd(self.drain.after()), None)).await.ok();
             }
             Drained::ToCarried(slot, both) => return self.on_carried(slot, *both, events).await,
-            Drained::ToHole(slot, error) => self.report_hole(slot, error, events).await?,
+            Drained::ToHole(slot, error) => {
+                self.report_hole(slot, error, events).await?;
+                if self.is_at_hole() {
+                    self.stop_at_hole(events).await?;
+                }
+            }
             Drained::NotYet => {}
         }
         self.search_again();
         Some(())
+    }
+
+    /// Lets new replicas start, and leaves the drain waiting until the hole is filled.
+    async fn stop_at_hole(&mut self, events: &mpsc::Sender<Buffered>) -> Option<()> {
+        self.drain_at_hole = self.drain.after();
+        events.send((ReaderEvent::ReachedEnd(self.drain.after()), None)).await.ok()
     }
 
     async fn end_drain(&mut self, events: &mpsc::Sender<Buffered>) -> Option<()> {
@@ -454,7 +496,8 @@ impl ReaderTask {
         }
         let pause = if self.is_at_hole() { DAMAGE_RECHECK_INTERVAL } else { SEAL_INTERVAL };
         // The owner or `repair` replaces a seal that has landed in a hole.
-        if self.seal.take().is_some() {
+        if self.is_at_seal() {
+            self.at_head = NoSegment::Free;
             sleep(pause).await;
             self.tail.skip_to(self.tail.head());
             self.search_again();

@@ -31,6 +31,8 @@ pub(super) struct Log {
     pub retired_at: Option<Seq>,
     /// The slots whose objects the bucket has ever lost.
     pub lost: BTreeSet<Seq>,
+    /// The slots whose objects have ever been damaged.
+    pub damaged: BTreeSet<Seq>,
     pub owner: Option<Arc<Process>>,
     /// For each slot, when a segment first said that it was filled.
     pub attested_at: Vec<Instant>,
@@ -196,7 +198,9 @@ impl Oracle {
             if log.was_given(at, &segment) {
                 return Ok(());
             }
-            if segment.writes.is_empty() && (was_sealed || was_lost) {
+            // The slot's own PUT may never have landed, if the bucket has lost its carrier.
+            let was_free = was_lost || !log.first.contains_key(&at.seq);
+            if segment.writes.is_empty() && (was_sealed || was_free) {
                 return self.skipped(at);
             }
         }
@@ -323,14 +327,24 @@ impl Oracle {
     fn retired(&mut self, end: Position, tide: TideNo) -> Result<(), Violation> {
         let Position { log: id, seq } = end;
         let log = self.logs.entry(id).or_default();
-        let has_second =
-            log.seals.contains_key(&(seq + 1)) || self.losses.skipped.contains(&end.next());
-        let is_sealed = log.seals.get(&seq).is_some_and(|&it| has_second || it == Seal::BY_REPAIR);
+        // One of the two slots may hold a damaged segment in place of a seal.
+        let [first, second] = [seq, seq + 1].map(|slot| log.seals.get(&slot));
+        let is_sealed = match (first, second) {
+            (Some(_), Some(_)) | (Some(&Seal::BY_REPAIR), None) => true,
+            (Some(_), None) => {
+                log.damaged.contains(&(seq + 1)) || self.losses.skipped.contains(&end.next())
+            }
+            (None, second) => second.is_some() && log.damaged.contains(&seq),
+        };
         ensure!(is_sealed, Saved, "tide {tide} retires log {id}, which lacks a seal at {seq}");
-        let is_whole = seq >= log.next_slot() || log.lost.range(seq..=seq + 1).next().is_some();
+        let has_fault = |slot| log.lost.contains(slot) || log.damaged.contains(slot);
+        let is_whole = seq >= log.next_slot() || [seq, seq + 1].iter().any(has_fault);
+        let lost_both = log.lost_both(seq);
         ensure!(is_whole, Tides, "tide {tide} retires log {id} before its end");
         log.retired_at = Some(seq);
         for write in log.segments[seq as usize - 1..].concat() {
+            let is_allowed = lost_both || !self.saved().contains(write);
+            ensure!(is_allowed, Saved, "one fault in log {id} has cost the saved write {write}");
             self.forfeit(write);
         }
         self.tally.retired_logs += 1;
