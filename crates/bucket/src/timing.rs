@@ -27,7 +27,9 @@ pub const MAX_TIDE_GAP: Duration = Duration::from_millis(100);
 /// throttles.
 pub const MAX_STRETCHED_GAP: Duration = Duration::from_millis(320);
 /// The one exception: the gap while much of the fleet is starting on a store that throttles.
-pub const THROTTLED_START_GAP: Duration = Duration::from_millis(640);
+pub const THROTTLED_START_GAP: Duration = Duration::from_millis(800);
+/// The gatherer then probes a quiet log this often. Half of the logs have no owner.
+pub const THROTTLED_START_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// No gap between tides may be set to more than this. Readers probe once in each gap, so they would
 /// see neither a fresh tide nor a silence.
 pub const MAX_FIXED_TIDE_GAP: Duration = HEARTBEAT_TIDE_INTERVAL;

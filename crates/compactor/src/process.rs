@@ -58,6 +58,8 @@ impl Compactor {
         let name = if name.is_empty() { "compactor".into() } else { name };
         let manifest = gather_bucket.open_manifest().await?;
         let background_bucket = background_bucket.sharing_database_with(&gather_bucket);
+        // A merge that one 503 ended would have to read all its input again.
+        let background_bucket = background_bucket.persistent();
         let (status, tide_buffer) =
             (StatusTracker::new(name.clone(), &manifest), TideBuffer::new(&manifest.header));
         let env = gather_bucket.env().clone();

@@ -70,6 +70,11 @@ impl Backpressure {
         2 * self.reports.values().filter(is_throttled).count() > self.reports.len()
     }
 
+    /// Whether any segment was read lately.
+    pub fn has_reports(&self) -> bool {
+        !self.reports.is_empty()
+    }
+
     /// Records the report in a segment of `log` that was read at `arrived`.
     pub fn record(&mut self, log: LogId, send_timing: SendTiming, arrived: Instant) {
         self.reports.insert(log, (send_timing.pressure, arrived));

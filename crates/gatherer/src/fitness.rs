@@ -46,6 +46,8 @@ const OFFER_PAUSE: Duration = Duration::from_secs(3);
 const STALL: Duration = Duration::from_millis(400);
 /// A stall, an offer or a report of throttling explains a takeover for this long.
 const EXPLAINS_FOR: Duration = Duration::from_secs(10);
+/// If the store throttles the replicas too, their segments say so within this time.
+const REPORT_DELAY: Duration = Duration::from_secs(4);
 /// A process stays out for this long at first, and twice as long after each further failure.
 const FIRST_STAY_OUT: Duration = Duration::from_secs(15);
 const MAX_STAY_OUT: Duration = Duration::from_secs(120);
@@ -61,6 +63,8 @@ pub(crate) struct Fitness {
     busy_at: Option<Instant>,
     /// When most replicas last reported that the store throttles them.
     throttled_at: Option<Instant>,
+    /// While this process's writes are throttled: since when segments have been coming in.
+    others_served_since: Option<Instant>,
     /// The time before this does not count against the gatherer's reads.
     excused_until: Instant,
     /// When the first and the latest of a series of refusals of tides were noted.
@@ -82,6 +86,7 @@ impl Fitness {
             running_since: now,
             busy_at: None,
             throttled_at: None,
+            others_served_since: None,
             excused_until: now,
             refused: None,
             partly_refused_since: None,
@@ -106,6 +111,19 @@ impl Fitness {
     pub fn note_throttled_fleet(&mut self) {
         self.throttled_at = Some(Instant::now());
         self.excuse();
+    }
+
+    /// Notes whether the store throttles this process's writes, and whether segments are coming in.
+    pub fn on_throttling(&mut self, is_throttled: bool, are_others_served: bool) {
+        let since = self.others_served_since.filter(|_| are_others_served);
+        self.others_served_since = is_throttled.then(|| since.unwrap_or_else(Instant::now));
+    }
+
+    /// Whether this process's trouble may be a shortage that the whole fleet shares. A 503 counts
+    /// against it only once the replicas have had time to report the same, and have not.
+    pub fn may_be_shared(&self) -> bool {
+        self.is_fleet_throttled()
+            || self.others_served_since.is_some_and(|since| since.elapsed() < REPORT_DELAY)
     }
 
     /// Excuses the trouble so far, because it may be an outage of the whole store.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use tidemark_bucket::format::{Seal, Segment, TideHeader};
 use tidemark_bucket::log::{
     Carried, Found, Log, LogEnd, PrefetchBudget, Tail, TroubleReport, read_carried,
@@ -11,7 +12,7 @@ use tidemark_bucket::log::{
 use tidemark_bucket::{Bucket, Error, ObjectKey, Task};
 use tidemark_crdt::{LogId, Op, Position, Seq, TideNo};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::drain::{Drained, LogDrain};
 use crate::ending::LogEnding;
@@ -53,6 +54,11 @@ const SEAL_INTERVAL: Duration = Duration::from_millis(500);
 /// A reader that has waited this long for room has not attended to its probes, so that they seem
 /// slow or time out.
 const LONG_WAIT: Duration = Duration::from_millis(200);
+/// A log is busy if its last segment was read within this time.
+const BUSY_FOR: Duration = Duration::from_millis(700);
+/// While the store throttles, a drain gives a busy log's floor this long to rise. That ends the drain
+/// without a request, and a search would mostly find that the log has grown meanwhile.
+const WAIT_FOR_FLOOR: Duration = Duration::from_millis(1300);
 /// A log that needs repair is examined again this often.
 const DAMAGE_RECHECK_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -162,6 +168,8 @@ impl Readers {
             seal: None,
             must_end: false,
             lost_slot: None,
+            last_segment_at: None,
+            search_at: None,
         };
         let task = self.bucket.env().spawn(reader.run(receiver, sender));
         self.by_log.insert(log, Reader { trouble, events, commands, _task: task });
@@ -212,6 +220,10 @@ struct ReaderTask {
     must_end: bool,
     /// The last slot that was found to be a hole.
     lost_slot: Option<Seq>,
+    /// When the last segment was read.
+    last_segment_at: Option<Instant>,
+    /// When the drain stops [waiting for the floor](WAIT_FOR_FLOOR), and looks for the log's end.
+    search_at: Option<Instant>,
 }
 
 impl ReaderTask {
@@ -231,6 +243,13 @@ impl ReaderTask {
                     self.tail.set_quiet_interval(command.quiet_interval);
                     if self.drain.after() != command.drain_after {
                         self.begin_drain(command);
+                    }
+                    continue;
+                }
+                Some(()) = OptionFuture::from(self.search_at.map(sleep_until)) => {
+                    self.search_at = None;
+                    if self.drain.is_active() {
+                        self.begin_search();
                     }
                     continue;
                 }
@@ -312,6 +331,7 @@ impl ReaderTask {
         // The limit on the readers' memory does not count this.
         segment.carried = Vec::new();
         let (arrived, floor) = (Instant::now(), segment.floor);
+        self.last_segment_at = Some(arrived);
         let event = ReaderEvent::Segment(segment, self.tail.head() - 1, arrived);
         let buffered = MAX_BUFFERED_SEGMENTS - events.capacity();
         let memory = self.reserve(event.size(), buffered).await;
@@ -389,6 +409,17 @@ impl ReaderTask {
     fn begin_drain(&mut self, command: ReaderCommand) {
         let live_logs = self.last_cut.borrow().vector.logs.len();
         self.drain.plan(command.drain_after, command.is_drain_strong, live_logs);
+        let is_busy = self.last_segment_at.is_some_and(|at| at.elapsed() < BUSY_FOR);
+        self.search_at =
+            (is_busy && self.bucket.is_throttled()).then(|| Instant::now() + WAIT_FOR_FLOOR);
+        match self.search_at {
+            Some(at) => self.drain.start(at),
+            None => self.begin_search(),
+        }
+    }
+
+    /// Looks for the end of the log, for the drain.
+    fn begin_search(&mut self) {
         let since = self.tail.find_end();
         self.drain.start(since);
         if self.seal.is_some() {

@@ -6,6 +6,7 @@ use tidemark_bucket::LatencyWindow;
 use tidemark_bucket::format::SendTiming;
 use tidemark_bucket::timing::{
     HEARTBEAT_TIDE_INTERVAL, IDLE_PROBE_INTERVAL, MAX_FIXED_TIDE_GAP, MAX_TIDE_GAP, MIN_TIDE_GAP,
+    THROTTLED_START_GAP, THROTTLED_START_PROBE_INTERVAL,
 };
 use tokio::time::Instant;
 
@@ -90,8 +91,10 @@ impl TideSchedule {
 
     /// Whether a tide is due at `tick` even if there is nothing to put in it.
     pub fn is_tide_due(&self, tick: Instant) -> bool {
+        // A stretched gap must not delay an empty tide, or every reader would examine the free slot.
+        let by = if self.backpressure.cause() == 0 { tick } else { self.next_tick };
         self.last_tide
-            .is_none_or(|last| last < self.steady_until || tick - last >= HEARTBEAT_TIDE_INTERVAL)
+            .is_none_or(|last| last < self.steady_until || by - last >= HEARTBEAT_TIDE_INTERVAL)
     }
 
     /// Notes that something is waiting for the tide of `tick`, so that the fleet is not idle.
@@ -108,6 +111,7 @@ impl TideSchedule {
         match (self.is_idle(), self.backpressure.cause()) {
             (true, _) => IDLE_PROBE_INTERVAL,
             (false, 0) => Duration::ZERO,
+            (false, _) if self.gap == THROTTLED_START_GAP => THROTTLED_START_PROBE_INTERVAL,
             (false, _) => self.gap,
         }
     }

@@ -70,6 +70,10 @@ const PREPARATION_ROUND_TRIPS: u32 = 8;
 /// large fleet does not take over all at once, and a small one does not wait needlessly.
 const STAGGER_PER_LOG: Duration = Duration::from_millis(50);
 const MIN_TAKEOVER_STAGGER: Duration = Duration::from_millis(500);
+/// While the store throttles, it serves the checks of only a few standbys at a time. The range then
+/// grows by this for each live log, up to [`MAX_THROTTLED_STAGGER`].
+const THROTTLED_STAGGER_PER_LOG: Duration = Duration::from_millis(250);
+const MAX_THROTTLED_STAGGER: Duration = Duration::from_secs(6);
 /// Hundreds of replicas may be reading the gatherer's heartbeats, so each does it less often.
 const REPLICA_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How often a compactor repeats its request that a gathering replica step down.
@@ -546,6 +550,8 @@ impl Standby {
     fn silence_before_preparing(&self, timeout: Duration) -> Duration {
         match self.rank() {
             Role::Compactor => timeout.saturating_sub(PREPARATION_TIME),
+            // On a throttled store, preparing early would undo the stagger.
+            Role::Replica if self.bucket.limits_reads() => timeout.saturating_sub(PREPARATION_TIME),
             Role::Replica => {
                 let needed =
                     PREPARATION_TIME.max(PREPARATION_ROUND_TRIPS * self.bucket.round_trip());
@@ -557,8 +563,11 @@ impl Standby {
     /// How long a replica lets other replicas go first. `jitter` is random, from 0 to 1. A replica
     /// near the bucket is the better gatherer, so it waits less.
     fn stagger(&self, at: &Progress, jitter: f64) -> Duration {
-        let range = STAGGER_PER_LOG * at.header.vector.logs.len() as u32;
-        let range = range.clamp(MIN_TAKEOVER_STAGGER, MAX_TAKEOVER_STAGGER);
+        let (per_log, max) = match self.bucket.limits_reads() {
+            true => (THROTTLED_STAGGER_PER_LOG, MAX_THROTTLED_STAGGER),
+            false => (STAGGER_PER_LOG, MAX_TAKEOVER_STAGGER),
+        };
+        let range = (per_log * at.header.vector.logs.len() as u32).clamp(MIN_TAKEOVER_STAGGER, max);
         match self.stay_out.is_in_force() {
             true => MAX_DISTANCE + range + STAY_OUT_MARGIN,
             false => self.bucket.round_trip().min(MAX_DISTANCE) + range.mul_f64(jitter),

@@ -22,6 +22,7 @@
 //! replica's log, but sealing is safe for anyone (rule L4).
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -80,6 +81,9 @@ const READ_TIMEOUT: Duration = Duration::from_secs(8);
 const TIDE_OVERDUE_AFTER: Duration = Duration::from_secs(3);
 /// A refused tide is held up after this long, which is time for two more rounds of attempts.
 const HELD_UP_AFTER: Duration = Duration::from_millis(800);
+/// While the store throttles, a silent log is sealed later by a time in this range. Its owner may only
+/// be slow to start, and the probes before a seal must not come for many logs at once.
+const THROTTLED_RETIRE_DELAY: Range<Duration> = Duration::from_secs(5)..Duration::from_secs(20);
 
 /// The state of the active gatherer.
 pub(crate) struct Term<'a> {
@@ -294,7 +298,7 @@ impl<'a> Term<'a> {
         let has_run = |oldest: &Upload| self.fitness.running_since <= oldest.began;
         let is_uploading = self.has_given_up && self.uploads.front().is_some_and(has_run);
         let has_failed =
-            has_offered || (is_uploading || self.is_stuck()) && !self.fitness.is_fleet_throttled();
+            (has_offered || is_uploading || self.is_stuck()) && !self.fitness.may_be_shared();
         // A gatherer that gave up and stays out gives the standbys no reason to wait longer.
         let is_silence = !(is_uploading && has_failed);
         let cause = Cause { is_silence, is_computing: self.fitness.was_busy(), is_uploading };
@@ -331,6 +335,8 @@ impl<'a> Term<'a> {
         if self.schedule.backpressure.are_most_replicas_throttled() {
             self.fitness.note_throttled_fleet();
         }
+        let are_others_served = self.schedule.backpressure.has_reports();
+        self.fitness.on_throttling(self.standby.bucket.was_write_throttled(), are_others_served);
         // The whole store may be out of reach, or large tides may be filling the link.
         let is_outage = self.has_failed_put() && self.read_silence() > SLOW_READ;
         if is_outage || self.is_overdue() || self.bytes_in_flight() > LARGE_TIDE {
@@ -353,7 +359,9 @@ impl<'a> Term<'a> {
         let Some(since) = self.fitness.partly_refused_since() else { return false };
         let since = since.max(self.last_stored).max(self.fitness.running_since);
         let is_late = |oldest: &Upload| oldest.began.max(since).elapsed() > HELD_UP_AFTER;
-        self.is_refused() && self.uploads.front().is_some_and(is_late)
+        self.is_refused()
+            && !self.fitness.may_be_shared()
+            && self.uploads.front().is_some_and(is_late)
     }
 
     /// The logs to name in an offer, if the next tide should be one. See [`crate::fitness`].
@@ -528,8 +536,11 @@ impl<'a> Term<'a> {
         }
         let quiet_interval = self.schedule.quiet_probe_interval();
         let retire_after = self.standby.config.settings.retire_after;
+        let is_throttled = self.standby.bucket.is_throttled();
         for (&log, reader) in &self.readers.by_log {
-            reader.set_command(self.header_builder.is_overdue(log, retire_after), quiet_interval);
+            let delay = if is_throttled { throttled_retire_delay(log) } else { Duration::ZERO };
+            let is_overdue = self.header_builder.is_overdue(log, retire_after + delay);
+            reader.set_command(is_overdue, quiet_interval);
         }
         input
     }
@@ -620,6 +631,12 @@ fn encode(
         }
     };
     bytes.boxed()
+}
+
+/// An irrational step spreads the delays of consecutive logs evenly.
+fn throttled_retire_delay(log: LogId) -> Duration {
+    let Range { start, end } = THROTTLED_RETIRE_DELAY;
+    start + (end - start).mul_f64((log as f64 * std::f64::consts::FRAC_1_PI).fract())
 }
 
 fn max_tide_size(gap: Duration) -> usize {

@@ -306,6 +306,11 @@ impl Bucket {
         self.shared.sender.monitor().throttling(Direction::Writes).is_overloaded(Instant::now())
     }
 
+    /// Whether the store has just throttled any of this process's writes.
+    pub fn was_write_throttled(&self) -> bool {
+        self.shared.sender.monitor().throttling(Direction::Writes).has_recent_503(Instant::now())
+    }
+
     /// Whether the store has been throttling tides or segments for more than about a second.
     pub fn needs_longer_gaps(&self) -> bool {
         let (monitor, now) = (self.shared.sender.monitor(), Instant::now());

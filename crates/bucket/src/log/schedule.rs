@@ -32,6 +32,9 @@ const READER_JITTER: Ms = 6.0;
 /// The limit on the GETs in flight for one slot.
 const MAX_PROBES_IN_FLIGHT: usize = 6;
 const MIN_CONGESTION_WINDOW: f64 = 2.0;
+/// A reader that finds the store throttling narrows its window to this many slots, besides those
+/// that it needs to keep up.
+const THROTTLED_WINDOW: f64 = 6.0;
 const SLOTS_PER_CALIBRATION: u64 = 8;
 /// From this gap on, one more gap of age can make a far reader stale.
 const LONG_GAP: Ms = 200.0;
@@ -120,7 +123,7 @@ pub(super) struct Schedule {
     /// Whether a slot gets only one GET at a time, because each GET that hits downloads the entry.
     pub expects_large_entries: bool,
     /// Whether the store throttles this reader, so that requests matter more than timing.
-    pub is_throttled: bool,
+    is_throttled: bool,
     /// Failures do not narrow the window below the slots that are filled in this time.
     pub fetch_time: Ms,
 }
@@ -187,6 +190,15 @@ impl Schedule {
         (self.max_window, self.window) = (slots, self.window.min(slots));
     }
 
+    /// Says whether the store throttles.
+    pub fn set_throttled(&mut self, is_throttled: bool) {
+        if is_throttled && !self.is_throttled {
+            let window = THROTTLED_WINDOW + self.fetch_time / self.gap();
+            self.congestion_window = self.congestion_window.min(window);
+        }
+        self.is_throttled = is_throttled;
+    }
+
     /// Requests extra probes, so that `end_seen_at` reaches `now` as soon as possible.
     pub fn find_end(&mut self, now: Ms) {
         self.end_wanted_at = now;
@@ -230,10 +242,21 @@ impl Schedule {
         let mut wake = Ms::INFINITY;
         let window = if self.has_stopped() { 1 } else { self.window };
         let mut allowed = self.congestion_window as u64;
+        // Behind a slot that was found free, the log grows by about one slot in each gap. A
+        // throttled reader asks for no slot before it can be there.
+        let mut earliest = Ms::NEG_INFINITY;
         for slot in self.head..self.head + window {
-            if self.slots.get(&slot).is_some_and(|probes| probes.is_fetched) {
+            let probes = self.slots.get(&slot);
+            if probes.is_some_and(|probes| probes.is_fetched) {
+                earliest = Ms::NEG_INFINITY;
                 continue;
             }
+            if self.is_throttled && earliest > now {
+                wake = wake.min(earliest);
+                break;
+            }
+            earliest = probes.and_then(|it| it.last_miss).map_or(earliest, |at| at.max(earliest));
+            earliest += self.gap();
             let Some(left) = allowed.checked_sub(1) else { break };
             allowed = left;
             match self.next_calibration(slot, now) {

@@ -265,9 +265,9 @@ impl<T: Entry> Tail<T> {
 
     /// Sends the probes that are due, and returns when to call this again.
     fn send_due(&mut self) -> Instant {
-        self.schedule.is_throttled = self.bucket.limits_reads();
+        self.schedule.set_throttled(self.bucket.is_throttled());
         let floor =
-            if self.schedule.is_throttled { self.throttled_interval() } else { Duration::ZERO };
+            if self.bucket.limits_reads() { self.throttled_interval() } else { Duration::ZERO };
         self.schedule.min_interval = self.quiet_interval.max(floor).as_secs_f64() * 1000.0;
         let (sent, head) = (self.now(), self.head());
         let wake = self.schedule.poll(sent, |probe| {

@@ -50,7 +50,10 @@ const MANIFEST_CHECK_INTERVAL: Duration = Duration::from_secs(6);
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// The reader looks for a free slot when its age would come this close to stale.
 const FRESHNESS_MARGIN: Duration = Duration::from_millis(150);
-/// It does that at most this often.
+/// While it limits its reads, it looks only when its age would come that close to this. Its answers
+/// may then be stale, but it goes on taking writes.
+const MAX_THROTTLED_AGE: Duration = Duration::from_secs(2);
+/// It looks at most this often.
 const MIN_PROBE_AHEAD_INTERVAL: Duration = Duration::from_millis(290);
 /// A throttled store may take this many tides at once, which have waited for it.
 const LATE_TIDES: u64 = 4;
@@ -328,6 +331,10 @@ impl TideReader {
                 let certain = self.cut_time.on_tide(&tide.header, sent_ms, Instant::now());
                 self.check_estimate(newest_until, certain);
                 self.keep_fresh(tide.announcements.send_timing);
+                // A throttled reader calibrates rarely, and would wait seconds for a 404 to verify.
+                if self.verified_at.is_none() && self.bucket.is_throttled() {
+                    self.tail.find_end();
+                }
                 if let Some(slot) = self.slot_to_probe_ahead(&tide, newest_until) {
                     self.start_check(probe_ahead(self.bucket.clone(), tide.header.term, slot));
                 }
@@ -438,7 +445,8 @@ impl TideReader {
     fn keep_fresh(&mut self, send_timing: SendTiming) {
         let (now, gap) = (Instant::now(), Duration::from_millis(send_timing.gap_ms.into()));
         let oldest = |at: Instant| now - at + gap + FRESHNESS_MARGIN;
-        let stays_fresh = self.cut_time.cut_after().is_some_and(|at| oldest(at) <= MAX_FRESH_AGE);
+        let max_age = if self.bucket.limits_reads() { MAX_THROTTLED_AGE } else { MAX_FRESH_AGE };
+        let stays_fresh = self.cut_time.cut_after().is_some_and(|at| oldest(at) <= max_age);
         // If the log skips ticks, the usual probes find a free slot between its tides.
         let since_ms = send_timing.at_ms.saturating_sub(self.progress.borrow().send_timing.at_ms);
         let is_quiet = !send_timing.steady && since_ms >= 2 * u64::from(send_timing.gap_ms);
@@ -612,6 +620,12 @@ fn tail(bucket: &Bucket, term: Nonce, head: TideNo, budget: &Arc<PrefetchBudget>
 async fn explain_free(bucket: Bucket, at: Progress, free_at: Instant) -> Result<ManifestCheck> {
     let Progress { header: last, term, send_timing, .. } = at;
     let (tide, slot) = (last.tide + 1, ObjectKey::Tide(term, last.tide + 1));
+    // The search for a lost tide is slow on a throttled store, and needless for a covered slot.
+    let is_covered = bucket.known_manifest().is_some_and(|(known, _)| known.header.tide >= tide);
+    if is_covered && bucket.is_throttled() {
+        let bucket = bucket.persistent();
+        return explain_covered(&bucket, slot, tide, bucket.manifest().await?.value).await;
+    }
     match examine_as_reader(&bucket.in_background(), &last, term).await? {
         FreeSlot::Filled if bucket.limits_reads() => {
             explain_filled(bucket, TideId { term, tide }, free_at, term, send_timing.gap_ms).await

@@ -80,6 +80,7 @@ impl<'a> Epoch<'a> {
                 true => Sweeper::idle(claimed.value.clone()),
                 false => Sweeper::start(
                     background_bucket,
+                    &process.bucket,
                     claimed.value.clone(),
                     tree.live_files(),
                     status,

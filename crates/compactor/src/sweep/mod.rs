@@ -76,6 +76,7 @@ impl Sweeper {
     /// Starts on the background threads, for the epoch of the manifest `claimed`.
     pub fn start(
         bucket: &Bucket,
+        main_bucket: &Bucket,
         claimed: Arc<Manifest>,
         live_files: LiveFiles,
         status: &StatusTracker,
@@ -85,6 +86,7 @@ impl Sweeper {
         let task = SweepTask {
             failures: failures.clone(),
             bucket: bucket.clone(),
+            main_bucket: main_bucket.clone(),
             tracker: receiver,
             manifest_wait: Arc::default(),
             delete_turn: Arc::default(),
@@ -135,6 +137,8 @@ fn spawn(bucket: &Bucket, work: impl Future<Output = ()> + Send + 'static) -> Ta
 struct SweepTask {
     failures: Failures,
     bucket: Bucket,
+    /// The process's client for tides. It sends far more requests, so it notices throttling first.
+    main_bucket: Bucket,
     tracker: watch::Receiver<RetentionTracker>,
     /// Concurrent deletes wait for a manifest one at a time. A `watch` channel wakes several
     /// waiters in a random order, which the simulator cannot replay.
@@ -298,9 +302,13 @@ impl SweepTask {
                         bucket.check_listed_copies(page.as_ref()?).await.ok();
                         return Some((page?, (listing, bucket, failures)));
                     }
-                    Err(error) => report_failure("list", &error),
+                    // If reads are throttled too, another compactor's listing would fail as well.
+                    Err(error) if error.is_throttled() && bucket.is_throttled() => {}
+                    Err(error) => {
+                        report_failure("list", &error);
+                        failures.set(folder, true);
+                    }
                 }
-                failures.set(folder, true);
                 BACKOFF.wait(bucket.env()).await;
             }
         })
@@ -326,7 +334,8 @@ impl SweepTask {
     /// and segments for seconds. So the batches are then small and evenly spaced, and only a little
     /// faster than a fleet whose gaps are stretched.
     async fn wait_for_turn(&self, keys: usize) -> usize {
-        if !self.bucket.is_fleet_throttled() {
+        // A tide cannot report throttling that keeps tides from being stored.
+        if !(self.main_bucket.is_throttled() || self.main_bucket.needs_longer_gaps()) {
             return keys;
         }
         let _turn = self.delete_turn.lock().await;

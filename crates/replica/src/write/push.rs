@@ -10,7 +10,7 @@ use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt, stream};
 use tidemark_bucket::ObjectKey;
 use tidemark_bucket::log::{PutOutcome, put_slot};
-use tidemark_bucket::timing::MAX_SEGMENTS_IN_FLIGHT;
+use tidemark_bucket::timing::{MAX_SEGMENTS_IN_FLIGHT, MAX_STRETCHED_GAP};
 use tidemark_crdt::TideNo;
 use tokio::time::{Instant, sleep_until};
 
@@ -25,6 +25,9 @@ const MAX_IDLE_PUSH_INTERVAL: Duration = Duration::from_secs(10);
 /// It does not while this many PUTs are unanswered. The gatherer can read past a slot whose PUT hangs,
 /// so such pushes would keep it from ending a log that answers no write by itself.
 const MAX_IN_FLIGHT_WHILE_IDLE: usize = 8;
+/// Each segment costs the gatherer a GET. So a log whose oldest segment has waited this long for a
+/// tide stretches its gap, and leaves a backlog of fewer and larger segments.
+const BACKLOG_AFTER: Duration = Duration::from_secs(15);
 
 /// Pushes the segments of one log.
 pub(super) struct Pusher<'a> {
@@ -121,12 +124,13 @@ impl<'a> Pusher<'a> {
         }
         self.floor = applied.tide;
         let bucket = &self.shared.bucket;
+        let has_backlog = own.uncovered().next().is_some_and(|it| now - it.sent_at > BACKLOG_AFTER);
         let conditions = Conditions {
             is_far: bucket.is_far(),
             jitter: bucket.segment_jitter(),
             is_short_of_cpu: self.shared.cpu.is_under_pressure(),
             is_throttled: bucket.needs_longer_gaps(),
-            min_gap: own.min_push_gap(),
+            min_gap: own.min_push_gap().max(MAX_STRETCHED_GAP * u32::from(has_backlog)),
         };
         let timings = if own.has_full_segment() {
             vec![self.schedule.push_in_burst(now)]

@@ -33,6 +33,7 @@ mod scans;
 mod sessions;
 mod slowness;
 mod takeovers;
+mod throttled_recovery;
 mod throttling;
 mod twins;
 mod waiting_writes;

@@ -273,7 +273,7 @@ fn a_throttled_gatherer_does_not_flood_the_store_with_tides() {
 }
 
 /// Seven replicas, which share the store's limit with two compactors.
-fn seven_replicas() -> Plan {
+pub(crate) fn seven_replicas() -> Plan {
     let plan = Plan::default();
     Plan { replicas: plan.replicas.iter().copied().cycle().take(7).collect(), ..plan }
 }
@@ -350,7 +350,7 @@ fn strong_reads_do_not_flood_a_throttled_store_with_probes_after_a_takeover() {
 }
 
 /// A tenth of the target fleet, in three regions.
-fn thirty_replicas() -> Plan {
+pub(crate) fn thirty_replicas() -> Plan {
     let regions = [Region::UsEast, Region::London, Region::Sydney].into_iter().cycle();
     let replicas = regions.take(30).map(|it| ReplicaPlan::roomy(it, Hold::Auto)).collect();
     Plan { replicas, compaction: CompactionOptions::COMPACTOR, ..Plan::default() }
@@ -360,7 +360,7 @@ fn thirty_replicas() -> Plan {
 const TENTH_OF_A_PARTITION: Partition = Partition { writes: 350, reads: 550 };
 
 /// Limits the store for good, and makes two writes a second at each replica for `time`.
-async fn write_everywhere(world: &World, limit: Partition, time: Duration) {
+pub(crate) async fn write_everywhere(world: &World, limit: Partition, time: Duration) {
     world.throttle(limit);
     let end = Instant::now() + time;
     let write = async |replica: &Node| {

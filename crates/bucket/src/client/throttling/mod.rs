@@ -161,6 +161,11 @@ impl Throttling {
         self.throttled.get(now) / (self.throttled.get(now) + self.served.get(now))
     }
 
+    /// Whether any request has just been throttled.
+    pub fn has_recent_503(&self, now: Instant) -> bool {
+        self.throttled.count > 0.0 && now - self.throttled.at < DECAY_TIME
+    }
+
     /// Whether more than an occasional request is being throttled.
     pub fn is_throttling(&self, now: Instant) -> bool {
         now - self.throttled.at < TRANSIENT_TIMEOUT

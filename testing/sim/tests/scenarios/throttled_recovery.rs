@@ -1,0 +1,160 @@
+//! Recovery costs a throttled store less than normal work, and a shortage that the whole fleet
+//! shares makes no role give way.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tidemark_bucket::ObjectKey;
+use tidemark_replica::{Hold, Pull};
+use tidemark_sim::{
+    FaultRates, Level, Node, Partition, Plan, Region, ReplicaPlan, Request, Violation, World,
+    simulate,
+};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::throttling::{seven_replicas, thirty_replicas, write_everywhere};
+use crate::{all_ready, check_each, expect, key, millis, run_scenario, secs, set, short_timers};
+
+/// Runs `work` while each replica gets a write after every `pause`, or as soon as it has answered.
+async fn with_writes<T>(world: &World, pause: Duration, work: impl Future<Output = T>) -> T {
+    let write = async |replica: &Node| {
+        loop {
+            let (mut client, pause) = (world.client(), sleep(pause));
+            let _ = tokio::join!(client.write(replica, set(replica.name(), "sailing")), pause);
+        }
+    };
+    tokio::select! {
+        biased;
+        done = work => done,
+        _ = join_all(world.replicas.iter().map(write)) => unreachable!(),
+    }
+}
+
+/// Runs `scenario`, in which no process may log `message`.
+fn run_without_message(
+    message: &str,
+    plan: Plan,
+    scenario: impl AsyncFn(&World) -> Result<(), Violation> + Sync,
+) {
+    check_each(0..6, |seed| {
+        let report = simulate(seed, plan.clone(), Level::INFO, &scenario);
+        assert_eq!(report.trace.lines().find(|line| line.contains(message)), None, "seed {seed}");
+        report
+    });
+}
+
+#[test]
+fn a_fleet_that_restarts_on_a_small_store_takes_writes_well_before_the_deadline() {
+    run_scenario(thirty_replicas(), async |world| {
+        write_everywhere(world, Partition { writes: 100, reads: 300 }, secs(13)).await;
+        world.replicas.iter().for_each(Node::restart);
+        let are_ready = || world.replicas.iter().all(Node::is_ready);
+        expect(world, millis(7500), "all are ready", are_ready).await
+    });
+}
+
+/// The fleet wants eight times the writes that the store now takes, and five times the reads.
+#[test]
+fn a_gatherer_does_not_give_up_when_severe_throttling_begins_for_everyone() {
+    run_without_message("most PUTs of tides fail", thirty_replicas(), async |world| {
+        let watch = async {
+            sleep(secs(5)).await;
+            world.throttle(Partition { writes: 40, reads: 300 });
+            let end = Instant::now() + secs(20);
+            while Instant::now() < end {
+                let last = world.newest_tide().tide;
+                expect(world, secs(10), "a tide comes", || world.newest_tide().tide > last).await?;
+            }
+            Ok(())
+        };
+        with_writes(world, millis(100), watch).await
+    });
+}
+
+#[test]
+fn a_compactor_keeps_its_epoch_while_the_store_throttles_everyones_reads() {
+    let plan = Plan { settings: short_timers().settings, ..seven_replicas() };
+    run_without_message("leaving the work to a standby", plan, async |world| {
+        all_ready(world).await?;
+        world.throttle(Partition { writes: 1000, reads: 90 });
+        with_writes(world, millis(250), sleep(secs(60))).await;
+        world.heal();
+        world.converge().await
+    });
+}
+
+#[test]
+fn strong_reads_on_a_throttled_store_rarely_search_busy_logs() {
+    thread_local!(static LISTINGS: Cell<u64> = const { Cell::new(0) });
+    run_scenario(seven_replicas(), async |world| {
+        all_ready(world).await?;
+        world.set_fault_rates(FaultRates { unavailable: 0.15, ..FaultRates::default() });
+        let read = async {
+            sleep(secs(8)).await;
+            for compactor in &world.compactors {
+                compactor.lose_requests(|it| {
+                    let lists_log = matches!(it, Request::List(prefix) if prefix.contains("logs"));
+                    LISTINGS.set(LISTINGS.get() + u64::from(lists_log));
+                    false
+                });
+            }
+            LISTINGS.set(0);
+            for _ in 0..10 {
+                let mut client = world.client();
+                client.timeout = secs(10);
+                client.read(&world.replicas[0], vec![key("z")], Pull::Strong).await.unwrap();
+            }
+        };
+        with_writes(world, millis(100), read).await;
+        assert!(LISTINGS.get() < 35, "{} listings for ten drains of seven logs", LISTINGS.get());
+        Ok(())
+    });
+}
+
+#[test]
+fn a_throttled_gatherer_seals_silent_logs_later_and_not_all_at_once() {
+    let plan = Plan { settings: short_timers().settings, ..seven_replicas() };
+    run_scenario(plan, async |world| {
+        all_ready(world).await?;
+        world.replicas.iter().for_each(|replica| replica.refuse_requests(0.3));
+        let watch = async {
+            sleep(secs(8)).await;
+            let before = world.tally().retired_logs;
+            let retired = || world.tally().retired_logs - before;
+            world.replicas[3..].iter().for_each(Node::kill);
+            sleep(secs(8)).await;
+            assert_eq!(retired(), 0);
+            expect(world, secs(25), "the four logs are retired", || retired() == 4).await
+        };
+        with_writes(world, millis(250), watch).await
+    });
+}
+
+#[test]
+fn a_log_that_no_tide_takes_from_stores_fewer_segments() {
+    let replicas = vec![ReplicaPlan::roomy(Region::Sydney, Hold::Hot)];
+    let plan = Plan { replicas, compactors: 0, push_gap: Some(millis(2)), ..Plan::default() };
+    run_scenario(plan, async |world| {
+        all_ready(world).await?;
+        let replica = &world.replicas[0];
+        replica.lose_requests(|it| matches!(it, Request::Put { key: ObjectKey::Tide(..), .. }));
+        let write = async |number| {
+            sleep(millis(20) * number).await;
+            loop {
+                world.client().write(replica, set("z", "sailing")).await.ok();
+                sleep(millis(1)).await;
+            }
+        };
+        let count = async {
+            sleep(secs(20)).await;
+            let (objects, saved) = (world.objects().len(), world.tally().saved);
+            sleep(secs(20)).await;
+            let (objects, saved) = (world.objects().len() - objects, world.tally().saved - saved);
+            assert!(objects < 150 && saved > 200, "{objects} objects for {saved} writes");
+        };
+        timeout(secs(41), futures::future::join(count, join_all((0..15).map(write)))).await.ok();
+        world.heal();
+        world.converge().await
+    });
+}
