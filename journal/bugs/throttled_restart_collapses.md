@@ -31,3 +31,27 @@ until all replicas agreed, and takes 7.4 to 7.8 s. All take writes after 8.2 to 
 
 **What is left.** On real processes and an overloaded machine, the script took 6, 8, 9 and 10 s, where the old code took 7, 8 and 10 s. That shows no slack yet, so it stays a known issue.
 Each replica must read every tide since the snapshot, which takes this store up to 3 s. Skipping to a newer snapshot was tried. It saved little, and cost the local snapshot.
+
+## With overlap, it needed over 10 s again
+
+**How it showed.** The script took 11 to 13 s, and `a_fleet_that_restarts_together_on_a_small_store_recovers` failed.
+
+**Cause.** Overlap only used up the margin. A third of the reads that the store served were 404s for tides. A starting reader asked for 24 slots at once, mostly
+beyond the end of the log. Freshness probes tried for an age that the stretched gap did not allow. That gap also put empty tides 1.28 s apart, so that every replica
+examined the free slot before each. And a replica that had caught up waited seconds for a 404 that it could verify.
+
+**Fix.** One rule: while the store throttles, nobody asks for what cannot be there yet.
+
+- A reader begins with six slots, and asks for none before the log can have reached it.
+- Until it has verified a 404, it looks for the end of the log after each tide. If its next slot is covered, it resyncs without searching for a lost tide.
+- Freshness probes allow an age of 2 s. An empty tide comes at the last tick *before* the second is over.
+- While the fleet starts, tides come 800 ms apart, and quiet logs are probed every 2 s.
+
+In the simulator, with 30 to 50 seeds, all replicas take writes after 5.6 s on average and 6.5 s at most, where it was 8.3 and 10.6 s.
+
+**Test.** `a_fleet_that_restarts_on_a_small_store_takes_writes_well_before_the_deadline`.
+
+**Cost.** While a replica limits its reads, and so for up to 9 s after a shortage, more of its answers are marked stale. While a throttled fleet starts, the first write to a log shows up to 2 s later.
+
+**What is left.** A restart just before a snapshot takes 9.0 s on average and up to 10.3 s, where it was 10.3 and 11.6 s. The missed tides alone take 4.4 s of the store's reads.
+`a_fleet_that_restarts_just_before_a_snapshot_on_a_small_store_always_recovers_in_time` is expected to fail.

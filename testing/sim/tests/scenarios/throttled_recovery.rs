@@ -13,7 +13,7 @@ use tidemark_sim::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::throttling::{seven_replicas, thirty_replicas, write_everywhere};
+use crate::throttling::{recovers, seven_replicas, thirty_replicas, write_everywhere};
 use crate::{all_ready, check_each, expect, key, millis, run_scenario, secs, set, short_timers};
 
 /// Runs `work` while each replica gets a write after every `pause`, or as soon as it has answered.
@@ -157,4 +157,30 @@ fn a_log_that_no_tide_takes_from_stores_fewer_segments() {
         world.heal();
         world.converge().await
     });
+}
+
+/// Runs `fault` on thirty replicas with a small store, with so many seeds that one is too slow.
+fn recovers_with_every_seed(fault: impl Fn(&World) + Sync) {
+    check_each(0..200, |seed| {
+        simulate(seed, thirty_replicas(), Level::INFO, async |world: &World| {
+            write_everywhere(world, Partition { writes: 100, reads: 300 }, millis(19_800)).await;
+            fault(world);
+            let (recovered, ready) = tokio::join!(recovers(world), all_ready(world));
+            recovered.and(ready)
+        })
+    });
+}
+
+/// Expected to fail. The tides that the replicas have missed take half of the store's reads in 10 s.
+#[test]
+#[should_panic(expected = "in run")]
+fn a_fleet_that_restarts_just_before_a_snapshot_on_a_small_store_always_recovers_in_time() {
+    recovers_with_every_seed(|world| world.replicas.iter().for_each(Node::restart));
+}
+
+/// Expected to fail. The takeover and its backlog compete with the checks of thirty replicas.
+#[test]
+#[should_panic(expected = "in run")]
+fn a_fleet_on_a_small_store_always_replaces_its_dead_compactors_in_time() {
+    recovers_with_every_seed(|world| world.compactors.iter().for_each(Node::kill));
 }

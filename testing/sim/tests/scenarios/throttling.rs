@@ -374,7 +374,7 @@ pub(crate) async fn write_everywhere(world: &World, limit: Partition, time: Dura
 }
 
 /// Checks that within 10 s a new write is saved, and every replica has it and all earlier ones.
-async fn recovers(world: &World) -> Result<(), Violation> {
+pub(crate) async fn recovers(world: &World) -> Result<(), Violation> {
     let deadline = Instant::now() + secs(10);
     let mut client = world.client();
     while client.write(&world.replicas[0], set("after", "sailing")).await.is_err() {

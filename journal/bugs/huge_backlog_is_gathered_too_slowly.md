@@ -1,0 +1,13 @@
+# Minutes of small segments took over 10 s to gather
+
+**How it showed.** No tide could be stored for 150 s, while three replicas with a push gap of 2 ms saved writes. The script is `deadlines/huge_backlog_is_gathered_too_slowly`.
+
+**Cause.** Each segment needs a GET, and the replicas stored a hundred a second each, although nobody read them.
+
+**Fix.** A replica whose oldest segment has waited 15 s for a tide pushes every 320 ms. A full segment still goes at once.
+
+**Test.** `a_log_that_no_tide_takes_from_stores_fewer_segments`.
+
+**Cost.** From 15 s into an outage of the tides until its segments are gathered, saving takes up to 640 ms longer.
+
+**What is left.** The backlog still grows, by three segments a second for each busy replica. By calculation, the script's outage would have to last about an hour to miss the deadline.
