@@ -18,7 +18,7 @@ The twins of files add no reads, and a throttled reader already skips the check 
 
 The same run then holds, with 7.7 s, and no compaction fails.
 
-**Tests.** In `throttled_recovery.rs`: `strong_reads_on_a_throttled_store_rarely_search_busy_logs`, `a_throttled_gatherer_seals_silent_logs_later_and_not_all_at_once`
+**Tests.** In `throttled_recovery.rs`: `strong_reads_on_a_throttled_store_search_busy_logs_less`, `a_throttled_gatherer_seals_silent_logs_later_and_not_all_at_once`
 and `a_compactor_keeps_its_epoch_while_the_store_throttles_everyones_reads`.
 
 **Cost.** Under throttling, a strong read takes up to 1.3 s longer, and a dead replica holds the tidemark for up to 20 s longer. A compactor whose every read gets a 503 finds each failure 10 s later.
