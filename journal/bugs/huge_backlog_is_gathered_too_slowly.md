@@ -4,10 +4,10 @@
 
 **Cause.** Each segment needs a GET, and the replicas stored a hundred a second each, although nobody read them.
 
-**Fix.** A replica whose oldest segment has waited 15 s for a tide pushes every 320 ms. A full segment still goes at once.
+**Fix.** A replica that has over 128 segments in no tide, the oldest for 4 s, pushes every 320 ms. A full segment still goes at once.
 
 **Test.** `a_log_that_no_tide_takes_from_stores_fewer_segments`.
 
-**Cost.** From 15 s into an outage of the tides until its segments are gathered, saving takes up to 640 ms longer.
+**Cost.** From about 10 s into an outage of the tides (4 s with a short push gap) until its segments are gathered, saving takes up to 640 ms longer.
 
 **What is left.** The backlog still grows, by three segments a second for each busy replica. By calculation, the script's outage would have to last about an hour to miss the deadline.

@@ -40,18 +40,18 @@ Each replica must read every tide since the snapshot, which takes this store up 
 beyond the end of the log. Freshness probes tried for an age that the stretched gap did not allow. That gap also put empty tides 1.28 s apart, so that every replica
 examined the free slot before each. And a replica that had caught up waited seconds for a 404 that it could verify.
 
-**Fix.** One rule: while the store throttles, nobody asks for what cannot be there yet.
+**Fix.** One rule: a reader that is throttled does not ask for what cannot be there yet.
 
 - A reader begins with six slots, and asks for none before the log can have reached it.
 - Until it has verified a 404, it looks for the end of the log after each tide. If its next slot is covered, it resyncs without searching for a lost tide.
 - Freshness probes allow an age of 2 s. An empty tide comes at the last tick *before* the second is over.
 - While the fleet starts, tides come 800 ms apart, and quiet logs are probed every 2 s.
 
-In the simulator, with 30 to 50 seeds, all replicas take writes after 5.6 s on average and 6.5 s at most, where it was 8.3 and 10.6 s.
+In the simulator, with 20 to 30 seeds, all replicas take writes after about 6.5 s on average and 7.2 s at most, where it was 8.3 and 10.6 s.
 
 **Test.** `a_fleet_that_restarts_on_a_small_store_takes_writes_well_before_the_deadline`.
 
 **Cost.** While a replica limits its reads, and so for up to 9 s after a shortage, more of its answers are marked stale. While a throttled fleet starts, the first write to a log shows up to 2 s later.
 
-**What is left.** A restart just before a snapshot takes 9.0 s on average and up to 10.3 s, where it was 10.3 and 11.6 s. The missed tides alone take 4.4 s of the store's reads.
+**What is left.** A restart just before a snapshot takes about 9.2 s on average and up to 10.7 s, where it was 10.3 and 11.6 s. The missed tides alone take 4.4 s of the store's reads.
 `a_fleet_that_restarts_just_before_a_snapshot_on_a_small_store_always_recovers_in_time` is expected to fail.

@@ -190,7 +190,7 @@ impl Schedule {
         (self.max_window, self.window) = (slots, self.window.min(slots));
     }
 
-    /// Says whether the store throttles.
+    /// Says whether the store throttles this reader.
     pub fn set_throttled(&mut self, is_throttled: bool) {
         if is_throttled && !self.is_throttled {
             let window = THROTTLED_WINDOW + self.fetch_time / self.gap();

@@ -265,7 +265,7 @@ impl<T: Entry> Tail<T> {
 
     /// Sends the probes that are due, and returns when to call this again.
     fn send_due(&mut self) -> Instant {
-        self.schedule.set_throttled(self.bucket.is_throttled());
+        self.schedule.set_throttled(self.bucket.limits_reads());
         let floor =
             if self.bucket.limits_reads() { self.throttled_interval() } else { Duration::ZERO };
         self.schedule.min_interval = self.quiet_interval.max(floor).as_secs_f64() * 1000.0;

@@ -332,7 +332,7 @@ impl TideReader {
                 self.check_estimate(newest_until, certain);
                 self.keep_fresh(tide.announcements.send_timing);
                 // A throttled reader calibrates rarely, and would wait seconds for a 404 to verify.
-                if self.verified_at.is_none() && self.bucket.is_throttled() {
+                if self.verified_at.is_none() && self.bucket.limits_reads() {
                     self.tail.find_end();
                 }
                 if let Some(slot) = self.slot_to_probe_ahead(&tide, newest_until) {
@@ -622,7 +622,7 @@ async fn explain_free(bucket: Bucket, at: Progress, free_at: Instant) -> Result<
     let (tide, slot) = (last.tide + 1, ObjectKey::Tide(term, last.tide + 1));
     // The search for a lost tide is slow on a throttled store, and needless for a covered slot.
     let is_covered = bucket.known_manifest().is_some_and(|(known, _)| known.header.tide >= tide);
-    if is_covered && bucket.is_throttled() {
+    if is_covered && bucket.limits_reads() {
         let bucket = bucket.persistent();
         return explain_covered(&bucket, slot, tide, bucket.manifest().await?.value).await;
     }

@@ -25,9 +25,11 @@ const MAX_IDLE_PUSH_INTERVAL: Duration = Duration::from_secs(10);
 /// It does not while this many PUTs are unanswered. The gatherer can read past a slot whose PUT hangs,
 /// so such pushes would keep it from ending a log that answers no write by itself.
 const MAX_IN_FLIGHT_WHILE_IDLE: usize = 8;
-/// Each segment costs the gatherer a GET. So a log whose oldest segment has waited this long for a
-/// tide stretches its gap, and leaves a backlog of fewer and larger segments.
-const BACKLOG_AFTER: Duration = Duration::from_secs(15);
+/// Each segment costs the gatherer a GET. So a log with more than this many that are in no tide
+/// stretches its gap, and leaves a backlog of fewer and larger segments.
+const MAX_BACKLOG: usize = 128;
+/// With a short gap, that many may just be on their way. So the oldest must also have waited this long.
+const BACKLOG_AFTER: Duration = Duration::from_secs(4);
 
 /// Pushes the segments of one log.
 pub(super) struct Pusher<'a> {
@@ -124,7 +126,8 @@ impl<'a> Pusher<'a> {
         }
         self.floor = applied.tide;
         let bucket = &self.shared.bucket;
-        let has_backlog = own.uncovered().next().is_some_and(|it| now - it.sent_at > BACKLOG_AFTER);
+        let has_backlog = own.uncovered().next().is_some_and(|it| now - it.sent_at > BACKLOG_AFTER)
+            && own.uncovered().nth(MAX_BACKLOG).is_some();
         let conditions = Conditions {
             is_far: bucket.is_far(),
             jitter: bucket.segment_jitter(),

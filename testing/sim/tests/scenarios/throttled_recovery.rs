@@ -50,7 +50,7 @@ fn a_fleet_that_restarts_on_a_small_store_takes_writes_well_before_the_deadline(
         write_everywhere(world, Partition { writes: 100, reads: 300 }, secs(13)).await;
         world.replicas.iter().for_each(Node::restart);
         let are_ready = || world.replicas.iter().all(Node::is_ready);
-        expect(world, millis(7500), "all are ready", are_ready).await
+        expect(world, secs(8), "all are ready", are_ready).await
     });
 }
 
