@@ -12,7 +12,7 @@ The twins of files add no reads, and a throttled reader already skips the check 
 
 **Fix.** While the store throttles:
 
-- A drain gives a busy log 1.3 s to raise its floor, which needs no request.
+- A drain gives a busy log 1.3 s to raise its floor, which needs no request. It does not within 6 s of an admission, since the new replica waits for it.
 - A silent log is sealed 5 to 20 s later, each at another time. A log that a keyed write waits for is sealed as before.
 - A compactor repeats only the throttled read. A throttled listing does not count against it while reads are throttled too.
 

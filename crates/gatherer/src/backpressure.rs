@@ -85,6 +85,11 @@ impl Backpressure {
         self.admissions.push_back(Instant::now());
     }
 
+    /// Whether a replica was admitted lately.
+    pub fn has_admissions(&self) -> bool {
+        !self.admissions.is_empty()
+    }
+
     /// Decides on the next gap, which is `usual` while there is no shortage.
     pub fn update(&mut self, now: Instant, usual: Duration, live_logs: usize) -> Duration {
         self.reports.retain(|_, (_, arrived)| now - *arrived < REPORT_TTL);

@@ -107,6 +107,8 @@ struct ReaderCommand {
     seal: bool,
     /// The least time between two probes while the log is quiet.
     quiet_interval: Duration,
+    /// A drain may [wait for the floor](WAIT_FOR_FLOOR) to rise.
+    may_wait: bool,
 }
 
 /// The readers of all live logs. A standby starts them before it takes over.
@@ -195,9 +197,9 @@ impl Reader {
         self.commands.send_modify(|it| (it.drain_after, it.is_drain_strong) = (after, is_strong));
     }
 
-    pub fn set_command(&self, seal: bool, quiet_interval: Duration) {
+    pub fn set_command(&self, seal: bool, quiet_interval: Duration, may_wait: bool) {
         self.commands.send_if_modified(|commands| {
-            let new = ReaderCommand { seal, quiet_interval, ..*commands };
+            let new = ReaderCommand { seal, quiet_interval, may_wait, ..*commands };
             std::mem::replace(commands, new) != new
         });
     }
@@ -410,8 +412,7 @@ impl ReaderTask {
         let live_logs = self.last_cut.borrow().vector.logs.len();
         self.drain.plan(command.drain_after, command.is_drain_strong, live_logs);
         let is_busy = self.last_segment_at.is_some_and(|at| at.elapsed() < BUSY_FOR);
-        self.search_at =
-            (is_busy && self.bucket.is_throttled()).then(|| Instant::now() + WAIT_FOR_FLOOR);
+        self.search_at = (is_busy && command.may_wait).then(|| Instant::now() + WAIT_FOR_FLOOR);
         match self.search_at {
             Some(at) => self.drain.start(at),
             None => self.begin_search(),

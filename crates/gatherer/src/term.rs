@@ -537,10 +537,12 @@ impl<'a> Term<'a> {
         let quiet_interval = self.schedule.quiet_probe_interval();
         let retire_after = self.standby.config.settings.retire_after;
         let is_throttled = self.standby.bucket.is_throttled();
+        // A new replica answers nothing until a drain is over, so that drain does not wait.
+        let may_wait = is_throttled && !self.schedule.backpressure.has_admissions();
         for (&log, reader) in &self.readers.by_log {
             let delay = if is_throttled { throttled_retire_delay(log) } else { Duration::ZERO };
             let is_overdue = self.header_builder.is_overdue(log, retire_after + delay);
-            reader.set_command(is_overdue, quiet_interval);
+            reader.set_command(is_overdue, quiet_interval, may_wait);
         }
         input
     }
