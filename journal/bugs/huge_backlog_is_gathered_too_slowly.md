@@ -10,4 +10,6 @@
 
 **Cost.** From about 10 s into an outage of the tides (4 s with a short push gap) until its segments are gathered, saving takes up to 640 ms longer.
 
-**What is left.** The backlog still grows, by three segments a second for each busy replica. By calculation, the script's outage would have to last about an hour to miss the deadline.
+**What is left.** The backlog still grows, by three segments a second for each busy replica.
+The script still shows: it took 11.9 s on an overloaded machine. There its proxy served only about 500 GETs a second. In an earlier run such slow reads made
+each gatherer offer its place, and each takeover discarded what had been prefetched.

@@ -16,7 +16,7 @@ The twins of files add no reads, and a throttled reader already skips the check 
 - A silent log is sealed 5 to 20 s later, each at another time. A log that a keyed write waits for is sealed as before.
 - A compactor repeats only the throttled read. A throttled listing does not count against it while reads are throttled too.
 
-The same run then holds, with 7.7 s, and no compaction fails.
+The same run then holds, with 5 to 8 s.
 
 **Tests.** In `throttled_recovery.rs`: `strong_reads_on_a_throttled_store_search_busy_logs_less`, `a_throttled_gatherer_seals_silent_logs_later_and_not_all_at_once`
 and `a_compactor_keeps_its_epoch_while_the_store_throttles_everyones_reads`.

@@ -1,8 +1,8 @@
 """No tide can be stored for OUTAGE (150) s while three replicas in Sydney save writes with a short push gap. No compactor is alive.
 
-The tens of thousands of segments then take over 10 s to gather. That breaks P5. OUTAGE=10 is the control.
+The thousands of segments can then take over 10 s to gather through the proxy. That breaks P5. OUTAGE=10 is the control.
 Cause: each segment needs a GET, and a process sends about 1,000 in a round trip (MAX_WINDOW in bucket/log/prefetch.rs). A wider window only
-moves the limit. To remove it, owners would have to store their old segments again in larger objects."""
+moves the limit. So does the longer gap of a log with a backlog. To remove it, owners would have to store their old segments again in larger objects."""
 import os, threading, time
 from rig import *
 from proxy import *
