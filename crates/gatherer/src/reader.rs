@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use tidemark_bucket::format::{Segment, TideHeader};
 use tidemark_bucket::log::{
     Carried, Found, Log, LogEnd, NoSegment, PrefetchBudget, Tail, TroubleReport, read_carried,
@@ -11,7 +12,7 @@ use tidemark_bucket::log::{
 use tidemark_bucket::{Bucket, Error, ObjectKey, Task};
 use tidemark_crdt::{LogId, Op, Position, Seq, TideNo};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::drain::{Drained, LogDrain};
 use crate::ending::LogEnding;
@@ -53,6 +54,11 @@ const SEAL_INTERVAL: Duration = Duration::from_millis(500);
 /// A reader that has waited this long for room has not attended to its probes, so that they seem
 /// slow or time out.
 const LONG_WAIT: Duration = Duration::from_millis(200);
+/// A log is busy if its last segment was read within this time.
+const BUSY_FOR: Duration = Duration::from_millis(700);
+/// While the store throttles, a drain gives a busy log's floor this long to rise. That ends the drain
+/// without a request, and a search would mostly find that the log has grown meanwhile.
+const WAIT_FOR_FLOOR: Duration = Duration::from_millis(1300);
 /// A log that needs repair is examined again this often.
 const DAMAGE_RECHECK_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -101,6 +107,8 @@ struct ReaderCommand {
     seal: bool,
     /// The least time between two probes while the log is quiet.
     quiet_interval: Duration,
+    /// A drain may [wait for the floor](WAIT_FOR_FLOOR) to rise.
+    may_wait: bool,
 }
 
 /// The readers of all live logs. A standby starts them before it takes over.
@@ -163,6 +171,8 @@ impl Readers {
             must_end: false,
             lost_slot: None,
             drain_at_hole: 0,
+            last_segment_at: None,
+            search_at: None,
         };
         let task = self.bucket.env().spawn(reader.run(receiver, sender));
         self.by_log.insert(log, Reader { trouble, events, commands, _task: task });
@@ -188,9 +198,9 @@ impl Reader {
         self.commands.send_modify(|it| (it.drain_after, it.is_drain_strong) = (after, is_strong));
     }
 
-    pub fn set_command(&self, seal: bool, quiet_interval: Duration) {
+    pub fn set_command(&self, seal: bool, quiet_interval: Duration, may_wait: bool) {
         self.commands.send_if_modified(|commands| {
-            let new = ReaderCommand { seal, quiet_interval, ..*commands };
+            let new = ReaderCommand { seal, quiet_interval, may_wait, ..*commands };
             std::mem::replace(commands, new) != new
         });
     }
@@ -215,6 +225,10 @@ struct ReaderTask {
     lost_slot: Option<Seq>,
     /// The last drain that has found the head to be a hole still, and need not look again.
     drain_at_hole: TideNo,
+    /// When the last segment was read.
+    last_segment_at: Option<Instant>,
+    /// When the drain stops [waiting for the floor](WAIT_FOR_FLOOR), and looks for the log's end.
+    search_at: Option<Instant>,
 }
 
 impl ReaderTask {
@@ -234,6 +248,13 @@ impl ReaderTask {
                     self.tail.set_quiet_interval(command.quiet_interval);
                     if self.drain.after() != command.drain_after {
                         self.begin_drain(command);
+                    }
+                    continue;
+                }
+                Some(()) = OptionFuture::from(self.search_at.map(sleep_until)) => {
+                    self.search_at = None;
+                    if self.drain.is_active() {
+                        self.begin_search();
                     }
                     continue;
                 }
@@ -342,6 +363,7 @@ impl ReaderTask {
         // The limit on the readers' memory does not count this.
         segment.carried = Vec::new();
         let (arrived, floor) = (Instant::now(), segment.floor);
+        self.last_segment_at = Some(arrived);
         let event = ReaderEvent::Segment(segment, self.tail.head() - 1, arrived);
         let buffered = MAX_BUFFERED_SEGMENTS - events.capacity();
         let memory = self.reserve(event.size(), buffered).await;
@@ -422,6 +444,16 @@ impl ReaderTask {
     fn begin_drain(&mut self, command: ReaderCommand) {
         let live_logs = self.last_cut.borrow().vector.logs.len();
         self.drain.plan(command.drain_after, command.is_drain_strong, live_logs);
+        let is_busy = self.last_segment_at.is_some_and(|at| at.elapsed() < BUSY_FOR);
+        self.search_at = (is_busy && command.may_wait).then(|| Instant::now() + WAIT_FOR_FLOOR);
+        match self.search_at {
+            Some(at) => self.drain.start(at),
+            None => self.begin_search(),
+        }
+    }
+
+    /// Looks for the end of the log, for the drain.
+    fn begin_search(&mut self) {
         let since = self.tail.find_end();
         self.drain.start(since);
         match self.at_head {

@@ -37,6 +37,7 @@ mod sessions;
 mod slowness;
 mod takeovers;
 mod takeovers_in_a_row;
+mod throttled_recovery;
 mod throttling;
 mod twins;
 mod waiting_writes;
