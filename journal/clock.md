@@ -3,7 +3,7 @@
 **Partly superseded.** The database's clock was first decided by a vote of the machines. It now needs
 [two witnesses](#two-witnesses-and-no-vote), the store and one machine. The sections before that one
 describe the vote, and why it failed. Later, [timers and single dates](bugs/one_timer_jump_turns_keys_away.md) lost their
-say, and [any correct machine](bugs/store_and_one_machine_delete_rows.md) got a veto. `testing/models/clock.py` has neither change.
+say, and [any correct machine](bugs/store_and_one_machine_delete_rows.md) got a veto, [also on expiry](bugs/store_and_most_machines_run_fast.md). `testing/models/clock.py` has none of these changes.
 
 ## The problem
 

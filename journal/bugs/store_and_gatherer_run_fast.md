@@ -13,5 +13,4 @@ A report is compared with the tide that it follows, so delays do not lower the a
 **Cost.** If half of the replicas are up to 24 s behind, or drift behind, rows and keys expire that much later. A takeover may then leave the clock behind by the time that it took.
 The format is the same, but `clock_unconfirmed_ms` may exceed 12 s.
 
-**What is left.** The agreed time may lead by a second, plus the drift during one poll. The database's clock itself still goes ahead. If most replicas run fast too, rows expire early
-(`store_and_most_machines_run_fast`): [no rule](store_and_one_machine_creep_ahead.md#what-no-rule-can-do) can tell that from one slow replica.
+**What was left.** If most replicas ran fast too, rows expired early. So the slowest wall clock has [replaced the median](store_and_most_machines_run_fast.md).

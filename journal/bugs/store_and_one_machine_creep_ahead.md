@@ -21,6 +21,6 @@ One machine whose timer and wall clock both run 10% slow sees the same as the on
 No rule can follow the store in the first history and stop in the second. The gatherer's timer decides:
 
 - If that machine gathers, the clock keeps its time, and rows are late in the first history.
-- If another gathers, the clock follows the store. Rows are early in the second, unless [half of the replicas are right](store_and_gatherer_run_fast.md). Otherwise any one slow replica of 300 would hold expiry back.
+- If another gathers, the clock follows the store. Expiry [keeps that machine's time](store_and_most_machines_run_fast.md), so rows are late in the first history here too, and not early in the second.
 
 A step of the other wall clocks, or a drift that the gatherer's timer does not share, is always noticed.

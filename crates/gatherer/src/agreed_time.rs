@@ -1,70 +1,103 @@
 //! The time by which rows and dated keys expire (rule T1 in `docs/protocol.md`). No I/O.
 //!
 //! The confirmed time runs with the gatherer's timer and the store's clock, and both may run fast.
-//! So each poll also compares it with the wall clocks of the replicas. If at least half of them are
-//! behind it, the *agreed* time is theirs. Their drift cannot make them lose that say, because they
-//! are compared with the agreed time, which follows them. A minority holds nothing back.
+//! So the *agreed* time falls at once to any replica's wall clock that is behind it, and rises only
+//! to the slowest wall clock of a poll. A replica that runs slow looks the same as the one correct
+//! replica among fast machines. It is followed too, because a row that expires late is not lost.
 //!
-//! The agreed time may fall. That only makes rows and keys expire later. The uptime, by which plain
-//! keys expire, has then run fast too. It cannot fall, so it runs slow until it has lost as much.
+//! Drift cannot make a wall clock lose that say, because it is compared with the agreed time, which
+//! follows it. But that time keeps at least half of its speed, so it leaves behind a wall clock that
+//! stands still.
+//!
+//! When the agreed time falls, the uptime, by which plain keys expire, has run fast too. It cannot
+//! fall, so it runs slow until it has lost as much.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tidemark_bucket::format::TideHeader;
 use tidemark_bucket::is_credible;
+use tidemark_bucket::timing::MAX_SMALL_CLOCK_STEP;
 use tidemark_crdt::{LogId, TideNo};
 
-/// The most tides whose times are kept for one poll.
+/// The most tides whose times are kept.
 const MAX_TIDES: usize = 4096;
 
 pub(crate) struct AgreedTime {
     time: Duration,
-    /// What `time` was at each tide of the current poll, in milliseconds.
-    at_tide: BTreeMap<TideNo, u64>,
-    /// The most by which each log's wall clock can be ahead of `time`, in milliseconds.
-    leads_ms: BTreeMap<LogId, i128>,
+    /// `time` does not fall below this. It runs at half speed, from a time that all have reported.
+    lowest: Duration,
+    /// For how long `time` has run in this term, without its falls and rises.
+    run_time: Duration,
+    /// What `run_time` was at each tide since the tidemark.
+    at_tide: BTreeMap<TideNo, Duration>,
+    /// Each log's last report since the last poll ended.
+    reports: BTreeMap<LogId, Report>,
     /// The time that the uptime has yet to lose.
     excess_uptime: Duration,
 }
 
+#[derive(Clone, Copy)]
+struct Report {
+    wall: Duration,
+    /// The wall clock was read after this tide was cut.
+    after: TideNo,
+    /// The `run_time` of that tide.
+    run_time: Duration,
+}
+
 impl AgreedTime {
-    pub fn new(ms: u64) -> Self {
-        let time = Duration::from_millis(ms);
+    /// Continues from the tide with the header `last`.
+    pub fn new(last: &TideHeader) -> Self {
+        let time = Duration::from_millis(last.confirmed_clock_ms());
         Self {
             time,
+            lowest: time.saturating_sub(MAX_SMALL_CLOCK_STEP),
+            run_time: Duration::ZERO,
             at_tide: BTreeMap::new(),
-            leads_ms: BTreeMap::new(),
-            excess_uptime: Duration::ZERO,
+            reports: BTreeMap::new(),
+            excess_uptime: Duration::from_millis(last.excess_uptime_ms),
         }
     }
 
     pub fn run(&mut self, elapsed: Duration) {
         self.time += elapsed;
+        self.run_time += elapsed;
+        self.lowest += elapsed / 2;
     }
 
-    /// Notes a wall clock that was read after tide `after` was cut. It is compared with the time of
-    /// that tide, so a report that comes late does not look like a clock that is behind.
+    /// Notes a wall clock that was read after tide `after` was cut.
     pub fn report(&mut self, log: LogId, wall_ms: u64, after: TideNo) {
-        if let Some(&then_ms) = self.at_tide.get(&after).filter(|ms| is_credible(wall_ms, **ms)) {
-            self.leads_ms.insert(log, i128::from(wall_ms) - i128::from(then_ms));
+        // The tide of an earlier term counts as cut when this term began.
+        let run_time = self.at_tide.get(&after).copied().unwrap_or_default();
+        let report = Report { wall: Duration::from_millis(wall_ms), after, run_time };
+        let latest = self.latest_by(report);
+        if wall_ms != 0 && is_credible(latest.as_millis() as u64, self.time.as_millis() as u64) {
+            self.reports.insert(log, report);
+            let fall = self.time.saturating_sub(latest.max(self.lowest));
+            self.time -= fall;
+            self.excess_uptime += fall;
         }
     }
 
-    /// Moves to the median of the wall clocks. `step` is how far the poll has raised the confirmed
-    /// time, which counts if no replica has reported.
-    pub fn end_poll(&mut self, step: Duration) {
-        let mut leads_ms = Vec::from_iter(std::mem::take(&mut self.leads_ms).into_values());
-        leads_ms.sort_unstable();
-        self.at_tide.clear();
-        match leads_ms.get(leads_ms.len().saturating_sub(1) / 2) {
-            Some(&lead_ms @ 0..) => self.time += Duration::from_millis(lead_ms as u64),
-            Some(&lead_ms) => {
-                let fall = Duration::from_millis(-lead_ms as u64);
-                self.time = self.time.saturating_sub(fall);
-                self.excess_uptime += fall;
-            }
-            None => self.time += step,
-        }
+    /// The most that the wall clock of `report` can show by now. It counts from the report's tide,
+    /// so a report that comes late does not look like a clock that is behind.
+    fn latest_by(&self, report: Report) -> Duration {
+        report.wall + (self.run_time - report.run_time)
+    }
+
+    /// Rises to the slowest wall clock from after tide `after`. `step` is how far the poll has
+    /// raised the confirmed time, which counts if no replica has reported.
+    pub fn end_poll(&mut self, after: TideNo, step: Duration) {
+        let reports = std::mem::take(&mut self.reports);
+        let fresh = || reports.values().filter(|it| it.after >= after);
+        let Some(slowest) = fresh().map(|&it| self.latest_by(it)).min() else {
+            self.time += step;
+            return;
+        };
+        self.excess_uptime = self.excess_uptime.saturating_sub(slowest.saturating_sub(self.time));
+        self.time = self.time.max(slowest);
+        self.lowest = self.lowest.max(fresh().map(|it| it.wall).min().unwrap_or_default());
     }
 
     /// How much of `elapsed` is added to the uptime. That is at least half, since waits end by it.
@@ -74,14 +107,17 @@ impl AgreedTime {
         elapsed - lost
     }
 
-    /// The time for the header of `tide`, in milliseconds. It is not later than `confirmed`.
-    pub fn cut(&mut self, tide: TideNo, confirmed: Duration) -> u64 {
+    /// Writes the time to `header`, whose clock is set. It is not later than `confirmed`.
+    pub fn cut(&mut self, header: &mut TideHeader, confirmed: Duration) {
         self.time = self.time.min(confirmed);
-        let ms = self.time.as_millis() as u64;
-        self.at_tide.insert(tide, ms);
-        if self.at_tide.len() > MAX_TIDES {
+        self.lowest = self.lowest.min(self.time);
+        self.at_tide.insert(header.tide, self.run_time);
+        while let Some((&first, _)) = self.at_tide.first_key_value()
+            && (first < header.tidemark || self.at_tide.len() > MAX_TIDES)
+        {
             self.at_tide.pop_first();
         }
-        ms
+        header.clock_unconfirmed_ms = header.clock_ms - self.time.as_millis() as u64;
+        header.excess_uptime_ms = self.excess_uptime.as_millis() as u64;
     }
 }

@@ -144,7 +144,7 @@ impl DatabaseClock {
         Self {
             time: Duration::from_millis(last.clock_ms),
             confirmed: Duration::from_millis(confirmed_ms),
-            agreed: AgreedTime::new(agreed_ms),
+            agreed: AgreedTime::new(last),
             stopwatch: Stopwatch::start(now),
             reports: Vec::new(),
             poll: None,
@@ -157,6 +157,12 @@ impl DatabaseClock {
     /// Notes a wall clock that the owner of `log` read after tide `after` was cut.
     pub fn report(&mut self, log: LogId, wall_ms: u64, after: TideNo) {
         self.agreed.report(log, wall_ms, after);
+        self.report_join(wall_ms, after);
+    }
+
+    /// Notes the wall clock in a join request that tide `after` admits. It may be of any age, so it
+    /// does not lower the agreed time.
+    pub fn report_join(&mut self, wall_ms: u64, after: TideNo) {
         self.reports.push(Report { wall_ms, after });
     }
 
@@ -175,7 +181,7 @@ impl DatabaseClock {
         self.confirmed = self.confirmed.min(self.time);
 
         header.clock_ms = self.ms();
-        header.clock_unconfirmed_ms = self.ms() - self.agreed.cut(header.tide, self.confirmed);
+        self.agreed.cut(header, self.confirmed);
         self.is_current |= now.store_latest_ms <= header.clock_ms + MAX_SMALL_STEP_MS;
         // This machine may be behind by the length of an outage, so it outweighs only the store alone.
         let is_store_alone = now.wall_ms.abs_diff(header.clock_ms) <= MAX_SMALL_STEP_MS
@@ -225,7 +231,8 @@ impl DatabaseClock {
             let step = Duration::from_millis(slowest_ms).saturating_sub(self.confirmed);
             self.confirmed += step;
             // Without a credible wall clock, nothing has confirmed any time.
-            self.agreed.end_poll(if slowest_ms == u64::MAX { Duration::ZERO } else { step });
+            let step = if slowest_ms == u64::MAX { Duration::ZERO } else { step };
+            self.agreed.end_poll(poll.after, step);
         }
         let may_step = |ms: &u64| *ms <= self.confirmed_ms().saturating_add(MAX_SMALL_STEP_MS);
         poll.target_ms = target_ms;
@@ -298,3 +305,6 @@ impl DatabaseClock {
         self.time.as_millis() as u64
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -58,6 +58,8 @@ pub struct TideHeader {
     /// The step by which it is about to make up lost time, unless a replica objects. A large step
     /// is announced only while the clock is not current.
     pub clock_step_ms: u64,
+    /// The time that the uptime in `keys` has gained on the slowest replica, and has yet to lose.
+    pub excess_uptime_ms: u64,
     /// Which idempotency keys the database knows about.
     pub keys: KeyWindow,
     /// The segments included in the tides so far.
@@ -132,7 +134,7 @@ impl TideHeader {
     }
 
     /// The database's clock without the recent steps that only some machines have confirmed, and
-    /// without a drift that most replicas do not share. Rows and keys expire by this time.
+    /// without a drift that some replica does not share. Rows and keys expire by this time.
     pub fn confirmed_clock_ms(&self) -> u64 {
         self.clock_ms.saturating_sub(self.clock_unconfirmed_ms)
     }
@@ -151,6 +153,7 @@ impl TideHeader {
             clock_unconfirmed_ms: 0,
             clock_is_current: false,
             clock_step_ms: 0,
+            excess_uptime_ms: 0,
             keys: KeyWindow::new(KeyWindow::DEFAULT_REMEMBER),
             vector: VersionVector::default(),
             owners: Owners::default(),

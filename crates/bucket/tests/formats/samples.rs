@@ -76,6 +76,7 @@ fn header(tide: u64) -> TideHeader {
         clock_unconfirmed_ms: 300,
         clock_is_current: true,
         clock_step_ms: 0,
+        excess_uptime_ms: 200,
         keys: KeyWindow {
             remember: Duration::from_secs(90),
             uptime: Duration::from_millis(4_321),

@@ -244,20 +244,47 @@ async fn visit_file(
 #[derive(Default)]
 struct StableClock {
     stable_ms: Option<u64>,
-    /// A tide that the tidemark has yet to reach, and the time that was noted with it.
-    noted: Option<(TideNo, u64)>,
+    /// A tide that the tidemark has yet to reach, its clock, and the time that was noted with it.
+    noted: Option<(TideNo, u64, u64)>,
 }
 
 impl StableClock {
     /// Takes in the last tide applied, and a time that the store's clock has reached. Returns the
     /// stable time if there is one yet.
     fn update(&mut self, header: &TideHeader, store_ms: u64) -> Option<u64> {
-        if let Some((_, clock_ms)) = self.noted.take_if(|(tide, _)| header.tidemark >= *tide) {
+        if let Some((_, tide_clock_ms, noted_ms)) =
+            self.noted.take_if(|(tide, ..)| header.tidemark >= *tide)
+        {
+            // Every replica has reported since. If one has shown the clock to be further ahead than
+            // was known, it may have been so already.
+            let clock_ms = noted_ms.min(tide_clock_ms.saturating_sub(header.clock_unconfirmed_ms));
             self.stable_ms = Some(clock_ms);
         }
         // If the database's clock was ever too far ahead, it cannot be set back (rule T1 in
         // `docs/protocol.md`). The store's clock can, so the lower of the two is used.
-        self.noted.get_or_insert((header.tide, header.confirmed_clock_ms().min(store_ms)));
+        let time_ms = header.confirmed_clock_ms().min(store_ms);
+        self.noted.get_or_insert((header.tide, header.clock_ms, time_ms));
         self.stable_ms.map(|stable_ms| stable_ms.min(store_ms))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_bucket::Nonce;
+
+    use super::*;
+
+    #[test]
+    fn a_lead_of_the_clock_that_the_awaited_reports_show_is_taken_from_the_noted_time() {
+        let header = |tide, tidemark, clock_ms, clock_unconfirmed_ms| TideHeader {
+            tide,
+            tidemark,
+            clock_ms,
+            clock_unconfirmed_ms,
+            ..TideHeader::first(Nonce(1))
+        };
+        let mut clock = StableClock::default();
+        assert_eq!(clock.update(&header(5, 1, 100_000, 0), u64::MAX), None);
+        assert_eq!(clock.update(&header(7, 5, 102_000, 5_000), u64::MAX), Some(95_000));
     }
 }

@@ -3,7 +3,9 @@
 use tidemark_bucket::{ObjectKey, Task};
 use tidemark_crdt::{Change, DEADLINE_FIELD, Json, Op};
 use tidemark_replica::Pull;
-use tidemark_sim::{Client, Damage, Failure, Node, Plan, Request, RequestKind, Workload, World};
+use tidemark_sim::{
+    Client, Damage, Failure, Node, Plan, Request, RequestKind, Violation, Workload, World,
+};
 use tokio::time::sleep;
 
 use crate::{
@@ -437,7 +439,134 @@ fn most_replicas_keep_a_store_and_compactors_that_run_fast_from_expiring_anythin
     }
 }
 
+/// Lets the store and all machines but Sydney gain `percent` of the time, timers included. Calls
+/// `check` every 100 ms until `end_ms`.
+async fn run_fast_except_in_sydney(
+    world: &World,
+    percent: i64,
+    end_ms: u64,
+    mut check: impl AsyncFnMut(i64),
+) {
+    let [_, _, sydney] = regions(world);
+    let wrong = || world.nodes().filter(|it| it.name() != sydney.name());
+    wrong().for_each(|node| node.disturb_timer(secs(0), 1.0 + percent as f64 / 100.0));
+    let began_ms = world.true_time_ms();
+    for round in 1.. {
+        let lead_ms = (world.true_time_ms() - began_ms) as i64 * percent / 100;
+        wrong().for_each(|node| node.skew_clock(lead_ms));
+        world.skew_store_clock(lead_ms);
+        sleep(crate::millis(100)).await;
+        if world.true_time_ms() >= end_ms {
+            return;
+        }
+        check(round).await;
+    }
+}
+
+/// The uptime may gain for the time between two reports, which the margin of a receipt covers. The
+/// oracle allows it no lead, so this outage first takes that much from it.
+async fn lose_ten_seconds_of_uptime(world: &World) -> Result<(), Violation> {
+    all_ready(world).await?;
+    world.nodes().for_each(Node::pause);
+    sleep(secs(11)).await;
+    world.heal();
+    sleep(secs(30)).await;
+    Ok(())
+}
+
 #[test]
+fn one_correct_replica_keeps_all_else_that_runs_fast_from_deleting_a_row_early() {
+    for (percent, takeovers) in [(10, false), (50, false), (50, true), (90, false)] {
+        run_scenario(expiring(), async |world| {
+            lose_ten_seconds_of_uptime(world).await?;
+            let [us_east, _, sydney] = regions(world);
+            // A row is due in every second, so that a short lead is noticed too.
+            let first = world.true_time_ms() / 1000 + 30;
+            let rows = (first..first + 150).flat_map(|at| expires_at(&format!("S{at}"), at));
+            world.client().write(us_east, rows.collect()).await.unwrap();
+            sleep(secs(2)).await;
+            let check = async |round| {
+                if takeovers && round == 400 {
+                    crate::gatherer(world).restart();
+                }
+                let next = (world.true_time_ms() / 1000 + 1).max(first);
+                let row = vec![crate::key(&format!("S{next}"))];
+                let answer = world.client().read(sydney, row, Pull::None).await.unwrap();
+                assert!(answer.value[0].is_some() || world.true_time_ms() >= next * 1000);
+            };
+            run_fast_except_in_sydney(world, percent, (first + 148) * 1000, check).await;
+            assert!(!shows(world, sydney, &format!("S{}", first + 60)).await);
+            Ok(())
+        });
+    }
+}
+
+/// A known issue: the horizon runs with the gatherer between two reports of the correct replica.
+#[test]
+#[should_panic(expected = "a key has expired early")]
+fn one_correct_replica_keeps_all_else_that_runs_fast_from_rejecting_a_key_early() {
+    assert_keys_expire_early_by_at_most(0);
+}
+
+#[test]
+fn a_key_is_rejected_early_by_at_most_the_drift_between_two_reports_of_a_correct_replica() {
+    assert_keys_expire_early_by_at_most(7);
+}
+
+fn assert_keys_expire_early_by_at_most(seconds: u64) {
+    run_scenario(expiring(), async |world| {
+        lose_ten_seconds_of_uptime(world).await?;
+        let check = async |_| {
+            let (keys, now) = (world.newest_tide().keys, world.true_time_ms() / 1000);
+            let last_expired = keys.horizon - 1 + keys.remember.as_secs();
+            assert!(last_expired <= now + seconds, "a key has expired early");
+        };
+        run_fast_except_in_sydney(world, 50, world.true_time_ms() + 200_000, check).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_replica_that_runs_slow_delays_expiry_only_by_its_lag_and_only_while_it_runs() {
+    run_scenario(expiring(), async |world| {
+        all_ready(world).await?;
+        let [_, london, _] = regions(world);
+        let lag_ms = || world.true_time_ms() - world.newest_tide().confirmed_clock_ms();
+        london.disturb_timer(secs(0), 0.9);
+        for second in 1..400 {
+            london.skew_clock(-100 * second);
+            sleep(secs(1)).await;
+            assert!(lag_ms() < 3_000 + 100 * second as u64);
+        }
+        london.kill();
+        sleep(secs(45)).await;
+        assert!(lag_ms() < 3_000);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_replica_whose_wall_clock_stands_still_does_not_stop_expiry() {
+    run_scenario(expiring(), async |world| {
+        all_ready(world).await?;
+        let [_, london, _] = regions(world);
+        let lag_ms = || world.true_time_ms() - world.newest_tide().confirmed_clock_ms();
+        // Frequent reports keep the agreed time close to that clock.
+        let _writers = keep_writing(world, set("busy", "booked"));
+        for tenth in 1..900 {
+            london.skew_clock(-100 * tenth);
+            sleep(crate::millis(100)).await;
+            assert!(lag_ms() < 30_000);
+        }
+        assert!(lag_ms() < 3_000);
+        Ok(())
+    });
+}
+
+/// A known issue that no rule can cure without deleting rows early: every process sees the same as
+/// if London were right and all else ran fast.
+#[test]
+#[should_panic(expected = "confirmed_clock_ms() + 3_000 > world.true_time_ms()")]
 fn one_replica_that_runs_slow_does_not_delay_expiry() {
     run_scenario(expiring(), async |world| {
         all_ready(world).await?;

@@ -1,0 +1,44 @@
+use tidemark_bucket::Nonce;
+
+use super::*;
+
+const START_MS: u64 = 1_800_000_000_000;
+const TEN_YEARS_MS: u64 = 315_360_000_000;
+
+/// The readings of a correct machine, `ms` after `began`.
+fn readings(began: Instant, ms: u64, store_ms: u64) -> Readings {
+    let timer = began + Duration::from_millis(ms);
+    Readings { timer, wall_ms: START_MS + ms, store_ms, store_latest_ms: store_ms + 2_000 }
+}
+
+fn header_at(clock_ms: u64) -> TideHeader {
+    TideHeader { clock_ms, ..TideHeader::first(Nonce(1)) }
+}
+
+/// A replica adds the announced step to its timestamps, and a store that is ahead does not limit it.
+#[test]
+fn an_announced_step_does_not_grow_by_earlier_time_that_the_store_confirms_late() {
+    let (began, store_ms) = (Instant::now(), START_MS + TEN_YEARS_MS);
+    let mut header = header_at(START_MS - 60_000);
+    let mut clock = DatabaseClock::new(&header, readings(began, 0, store_ms));
+    // No log reports, so the step waits. The store's lower bound rises only every two seconds.
+    for ms in (100..=4_500).step_by(100) {
+        header.tide += 1;
+        clock.advance(readings(began, ms, store_ms + ms / 2_000 * 2_000), &mut header);
+        let lead_ms = (header.clock_ms + header.clock_step_ms) as i64 - (START_MS + ms) as i64;
+        assert!((-100..=0).contains(&lead_ms), "the step ends {lead_ms} ms ahead");
+    }
+}
+
+#[test]
+fn a_new_gatherer_takes_from_the_uptime_what_the_last_one_found_it_to_have_gained() {
+    let (began, mut header) = (Instant::now(), header_at(START_MS));
+    let mut clock = DatabaseClock::new(&header, readings(began, 0, START_MS));
+    clock.report(1, START_MS - 5_000, header.tide);
+    header.tide += 1;
+    clock.advance(readings(began, 0, START_MS), &mut header);
+    assert_eq!(header.confirmed_clock_ms(), START_MS - 5_000);
+
+    let mut next = DatabaseClock::new(&header, readings(began, 0, START_MS));
+    assert_eq!(next.agreed.uptime_in(Duration::from_secs(20)), Duration::from_secs(15));
+}
