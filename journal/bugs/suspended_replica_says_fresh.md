@@ -6,7 +6,7 @@ and stamped the writes that had waited in its sockets.
 **Cause.** Ages and pauses were measured only by the monotonic clock, which stands still during a suspend.
 
 **Fix.** Whenever the state is locked, the wall clock's progress is compared with the timer's. If it has gained over 250 ms, that time
-is added to the replica's age, and counts towards a pause. The tide reader then trusts no 404 until it has verified a new one.
+is added to the replica's age, and counts towards a pause. The tide reader then trusts no 404 until it has verified a new one. That was [changed later](clock_step_refuses_writes.md).
 
 **Test.** The scenario `a_replica_whose_machine_was_suspended_is_stale_and_refuses_writes`.
 

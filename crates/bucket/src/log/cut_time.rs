@@ -36,6 +36,13 @@ impl CutTimeBound {
         *known = free_at.max(*known);
     }
 
+    /// Makes all times earlier by `missed`, which the reader's timer has not counted.
+    pub fn move_back(&mut self, missed: Duration) {
+        self.cut_after = self.cut_after.and_then(|at| at.checked_sub(missed));
+        let earlier = |(&slot, at): (&TideNo, &Instant)| Some((slot, at.checked_sub(missed)?));
+        self.free_slots = self.free_slots.iter().filter_map(earlier).collect();
+    }
+
     /// A time after which the last tide was cut.
     pub fn cut_after(&self) -> Option<Instant> {
         self.cut_after

@@ -142,8 +142,6 @@ pub struct TideReader {
     /// The latest time at which the reader is known to have been at the end of the log. It is
     /// `None` until a 404 has been verified.
     verified_at: Option<Instant>,
-    /// When the machine was last suspended. A 404 from before then proves nothing.
-    suspended_at: Option<Instant>,
     /// How long the last probe that found a free slot took.
     last_miss_took: Duration,
     cut_time: CutTimeBound,
@@ -193,7 +191,6 @@ impl TideReader {
                 sealed_term: None,
             }),
             verified_at: None,
-            suspended_at: None,
             last_miss_took: Duration::ZERO,
             cut_time: CutTimeBound::default(),
             free_ahead: None,
@@ -223,16 +220,18 @@ impl TideReader {
         self.progress.subscribe()
     }
 
-    /// Tells the reader when the machine was last suspended. Its timer stood still then, so the
-    /// next tides may have been swept however recently a 404 seems to have been verified.
-    pub fn note_suspend(&mut self, at: Option<Instant>) {
-        if at > self.suspended_at {
-            (self.suspended_at, self.cut_time) = (at, CutTimeBound::default());
-            (self.verified_at, self.free_ahead) = (None, None);
-            self.overdue = OverdueCheck::default();
-            (self.check, self.examined) = (None, None);
-            self.progress.send_modify(|progress| progress.current_at = progress.current_at.min(at));
-        }
+    /// Tells the reader that the machine has just been suspended, and that its timer has `missed`
+    /// that time. All that the reader knows is that much older, as after a pause.
+    pub fn note_suspend(&mut self, missed: Duration) {
+        let earlier = |at: Option<Instant>| at?.checked_sub(missed);
+        self.cut_time.move_back(missed);
+        self.verified_at = earlier(self.verified_at);
+        self.progress.send_modify(|progress| progress.current_at = earlier(progress.current_at));
+        // The requests in flight, and the estimate that times them, are from before the suspend.
+        let term = self.progress.borrow().term;
+        let restarted = tail(&self.bucket, term, self.tail.head(), &self.prefetch_budget);
+        (self.tail, self.overdue) = (restarted.with_window_of(&self.tail), OverdueCheck::default());
+        (self.check, self.examined, self.free_ahead) = (None, None, None);
     }
 
     /// Waits for the next step. Safe to cancel.
@@ -363,7 +362,6 @@ impl TideReader {
                 });
                 None
             }
-            Found::Nothing(sent_at) if Some(sent_at) <= self.suspended_at => None,
             Found::Nothing(sent_at) => {
                 let unverified_for = (self.verified_at.filter(|_| !self.may_next_be_swept()))
                     .map_or(Duration::MAX, |at| sent_at - at);

@@ -80,7 +80,9 @@ pub(crate) async fn run_pull(shared: Arc<Shared>, mut tide_reader: TideReader) {
         }
         {
             let mut state = shared.lock();
-            tide_reader.note_suspend(state.suspended_at());
+            if let Some(missed) = state.missed_by_timer() {
+                tide_reader.note_suspend(missed);
+            }
             state.record_pull(progress.borrow().current_at);
         }
         tokio::task::consume_budget().await;

@@ -26,7 +26,7 @@ pub(super) struct Health {
     last_wall_ms: Option<u64>,
     /// When the machine was last suspended, by the timer, which stood still meanwhile.
     suspended_at: Option<Instant>,
-    /// The time since `current_at` that the timer has missed.
+    /// The time that the timer has missed since `current_at` was recorded.
     missed: Duration,
     /// When the last pause ended.
     resumed_at: Option<Instant>,
@@ -45,12 +45,15 @@ impl Health {
         }
     }
 
-    /// Records that the tides applied were all that existed at `current_at`.
+    /// Records that the tides applied were all that existed at `current_at`, which must allow for
+    /// [`Self::missed_by_timer`].
     pub fn record_pull(&mut self, current_at: Option<Instant>) {
-        self.current_at = current_at;
-        if current_at > self.suspended_at {
-            self.missed = Duration::ZERO;
-        }
+        (self.current_at, self.missed) = (current_at, Duration::ZERO);
+    }
+
+    /// For how long the machine has been suspended since the last pull was recorded, if at all.
+    pub fn missed_by_timer(&self) -> Option<Duration> {
+        Some(self.missed).filter(|it| !it.is_zero())
     }
 
     /// The time since the last pull, or `None` before the replica has first had the newest tide.

@@ -255,6 +255,11 @@ impl State {
         self.health.resumed_at()
     }
 
+    /// See [`Health::missed_by_timer`].
+    pub fn missed_by_timer(&self) -> Option<Duration> {
+        self.health.missed_by_timer()
+    }
+
     /// See [`Health::suspended_at`].
     pub fn suspended_at(&self) -> Option<Instant> {
         self.health.suspended_at()

@@ -160,26 +160,11 @@ fn a_remove_that_waits_takes_out_the_adds_that_its_token_covers_and_no_later_add
 /// The token's segment is swept while the write waits for its key's home.
 #[test]
 fn a_write_needs_no_segment_and_no_right_clock_to_know_what_its_token_covers() {
-    write_waits_at_a_skewed_replica(secs(5));
-}
-
-/// A known issue: the replica takes the step of its clock for a suspend, and may need over 2 s to
-/// verify again that it is current.
-#[test]
-#[should_panic(expected = "WriteError { outcome: Refused, error: NotReady }")]
-fn a_far_replica_refuses_no_write_just_after_its_clock_has_stepped() {
-    write_waits_at_a_skewed_replica(secs(0));
-}
-
-fn write_waits_at_a_skewed_replica(after_step: std::time::Duration) {
     for skew_ms in [0, 800] {
         run_scenario(short_timers(), async |world| {
             all_ready(world).await?;
             let [us_east, home, sydney] = regions(world);
             sydney.skew_clock(skew_ms);
-            if skew_ms != 0 && !after_step.is_zero() {
-                tokio::time::sleep(after_step).await;
-            }
             book(world, "deleted").await;
             let mut client = world.client();
             client.timeout = secs(10);
@@ -452,6 +437,22 @@ fn if_exists_does_not_fail_because_of_a_delete_that_is_then_refused() {
         assert!(deleted.is_err());
         assert_eq!(updated.unwrap_err().error, Error::NotReady);
         assert!(shows(world, us_east, "S1").await);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_far_replica_refuses_no_write_just_after_its_clock_has_stepped() {
+    run_scenario(short_timers(), async |world| {
+        all_ready(world).await?;
+        let [_, _, sydney] = regions(world);
+        for step in 1..=5 {
+            sydney.skew_clock(1_000 * step - 5_000);
+            for _ in 0..20 {
+                let pause = tokio::time::sleep(millis(200));
+                futures::join!(write_after(world, 0, sydney, set("S1", "booked")), pause);
+            }
+        }
         Ok(())
     });
 }
