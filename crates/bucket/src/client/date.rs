@@ -49,12 +49,12 @@ impl StoreClock {
     pub fn observe(&self, sent: Instant, seconds: u64) {
         let mut state = self.state.lock();
         let (now, wall_clock_ms) = (self.env.timer(), self.env.wall_clock_ms());
-        let answer = Bounds::of_answer(sent, now, seconds, wall_clock_ms);
+        let answer = Bounds::of_answer(sent, now, seconds);
         let new = state.map_or(State::believing(answer), |old| old.after(answer, now));
         *state = Some(new);
         drop(state);
 
-        let bounds = new.range_ms(now, wall_clock_ms);
+        let bounds = new.range_ms(now);
         let nearest_ms = wall_clock_ms.max(*bounds.start()).min(*bounds.end());
         self.skew.set((wall_clock_ms as f64 - nearest_ms as f64) / 1000.0);
     }
@@ -62,12 +62,17 @@ impl StoreClock {
     /// The lower and upper bounds on the store's clock now, or `None` until an answer has had a
     /// date.
     pub(super) fn now_ms(&self) -> Option<RangeInclusive<u64>> {
-        self.state.lock().map(|state| state.range_ms(self.env.timer(), self.env.wall_clock_ms()))
+        self.state.lock().map(|state| state.range_ms(self.env.timer()))
     }
 
     /// See [`crate::Bucket::sure_store_time_ms`].
     pub(super) fn sure_ms(&self) -> Option<u64> {
         self.state.lock().map(|state| state.believed.sure_ms(self.env.timer()))
+    }
+
+    /// See [`crate::Bucket::jumped_store_date_ms`].
+    pub(super) fn jumped_date_ms(&self) -> Option<u64> {
+        Some(self.state.lock().as_ref()?.jump?.1.date_ms)
     }
 
     /// See [`crate::Bucket::credible_wall_clock_ms`].
@@ -124,13 +129,13 @@ impl State {
         }
     }
 
-    fn range_ms(&self, now: Instant, wall_ms: u64) -> RangeInclusive<u64> {
+    fn range_ms(&self, now: Instant) -> RangeInclusive<u64> {
         // Dates that have jumped are not believed yet, so they show only how much time has passed.
-        // The wall clock also covers the time before the first of them.
+        // The time that has surely passed also covers the gap before the first of them.
         let date_ms = self.jump.map_or(self.believed.date_ms, |(from_ms, jumped)| {
             let by_dates_ms = (jumped.date_ms + JUMP_CONFIRMATION_MS).saturating_sub(from_ms);
-            let passed_ms = by_dates_ms.max(wall_ms.saturating_sub(self.believed.wall_ms));
-            jumped.date_ms.min(self.believed.date_ms + passed_ms)
+            let reached_ms = self.believed.sure_ms(now).max(self.believed.date_ms + by_dates_ms);
+            jumped.date_ms.min(reached_ms)
         });
         let earliest_ms = self.believed.earliest_ms(now).min(date_ms + 1000);
         earliest_ms..=self.believed.latest_ms(now)
@@ -148,16 +153,13 @@ struct Bounds {
     sure: (u64, Instant),
     /// The highest date of the answers.
     date_ms: u64,
-    /// This machine's wall clock when the last answer's request was sent.
-    wall_ms: u64,
 }
 
 impl Bounds {
-    fn of_answer(sent: Instant, answered: Instant, seconds: u64, wall_ms: u64) -> Self {
+    fn of_answer(sent: Instant, answered: Instant, seconds: u64) -> Self {
         let date_ms = seconds * 1000;
-        let wall_ms = wall_ms.saturating_sub((answered - sent).as_millis() as u64);
         let earliest = (date_ms, answered);
-        Self { earliest, latest: (date_ms + 1000, sent), sure: earliest, date_ms, wall_ms }
+        Self { earliest, latest: (date_ms + 1000, sent), sure: earliest, date_ms }
     }
 
     fn sure_ms(&self, now: Instant) -> u64 {
@@ -186,7 +188,6 @@ impl Bounds {
             latest: std::cmp::min_by_key(self, answer, |it| it.latest_ms(now)).latest,
             sure: (self.sure_ms(now).max(answer.date_ms), now),
             date_ms: self.date_ms.max(answer.date_ms),
-            wall_ms: answer.wall_ms,
         };
         Some(if both.earliest_ms(now) <= both.latest_ms(now) { both } else { answer })
     }
@@ -272,6 +273,16 @@ mod tests {
             clock.observe(Instant::now(), store.now_ms() / 1000 + 86_400);
             assert!(clock.now_ms().unwrap().contains(&store.now_ms()));
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn after_a_late_answer_a_wrong_date_lets_a_doubled_timer_add_only_a_second() {
+        let (clock, sent) = (StoreClock::new(Env::system(0)), Instant::now());
+        sleep(Duration::from_secs(6)).await;
+        clock.observe(sent, 1_000);
+        clock.observe(Instant::now(), 1_055);
+        sleep(Duration::from_millis(2 * 1_900)).await;
+        assert!(*clock.now_ms().unwrap().start() <= 1_001_900 + 1_000);
     }
 
     #[tokio::test(start_paused = true)]

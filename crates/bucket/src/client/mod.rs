@@ -181,6 +181,11 @@ impl Bucket {
         clock.map_or_else(|| self.env().wall_clock_ms(), |it| it.sure_ms().unwrap_or(0))
     }
 
+    /// The store's newest date, if that has jumped forward and is not believed yet.
+    pub fn jumped_store_date_ms(&self) -> Option<u64> {
+        self.shared.clock.as_ref()?.jumped_date_ms()
+    }
+
     /// This machine's wall clock, as a witness for the database's clock (rule T1). It is 0 from when
     /// a tide shows it to be far behind until it agrees with the store. After an outage, the
     /// gatherer could not tell such a clock from the only correct one.

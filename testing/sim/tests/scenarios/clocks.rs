@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidemark_bucket::ObjectKey;
 use tidemark_crdt::{Batch, CheckedOp};
 use tidemark_replica::{Error, Outcome, Pull};
-use tidemark_sim::{Cut, Node, Plan, Request, Violation, World};
+use tidemark_sim::{Cut, Node, Plan, Request, Violation, Workload, World};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -624,6 +624,78 @@ fn a_wrong_date_does_not_let_a_fast_timer_raise_a_timestamp() {
             sleep(millis(2_300)).await;
             world.client().write(us_east, set("other", "booked")).await.ok();
             us_east.reconnect();
+        }
+        Ok(())
+    });
+}
+
+/// Found by the random run `clocks` 900001175. The oracle checks the tides.
+#[test]
+fn a_wrong_date_and_a_jump_of_the_wall_clock_do_not_let_a_fast_timer_raise_the_clock() {
+    run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
+        let gatherer = &world.compactors[0];
+        all_ready(world).await?;
+        gatherer.disturb_timer(Duration::ZERO, 2.0);
+        for round in 1..30 {
+            sleep(millis(2_000 + 70 * round)).await;
+            gatherer.skew_clock(55_000 * round as i64);
+            for _ in 0..360 {
+                gatherer.spoil_next_date(55_000);
+                sleep(millis(5)).await;
+            }
+        }
+        Ok(())
+    });
+}
+
+/// From the random run `clocks` 700001420.
+#[test]
+fn a_write_by_a_fast_timer_loses_to_a_later_one_at_a_slow_replica_that_gathers() {
+    run_scenario(Plan { compactors: 0, ..Plan::default() }, async |world| {
+        all_ready(world).await?;
+        let slow = gatherer(world);
+        let fast = world.replicas.iter().find(|it| it.name() != slow.name()).unwrap();
+        slow.skew_clock(-TEN_YEARS_MS);
+        fast.disturb_timer(Duration::ZERO, 2.0);
+        for round in 0..10 {
+            if round == 5 {
+                fast.skew_clock(TEN_YEARS_MS);
+            }
+            sleep(millis(6_000 + 130 * round)).await;
+            assert_in_order(world, fast, slow).await;
+        }
+        Ok(())
+    });
+}
+
+/// Found by the random run `clocks` 910000383. The oracle checks the timestamp.
+#[test]
+fn a_replica_stamps_by_its_wall_clock_after_a_pause_in_which_the_stores_clock_has_jumped() {
+    run_scenario(Plan::default(), async |world| {
+        let [us_east, ..] = regions(world);
+        all_ready(world).await?;
+        us_east.pause();
+        sleep(secs(8)).await;
+        world.skew_store_clock(TEN_YEARS_MS);
+        us_east.resume();
+        save_after_jump(world, us_east).await;
+        Ok(())
+    });
+}
+
+/// Found by the random run `clocks` 910001569. Under load, every usual request for a tide finds one.
+#[test]
+fn a_replica_in_a_busy_fleet_soon_takes_writes_again_after_its_wall_clock_has_jumped() {
+    let gap = Some(millis(300));
+    run_scenario(Plan { tide_gap: gap, push_gap: gap, ..crate::short_timers() }, async |world| {
+        let [_, _, sydney] = regions(world);
+        all_ready(world).await?;
+        let _clients = Workload::default().start(world);
+        for round in 1..=30 {
+            sleep(millis(4_000 + 70 * round)).await;
+            sydney.skew_clock(55_000 * round as i64);
+            sleep(secs(3)).await;
+            assert!(sydney.is_ready(), "in round {round}");
         }
         Ok(())
     });
