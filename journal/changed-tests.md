@@ -777,7 +777,9 @@ stored twice, that takes damage to both objects. Their demands are unchanged, an
 It now waits 5 s after that step. The old form fails with `not_ready`, and is kept as an expected failure: `a_far_replica_refuses_no_write_just_after_its_clock_has_stepped`.
 Probing ahead at once after a suspend was tried. It passed with a distance of three slots and failed with fewer, so it would only have fitted the seeds.
 
-A second reader finds it as strict about the order, but **narrower**: no passing test checks the order just after the step. The old test was not wrong. The refusal is the system's fault, and an open bug.
+A second reader finds it as strict about the order, but **narrower**: no passing test checks the order just after the step. The old test was not wrong. The refusal is the system's fault.
+
+It is [fixed](bugs/clock_step_refuses_writes.md), and the test has its first form again, with no wait. `a_far_replica_refuses_no_write…` now writes all through several steps, and must pass.
 
 stored twice, that takes damage to both objects. Their demands are unchanged.
 
@@ -800,3 +802,11 @@ One lost segment or seal no longer costs anything ([the fix](bugs/lost_last_segm
 
 It took such a write to have seen the whole tide that brought its session's last segment. No promise says so, and it [rejected right answers](bugs/benchmark_checker_blames_waiting_write.md).
 It now demands what D12 does: all that the replica had shown, and all that the token covers.
+
+## Wrong clocks
+
+| Test | Change | Why |
+|---|---|---|
+| `one_replica_that_runs_slow_does_not_delay_expiry` | It is expected to fail. A new scenario demands that the delay is at most that replica's lag, and ends when it stops. **That is weaker.** | No rule can pass it and also [keep rows while one replica is right](bugs/store_and_most_machines_run_fast.md). |
+| The oracle's check for a large step by a correct gatherer | A reaper that gathers has its compactor's clock. | It counted as correct whatever that clock showed. |
+| The check of the order in `clocks` runs | It first waits, for at most 1.5 s, until the later replica's age is under 1.5 s. | It then withholds tides for 1.5 s, and at an age of 3 s a replica must refuse writes (rule W7). The demands on the order and on the write are the same. |

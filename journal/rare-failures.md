@@ -189,7 +189,23 @@ At `5cfcc28`, 2,500 new runs of `clocks` and 800 of `keyed`, from seed 900000000
 | Run | What the trace shows |
 |---|---|
 | `clocks` 900000089 | An old copy of a tide [replaced a seal](bugs/damaged_copy_replaces_a_seal.md). Fixed. |
-| `clocks` 900001175 | **Open.** A tide's clock is 1,353 ms ahead, where 1,000 are allowed. The gatherer's timer runs twice as fast, its wall clock jumps forward, and at that moment it gets a date that is 4 s ahead. By the code, a date that is not yet believed counts as far as the wall clock shows time to have passed. |
+| `clocks` 900001175 | [Fixed later](bugs/wrong_date_frees_fast_timer.md). A tide's clock is 1,353 ms ahead, where 1,000 are allowed. The gatherer's timer runs twice as fast, its wall clock jumps forward, and at that moment it gets a date that is 4 s ahead. By the code, a date that is not yet believed counts as far as the wall clock shows time to have passed. |
 
 `clocks` 700001420 (two writes resolve in the wrong order), 700000986 (the oracle takes a skewed gatherer for a correct one) and 700002563 (`NotReady` just after a takeover) failed near `0c91c40`.
 They were never traced. At `5cfcc28` they take another course and pass, which is no fix.
+
+## The open runs of `clocks`
+
+Some 9,000 runs from seed 910000000, on two versions of the code, showed two of those three failures again.
+
+| Run | What the trace shows |
+|---|---|
+| 910004643, like 700000986 | A reaper was the gatherer, and the oracle did not know that it has its compactor's clock. [The oracle was wrong](changed-tests.md#wrong-clocks). |
+| 910000969, 910001498 and 910003274, like 700002563 | The check of the order began a second after a handover, at a replica that was still stale. It then kept tides from that replica until it had to refuse writes. [The check was wrong](changed-tests.md#wrong-clocks). |
+| 700001420 | **Not reproduced**, neither by these runs nor by 100 seeds of `a_write_by_a_fast_timer_loses_to_a_later_one_at_a_slow_replica_that_gathers`, which follows its description. |
+| 910001569 | [Fixed](bugs/clock_step_refuses_writes.md). |
+| 910000000 and 910004648 | **Open**, and not about clocks. No compactor is alive, and a replica gathers only 8 to 10 s after the faults have ended. In the first, two takeovers are needed. |
+| 910000572 | **Open**, and not about clocks. An owner deletes a false seal of its retired log, and that request lands twice. In between, its own late segment fills the slot, and the oracle takes that for one that is still needed. |
+
+`a_wrong_date_does_not_let_a_fast_timer_raise_a_timestamp` once failed with a lead of 1,099 ms. It passes 300 seeds, also without these fixes. By the code, a late answer [raised the lower bound](bugs/wrong_date_frees_fast_timer.md)
+on the store's clock that far, and timestamps followed it [until `0c91c40`](bugs/lone_fast_timer_stamps_ahead.md).

@@ -135,7 +135,9 @@ impl Clocks {
             "the clock of tide {tide} is {lead_ms} ms ahead"
         );
 
-        let is_wrong = self.corrected.contains_key(header.gatherer.name.as_str());
+        // A reaper may gather too, on the machine of its compactor.
+        let machine = header.gatherer.name.as_str().trim_end_matches("/reaper");
+        let is_wrong = self.corrected.contains_key(machine);
         let step_ms = header.clock_ms - last.clock_ms;
         ensure!(
             is_wrong || step_ms.min(lead_ms) <= MAX_SMALL_STEP_MS,

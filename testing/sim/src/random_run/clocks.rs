@@ -16,7 +16,7 @@ use tokio::time::sleep;
 use super::Workload;
 use super::faults::{self, Omit};
 use crate::oracle::ensure;
-use crate::{Node, Plan, Request, SimRng, Violation, World};
+use crate::{Node, Plan, Promise, Request, SimRng, Violation, World};
 
 const YEAR_MS: i64 = 365 * 86_400_000;
 const ERRORS_MS: [i64; 6] = [4_000, 55_000, 600_000, YEAR_MS, 10 * YEAR_MS, 100 * YEAR_MS];
@@ -142,6 +142,11 @@ async fn later_write_wins(world: &World, earlier: &Node, later: &Node) -> Result
         ensure!(answer.is_ok(), Available, "{} does not save a write: {answer:?}", node.name());
         Ok(())
     };
+    // A replica is stale for a moment after a takeover. With the delay, it would be too old to write.
+    let age_ms = || later.replica_status()?.age_ms;
+    let is_fresh = || age_ms().filter(|&ms| u128::from(ms) < GAP.as_millis());
+    let is_fresh = || is_fresh().map(drop).ok_or(format!("{} stays stale", later.name()));
+    world.within(GAP, Promise::Available, is_fresh).await?;
     later.delay_answers(2 * GAP, |request| {
         matches!(request, Request::Get { key: ObjectKey::Tide(..), .. })
     });
