@@ -777,7 +777,9 @@ stored twice, that takes damage to both objects. Their demands are unchanged, an
 It now waits 5 s after that step. The old form fails with `not_ready`, and is kept as an expected failure: `a_far_replica_refuses_no_write_just_after_its_clock_has_stepped`.
 Probing ahead at once after a suspend was tried. It passed with a distance of three slots and failed with fewer, so it would only have fitted the seeds.
 
-A second reader finds it as strict about the order, but **narrower**: no passing test checks the order just after the step. The old test was not wrong. The refusal is the system's fault, and an open bug.
+A second reader finds it as strict about the order, but **narrower**: no passing test checks the order just after the step. The old test was not wrong. The refusal is the system's fault.
+
+It is [fixed](bugs/clock_step_refuses_writes.md), and the test has its first form again, with no wait. `a_far_replica_refuses_no_write…` now writes all through several steps, and must pass.
 
 stored twice, that takes damage to both objects. Their demands are unchanged.
 
@@ -839,3 +841,11 @@ It now demands what D12 does: all that the replica had shown, and all that the t
 | `sydney_follows_a_takeover_without_needless_round_trips` | It is an ordinary test again, with its 2 s, and has 48 seeds in place of 6. Its sibling with 2.4 s is deleted. | [The round trips are gone](bugs/far_replica_follows_a_takeover_late.md). The sibling differed only in its limit. |
 | The lab's `paused_replica` | It allowed any one missed object to stay. It now allows only objects of a seal's size: two in the paused log, and those among the tides and their copies. | The test was wrong. A takeover leaves a seal and its copy for good (rule L5), and a replica's log ends at two seals. No other object may stay now. |
 | `gatherers_that_die_during_a_long_upload…` | If a large tide is in its slot, and the standby has not read it, the 2 s grow by the time of one download. Such a round does not count as one that was held to 2 s. | In seed 47 the upload ends 0.2 s before the kill. The standby needs 0.7 s to download that tide before it can find the end of the log, and then 1.5 s of silence, since the last tide is empty. |
+
+## Wrong clocks
+
+| Test | Change | Why |
+|---|---|---|
+| `one_replica_that_runs_slow_does_not_delay_expiry` | It is expected to fail. A new scenario demands that the delay is at most that replica's lag, and ends when it stops. **That is weaker.** | No rule can pass it and also [keep rows while one replica is right](bugs/store_and_most_machines_run_fast.md). |
+| The oracle's check for a large step by a correct gatherer | A reaper that gathers has its compactor's clock. | It counted as correct whatever that clock showed. |
+| The check of the order in `clocks` runs | It first waits, for at most 1.5 s, until the later replica's age is under 1.5 s. | It then withholds tides for 1.5 s, and at an age of 3 s a replica must refuse writes (rule W7). The demands on the order and on the write are the same. |
