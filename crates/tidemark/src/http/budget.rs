@@ -63,11 +63,6 @@ impl Budget {
 }
 
 impl Permit {
-    /// Whether this is a part of `budget`.
-    pub fn is_of(&self, budget: &Budget) -> bool {
-        Arc::ptr_eq(&self.budget.used, &budget.used)
-    }
-
     /// Takes `more`, if that much is left.
     #[must_use]
     pub fn grow(&mut self, more: usize) -> bool {

@@ -26,6 +26,7 @@ use super::pings::Pings;
 use super::read_shares::FEW_PER_CONNECTION;
 use super::slots::Slot;
 use super::socket::Socket;
+use super::stream_table::TableRoom;
 use super::timeout_stream::{ConnectionPhase, HEADER_TIMEOUT, TimeoutStream};
 use super::unsent::{Unsent, UnsentOfConnection};
 use super::{Budget, Handler, Permit, Problem, RequestBody, Response, Role, http2};
@@ -35,7 +36,7 @@ pub(super) const BUFFER_SIZE: usize = 64 << 10;
 /// How long a client may go on sending after the server's last response.
 pub(super) const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
 /// The most that a provisional connection reads in one step.
-const BYTES_PER_STEP: usize = 4 << 10;
+pub(super) const BYTES_PER_STEP: usize = 4 << 10;
 /// A connection that may only read waits for a turn after this many requests that had none.
 const MAX_REQUESTS_WITHOUT_TURN: isize = 16;
 
@@ -51,8 +52,8 @@ pub(super) struct Connection {
     deferred: AtomicBool,
     /// The whole server's budget of HTTP/2 streams.
     streams: Budget,
-    /// The whole server's budgets for `stream_table`: of those that may only read, and of the others.
-    tables: [Budget; 2],
+    /// The whole server's room for tables of streams: of those that may only read, and of the others.
+    tables: [TableRoom; 2],
     first_reads: Budget,
     /// Whether it has shown a token that may write, or the server needs none.
     may_write: AtomicBool,
@@ -67,7 +68,7 @@ impl Connection {
         slot: Slot,
         backlog: Backlog,
         streams: Budget,
-        tables: [Budget; 2],
+        tables: [TableRoom; 2],
     ) -> Self {
         let (over_limit, has_been_anonymous, deferred, unsent) = Default::default();
         Self {
@@ -97,8 +98,8 @@ impl Connection {
         self.is_confirmed() && !self.may_write.load(Ordering::Relaxed)
     }
 
-    /// The budget that pays for this connection's table of streams.
-    pub fn table_budget(&self) -> &Budget {
+    /// The room that this connection's table of streams takes part of.
+    pub fn table_room(&self) -> &TableRoom {
         &self.tables[usize::from(!self.is_read_only())]
     }
 

@@ -30,7 +30,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::connection::{BUFFER_SIZE, Connection, LINGER_TIMEOUT, Peer, head_too_large};
 use super::gated_reader::{GatedReader, Passed, ReadGate};
 use super::pings::Pings;
-use super::stream_table::{MAX_RESETS, RESET_LIFETIME, StreamTable, Verdict};
+use super::stream_table::{MAX_RESETS, RESET_LIFETIME, StreamTable};
 use super::timeout_stream::{BLOCKED_CHECK_INTERVAL, IDLE_TIMEOUT, is_too_slow};
 use super::{Body, Budget, Handler, Permit, Request, RequestBody, Unsent, with_guard};
 
@@ -122,13 +122,16 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
         let (mut idle, mut is_closing) = (pin!(sleep(IDLE_TIMEOUT)), false);
         let admissions = stream::repeat(()).then(|()| self.handler.admit_anonymous());
         let (mut admissions, mut provisional_streams) = (pin!(admissions), 0);
-        let mut table =
-            StreamTable::new(self.connection.table_budget().clone(), MAX_STREAMS as usize);
+        let room = self.connection.table_room().clone();
+        let mut table = StreamTable::new(self.connection.slot.id, room, MAX_STREAMS as usize);
         poll_fn(|context| {
             loop {
                 while let Poll::Ready(Some(closed)) = requests.poll_next_unpin(context) {
                     self.end_stream(&mut table, Option::is_none(&closed));
                     idle.as_mut().reset(Instant::now() + IDLE_TIMEOUT);
+                }
+                if table.is_evicted(context, requests.len()) {
+                    return Poll::Ready(Ok(()));
                 }
                 if requests.is_empty() && idle.poll_unpin(context).is_ready() {
                     if std::mem::replace(&mut is_closing, true) {
@@ -160,10 +163,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
                     Poll::Ready(None) => return Poll::Ready(Ok(())),
                     Poll::Pending if *self.gate.lock() == ReadGate::Paused => {
                         self.connection.has_waiting_frames.store(true, Relaxed);
-                        if self.connection.is_confirmed()
-                            && !self.charge(&mut table, requests.len())
-                        {
-                            return Poll::Ready(Ok(()));
+                        if self.connection.is_confirmed() {
+                            self.charge(context, &mut table, requests.len());
                         }
                         if !self.connection.is_confirmed() {
                             ready!(self.poll_charge_streams(context, &mut provisional_streams));
@@ -214,16 +215,16 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send, T: Handler> Http2Connection<'_, S
         }
     }
 
-    /// Charges for `table`. Returns false if the connection must be closed at once.
-    fn charge(&self, table: &mut StreamTable, open: usize) -> bool {
-        table.move_to(self.connection.table_budget());
-        let verdict = table.charge(open, !self.connection.socket.is_write_blocked());
-        if verdict == Verdict::AskToClose {
+    /// Charges for `table`, and asks the connection to close if there is little room left.
+    fn charge(&self, context: &Context<'_>, table: &mut StreamTable, open: usize) {
+        table.move_to(self.connection.table_room());
+        if table.charge(open, !self.connection.socket.is_write_blocked()) {
+            // From now on, `run` must also wait for an eviction.
+            context.waker().wake_by_ref();
             self.protocol.lock().graceful_shutdown();
             // A watch would keep the connection, and so its table, for ever.
             let _ = self.ends_watches.set(());
         }
-        verdict != Verdict::Close
     }
 
     /// Charges a provisional connection for the streams that it has just opened, and adds them to

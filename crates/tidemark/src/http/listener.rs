@@ -12,6 +12,7 @@ use super::connection::{self, Connection};
 use super::pauses::Backlog;
 use super::provisional::{Scheduler, network_of};
 use super::socket::is_readable;
+use super::stream_table::TableRoom;
 use super::{Budget, Handler, Slots};
 
 /// When a replica fails, all of its clients come to the next one at once.
@@ -63,7 +64,7 @@ impl Listener {
         let threads = tokio::runtime::Handle::current().metrics().num_workers();
         let schedulers: Vec<_> = (0..threads).map(|_| Scheduler::start()).collect();
         let entries = streams.limit().saturating_mul(4).max(MIN_TABLE_ENTRIES);
-        let tables = [entries; 2].map(Budget::new);
+        let tables = [entries; 2].map(TableRoom::new);
         for scheduler in schedulers.iter().cycle() {
             let (stream, client) = match self.socket.accept().await {
                 Ok(accepted) => accepted,

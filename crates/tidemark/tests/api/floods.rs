@@ -258,8 +258,46 @@ async fn fill_stream_tables(cluster: &Cluster, token: &str) -> Vec<TcpStream> {
     }
     outcomes.dedup();
     assert!(outcomes.starts_with(&[(true, false), (true, true)]), "{token}: {outcomes:?}");
-    assert!(outcomes.last().is_some_and(|(is_open, _)| !is_open), "{token}: {outcomes:?}");
-    readers
+    let mut open = Vec::new();
+    for mut reader in readers {
+        if ping(&mut reader).await.windows(8).any(|bytes| bytes == b"the last") {
+            open.push(reader);
+        }
+    }
+    assert!(open.len() * (2000 - 32) <= 64 << 10, "{token}: {} are open", open.len());
+    open
+}
+
+#[tokio::test]
+async fn tables_that_are_not_used_do_not_get_a_busy_writer_closed() {
+    let (cluster, nobody) = start_with_tokens(&[]).await;
+    nobody.with("Authorization", "Bearer hands").write(&[set("first", 1)]).await.ok();
+    // These ignore the GOAWAY. They leave room for fewer than 600 streams.
+    let mut idle = Vec::new();
+    for _ in 0..33 {
+        let mut socket = connect(&cluster, FIRST, 1).await.remove(0);
+        let watch = requests(1, &head_with_token(0x82, "/v1/tables/t/watch", "hands"));
+        socket.write_all(&[watch, burst_of_streams(3, "hands")].concat()).await.unwrap();
+        ping(&mut socket).await;
+        idle.push(socket);
+    }
+    let head = head_with_token(0x83, "/v1/write?timeout_ms=30000", "hands");
+    let body = json!({"ops": [set("k", 1)]}).to_string();
+    let ids = || (1..2000).step_by(2);
+    let heads = ids().flat_map(|id| frame(HEADERS, END_HEADERS, id, &head));
+    let bodies = ids().flat_map(|id| frame(0, 1, id, body.as_bytes()));
+    let writes: Vec<_> = PREFACE.iter().copied().chain(heads).chain(bodies).collect();
+    let writer = &mut connect(&cluster, FIRST, 1).await[0];
+    writer.write_all(&[writes, frame(8, 0, 0, &[1, 0, 0, 0])].concat()).await.unwrap();
+    let mut answered = 0;
+    while answered < ids().count() {
+        let mut head = [0; 9];
+        let read = timeout(TEST_TIMEOUT, writer.read_exact(&mut head)).await.unwrap();
+        read.unwrap_or_else(|_| panic!("closed after {answered} answers"));
+        let mut payload = vec![0; u32::from_be_bytes([0, head[0], head[1], head[2]]) as usize];
+        writer.read_exact(&mut payload).await.unwrap();
+        answered += usize::from(head[3] == HEADERS);
+    }
 }
 
 /// Otherwise clients that obey every GOAWAY would fill the budget, and get writers closed.
