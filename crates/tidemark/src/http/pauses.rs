@@ -42,6 +42,12 @@ impl Backlog {
         (Self { resumed_at, cleared: Mutex::new(None) }, report_pauses)
     }
 
+    /// The backlog of a socket that is told of no pause.
+    #[cfg(test)]
+    pub fn none() -> Self {
+        Self { resumed_at: watch::channel(None).1, cleared: Mutex::new(None) }
+    }
+
     /// The backlog of a connection that this listener has just accepted.
     pub fn of_connection(&self) -> Self {
         Self { resumed_at: self.resumed_at.clone(), cleared: Mutex::new(*self.cleared.lock()) }

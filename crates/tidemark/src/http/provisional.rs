@@ -11,6 +11,8 @@
 //!
 //! - Each [`Stage`] gets an equal part of the time. A flood of TLS hellos then delays neither the
 //!   handshakes that are under way, nor a health check on a connection that is open.
+//! - Connections can be opened faster than they get steps. So one that has sent nothing, or only part
+//!   of a first message, is in another stage than those that have sent all of one.
 //! - Within a stage, the clients' addresses take turns.
 //! - Of one address's new connections, the last to become ready goes first. In order of arrival,
 //!   every one of them would time out behind a long enough queue.
@@ -26,7 +28,7 @@ use futures::future::BoxFuture;
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::task::{coop, yield_now};
 
-use super::connection::Connection;
+use super::connection::{BYTES_PER_STEP, Connection};
 use super::slots::Evicted;
 
 /// How long steps may follow one another on a thread that has nothing else to do.
@@ -39,16 +41,37 @@ const SHARE_DIVISOR: u32 = 3;
 const IDLE_YIELD: Duration = Duration::from_micros(50);
 /// The steps that are enough for a handshake and a first request.
 const EARLY_STEPS: u8 = 12;
+/// The first byte of a TLS hello.
+const TLS_HANDSHAKE: u8 = 22;
 
 /// How far a connection has come.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stage {
-    /// Nothing has been read from it. With TLS, its next step may need a signature.
+    /// It has sent nothing. Its step only starts its timeout, or closes it.
+    Silent,
+    /// Part of its first message is waiting.
+    Partial,
+    /// Its first message is waiting. With TLS, its next step may need a signature.
     New,
     /// It has taken fewer than [`EARLY_STEPS`] since.
     Early,
     /// It has taken more, or [`Connection::is_deferred`].
     Late,
+}
+
+impl Stage {
+    /// The stage of a connection from which nothing has been read, if these bytes are `waiting`.
+    fn of_unread(waiting: &[u8]) -> Self {
+        let is_whole = match *waiting {
+            [] => return Self::Silent,
+            [TLS_HANDSHAKE, _, _, high, low, ref hello @ ..] => {
+                hello.len() >= u16::from_be_bytes([high, low]).into()
+            }
+            // An empty line ends a head, and is part of the preface of HTTP/2.
+            _ => waiting.windows(4).any(|bytes| bytes == b"\r\n\r\n"),
+        };
+        if is_whole { Self::New } else { Self::Partial }
+    }
 }
 
 /// Runs provisional connections on one task.
@@ -114,7 +137,7 @@ pub fn network_of(address: IpAddr) -> IpAddr {
 struct State {
     entries: HashMap<u64, Box<Entry>>,
     /// One for each [`Stage`].
-    queues: [Queue; 3],
+    queues: [Queue; 5],
     next_ticket: u64,
 }
 
@@ -159,16 +182,24 @@ impl State {
         };
         let Some(entry) = self.entries.get_mut(&id) else { return };
         let evicted = pin!(coop::unconstrained(&mut entry.evicted));
-        if evicted.poll(&mut Context::from_waker(&entry.waker)).is_ready() {
-            if let Some((stage, ticket)) = entry.queued {
-                self.queues[stage as usize].remove(entry.address, ticket);
-            }
+        let context = &mut Context::from_waker(&entry.waker);
+        let is_evicted = evicted.poll(context).is_ready();
+        // A silent connection that is woken may have sent something.
+        let leaves_queue = |(stage, _): &mut _| is_evicted || *stage == Stage::Silent;
+        if let Some((stage, ticket)) = entry.queued.take_if(leaves_queue) {
+            self.queues[stage as usize].remove(entry.address, ticket);
+        }
+        if is_evicted {
             self.entries.remove(&id);
         } else if entry.queued.is_none() {
             self.next_ticket += 1;
             let (stage, ticket) = match entry.steps {
                 _ if entry.connection.is_deferred() => (Stage::Late, self.next_ticket),
-                0 => (Stage::New, u64::MAX - self.next_ticket),
+                0 => {
+                    let buffer = &mut [0; BYTES_PER_STEP];
+                    let waiting = entry.connection.socket.peek(context, buffer);
+                    (Stage::of_unread(waiting), u64::MAX - self.next_ticket)
+                }
                 1..EARLY_STEPS => (Stage::Early, u64::MAX - self.next_ticket),
                 _ => (Stage::Late, self.next_ticket),
             };
@@ -179,7 +210,7 @@ impl State {
 
     /// The next connection of the stage that has had the least time, and that stage's index.
     fn next(&mut self) -> Option<(usize, u64)> {
-        let mut stages = [0, 1, 2];
+        let mut stages = [0, 1, 2, 3, 4];
         stages.sort_by_key(|&stage| self.queues[stage].spent);
         let (stage, id) = stages.into_iter().find_map(|at| Some((at, self.queues[at].pop()?)))?;
         // A stage with nothing to do saves up no time.
@@ -243,7 +274,64 @@ impl Queue {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+    use tokio::io::AsyncWriteExt;
+    use tokio::net::{TcpListener, TcpStream};
+
     use super::*;
+    use crate::http::pauses::Backlog;
+    use crate::http::socket::is_readable;
+    use crate::http::stream_table::TableRoom;
+    use crate::http::{Budget, Slots};
+
+    /// How many steps come before that of a connection that sends `first`, when 100 newer ones from
+    /// its address send `flood`. It sends only once all of them are queued.
+    async fn steps_ahead_of(first: &[u8], flood: &[u8]) -> usize {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (sender, mut events) = mpsc::unbounded_channel();
+        let (scheduler, slots, mut state) = (Scheduler(sender), Slots::new(1, 0), State::default());
+        let mut clients = Vec::new();
+        for bytes in [&[][..]].into_iter().chain([flood; 100]) {
+            let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            client.write_all(bytes).await.unwrap();
+            let (stream, from) = listener.accept().await.unwrap();
+            while !bytes.is_empty() && !is_readable(&stream) {
+                stream.readable().await.unwrap();
+            }
+            let (slot, evicted) = slots.take(from.ip());
+            let tables = [0; 2].map(TableRoom::new);
+            let connection = Connection::new(stream, slot, Backlog::none(), Budget::new(0), tables);
+            scheduler.add(connection.into(), from.ip(), evicted, std::future::pending().boxed());
+            state.handle(events.recv().await.unwrap());
+            clients.push(client);
+        }
+        clients[0].write_all(first).await.unwrap();
+        let socket = state.entries[&0].connection.socket.clone();
+        while socket.reads().is_some() {
+            yield_now().await;
+        }
+        // The runtime looks at the sockets while the task sleeps.
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        while let Ok(event) = events.try_recv() {
+            state.handle(event);
+        }
+        let next = || {
+            let (stage, id) = state.next()?;
+            state.queues[stage].spent += IDLE_YIELD;
+            Some(id)
+        };
+        std::iter::from_fn(next).position(|id| id == 0).unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_whole_first_message_does_not_wait_for_silent_or_slow_connections() {
+        for whole in [&b"GET / HTTP/1.1\r\n\r\n"[..], b"\x16\x03\x01\x00\x05hello"] {
+            for sent in [0, 1, whole.len() - 1] {
+                let ahead = steps_ahead_of(whole, &whole[..sent]).await;
+                assert!(ahead <= 2, "{ahead} steps come first if the others send {sent} bytes");
+            }
+        }
+    }
 
     #[test]
     fn addresses_take_turns_however_many_connections_each_has() {

@@ -1,8 +1,9 @@
 //! A TCP connection that can be asked whether its client has disconnected.
 
+use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::os::fd::AsFd;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
@@ -11,6 +12,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{RecvFlags, recv};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::task::coop;
 
 /// If this many bytes were waiting in a socket, it may have been full, with more behind them.
 const NEARLY_FULL: u64 = 32 << 10;
@@ -72,6 +74,15 @@ impl Socket {
     /// Whether [`Self::with_read_limit`] has read any bytes.
     pub fn has_read(&self) -> bool {
         self.0.lock().has_read
+    }
+
+    /// Copies the first bytes that are waiting into `buffer`, and leaves them in the socket. If
+    /// there are none, the task is woken when some come.
+    pub fn peek<'a>(&self, context: &mut Context<'_>, buffer: &'a mut [u8]) -> &'a [u8] {
+        let state = self.0.lock();
+        let peek = poll_fn(|context| state.stream.poll_peek(context, &mut ReadBuf::new(buffer)));
+        let peeked = pin!(coop::unconstrained(peek)).poll(context);
+        &buffer[..if let Poll::Ready(Ok(length)) = peeked { length } else { 0 }]
     }
 
     /// Whether the last write found no room.
