@@ -800,3 +800,11 @@ One lost segment or seal no longer costs anything ([the fix](bugs/lost_last_segm
 
 It took such a write to have seen the whole tide that brought its session's last segment. No promise says so, and it [rejected right answers](bugs/benchmark_checker_blames_waiting_write.md).
 It now demands what D12 does: all that the replica had shown, and all that the token covers.
+
+## Tables of streams, and the lineage
+
+| Test | Change | Reason |
+|---|---|---|
+| `connections_that_once_had_many_streams_are_closed_before_their_tables_fill_memory` | It demanded that the last connection be closed. It now demands that the tables of those still open fit in the room. | [Closing the last was the bug](bugs/writer_closes_other_writers.md). The bound on memory is the same. |
+| `a_table_is_charged_for_its_largest_size_until_it_is_dropped` | Ported to the new interface, with the same demands. | The same. |
+| `nothing_is_claimed_about_tides_older_than_the_lineage` | Its tidemark now moves. The demands are the same. | [A tidemark that stands still keeps the lineage](bugs/foreign_segment_is_accepted_after_16_terms.md). |

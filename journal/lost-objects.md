@@ -28,7 +28,7 @@ lifecycle rules written for `logs/` keep working.
 A hash chain was the first idea. It can only show that two *neighbouring* tides belong together, and
 the questions are about distant ones: is this local snapshot, this session token or this manifest in my
 chain? A term has one writer and starts from one tide, so (term, number) already identifies a tide
-and its whole past. Each header lists where the last 16 terms ended, which answers the question for
+and its whole past. Each header lists where the last 16 terms ended, or all since the tidemark, which answers the question for
 any tide in that range in 11 bytes a term. Segments and session tokens name a tide in the same way.
 
 A process that finds itself in another chain stops. It could resync instead, but its own log and its

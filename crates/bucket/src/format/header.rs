@@ -8,7 +8,7 @@ use tidemark_crdt::{KeyWindow, LogId, Text, TideNo, Timestamp, VersionVector};
 use super::{Features, JoinRequest, Owners};
 use crate::{Nonce, ObjectKey};
 
-/// The limit on the earlier terms that a header lists.
+/// The earlier terms that a header lists, unless it takes more to go back to the tidemark.
 const MAX_LINEAGE: usize = 16;
 
 /// Identifies a tide, and with it the whole chain of tides before it: a term has one writer, and
@@ -126,7 +126,7 @@ impl TideHeader {
     /// if it has no earlier one, there may have been many more.
     pub fn takeovers_since(&self, tide: TideNo) -> u64 {
         match self.lineage.iter().filter(|end| end.tide >= tide).count() {
-            MAX_LINEAGE => 4 * MAX_LINEAGE as u64,
+            listed @ MAX_LINEAGE.. => listed.max(4 * MAX_LINEAGE) as u64,
             listed => listed as u64,
         }
     }
@@ -166,6 +166,9 @@ impl TideHeader {
     /// The header that the first tide of the new `term` starts from.
     pub fn succeeded_by(&self, term: Nonce, gatherer: GathererInfo) -> Self {
         let forgotten = (self.lineage.len() + 1).saturating_sub(MAX_LINEAGE);
+        // A segment that is not gathered yet may name any tide from the tidemark on (rule X4).
+        let settled = self.lineage.iter().rposition(|end| end.tide <= self.tidemark);
+        let forgotten = forgotten.min(settled.unwrap_or(0));
         let lineage = [&self.lineage[forgotten..], &[self.id()]].concat();
         Self {
             term,
@@ -256,10 +259,26 @@ mod tests {
 
     #[test]
     fn nothing_is_claimed_about_tides_older_than_the_lineage() {
-        let next = |header: TideHeader, term| continued(&header, term, 10 * term);
+        let next = |header: TideHeader, term| TideHeader {
+            tidemark: header.tide,
+            ..continued(&header, term, 10 * term)
+        };
         let header = (2..40).fold(TideHeader::first(Nonce(1)), next);
         assert_eq!(header.lineage.len(), MAX_LINEAGE);
         assert!(!header.descends_from(id(2, 15)) && !header.conflicts_with(id(2, 15)));
         assert!(header.descends_from(id(38, 375)));
+    }
+
+    /// The log of a segment from another history is not read on, so it holds the tidemark back.
+    #[test]
+    fn a_tide_after_the_tidemark_is_ruled_out_however_many_terms_follow() {
+        let next = |header: TideHeader, term| TideHeader {
+            tidemark: header.tide.min(35),
+            ..continued(&header, term, 10 * term)
+        };
+        let header = (2..100).fold(TideHeader::first(Nonce(1)), next);
+        assert!(header.rules_out(id(4, 45)) && header.rules_out(id(1000, 35)));
+        assert!(header.descends_from(id(4, 35)));
+        assert_eq!(header.lineage[0], id(3, 30));
     }
 }
