@@ -161,7 +161,8 @@ fn from_neighbours(
     if !is_continuous && writes.iter().any(|(_, write)| write.is_proposal()) {
         return None;
     }
-    Some(Tide::encode(&header, SendTiming::default(), gather(header.tide, writes)))
+    let announcements = Announcements { is_deduced: true, ..SendTiming::default().into() };
+    Some(Tide::encode(&header, announcements, gather(header.tide, writes)))
 }
 
 /// The header and the writes of one tide in `term` that leads from `before` to just before `next`.

@@ -156,6 +156,25 @@ async fn a_tide_whose_header_is_lost_is_deduced_from_the_next() {
 }
 
 #[tokio::test]
+async fn a_rebuilt_tide_that_may_lack_an_overwritten_write_is_marked() {
+    let set = |value: u8| {
+        let value = tidemark_crdt::Json::of(&value).unwrap();
+        let change = tidemark_crdt::Change::Set { field: "f".into(), value };
+        vec![tidemark_crdt::Op { row: crate::test_db::row("new"), change }]
+    };
+    let mut db = TestDb::in_use().await;
+    let seen = db.header.tide;
+    db.push_behind(1, 0, set(1)).await;
+    let (lost, vector) = (db.tide().await, db.header.vector.clone());
+    db.push_behind(1, db.header.tide - seen, set(2)).await;
+    db.tide().await;
+    db.lose(&[lost]).await;
+    assert_eq!(db.repaired().await, [Remedy::Rebuild]);
+    let (rebuilt, announcements) = Tide::decode_header(lost, &db.bytes(lost).await).unwrap();
+    assert!(rebuilt.vector.logs[&1] < vector.logs[&1] && announcements.is_deduced);
+}
+
+#[tokio::test]
 async fn a_rebuilt_tide_makes_a_strong_read_wait_for_a_drain_that_began_after_its_request() {
     for is_in_lost_tide in [true, false] {
         let mut db = TestDb::in_use().await;

@@ -16,6 +16,8 @@ const AWAITED_HOMES: u16 = 2;
 const DROPPED: u16 = 3;
 /// The tag of the extension that holds [`Announcements::offer`].
 const OFFER: u16 = 4;
+/// The tag of the extension that holds [`Announcements::is_deduced`].
+const DEDUCED: u16 = 5;
 
 /// The contents of a tide's envelope: the header, the send timing, and the SST's description and
 /// checksum if the tide has any rows.
@@ -32,7 +34,7 @@ pub struct Tide {
     pub rows: Option<Arc<InMemorySst>>,
 }
 
-/// The part of a tide that no read depends on. It mostly affects when other processes send their
+/// The part of a tide that no row depends on. It mostly affects when other processes send their
 /// requests.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Announcements {
@@ -46,6 +48,9 @@ pub struct Announcements {
     /// Present if the gatherer has trouble reading, and leaves the next slot free for the seal of a
     /// standby that has none. It names some of the logs concerned.
     pub offer: Option<Vec<LogId>>,
+    /// Whether `repair` has deduced this tide from its neighbours. It may then lack writes that the
+    /// lost tide had, if the next tide overwrites them.
+    pub is_deduced: bool,
 }
 
 impl Announcements {
@@ -55,13 +60,20 @@ impl Announcements {
             awaited_homes: frame::get_extension(key, &extensions, AWAITED_HOMES)?,
             dropped: frame::get_extension(key, &extensions, DROPPED)?,
             offer: frame::get_extension(key, &extensions, OFFER)?,
+            is_deduced: frame::get_extension(key, &extensions, DEDUCED)?,
         })
     }
 }
 
 impl From<SendTiming> for Announcements {
     fn from(send_timing: SendTiming) -> Self {
-        Self { send_timing, awaited_homes: Vec::new(), dropped: Vec::new(), offer: None }
+        Self {
+            send_timing,
+            awaited_homes: Vec::new(),
+            dropped: Vec::new(),
+            offer: None,
+            is_deduced: false,
+        }
     }
 }
 
@@ -83,7 +95,8 @@ impl Tide {
         announcements: Announcements,
         writer: SstWriter,
     ) -> Bytes {
-        let Announcements { send_timing, awaited_homes, dropped, offer } = announcements;
+        let Announcements { send_timing, awaited_homes, dropped, offer, is_deduced } =
+            announcements;
         let key = ObjectKey::Tide(header.term, header.tide);
         let (meta, body) = writer.finish().unzip();
         let body = body.unwrap_or_default();
@@ -95,6 +108,7 @@ impl Tide {
         frame::put_extension(&mut extensions, AWAITED_HOMES, &awaited_homes);
         frame::put_extension(&mut extensions, DROPPED, &dropped);
         frame::put_extension(&mut extensions, OFFER, &offer);
+        frame::put_extension(&mut extensions, DEDUCED, &is_deduced);
         let envelope = frame::pack(key, Kind::Tide, required, &value, &extensions);
         [&envelope[..], &body].concat().into()
     }

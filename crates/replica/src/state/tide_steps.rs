@@ -52,6 +52,9 @@ impl State {
             // With nothing cached, a read of these rows decodes the tide and gets the error.
             TideRows::Undecodable => self.clear_caches(),
         }
+        if tide.announcements.is_deduced {
+            self.deduced_tide = Some(tide.header.tide);
+        }
         self.set_header(tide.header.clone(), now);
     }
 

@@ -1,9 +1,9 @@
 //! The bucket loses a tide, a term's seal or the manifest. The same history must go on.
 
 use tidemark_bucket::ObjectKey;
-use tidemark_bucket::format::Settings;
+use tidemark_bucket::format::{Settings, TideId};
 use tidemark_replica::{Hold, Pull};
-use tidemark_sim::{Damage, Node, Plan, Request, Violation, Workload, World};
+use tidemark_sim::{Damage, Node, Plan, Region, ReplicaPlan, Request, Violation, Workload, World};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -133,6 +133,61 @@ fn a_tide_that_is_lost_with_its_copy_is_not_sealed_but_waits_for_repair() {
         assert!(shows(world, london, "S1").await);
         world.is_intact().await
     });
+}
+
+/// The next tide overwrites all that the lost one held, so `repair` cannot tell where that ended.
+#[test]
+fn a_session_that_saw_a_lost_tide_does_not_go_backward_at_the_rebuilt_one() {
+    const LOST: u64 = 20;
+    fn is_from<const FIRST: u64>(request: &Request) -> bool {
+        let (Request::Get { key, .. } | Request::Put { key, .. }) = request else { return false };
+        matches!(*key, ObjectKey::Tide(_, tide) | ObjectKey::TideCopy(tide, _) if tide >= FIRST)
+    }
+    let replicas = vec![ReplicaPlan::roomy(Region::UsEast, Hold::All); 3];
+    run_scenario(
+        Plan { replicas, tide_gap: Some(millis(800)), ..rare_snapshots() },
+        async |world| {
+            let [writer, first, second] = regions(world);
+            all_ready(world).await?;
+            // A write hides an earlier one completely only if both had seen the same tide.
+            writer.lose_requests(is_from::<{ LOST - 1 }>);
+            first.lose_requests(is_from::<{ LOST + 1 }>);
+            second.lose_requests(is_from::<LOST>);
+            let began = Instant::now();
+            let write = async |client: u64| {
+                sleep(millis(30 * client)).await;
+                while world.newest_tide().tide < LOST + 3 {
+                    let value = format!("{client} at {:?}", began.elapsed());
+                    let mut session = world.client();
+                    session.write_pull = Pull::None;
+                    session.write(writer, set("S1", &value)).await.ok();
+                    sleep(millis(10 + 7 * client)).await;
+                }
+            };
+            futures::future::join_all((0..20).map(write)).await;
+            writer.reconnect();
+            let mut session = world.client();
+            let seen = session.read(first, vec![key("S1")], Pull::None).await.unwrap();
+            let lost = TideId { tide: seen.version.tide(), ..world.newest_tide().id() };
+            assert_eq!(lost.tide, LOST);
+            first.kill();
+            world.lose(lost.key());
+            world.lose(lost.copy_key());
+            world.repair().await.unwrap();
+
+            second.lose_requests(is_from::<{ LOST + 1 }>);
+            sleep(secs(10)).await;
+            let rebuilt = world.client().read(second, vec![key("S1")], Pull::None).await.unwrap();
+            assert_eq!(rebuilt.version.tide(), LOST);
+            if let Ok(again) = session.read(second, vec![key("S1")], Pull::None).await {
+                assert_eq!(again.value, seen.value);
+            }
+            second.reconnect();
+            sleep(secs(10)).await;
+            session.read(second, vec![key("S1")], Pull::None).await.unwrap();
+            Ok(())
+        },
+    );
 }
 
 #[test]
