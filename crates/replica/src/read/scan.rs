@@ -50,13 +50,14 @@ impl Replica {
             keys.from = keys.from.max([after.as_bytes(), &[0]].concat());
         }
         let readahead = Readahead { first: 2 + scan.limit / ROWS_PER_BLOCK, max: 64, depth: 2 };
+        let is_short = scan.limit <= ROWS_PER_BLOCK;
         // `limit` says little about what a scan will find. Each scan reserves enough for one block
         // of rows, and is charged for more as it meets them.
         let estimate = Some(MemoryEstimate {
             buffers: readahead.first.min(3) * READAHEAD_MEMORY,
             expected: scan.limit.min(ROWS_PER_BLOCK) * TYPICAL_ROW_MEMORY,
             max: usize::MAX,
-            priority: Priority::Request,
+            priority: if is_short { Priority::ShortScan } else { Priority::Request },
         });
         let (limit, max_row_size) = (scan.limit, self.shared.config.max_row_size);
         let empty = || Collector { page: Page::default(), size: 0, limit, max_row_size };

@@ -163,6 +163,11 @@ impl Meter {
     }
 
     fn make_room(&mut self, extra: usize) {
+        let rows = self.charged + self.held.saturating_sub(self.buffered);
+        if self.priority() == Priority::ShortScan && rows > self.reservation.budget.max_small {
+            (self.estimate.priority, self.reservation.priority) =
+                (Priority::Request, Priority::Request);
+        }
         let needed = self.estimate.buffers + self.charged + self.held + extra;
         self.stopped = self.stopped
             || self.is_too_large()
@@ -175,7 +180,7 @@ impl AnswerBudget {
     /// Runs `read` in a [`ReadContext`]. With an `estimate`, the read runs within the budget.
     pub(crate) async fn run<T, F: Future<Output = Result<T, Error>>>(
         self: &Arc<Self>,
-        estimate: Option<MemoryEstimate>,
+        mut estimate: Option<MemoryEstimate>,
         deadline: Instant,
         read: impl Fn() -> F,
     ) -> Result<Finished<T>, Error> {
@@ -201,6 +206,8 @@ impl AnswerBudget {
             if context.meter.as_ref().is_some_and(Meter::is_too_large) {
                 return Err(Error::TooLarge);
             }
+            // A short scan may have turned out to have large rows.
+            estimate = context.meter.as_ref().map(|meter| meter.estimate);
             if let Some(Meter { estimate, reservation, reserved: asked, charged, held, .. }) =
                 context.meter
             {

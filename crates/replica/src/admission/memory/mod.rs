@@ -8,6 +8,8 @@
 //! - A reservation of up to [`MAX_UNCOUNTED`] bytes is always granted. The number of requests
 //!   bounds these.
 //! - A quarter of the budget is kept for small reservations, such as a page of 100 ordinary rows.
+//!   Such a page may need blocks of many tides, and so be no small reservation. It may still use that
+//!   quarter, as long as it leaves some for those that are.
 //!
 //! No reservation counts as more than seven eighths of the rest. So no legal answer is too large to
 //! be sent, and only one at a time can exceed the budget.
@@ -24,7 +26,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 pub(crate) use self::meter::{
     Held, MemoryEstimate, Meter, buffer_or_stop, charge, charge_or_stop, cooperate, hold_or_stop,
@@ -44,6 +46,8 @@ const MIN_SMALL_LIMIT: usize = 1 << 20;
 const BACKLOGS_DIVISOR: usize = 8;
 /// How long a request waits for memory before it fails as overloaded.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// How often a short scan that waits looks for room in the part kept for small answers.
+const SHORT_SCAN_RETRY: Duration = Duration::from_millis(20);
 /// How long the budget counts as exhausted after a request has failed to get memory.
 const EXHAUSTED_DURATION: Duration = Duration::from_secs(2);
 
@@ -52,6 +56,9 @@ const EXHAUSTED_DURATION: Duration = Duration::from_secs(2);
 pub(crate) enum Priority {
     /// A client waits for this answer. If it is small, it may use the part kept for small ones.
     Request,
+    /// As [`Self::Request`], for a page of few rows. While its rows are small, it may use most of the
+    /// part kept for small answers, however many blocks of tides it holds.
+    ShortScan,
     /// Work for a watch, which can make its reads smaller. It never uses the part kept for small
     /// answers.
     Background,
@@ -121,10 +128,9 @@ impl AnswerBudget {
         if reservation.resize(bytes) {
             return Ok(reservation);
         }
-        let pool = if self.is_small(bytes, priority) { &self.small } else { &self.general };
         let deadline = deadline.min(Instant::now() + WAIT_TIMEOUT);
         // Boxed, so that a read which does not wait does not carry the state of the wait.
-        let Ok(share) = Box::pin(timeout_at(deadline, pool.take(bytes))).await else {
+        let Ok(share) = Box::pin(timeout_at(deadline, self.wait_for(bytes, priority))).await else {
             *self.last_refusal.lock() = Some(Instant::now());
             return Err(Error::Overloaded);
         };
@@ -132,8 +138,34 @@ impl AnswerBudget {
         Ok(reservation)
     }
 
+    async fn wait_for(&self, bytes: usize, priority: Priority) -> Share {
+        let pool = if self.is_small(bytes, priority) { &self.small } else { &self.general };
+        // It does not queue for the small part, where it would keep small requests waiting.
+        let spare_room = async {
+            loop {
+                sleep(SHORT_SCAN_RETRY).await;
+                if self.has_spare_room(bytes, 0)
+                    && let Some(share) = self.small.try_take(bytes)
+                {
+                    return share;
+                }
+            }
+        };
+
+        tokio::select! {
+            biased;
+            share = pool.take(bytes) => share,
+            share = spare_room, if priority == Priority::ShortScan => share,
+        }
+    }
+
     fn is_small(&self, bytes: usize, priority: Priority) -> bool {
-        priority == Priority::Request && bytes <= self.max_small
+        matches!(priority, Priority::Request | Priority::ShortScan) && bytes <= self.max_small
+    }
+
+    /// Whether a short scan that has `held` bytes of the small part may have `bytes` of it.
+    fn has_spare_room(&self, bytes: usize, held: usize) -> bool {
+        bytes <= held || self.small.used() - held + bytes <= self.small.crowded_above()
     }
 }
 
@@ -152,7 +184,10 @@ impl Reservation {
             return true;
         }
         let budget = &*self.budget;
-        let small = budget.is_small(bytes, self.priority).then_some(&budget.small);
+        let held = self.held.as_ref().filter(|it| it.is_of(&budget.small)).map_or(0, Share::size);
+        let is_small = budget.is_small(bytes, self.priority)
+            || self.priority == Priority::ShortScan && budget.has_spare_room(bytes, held);
+        let small = is_small.then_some(&budget.small);
         let first =
             if self.priority == Priority::Backlog { &budget.backlogs } else { &budget.general };
         [Some(first), small].into_iter().flatten().any(|pool| match &mut self.held {

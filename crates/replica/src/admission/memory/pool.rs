@@ -43,9 +43,14 @@ impl Pool {
         *self.used.lock()
     }
 
+    /// Three quarters of the capacity.
+    pub fn crowded_above(&self) -> usize {
+        self.capacity / 4 * 3
+    }
+
     /// Whether more than three quarters are in use, or anyone waits.
     pub fn is_crowded(&self) -> bool {
-        self.used() > self.capacity / 4 * 3 || self.queue.available_permits() == 0
+        self.used() > self.crowded_above() || self.queue.available_permits() == 0
     }
 
     /// Takes `bytes`, if there is room and nobody waits.
