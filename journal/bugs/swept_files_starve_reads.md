@@ -13,4 +13,4 @@ The rows of its version were then gone, so it began again, and was as slow as be
 **Cost.** Those downloads, for a walk that has failed twice.
 
 **What is left.** A walk still keeps no progress across a sweep. One that outlasts the files that do not fit begins again each time.
-That takes a digest of a large database under steady writes, on a replica with no local snapshot.
+That takes a digest of a large database under steady writes, which [now holds the sweeper back](long_digest_never_ends.md).

@@ -65,6 +65,9 @@ pub enum ObjectKey {
     /// One of [`ObjectKey::MAILBOXES`] objects that each name a join request, for a gatherer whose
     /// LIST fails.
     Mailbox(u64),
+    /// A replica's request that no tide or snapshot file be swept for a while, since a long read
+    /// needs them. It is stored among the join requests, which the sweeper lists anyway.
+    Lease,
     /// A slot in a replica's log.
     Segment(Position),
     /// A slot in a term's log.
@@ -102,6 +105,7 @@ impl ObjectKey {
     pub fn parse(path: &str) -> Option<Self> {
         let key = match path.split('/').collect::<Vec<_>>()[..] {
             ["manifest"] => Self::Manifest,
+            ["joins", "lease"] => Self::Lease,
             ["joins", name] => match name.split_once('-') {
                 Some(("handover", term)) => Self::Handover(Nonce::parse(term)?),
                 Some(("mailbox", number)) => Self::Mailbox(number.parse().ok()?),
@@ -170,6 +174,7 @@ impl fmt::Display for ObjectKey {
             Self::Join(nonce) => write!(f, "joins/{nonce}"),
             Self::Handover(term) => write!(f, "joins/handover-{term}"),
             Self::Mailbox(number) => write!(f, "joins/mailbox-{number}"),
+            Self::Lease => write!(f, "joins/lease"),
             Self::Segment(Position { log, seq }) => write!(f, "logs/{log}/{seq:012}"),
             Self::Tide(term, tide) => {
                 write!(f, "tides/{}/{term}/{tide:012}", tide % TIDE_PREFIX_SHARDS)
@@ -192,7 +197,7 @@ impl fmt::Display for ObjectKey {
 /// A part of the bucket that can be listed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Prefix {
-    /// Join requests, mailboxes and handover requests.
+    /// Join requests, mailboxes, handover requests and the lease.
     Joins,
     /// Every replica's log.
     Logs,

@@ -112,6 +112,8 @@ pub const JOIN_POLL_INTERVAL: Duration = Duration::from_millis(300);
 pub const JOIN_RESEND_INTERVAL: Duration = Duration::from_secs(2);
 /// The sweeper deletes a join or handover request once it has known of it for this long.
 pub const REQUEST_TTL: Duration = Duration::from_secs(4);
+/// A read that holds the [lease](crate::ObjectKey::Lease) stores it again this often.
+pub const LEASE_RENEWAL: Duration = Duration::from_secs(3);
 
 #[cfg(test)]
 mod tests {

@@ -142,9 +142,12 @@ impl StatusTracker {
         let (total, kind) = match keys.first() {
             Some(ObjectKey::Segment(_)) => (&mut swept.segments, "segment"),
             Some(ObjectKey::Tide(..)) => (&mut swept.tides, "tide"),
-            Some(ObjectKey::Join(_) | ObjectKey::Mailbox(_) | ObjectKey::Handover(_)) => {
-                (&mut swept.joins, "join")
-            }
+            Some(
+                ObjectKey::Join(_)
+                | ObjectKey::Mailbox(_)
+                | ObjectKey::Handover(_)
+                | ObjectKey::Lease,
+            ) => (&mut swept.joins, "join"),
             Some(ObjectKey::File(_) | ObjectKey::FileTwin(_)) => (&mut swept.files, "file"),
             Some(
                 ObjectKey::TideCopy(..)

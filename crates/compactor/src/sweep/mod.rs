@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tidemark_bucket::format::{Manifest, Retention, Settings};
-use tidemark_bucket::timing::{MAX_STRETCHED_GAP, REQUEST_TTL};
+use tidemark_bucket::timing::{LEASE_RENEWAL, MAX_STRETCHED_GAP, REQUEST_TTL};
 use tidemark_bucket::{Backoff, Bucket, Error, Listed, ObjectKey, Prefix, Result, Task};
 use tidemark_crdt::{Position, VersionVector};
 use tidemark_lsm::LiveFiles;
@@ -88,6 +88,7 @@ impl Sweeper {
             tracker: receiver,
             manifest_wait: Arc::default(),
             delete_turn: Arc::default(),
+            leased_until: Arc::default(),
             forked_tides: ForkedTides::default(),
             live_files,
             status: status.clone(),
@@ -141,6 +142,8 @@ struct SweepTask {
     manifest_wait: Arc<tokio::sync::Mutex<()>>,
     /// Held by the delete that is waiting for its turn on a throttled store.
     delete_turn: Arc<tokio::sync::Mutex<()>>,
+    /// No tide or snapshot file is deleted before this (rule R7 in `docs/protocol.md`).
+    leased_until: Arc<parking_lot::Mutex<Option<Instant>>>,
     forked_tides: ForkedTides,
     live_files: LiveFiles,
     status: StatusTracker,
@@ -214,11 +217,15 @@ impl SweepTask {
     /// retired before any manifest listed it would stay, and every new gatherer would admit it
     /// again.
     async fn sweep_requests_and_garbage(mut self, folder: Prefix) {
-        let mut first_seen = BTreeMap::new();
+        let (mut first_seen, mut complete) = (BTreeMap::new(), true);
         loop {
             let mut seen = BTreeMap::new();
             let due = |page: Vec<Listed>| {
                 let (manifest, now) = (self.manifest(), Instant::now());
+                // A lease that could not be deleted would otherwise stop the sweeping for good.
+                if complete && page.iter().any(|object| object.key == ObjectKey::Lease) {
+                    *self.leased_until.lock() = Some(now + lease_duration(manifest.settings));
+                }
                 let rules = SweepRules::new(&manifest, BTreeSet::new());
                 let is_due = |object: &Listed| match rules.verdict(*object) {
                     Verdict::Request => {
@@ -232,7 +239,7 @@ impl SweepTask {
                 page.into_iter().filter(is_due).map(|object| object.key).collect()
             };
             // A request that was deleted may be stored again, and is then new.
-            let complete = self.sweep_folder(folder, due).await;
+            complete = self.sweep_folder(folder, due).await;
             seen.retain(|_, (_, is_old)| !(*is_old && complete));
             first_seen = seen.into_iter().map(|(key, (since, _))| (key, since)).collect();
             self.next_manifest(Instant::now() + 3 * self.manifest().settings.snapshot_every).await;
@@ -263,6 +270,9 @@ impl SweepTask {
     }
 
     fn expired_among(&self, listing: Vec<Listed>) -> Vec<ObjectKey> {
+        if *self.leased_until.lock() > Some(Instant::now()) {
+            return Vec::new();
+        }
         // The live files must be read before the manifest: a file may be published, and then leave
         // the tree, at any moment.
         let live_files = self.live_files.names();
@@ -369,6 +379,12 @@ fn report_failure(request: &'static str, error: &Error) {
 /// The time between listings. An object stays at most this much longer than `keep`.
 fn listing_interval(settings: Settings) -> Duration {
     (settings.keep / 10).clamp(Duration::from_millis(500), Duration::from_secs(60))
+}
+
+/// How long a lease lasts once it has been seen. Some renewals may fail, and so may one of the
+/// listings that find them, which are up to three times `snapshot_every` apart.
+fn lease_duration(settings: Settings) -> Duration {
+    4 * LEASE_RENEWAL + 6 * settings.snapshot_every
 }
 
 /// Spreads `count` keys over most of the time until the next manifest. A store counts each deleted

@@ -71,6 +71,8 @@ impl<'a> SweepRules<'a> {
                 Verdict::Needed
             }
             ObjectKey::File(_) | ObjectKey::FileTwin(_) => Verdict::Superseded,
+            // The sweeper remembers it, and a reader that still needs it stores it again.
+            ObjectKey::Lease => Verdict::Garbage,
             ObjectKey::Join(nonce) if self.admitted.contains(&nonce) => Verdict::Garbage,
             ObjectKey::Join(_) | ObjectKey::Mailbox(_) | ObjectKey::Handover(_) => Verdict::Request,
             ObjectKey::Manifest

@@ -116,6 +116,9 @@ impl Hasher {
 }
 
 impl Visitor for Hasher {
+    // Only an operator may ask for a digest, so no reader can keep the sweeper waiting.
+    const IS_LONG: bool = true;
+
     async fn visit(&mut self, key: &RowKey, mut joined: Joined) -> tidemark_bucket::Result<bool> {
         let Some(row) = joined.take_whole() else {
             // After a failure the row is visited again, so nothing of it may have been hashed.

@@ -1,13 +1,16 @@
 //! A merging iterator over all layers, in key order, for scans and digests.
 
 use std::iter::Peekable;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use futures::TryFutureExt;
 use tidemark_bucket::Error::Gone;
 use tidemark_bucket::sst::{Delta, Joined, KeyRange, Merge, Readahead, Source};
+use tidemark_bucket::timing::LEASE_RENEWAL;
+use tidemark_bucket::{Bucket, ObjectKey};
 use tidemark_crdt::{Row, RowKey, TideNo};
+use tokio::time::{sleep, timeout};
 
 use super::preload::Preloaded;
 use super::tombstone_scan::record_empty_range;
@@ -35,6 +38,10 @@ const TIDES_PER_BLOCK: usize = 50;
 
 /// Receives the rows of a walk.
 pub(super) trait Visitor: Send {
+    /// Whether the walk may take so long that it must not keep beginning again. It then goes on after
+    /// a failed GET, and [holds the sweeper back](hold_lease) once it has lost its work to a sweep.
+    const IS_LONG: bool = false;
+
     /// Takes the next row, which may not exist, and says whether to go on. If this fails it must
     /// change nothing, because the row may then be shown again.
     fn visit(
@@ -64,6 +71,7 @@ pub(super) async fn walk<T: Visitor>(
     // A walk with long readahead is as fast as the tombstone scan, or is that scan.
     let may_wait = AtomicBool::new(readahead.max < LONG_READAHEAD.max);
     let (restarts, is_metered) = (AtomicU32::new(0), estimate.is_some());
+    let lease = OnceLock::new();
     let attempt = || async {
         let (mut view, mut walk, answer) = {
             let mut state = shared.lock();
@@ -91,19 +99,35 @@ pub(super) async fn walk<T: Visitor>(
                     may_wait.store(false, Ordering::Relaxed);
                     return Ok(None);
                 }
+                None if T::IS_LONG && !was_swept && !view.view.snapshot.on_disk => continue,
                 None => {}
             }
             let mut state = shared.lock();
             if state.layers().tides_after(walk.tide).is_none_or(|mut since| since.next().is_some())
             {
                 let is_replaced = !Arc::ptr_eq(state.layers().snapshot(), &view.view.snapshot);
-                restarts.fetch_add((was_swept && is_replaced).into(), Ordering::Relaxed);
+                if was_swept && is_replaced {
+                    restarts.fetch_add(1, Ordering::Relaxed);
+                    if T::IS_LONG {
+                        let bucket = &shared.bucket;
+                        lease.get_or_init(|| bucket.env().spawn(hold_lease(bucket.clone())));
+                    }
+                }
                 return Ok(None);
             }
             view = state.view_within(&walk.keys);
         }
     };
     read_when_fresh(shared, options, deadline, estimate, attempt).await
+}
+
+/// Asks the sweeper to delete no tide or snapshot file, until this is dropped (rule R7 in
+/// `docs/protocol.md`). No answer depends on it: a read whose file is swept anyway begins again.
+async fn hold_lease(bucket: Bucket) {
+    loop {
+        let put = timeout(LEASE_RENEWAL, bucket.put(ObjectKey::Lease, "keep".into()));
+        let _ = futures::join!(put, sleep(LEASE_RENEWAL));
+    }
 }
 
 /// How a walk ended.

@@ -16,7 +16,7 @@ use object_store::{
 };
 use parking_lot::Mutex;
 use tidemark_bucket::format::Settings;
-use tidemark_bucket::{Bucket, Env, Host};
+use tidemark_bucket::{Bucket, Env, Host, Prefix};
 use tidemark_compactor::Compactor;
 use tidemark_crdt::{Batch, Change, Json, Op, RowKey};
 use tidemark_lsm::CompactionOptions;
@@ -95,6 +95,13 @@ impl Database {
         let replica = Replica::start(bucket, disk, config).await.unwrap();
         replica.ready().await;
         (replica, link)
+    }
+
+    /// How many objects the bucket has in `folder`.
+    pub async fn count(&self, folder: Prefix) -> usize {
+        let bucket = Bucket::new(self.store.clone(), self.env.clone());
+        bucket.manifest().await.unwrap();
+        bucket.list(folder, usize::MAX).await.unwrap().len()
     }
 
     /// Sets each of `rows` to a text of `bytes` that compresses only by half.

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use object_store::memory::InMemory;
+use tidemark_bucket::Prefix;
 use tidemark_bucket::format::Settings;
 use tidemark_crdt::{Batch, Change, Json, Op, RowKey};
 use tidemark_replica::{Bookmark, Config, Event, Replica, RequestOptions, Scan, Watch};
@@ -200,6 +201,85 @@ async fn a_scan_and_a_digest_end_although_their_files_are_swept_sooner_than_they
         biased;
         () = read => {}
         () = write => {}
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_digest_ends_although_the_files_that_are_swept_do_not_fit_in_its_memory() {
+    let settings =
+        Settings { snapshot_every: SECOND / 5, keep: Duration::ZERO, ..Settings::default() };
+    let database = Database::start(settings, true).await;
+    let row = |number: u64| key(format!("{:04}", number % 3000));
+    for first in (0..3000).step_by(300) {
+        database.set((first..first + 300).map(row), 6000).await;
+    }
+    let config = Config { answer_memory: 1 << 20, ..hot(64 << 10) };
+    let (replica, link) = database.replica(Arc::new(InMemory::new()), config).await;
+    *link.range_delay.lock() = 2 * SECOND;
+    let write = async {
+        loop {
+            database.set((0..50).map(|_| row(database.env.random())), 6000).await;
+        }
+    };
+    let read = async {
+        sleep(8 * SECOND).await;
+        let options = RequestOptions { timeout: 90 * SECOND, ..RequestOptions::default() };
+        assert_eq!(replica.digest(&options).await.unwrap().value.rows, 3000);
+        let held_back = database.count(Prefix::Tides).await;
+        sleep(20 * SECOND).await;
+        let left = database.count(Prefix::Tides).await;
+        assert!(left < held_back / 2, "the sweeper has left {left} of {held_back} tides");
+    };
+    tokio::select! {
+        biased;
+        () = read => {}
+        () = write => {}
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_digest_keeps_its_version_and_its_work_when_a_get_fails() {
+    let (database, replica, link) = unfolded(hot(64 << 10)).await;
+    add_tides(&database, 20, 10_000).await;
+    let before = replica.digest(&RequestOptions::default()).await.unwrap();
+    add_tides(&database, 20, 10_000).await;
+    *link.range_delay.lock() = 3600 * SECOND;
+    let options = RequestOptions { timeout: 90 * SECOND, ..RequestOptions::default() };
+    let heal = async {
+        sleep(SECOND).await;
+        database.set([key("later")], 16).await;
+        sleep(30 * SECOND).await;
+        *link.range_delay.lock() = Duration::ZERO;
+    };
+    let (after, ()) = tokio::join!(replica.digest(&options), heal);
+    assert_eq!(after.unwrap().value.rows, before.value.rows);
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_scans_leave_room_for_short_ones_that_need_many_tides() {
+    let (database, replica, link) = unfolded(hot(64 << 10)).await;
+    for tide in 0..800 {
+        database.set((0..4).map(|row| key(format!("{row}/{tide:03}"))), 12_000).await;
+        sleep(SECOND / 5).await;
+    }
+    *link.range_delay.lock() = SECOND / 4;
+    let options = RequestOptions { timeout: 30 * SECOND, ..RequestOptions::default() };
+    let (long, short) = (page(1000), page(6));
+    let long_scans = join_all((0..4).map(async |_| {
+        loop {
+            replica.scan(&long, &options).await.ok();
+        }
+    }));
+    let short_scans = async {
+        for _ in 0..5 {
+            sleep(SECOND / 3).await;
+            assert_eq!(replica.scan(&short, &options).await.unwrap().value.rows.len(), 6);
+        }
+    };
+    tokio::select! {
+        biased;
+        _ = long_scans => {}
+        () = short_scans => {}
     }
 }
 

@@ -202,7 +202,13 @@ fn is_under(key: ObjectKey, prefix: &str) -> bool {
     // Joins are listed several times a second, and formatting every key each time is slow.
     match prefix {
         "joins/" => {
-            matches!(key, ObjectKey::Join(_) | ObjectKey::Mailbox(_) | ObjectKey::Handover(_))
+            matches!(
+                key,
+                ObjectKey::Join(_)
+                    | ObjectKey::Mailbox(_)
+                    | ObjectKey::Handover(_)
+                    | ObjectKey::Lease
+            )
         }
         _ => key.to_string().starts_with(prefix),
     }
