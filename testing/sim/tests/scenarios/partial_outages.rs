@@ -82,6 +82,22 @@ fn a_slow_listing_admits_more_replicas_than_there_are_mailboxes() {
     });
 }
 
+/// Still open. Replicas that start together overwrite each other in the 16 mailboxes, and ask again
+/// together, so only 16 are admitted every 2 s.
+#[test]
+#[should_panic(expected = "all have joined")]
+fn many_replicas_join_through_the_mailboxes_within_ten_seconds() {
+    let replicas = vec![ReplicaPlan::roomy(Region::UsEast, Hold::Hot); 100];
+    run_scenario(Plan { replicas, ..short_timers() }, async |world| {
+        all_ready(world).await?;
+        world.fail_requests(RequestKind::List, Failure::Error);
+        world.replicas.iter().for_each(Node::restart);
+        sleep(secs(1)).await;
+        let are_ready = || world.replicas.iter().all(Node::is_ready);
+        expect(world, secs(9), "all have joined", are_ready).await
+    });
+}
+
 #[test]
 fn a_replica_whose_log_is_sealed_gets_another_without_list_and_delete() {
     without_list_and_delete(short_timers(), async |world| {
