@@ -849,3 +849,11 @@ It now demands what D12 does: all that the replica had shown, and all that the t
 | `one_replica_that_runs_slow_does_not_delay_expiry` | It is expected to fail. A new scenario demands that the delay is at most that replica's lag, and ends when it stops. **That is weaker.** | No rule can pass it and also [keep rows while one replica is right](bugs/store_and_most_machines_run_fast.md). |
 | The oracle's check for a large step by a correct gatherer | A reaper that gathers has its compactor's clock. | It counted as correct whatever that clock showed. |
 | The check of the order in `clocks` runs | It first waits, for at most 1.5 s, until the later replica's age is under 1.5 s. | It then withholds tides for 1.5 s, and at an age of 3 s a replica must refuse writes (rule W7). The demands on the order and on the write are the same. |
+
+## Tables of streams, and the lineage
+
+| Test | Change | Reason |
+|---|---|---|
+| `connections_that_once_had_many_streams_are_closed_before_their_tables_fill_memory` | It demanded that the last connection be closed. It now demands that the tables of those still open fit in the room. | [Closing the last was the bug](bugs/writer_closes_other_writers.md). The bound on memory is the same. |
+| `a_table_is_charged_for_its_largest_size_until_it_is_dropped` | Ported to the new interface, with the same demands. | The same. |
+| `nothing_is_claimed_about_tides_older_than_the_lineage` | Its tidemark now moves. The demands are the same. | [A tidemark that stands still keeps the lineage](bugs/foreign_segment_is_accepted_after_16_terms.md). |
