@@ -196,7 +196,7 @@ They were never traced. At `5cfcc28` they take another course and pass, which is
 
 ## The open runs of `clocks`
 
-Some 9,000 runs from seed 910000000, on two versions of the code, showed two of those three failures again.
+Over 10,000 runs from the seeds 910000000 and 920000000, on several versions of the code, showed two of those three failures again.
 
 | Run | What the trace shows |
 |---|---|
@@ -204,7 +204,7 @@ Some 9,000 runs from seed 910000000, on two versions of the code, showed two of 
 | 910000969, 910001498 and 910003274, like 700002563 | The check of the order began a second after a handover, at a replica that was still stale. It then kept tides from that replica until it had to refuse writes. [The check was wrong](changed-tests.md#wrong-clocks). |
 | 700001420 | **Not reproduced**, neither by these runs nor by 100 seeds of `a_write_by_a_fast_timer_loses_to_a_later_one_at_a_slow_replica_that_gathers`, which follows its description. |
 | 910001569 | [Fixed](bugs/clock_step_refuses_writes.md). |
-| 910000000 and 910004648 | **Open**, and not about clocks. No compactor is alive, and a replica gathers only 8 to 10 s after the faults have ended. In the first, two takeovers are needed. |
+| 910000000, 910004648 and 920001032 | **Open**, and not about clocks as far as traced. No compactor takes over, and a replica gathers only 8 to 10 s after the faults have ended. In the first, two takeovers are needed. |
 | 910000572 | **Open**, and not about clocks. An owner deletes a false seal of its retired log, and that request lands twice. In between, its own late segment fills the slot, and the oracle takes that for one that is still needed. |
 
 `a_wrong_date_does_not_let_a_fast_timer_raise_a_timestamp` once failed with a lead of 1,099 ms. It passes 300 seeds, also without these fixes. By the code, a late answer [raised the lower bound](bugs/wrong_date_frees_fast_timer.md)

@@ -6,7 +6,7 @@
 So did a late answer, since its delay was measured by the fast timer and then taken from the wall clock.
 
 **Fix** (`bucket/src/client/date.rs`). The bounds no longer read the wall clock. They use the time that has surely passed, which holds for a doubled timer.
-After a pause the lower bound can then be seconds behind, and it limited a replica's correct wall clock (`clocks` 910000383 and 910001360). So for that limit alone, the wall clock still counts while a date has jumped.
+After a pause the lower bound can then be seconds behind, and it limited a replica's correct wall clock (`clocks` 910000383, 910001360, 920002080 and 920002387). So for that limit alone, the wall clock still counts while a date has jumped.
 
 **Tests.** `a_wrong_date_and_a_jump_of_the_wall_clock_do_not_let_a_fast_timer_raise_the_clock`, `a_replica_stamps_by_its_wall_clock_after_a_pause_in_which_the_stores_clock_has_jumped`, and a unit test in `date.rs`.
 

@@ -49,7 +49,7 @@ impl StoreClock {
     pub fn observe(&self, sent: Instant, seconds: u64) {
         let mut state = self.state.lock();
         let (now, wall_clock_ms) = (self.env.timer(), self.env.wall_clock_ms());
-        let answer = Bounds::of_answer(sent, now, seconds);
+        let answer = Bounds::of_answer(sent, now, seconds, wall_clock_ms);
         let new = state.map_or(State::believing(answer), |old| old.after(answer, now));
         *state = Some(new);
         drop(state);
@@ -70,9 +70,12 @@ impl StoreClock {
         self.state.lock().map(|state| state.believed.sure_ms(self.env.timer()))
     }
 
-    /// See [`crate::Bucket::jumped_store_date_ms`].
-    pub(super) fn jumped_date_ms(&self) -> Option<u64> {
-        Some(self.state.lock().as_ref()?.jump?.1.date_ms)
+    /// See [`crate::Bucket::store_time_during_jump_ms`].
+    pub(super) fn during_jump_ms(&self) -> Option<u64> {
+        let State { believed, jump } = (*self.state.lock())?;
+        let passed_ms = self.env.wall_clock_ms().saturating_sub(believed.wall_ms);
+        let date_ms = jump?.1.date_ms.min(believed.date_ms + passed_ms);
+        Some(believed.earliest_ms(self.env.timer()).min(date_ms + 1000))
     }
 
     /// See [`crate::Bucket::credible_wall_clock_ms`].
@@ -153,13 +156,16 @@ struct Bounds {
     sure: (u64, Instant),
     /// The highest date of the answers.
     date_ms: u64,
+    /// This machine's wall clock when the last answer's request was sent.
+    wall_ms: u64,
 }
 
 impl Bounds {
-    fn of_answer(sent: Instant, answered: Instant, seconds: u64) -> Self {
+    fn of_answer(sent: Instant, answered: Instant, seconds: u64, wall_ms: u64) -> Self {
         let date_ms = seconds * 1000;
+        let wall_ms = wall_ms.saturating_sub((answered - sent).as_millis() as u64);
         let earliest = (date_ms, answered);
-        Self { earliest, latest: (date_ms + 1000, sent), sure: earliest, date_ms }
+        Self { earliest, latest: (date_ms + 1000, sent), sure: earliest, date_ms, wall_ms }
     }
 
     fn sure_ms(&self, now: Instant) -> u64 {
@@ -188,6 +194,7 @@ impl Bounds {
             latest: std::cmp::min_by_key(self, answer, |it| it.latest_ms(now)).latest,
             sure: (self.sure_ms(now).max(answer.date_ms), now),
             date_ms: self.date_ms.max(answer.date_ms),
+            wall_ms: answer.wall_ms,
         };
         Some(if both.earliest_ms(now) <= both.latest_ms(now) { both } else { answer })
     }

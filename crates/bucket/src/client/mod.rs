@@ -181,9 +181,10 @@ impl Bucket {
         clock.map_or_else(|| self.env().wall_clock_ms(), |it| it.sure_ms().unwrap_or(0))
     }
 
-    /// The store's newest date, if that has jumped forward and is not believed yet.
-    pub fn jumped_store_date_ms(&self) -> Option<u64> {
-        self.shared.clock.as_ref()?.jumped_date_ms()
+    /// While the store's dates have jumped and are not believed yet, its time by this machine's timer
+    /// and wall clock. This is no bound, since both may be wrong.
+    pub fn store_time_during_jump_ms(&self) -> Option<u64> {
+        self.shared.clock.as_ref()?.during_jump_ms()
     }
 
     /// This machine's wall clock, as a witness for the database's clock (rule T1). It is 0 from when

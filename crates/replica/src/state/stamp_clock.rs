@@ -39,17 +39,17 @@ pub(crate) struct ClockReadings {
     store_latest_ms: u64,
     /// A lower bound that holds even if this machine's timer is wrong.
     store_sure_ms: u64,
-    /// A date that has jumped forward and is not believed yet, or 0.
-    store_jumped_ms: u64,
 }
 
 impl ClockReadings {
     pub fn now(bucket: &Bucket) -> Self {
         let wall_ms = bucket.env().wall_clock_ms();
-        let (store_earliest_ms, store_latest_ms) = bucket.store_time_ms().into_inner();
+        let (store_earliest_ms, latest_ms) = bucket.store_time_ms().into_inner();
+        // While the dates have jumped, the lower bound may be old although answers are recent.
+        let reached_ms = store_earliest_ms.max(bucket.store_time_during_jump_ms().unwrap_or(0));
+        let store_latest_ms = latest_ms.min(reached_ms + MAX_STORE_UNCERTAINTY_MS);
         let store_sure_ms = bucket.sure_store_time_ms();
-        let store_jumped_ms = bucket.jumped_store_date_ms().unwrap_or(0);
-        Self { wall_ms, store_earliest_ms, store_latest_ms, store_sure_ms, store_jumped_ms }
+        Self { wall_ms, store_earliest_ms, store_latest_ms, store_sure_ms }
     }
 }
 
@@ -196,12 +196,6 @@ impl StampClock {
         if self.log.replace(log) != Some(log) {
             self.hybrid = HybridClock::default();
         }
-        // If the recent answers have jumped, the lower bound is old. The wall clock shows how old.
-        let since_tide_ms = wall_ms.saturating_sub(self.tide_applied_at_wall_ms);
-        let by_tide_ms = self.tide_clock_ms.saturating_add(since_tide_ms);
-        let reached_ms = store_earliest_ms.max(by_tide_ms.min(clocks.store_jumped_ms));
-        let store_latest_ms =
-            store_latest_ms.min(reached_ms.saturating_add(MAX_STORE_UNCERTAINTY_MS));
         let is_far_ahead = wall_ms.saturating_sub(store_latest_ms) > MAX_SKEW_MS;
         let own_ms = if is_far_ahead { store_earliest_ms } else { wall_ms.min(store_latest_ms) };
         let trusted_ms = if self.is_far_ahead_of_database(own_ms, header) { 0 } else { own_ms };
