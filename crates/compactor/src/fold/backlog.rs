@@ -45,6 +45,9 @@ pub(super) struct Batch {
     pub tides: TideInterval,
     /// The header of the last tide.
     pub header: Arc<TideHeader>,
+    /// The tides after `header` that `repair` has deduced. They wait for one that it has not, since
+    /// a snapshot would not tell a replica that its last tide may lack writes.
+    deduced: Vec<Tide>,
     memory: usize,
     limits: BatchLimits,
 }
@@ -99,8 +102,7 @@ impl TideBuffer {
         bucket: Bucket,
         header: Arc<TideHeader>,
     ) -> Result<Batch> {
-        let mut batch =
-            Batch { tides: TideInterval::after(header.tide), header, memory: 0, limits: self.1 };
+        let mut batch = Batch::after(header, self.1);
         if !self.fill(&mut batch) {
             batch.read(&bucket).await?;
         }
@@ -141,14 +143,24 @@ impl Window {
 }
 
 impl Batch {
+    fn after(header: Arc<TideHeader>, limits: BatchLimits) -> Self {
+        let tides = TideInterval::after(header.tide);
+        Self { tides, header, deduced: Vec::new(), memory: 0, limits }
+    }
+
     /// Whether the batch has reached its limit, so that more tides may be waiting.
     pub fn is_full(&self) -> bool {
         self.memory >= self.limits.memory || self.tides.layers().len() >= self.limits.tides
     }
 
     fn push(&mut self, tide: &Tide) {
-        self.memory += memory(tide);
-        self.tides.push(tide);
+        if tide.announcements.is_deduced {
+            return self.deduced.push(tide.clone());
+        }
+        for tide in std::mem::take(&mut self.deduced).iter().chain([tide]) {
+            self.memory += memory(tide);
+            self.tides.push(tide);
+        }
         self.header = tide.header.clone();
     }
 
@@ -170,4 +182,27 @@ impl Batch {
 fn memory(tide: &Tide) -> usize {
     let rows = tide.rows.as_ref().map_or(0, |rows| rows.object().len());
     rows + 1024 + 160 * tide.header.owners.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_bucket::Nonce;
+    use tidemark_bucket::format::{Announcements, Entry, SendTiming};
+
+    use super::*;
+
+    #[test]
+    fn a_batch_does_not_end_at_a_deduced_tide() {
+        let first = Arc::new(TideHeader::first(Nonce(1)));
+        let buffer = TideBuffer::new(&first);
+        for (tide, is_deduced, end) in [(2, false, 2), (3, true, 2), (4, true, 2), (5, false, 5)] {
+            let header = TideHeader { tide, ..TideHeader::clone(&first) };
+            let announcements = Announcements { is_deduced, ..SendTiming::default().into() };
+            let bytes = Tide::encode(&header, announcements, std::iter::empty());
+            buffer.push(Tide::decode(header.id().key(), bytes).unwrap());
+            let mut batch = Batch::after(first.clone(), buffer.1);
+            assert!(buffer.fill(&mut batch));
+            assert_eq!(batch.header.tide, end);
+        }
+    }
 }
