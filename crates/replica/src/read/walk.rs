@@ -3,6 +3,7 @@
 use std::iter::Peekable;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use futures::TryFutureExt;
 use tidemark_bucket::Error::Gone;
@@ -35,6 +36,8 @@ const CURSOR_MEMORY: usize = 1 << 10;
 /// A walk fetches from this many tides at first for each block of its readahead. That is about one
 /// for each row that it expects to need.
 const TIDES_PER_BLOCK: usize = 50;
+/// The pause before a view is tried again. [`read_view`] makes none once there is a newer snapshot.
+const SAME_VIEW_PAUSE: Duration = Duration::from_millis(250);
 
 /// Receives the rows of a walk.
 pub(super) trait Visitor: Send {
@@ -99,7 +102,10 @@ pub(super) async fn walk<T: Visitor>(
                     may_wait.store(false, Ordering::Relaxed);
                     return Ok(None);
                 }
-                None if T::IS_LONG && !was_swept && !view.view.snapshot.on_disk => continue,
+                None if T::IS_LONG && !was_swept && !view.view.snapshot.on_disk => {
+                    sleep(SAME_VIEW_PAUSE).await;
+                    continue;
+                }
                 None => {}
             }
             let mut state = shared.lock();

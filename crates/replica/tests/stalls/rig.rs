@@ -1,7 +1,7 @@
 //! A database with one writer, and replicas whose link and disk a test controls.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -15,8 +15,8 @@ use object_store::{
     PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 use parking_lot::Mutex;
-use tidemark_bucket::format::Settings;
-use tidemark_bucket::{Bucket, Env, Host, Prefix};
+use tidemark_bucket::format::{Announcements, SendTiming, Settings, Tide};
+use tidemark_bucket::{Bucket, Env, Host, ObjectKey, Prefix};
 use tidemark_compactor::Compactor;
 use tidemark_crdt::{Batch, Change, Json, Op, RowKey};
 use tidemark_lsm::CompactionOptions;
@@ -89,6 +89,8 @@ impl Database {
             store: self.store.clone(),
             range_delay: Mutex::default(),
             range_gets: 0.into(),
+            refuses_ranges: false.into(),
+            last_tide: u64::MAX.into(),
         });
         let bucket = Bucket::new(link.clone(), self.env.clone());
         let disk = Bucket::local(disk, self.env.clone());
@@ -102,6 +104,22 @@ impl Database {
         let bucket = Bucket::new(self.store.clone(), self.env.clone());
         bucket.manifest().await.unwrap();
         bucket.list(folder, usize::MAX).await.unwrap().len()
+    }
+
+    /// Replaces the tide with this `number` by one without rows, as `repair` may deduce it.
+    pub async fn replace_by_deduced(&self, number: u64) {
+        let bucket = Bucket::new(self.store.clone(), self.env.clone());
+        bucket.manifest().await.unwrap();
+        let mut tides = bucket.list(Prefix::Tides, usize::MAX).await.unwrap().into_iter();
+        let key = tides.find(|it| matches!(it.key, ObjectKey::Tide(_, tide) if tide == number));
+        let key = key.unwrap().key;
+        let (header, _) =
+            Tide::decode_header(key, &bucket.get(key).await.unwrap().unwrap()).unwrap();
+        let announcements = Announcements { is_deduced: true, ..SendTiming::default().into() };
+        let bytes = Tide::encode(&header, announcements, std::iter::empty());
+        for key in [key, header.id().copy_key()] {
+            bucket.put(key, bytes.clone()).await.unwrap();
+        }
     }
 
     /// Sets each of `rows` to a text of `bytes` that compresses only by half.
@@ -130,6 +148,9 @@ pub struct Link {
     store: Arc<dyn ObjectStore>,
     pub range_delay: Mutex<Duration>,
     pub range_gets: AtomicU64,
+    pub refuses_ranges: AtomicBool,
+    /// Reads of later tides wait until this is raised.
+    pub last_tide: AtomicU64,
 }
 
 impl std::fmt::Display for Link {
@@ -141,10 +162,21 @@ impl std::fmt::Display for Link {
 #[async_trait]
 impl ObjectStore for Link {
     async fn get_opts(&self, at: &Path, options: GetOptions) -> Result<GetResult> {
+        if let Some((_, ObjectKey::Tide(_, tide) | ObjectKey::TideCopy(tide, _))) =
+            ObjectKey::parse_stored(at.as_ref())
+        {
+            while tide > self.last_tide.load(Ordering::Relaxed) {
+                sleep(SECOND / 10).await;
+            }
+        }
         if options.range.is_some() {
             self.range_gets.fetch_add(1, Ordering::Relaxed);
             let delay = *self.range_delay.lock();
             sleep(delay).await;
+            if self.refuses_ranges.load(Ordering::Relaxed) {
+                let (path, source) = (at.to_string(), "403 Forbidden".into());
+                return Err(object_store::Error::PermissionDenied { path, source });
+            }
         }
         self.store.get_opts(at, options).await
     }

@@ -135,7 +135,8 @@ fn a_tide_that_is_lost_with_its_copy_is_not_sealed_but_waits_for_repair() {
     });
 }
 
-/// The next tide overwrites all that the lost one held, so `repair` cannot tell where that ended.
+/// Each simulated write also adds to a counter, so `repair` finds exactly where the lost tide ended.
+/// A rebuilt tide that lacks a write is tested in `crates/replica/tests/stalls`.
 #[test]
 fn a_session_that_saw_a_lost_tide_does_not_go_backward_at_the_rebuilt_one() {
     const LOST: u64 = 20;
