@@ -857,3 +857,7 @@ It now demands what D12 does: all that the replica had shown, and all that the t
 | `connections_that_once_had_many_streams_are_closed_before_their_tables_fill_memory` | It demanded that the last connection be closed. It now demands that the tables of those still open fit in the room. | [Closing the last was the bug](bugs/writer_closes_other_writers.md). The bound on memory is the same. |
 | `a_table_is_charged_for_its_largest_size_until_it_is_dropped` | Ported to the new interface, with the same demands. | The same. |
 | `nothing_is_claimed_about_tides_older_than_the_lineage` | Its tidemark now moves. The demands are the same. | [A tidemark that stands still keeps the lineage](bugs/foreign_segment_is_accepted_after_16_terms.md). |
+
+**Second reading.** The first is as strict: at most 33 of its 40 connections may stay open, where it used to demand only that one be closed. The second is as strict.
+The third is as strict wherever the tidemark moves. Its old form demanded that a header forget terms after the tidemark, which was the bug, so it is not kept as an expected failure.
+Nothing now limits the lineage while the tidemark stands still.
