@@ -6,13 +6,17 @@ script that first showed them on real processes. Such a script gives way to a re
 
 | Bug | What a user saw |
 |---|---|
+| [age_is_wrong_after_last_tide_is_lost](age_is_wrong_after_last_tide_is_lost.md) | A replica called its answers fresh after a dead gatherer's last tide was lost |
 | [age_is_wrong_after_lost_tide](age_is_wrong_after_lost_tide.md) | A replica that was stuck at a lost tide called its answers fresh |
 | [age_is_wrong_after_swept_copy](age_is_wrong_after_swept_copy.md) | A replica called old answers fresh at a lost tide whose copy was swept |
+| [age_too_low_after_manifest_repair](age_too_low_after_manifest_repair.md) | A replica that started during the repair of an old manifest understated its age |
 | [announced_step_overshoots](announced_step_overshoots.md) | While the store's clock was ahead, a write was stamped over a second ahead |
 | [async_calls_outlive_retry_for](async_calls_outlive_retry_for.md) | Calls of Python's `AsyncClient` outlived `retry_for` |
 | [backlog_is_gathered_too_slowly](backlog_is_gathered_too_slowly.md) | A minute of segments took 15 s to gather |
+| [benchmark_checker_blames_waiting_write](benchmark_checker_blames_waiting_write.md) | The benchmark's checker called right answers wrong |
 | [cancelled_http2_writes_are_stamped](cancelled_http2_writes_are_stamped.md) | Writes that an HTTP/2 client had cancelled overwrote newer values |
 | [claims_collide_for_ever](claims_collide_for_ever.md) | Two healthy compactors claimed for ever, and nothing was compacted |
+| [clock_step_refuses_writes](clock_step_refuses_writes.md) | A replica refused writes for seconds after its wall clock was set forward |
 | [cold_reads_are_refused_late](cold_reads_are_refused_late.md) | On a throttling store, some cold reads waited half a second to be refused |
 | [cold_reads_use_up_descriptors](cold_reads_use_up_descriptors.md) | Cold reads used up the file descriptors, and the replica aborted |
 | [commands_abort_on_closed_output](commands_abort_on_closed_output.md) | Commands aborted if their output was closed |
@@ -22,19 +26,24 @@ script that first showed them on real processes. Such a script gives way to a re
 | [compactor_without_manifest_displaces_gatherer](compactor_without_manifest_displaces_gatherer.md) | A compactor that could not store the manifest kept others from gathering |
 | [cut_off_replica_floods_store](cut_off_replica_floods_store.md) | A cut-off replica flooded the store with connections |
 | [damaged_copy_replaces_a_seal](damaged_copy_replaces_a_seal.md) | An old copy of a tide was put over the seal that had won its slot |
+| [damaged_twin_is_found_only_by_verify](damaged_twin_is_found_only_by_verify.md) | Damage to a twin that kept its size was found only by `verify` |
 | [deaf_standby_locks_out_compactor](deaf_standby_locks_out_compactor.md) | A standby whose writes landed unanswered kept the healthy compactor out |
 | [death_after_cpu_stalls_stalls_fleet](death_after_cpu_stalls_stalls_fleet.md) | A gatherer that died after others had stalled in their computation was replaced late |
 | [delayed_seal_drops_later_writes](delayed_seal_drops_later_writes.md) | A seal that landed in a hole dropped every later write |
+| [drains_probe_the_next_slot_twice](drains_probe_the_next_slot_twice.md) | Drains probed the next slot twice |
 | [embedded_call_stops_cold_reads](embedded_call_stops_cold_reads.md) | One call from a short-lived runtime stopped an embedded replica's cold reads |
 | [expiry_stops_while_delete_fails](expiry_stops_while_delete_fails.md) | No row expired while the store refused DELETE |
 | [export_misses_lost_last_tide](export_misses_lost_last_tide.md) | An export lacked a saved write if the newest tide was lost |
 | [export_trusts_error_as_listing](export_trusts_error_as_listing.md) | An export succeeded with half of the rows |
 | [failed_export_replaces_good_backup](failed_export_replaces_good_backup.md) | A failed export replaced the last good backup |
 | [failed_reads_slow_writes](failed_reads_slow_writes.md) | A read token slowed writes to seconds, with requests that failed |
+| [far_replica_follows_a_takeover_late](far_replica_follows_a_takeover_late.md) | A far replica followed a takeover later than it had to |
 | [far_replica_replays_too_long](far_replica_replays_too_long.md) | A far replica needed 16 s to read a minute of tides |
+| [far_standby_misses_each_offer](far_standby_misses_each_offer.md) | A far standby missed one offer after another |
 | [far_standby_never_swaps_the_manifest](far_standby_never_swaps_the_manifest.md) | A far replica could not take over while a compactor was publishing |
 | [fast_clock_counts_twice_after_restore](fast_clock_counts_twice_after_restore.md) | A write whose key was dated ahead counted twice after a restore |
 | [fast_timer_counts_plain_key_twice](fast_timer_counts_plain_key_twice.md) | One machine's timer ran fast, and a write with a plain key counted twice |
+| [foreign_segment_is_accepted_after_16_terms](foreign_segment_is_accepted_after_16_terms.md) | A segment of another history was accepted after 16 takeovers |
 | [fresh_answer_is_seconds_old](fresh_answer_is_seconds_old.md) | An answer said `stale: false`, and lacked a tide that was nearly 2 s old |
 | [frozen_socket_revives_rows](frozen_socket_revives_rows.md) | Writes that waited in a paused replica's sockets brought deleted rows back |
 | [gateway_404_fools_strong_read](gateway_404_fools_strong_read.md) | A strong read missed a saved write while a gateway answered 404 |
@@ -45,8 +54,11 @@ script that first showed them on real processes. Such a script gives way to a re
 | [held_copy_fails_when_cut_off](held_copy_fails_when_cut_off.md) | A replica that held every row left some in the bucket after a burst |
 | [hole_search_floods_throttled_store](hole_search_floods_throttled_store.md) | The search for holes flooded a throttled store |
 | [httpx_loses_answer_at_shutdown](httpx_loses_answer_at_shutdown.md) | `httpx` over HTTP/2 lost an answer at a graceful shutdown |
+| [huge_backlog_is_gathered_too_slowly](huge_backlog_is_gathered_too_slowly.md) | Minutes of small segments took over 10 s to gather |
 | [hung_disk_stops_reads](hung_disk_stops_reads.md) | A disk that hung stopped every cold read |
 | [hung_large_puts_delay_replicas](hung_large_puts_delay_replicas.md) | Two compactors whose large PUTs hung kept the healthy replicas out for more than 10 s |
+| [idle_gatherer_dies_between_two_puts](idle_gatherer_dies_between_two_puts.md) | An idle gatherer that died between a tide's two PUTs was replaced late |
+| [idle_tides_late_with_fixed_gap](idle_tides_late_with_fixed_gap.md) | With a fixed `tide-gap`, an idle database's uptime ran slow |
 | [import_collides_with_itself](import_collides_with_itself.md) | `import` always failed on a store with quick rejections |
 | [init_hides_database_without_manifest](init_hides_database_without_manifest.md) | `init` put an empty database over one that had lost its manifest |
 | [init_misreads_conflict](init_misreads_conflict.md) | `init` called a sound store unsafe after one 409 |
@@ -54,25 +66,34 @@ script that first showed them on real processes. Such a script gives way to a re
 | [keyed_strong_write_revives_row](keyed_strong_write_revives_row.md) | A strong write undoes what was written just after it arrived |
 | [lone_fast_timer_stamps_ahead](lone_fast_timer_stamps_ahead.md) | A replica whose wall clock stood still stamped over a second ahead |
 | [long_cut_without_compactor_converges_late](long_cut_without_compactor_converges_late.md) | With no compactor, a replica needed a twelfth of its absence to catch up |
+| [long_digest_never_ends](long_digest_never_ends.md) | A digest that outlasted `keep` never ended |
 | [long_hole_is_sealed_over](long_hole_is_sealed_over.md) | A hole of more than 32 slots was sealed |
+| [long_scans_starve_short_ones](long_scans_starve_short_ones.md) | With no compactor, long scans got short ones refused |
 | [long_tide_gap_ends_gathering](long_tide_gap_ends_gathering.md) | After a gatherer with a long `--tide-gap` stopped, nobody took over |
 | [lost_gatherer_seal_forks_history](lost_gatherer_seal_forks_history.md) | One lost seal and a paused gatherer forked the history |
+| [lost_last_segment_is_silent](lost_last_segment_is_silent.md) | A saved write was in only one object |
+| [lost_log_seal_loses_later_write](lost_log_seal_loses_later_write.md) | A replica saved a write in the slot of its lost seal |
 | [lost_log_seal_shows_refused_write](lost_log_seal_shows_refused_write.md) | A refused write appeared after the store had lost a seal |
+| [lost_old_seal_is_never_put_back](lost_old_seal_is_never_put_back.md) | The lost seal of an old term was never put back |
 | [lost_snapshot_file_loses_rows](lost_snapshot_file_loses_rows.md) | One lost snapshot file lost its rows for good |
 | [lost_upload_blocks_replica](lost_upload_blocks_replica.md) | After an outage that caught a large write, its replica refused writes for 30 s more |
 | [lost_upload_outlasts_ten_seconds](lost_upload_outlasts_ten_seconds.md) | One unanswered PUT of a large tide stopped all writes for 12 s |
 | [made_up_homes_stall_replica](made_up_homes_stall_replica.md) | One client's keys with made-up homes stalled a replica |
 | [many_due_rows_expire_late](many_due_rows_expire_late.md) | Many rows that were due together expired late |
 | [migration_counts_key_twice](migration_counts_key_twice.md) | A dated key counted twice after a migration |
+| [new_replica_misses_write_behind_lost_segment](new_replica_misses_write_behind_lost_segment.md) | After one loss, a starting replica could miss a saved write |
 | [no_such_row_is_forgotten](no_such_row_is_forgotten.md) | After `no_such_row`, the same session read that row on another replica |
 | [old_disk_replays_every_tide](old_disk_replays_every_tide.md) | A replica on a disk that was a minute old needed over 10 s to answer |
 | [old_joins_lock_out_new_replicas](old_joins_lock_out_new_replicas.md) | While DELETE failed, 2,000 old join requests kept new replicas out |
+| [old_manifest_and_pointer_start_second_history](old_manifest_and_pointer_start_second_history.md) | An old manifest with an old pointer began a second history |
 | [old_manifest_destroys_newer_data](old_manifest_destroys_newer_data.md) | An old manifest made restarted processes destroy newer data |
 | [one_bad_date_header_jumps_clock](one_bad_date_header_jumps_clock.md) | One wrong `Date` header moved the database's clock for good |
 | [one_fast_error_starves_cold_reads](one_fast_error_starves_cold_reads.md) | Cold reads timed out long after one quick error |
 | [one_fast_timer_carries_clock_ahead](one_fast_timer_carries_clock_ahead.md) | A standby with a fast timer took over, and later register writes lost to earlier ones |
+| [one_fault_at_log_end_needs_repair](one_fault_at_log_end_needs_repair.md) | One fault at the end of a log stopped strong reads until `repair` |
 | [one_reader_gets_others_refused](one_reader_gets_others_refused.md) | One client's flood of reads got other clients' reads refused |
 | [one_slow_answer_stalls_log](one_slow_answer_stalls_log.md) | One answer that trickled in kept the replicas apart for a minute |
+| [one_slow_read_causes_a_takeover](one_slow_read_causes_a_takeover.md) | One slow answer made a gatherer offer its place |
 | [one_timer_jump_turns_keys_away](one_timer_jump_turns_keys_away.md) | One machine's timer jumped by a day, and every new dated key was rejected |
 | [other_write_is_told_saved](other_write_is_told_saved.md) | A different write under a used key was told "saved" |
 | [overruled_write_is_not_reported](overruled_write_is_not_reported.md) | A write that a delete overruled was not reported, if its replica had been busy |
@@ -84,6 +105,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [redirect_counts_as_saved](redirect_counts_as_saved.md) | Writes were reported saved while a gateway redirected to its maintenance page |
 | [refused_delete_causes_no_such_row](refused_delete_causes_no_such_row.md) | `if_exists` said `no_such_row` for a row that always existed |
 | [repair_empties_segments_of_live_replica](repair_empties_segments_of_live_replica.md) | `repair` destroyed saved writes that their replica was storing again |
+| [repair_leaves_carried_segment_lost](repair_leaves_carried_segment_lost.md) | `repair` left a carried segment lost |
 | [repair_loses_writes_without_saying_so](repair_loses_writes_without_saying_so.md) | `repair` gave up saved writes without saying so |
 | [repair_revives_deleted_rows](repair_revives_deleted_rows.md) | `repair` brought a deleted row back and lost saved writes, and named none of them |
 | [repair_seals_over_lost_last_tide](repair_seals_over_lost_last_tide.md) | `repair` destroyed a saved keyed write that a restart would have kept |
@@ -95,6 +117,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [resumed_watch_never_moves](resumed_watch_never_moves.md) | A watch that resumed from far back never moved |
 | [rollback_check_passes_on_damaged_answers](rollback_check_passes_on_damaged_answers.md) | The check for a rollback passed after two damaged answers |
 | [rollback_loses_later_writes_late](rollback_loses_later_writes_late.md) | A swap of the manifest from before a rollback replaced the new history |
+| [rollback_under_running_processes_is_silent](rollback_under_running_processes_is_silent.md) | After a rollback, processes went on saving, or stopped without saying what was lost |
 | [row_read_again_is_older_than_event](row_read_again_is_older_than_event.md) | A client's watch missed a change, because it had read the row again |
 | [rust_client_panics_on_stored_value](rust_client_panics_on_stored_value.md) | The Rust client panicked on a value that it had read |
 | [rust_client_retries_431](rust_client_retries_431.md) | The Rust client retried a request that was too long, and moved other sessions |
@@ -103,13 +126,18 @@ script that first showed them on real processes. Such a script gives way to a re
 | [seaweedfs_ports_are_taken](seaweedfs_ports_are_taken.md) | SeaweedFS sometimes could not start in the tests |
 | [second_cut_finds_no_copy](second_cut_finds_no_copy.md) | A replica that held every row lost that when its link returned briefly |
 | [second_restore_counts_key_twice](second_restore_counts_key_twice.md) | A keyed write counted twice after a second restore |
+| [session_goes_back_at_rebuilt_tide](session_goes_back_at_rebuilt_tide.md) | A session could go backward at a tide that `repair` had rebuilt |
 | [shell_names_wrong_home](shell_names_wrong_home.md) | Behind a load balancer, most writes of the shell waited 3 s |
 | [shell_says_refused_for_a_saved_write](shell_says_refused_for_a_saved_write.md) | `tidemark incr` said "refused" for a saved write |
 | [short_push_gap_outruns_gatherer](short_push_gap_outruns_gatherer.md) | A short push gap filled a log faster than the gatherer read it |
+| [short_terms_hold_expiry_back](short_terms_hold_expiry_back.md) | Many short terms held expiry back |
 | [sick_compactors_shut_out_replicas](sick_compactors_shut_out_replicas.md) | Two compactors that could not store a large tide kept the healthy replicas out |
 | [sick_connections_are_kept](sick_connections_are_kept.md) | A replica stayed cut off after the store's endpoint had moved |
 | [silence_begins_before_last_tide](silence_begins_before_last_tide.md) | A standby that had just caught up replaced a live gatherer |
+| [silent_flood_closes_sent_requests](silent_flood_closes_sent_requests.md) | Silent connections closed a token holder's, although its request had arrived |
 | [slow_credentials_never_start](slow_credentials_never_start.md) | A replica never started if its credentials took 5 s |
+| [slow_download_finds_no_copy](slow_download_finds_no_copy.md) | Open: a replica that holds all gives up its copy if the new snapshot comes slowly |
+| [slow_handover](slow_handover.md) | A handover left nobody gathering for two to four seconds |
 | [slow_listing_costs_local_snapshot](slow_listing_costs_local_snapshot.md) | A slow listing or write of the disk failed every read |
 | [slow_reads_end_gathering](slow_reads_end_gathering.md) | While the bucket took 2.5 s for each read, nobody gathered |
 | [slow_store_gets_many_connections](slow_store_gets_many_connections.md) | A slow store got hundreds of new connections from each replica |
@@ -120,6 +148,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [standby_misses_first_heartbeat](standby_misses_first_heartbeat.md) | A standby replaced a live gatherer that was sending heartbeats |
 | [start_without_compactor_is_slow](start_without_compactor_is_slow.md) | With no compactor, a new replica took ever longer to start |
 | [store_and_gatherer_run_fast](store_and_gatherer_run_fast.md) | The store and the gatherer ran fast together, and rows and keys expired early although all other machines were right |
+| [store_and_most_machines_run_fast](store_and_most_machines_run_fast.md) | The store and most machines ran fast, and rows were deleted early although one replica was right |
 | [store_and_one_machine_creep_ahead](store_and_one_machine_creep_ahead.md) | The store and one replica went ahead in small steps, and rows were deleted minutes early |
 | [store_and_one_machine_delete_rows](store_and_one_machine_delete_rows.md) | The store and one replica were a year ahead, and every row with a deadline was deleted |
 | [store_stops_without_descriptors](store_stops_without_descriptors.md) | The development store stopped for good after running out of descriptors |
@@ -132,15 +161,20 @@ script that first showed them on real processes. Such a script gives way to a re
 | [strong_read_misses_behind_lost_segment](strong_read_misses_behind_lost_segment.md) | A strong read missed the saved writes behind a lost segment |
 | [suspended_replica_keeps_expired_token](suspended_replica_keeps_expired_token.md) | After a suspend, a replica kept its expired token for up to 55 minutes |
 | [suspended_replica_says_fresh](suspended_replica_says_fresh.md) | After its machine was suspended, a replica called old data fresh |
+| [suspicions](suspicions.md) | What was seen once, or only suspected |
 | [sweeper_deletes_forked_tides](sweeper_deletes_forked_tides.md) | The sweeper deleted the evidence that the history had forked |
 | [swept_files_starve_reads](swept_files_starve_reads.md) | A slow scan began again for as long as writes went on |
 | [takeover_hides_the_shortcut](takeover_hides_the_shortcut.md) | After a takeover, a replica that was behind never moved to the snapshot |
 | [takeover_refuses_keyed_write](takeover_refuses_keyed_write.md) | During a takeover, a healthy replica refused keyed writes with `not_ready` |
+| [takeover_takes_old_swap_for_its_own](takeover_takes_old_swap_for_its_own.md) | A takeover took duplicates of old swaps for a change of the manifest |
+| [takeovers_in_a_row_refuse_writes](takeovers_in_a_row_refuse_writes.md) | Healthy replicas refused writes during a series of takeovers |
 | [throttled_digest_is_refused](throttled_digest_is_refused.md) | On a throttling store, digests got 429 long after the writes had stopped |
 | [throttled_fleet_never_recovers](throttled_fleet_never_recovers.md) | After one outage, a fleet on a throttling bucket never spread a write again |
 | [throttled_fleet_swings](throttled_fleet_swings.md) | Under a lasting limit of the store, writes failed in bouts |
+| [throttled_gatherer_gives_up](throttled_gatherer_gives_up.md) | When severe throttling began, the gatherer gave up and had no successor |
 | [throttled_reader_trusts_restored_tide](throttled_reader_trusts_restored_tide.md) | A throttled replica took a tide that was put back for the newest |
 | [throttled_restart_collapses](throttled_restart_collapses.md) | Replicas that restarted together on a throttling bucket took half a minute to answer |
+| [throttled_restarts_never_settle](throttled_restarts_never_settle.md) | After restarts on a throttled store, replicas took 28 s to agree |
 | [throttled_sweeper_falls_behind](throttled_sweeper_falls_behind.md) | While the store throttled, the bucket grew without bound |
 | [tide_without_copy_loses_keyed_write](tide_without_copy_loses_keyed_write.md) | A keyed write was answered from a tide that had no copy |
 | [tls_hellos_stop_writes](tls_hellos_stop_writes.md) | Repeating a TLS hello stopped a replica's writes |
@@ -156,3 +190,5 @@ script that first showed them on real processes. Such a script gives way to a re
 | [watch_is_ahead_of_its_session](watch_is_ahead_of_its_session.md) | A watch showed a change that the same client's next read lacked |
 | [watches_deadlock_on_memory](watches_deadlock_on_memory.md) | Watches took the memory that they were waiting for |
 | [wiped_disk_is_never_refilled](wiped_disk_is_never_refilled.md) | A wiped disk was never refilled |
+| [writer_closes_other_writers](writer_closes_other_writers.md) | Idle connections got another writer's connection closed |
+| [wrong_date_frees_fast_timer](wrong_date_frees_fast_timer.md) | A wrong date let a fast timer carry the database's clock over a second ahead |
