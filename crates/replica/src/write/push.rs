@@ -80,6 +80,9 @@ impl<'a> Pusher<'a> {
             if closing && !must_push && storing.is_empty() {
                 return seal_own_log(shared).await;
             }
+            if must_push {
+                self.schedule.note_waiting(Instant::now());
+            }
             let earliest = self.schedule.earliest();
             let due = if must_push { earliest } else { earliest.max(self.next_idle_push) };
             // While a segment is being throttled, later writes wait and then share the next one.

@@ -56,11 +56,21 @@ pub(super) struct PushSchedule {
     /// The earliest time for the next push, and the gap that led to it.
     next: Option<(Instant, Duration)>,
     back_to_back: u32,
+    /// As `back_to_back`, but it also counts the pushes that were late only because this process was.
+    busy_pushes: u32,
+    /// Whether something was waiting for the next push before that was due.
+    is_awaited: bool,
 }
 
 impl PushSchedule {
     pub fn new(fixed_gap: Option<Duration>) -> Self {
-        Self { fixed_gap, origin: Instant::now(), next: None, back_to_back: 0 }
+        let origin = Instant::now();
+        Self { fixed_gap, origin, next: None, back_to_back: 0, busy_pushes: 0, is_awaited: false }
+    }
+
+    /// Notes that something is waiting for the next push `now`.
+    pub fn note_waiting(&mut self, now: Instant) {
+        self.is_awaited |= now <= self.earliest();
     }
 
     /// The earliest time for the next push.
@@ -73,10 +83,13 @@ impl PushSchedule {
         // Consecutive pushes keep to an exact schedule, so that the gatherer can time its probes.
         let on_schedule = self.next.filter(|&(due, gap)| has_unsent && now - due < gap / 10);
         let at = on_schedule.map_or(now, |(due, _)| due);
-        self.back_to_back = match on_schedule {
-            Some(_) => (self.back_to_back + 1).min(2 * STEADY_AFTER),
-            None => self.back_to_back / 2,
+        let count = |pushes: u32, counts: bool| match counts {
+            true => (pushes + 1).min(2 * STEADY_AFTER),
+            false => pushes / 2,
         };
+        let was_awaited = std::mem::take(&mut self.is_awaited) && has_unsent;
+        self.back_to_back = count(self.back_to_back, on_schedule.is_some());
+        self.busy_pushes = count(self.busy_pushes, on_schedule.is_some() || was_awaited);
         let timing = if conditions.is_far { FAR } else { NEAR };
         // A throttled replica does not wait for a tide to stretch the gap, since none may come.
         let own_min_gap = if conditions.is_throttled { MAX_STRETCHED_GAP } else { Duration::ZERO };
@@ -94,11 +107,12 @@ impl PushSchedule {
     /// As [`Self::push`], for a segment whose writes are saved once the next one carries it. Returns
     /// the timings of the segments to send now.
     ///
-    /// A log that is steady or short of capacity leaves that to its next push. Any other sends an
+    /// A log that is busy or short of capacity leaves that to its next push. Any other sends an
     /// empty segment at once, which saves the writes sooner but takes another PUT.
     pub fn push_to_save(&mut self, now: Instant, conditions: Conditions) -> Vec<SendTiming> {
         let timing = self.push(now, true, conditions);
-        match timing.steady || conditions.is_throttled || !conditions.min_gap.is_zero() {
+        let is_short = conditions.pressure() != 0 || !conditions.min_gap.is_zero();
+        match self.busy_pushes >= STEADY_AFTER || is_short {
             true => vec![timing],
             false => vec![SendTiming { gap_ms: BURST_GAP_MS, ..timing }, timing],
         }
@@ -136,5 +150,20 @@ mod tests {
             push_after(500);
             assert!(!push_after(500).steady);
         }
+    }
+
+    #[test]
+    fn a_replica_that_is_short_of_cpu_sends_no_more_segments_for_that() {
+        let (mut schedule, conditions) = (PushSchedule::new(None), Conditions::default());
+        let mut push_after = |waits: bool, late_ms, conditions| {
+            let now = schedule.earliest() + Duration::from_millis(late_ms);
+            schedule.note_waiting(if waits { schedule.earliest() } else { now });
+            schedule.push_to_save(now, conditions).len()
+        };
+        let late = Vec::from_iter((0..20).map(|_| push_after(true, 30, conditions)));
+        assert_eq!(late[5..], [1; 15]);
+        let quiet = Vec::from_iter((0..5).map(|_| push_after(false, 500, conditions)));
+        assert_eq!(quiet[1..], [2; 4]);
+        assert_eq!(push_after(false, 500, Conditions { is_short_of_cpu: true, ..conditions }), 1);
     }
 }
