@@ -1,0 +1,36 @@
+"""Connections that each send a whole first message, from a token holder's own address, close its new connections. Breaks S4.
+
+One process opens connections as fast as it can, and sends the preface of HTTP/2 on each, or a request if FLOOD=request.
+Cause: the listener accepts faster than provisional connections get their first step, and until that step such a connection looks
+like the token holder's. One address's newest goes first, so most are never read, and are evicted (`http/provisional.rs`).
+CONTROL=1 floods from another address.
+"""
+import collections, os, resource, socket, struct, time
+from rig import *
+
+files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+premise(files >= 12000, "12,000 descriptors"); resource.setrlimit(resource.RLIMIT_NOFILE, (files, files))
+rig = Rig(17940, limit=100); rig.init(); rig.compactor("c")
+open(rig.dir + "/tokens", "w").write("write hands")
+node = rig.replica("r", "us-east", "--token-file", rig.dir + "/tokens").ready()
+message = b"GET /v1/status HTTP/1.1\r\nHost: db\r\n\r\n" if os.environ.get("FLOOD") == "request" else b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
+end = time.time() + 8
+if not (flood := os.fork()):
+    held = collections.deque()
+    while time.time() < end:
+        held.append(client := socket.socket())
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        if os.environ.get("CONTROL"): client.setsockopt(socket.IPPROTO_IP, 24, 1); client.bind(("127.0.0.2", 0))  # IP_BIND_ADDRESS_NO_PORT
+        try: client.connect(("127.0.0.1", node.port)); client.send(message)
+        except OSError: pass
+        if len(held) > 9000: held.popleft().close()
+    os._exit(0)
+time.sleep(2)
+outcomes = collections.Counter()
+while time.time() < end:
+    status, answer = node.api("GET", "/v1/status", headers={"Authorization": "Bearer hands"})
+    outcomes[status or answer["code"].partition("(")[0]] += 1
+    time.sleep(0.05)
+os.waitpid(flood, 0)
+evicted = premise(node.metric("tidemark_http_evicted_connections_total"), "the flood causes evictions")
+verdict(set(outcomes) != {200}, f"beside {evicted:.0f} evictions, requests with a token: {dict(outcomes)}")
