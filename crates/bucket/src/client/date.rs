@@ -125,10 +125,13 @@ impl State {
         }
         let continued =
             self.jump.and_then(|(from_ms, it)| Some((from_ms, it.followed_by(answer, now)?)));
-        let restarted = (answer.date_ms + JUMP_CONFIRMATION_MS, answer);
+        // The time since the first date of a jump is added to the last believed date. An answer
+        // that was overtaken may be older than that date, so it cannot be the first.
+        let is_newer = answer.latest.1 >= self.believed.sure.1;
+        let restarted = is_newer.then_some((answer.date_ms + JUMP_CONFIRMATION_MS, answer));
         match continued.filter(|(from_ms, it)| it.date_ms + JUMP_CONFIRMATION_MS >= *from_ms) {
             Some((from_ms, bounds)) if bounds.date_ms >= from_ms => Self::believing(bounds),
-            jump => Self { jump: jump.or(Some(restarted)), ..self },
+            jump => Self { jump: jump.or(restarted).or(self.jump), ..self },
         }
     }
 
@@ -290,6 +293,19 @@ mod tests {
         clock.observe(Instant::now(), 1_055);
         sleep(Duration::from_millis(2 * 1_900)).await;
         assert!(*clock.now_ms().unwrap().start() <= 1_001_900 + 1_000);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_wrong_date_that_was_overtaken_does_not_count_a_second_twice() {
+        let (clock, sent) = (StoreClock::new(Env::system(0)), Instant::now());
+        sleep(Duration::from_millis(100)).await;
+        clock.observe(Instant::now(), 1_000);
+        clock.observe(sent, 999 + 55);
+        clock.observe(Instant::now(), 1_000 + 55);
+        sleep(Duration::from_millis(2 * 1_000)).await;
+        clock.observe(Instant::now(), 1_001 + 55);
+        sleep(Duration::from_millis(2 * 400)).await;
+        assert!(*clock.now_ms().unwrap().start() <= 1_001_400 + 1_000);
     }
 
     #[tokio::test(start_paused = true)]
