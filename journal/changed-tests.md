@@ -827,6 +827,9 @@ These changes to the oracle have had no second reader.
 It took such a write to have seen the whole tide that brought its session's last segment. No promise says so, and it [rejected right answers](bugs/benchmark_checker_blames_waiting_write.md).
 It now demands what D12 does: all that the replica had shown, and all that the token covers.
 
+Second reader: as strict as D12. The token's tide, the tide that the replica had shown, the tides of the session's earlier segments, and the token's log up to its segment all still count as seen.
+Only the rest of the tide that brought that segment has become uncertain, and no promise covers it. As before, the token's segment is not used for a write that is saved in a tide.
+
 ## The oracle and overlapping segments
 
 | Check | Change | Reason |
@@ -849,6 +852,9 @@ It now demands what D12 does: all that the replica had shown, and all that the t
 | `one_replica_that_runs_slow_does_not_delay_expiry` | It is expected to fail. A new scenario demands that the delay is at most that replica's lag, and ends when it stops. **That is weaker.** | No rule can pass it and also [keep rows while one replica is right](bugs/store_and_most_machines_run_fast.md). |
 | The oracle's check for a large step by a correct gatherer | A reaper that gathers has its compactor's clock. | It counted as correct whatever that clock showed. |
 | The check of the order in `clocks` runs | It first waits, for at most 1.5 s, until the later replica's age is under 1.5 s. | It then withholds tides for 1.5 s, and at an age of 3 s a replica must refuse writes (rule W7). The demands on the order and on the write are the same. |
+
+Second reader: the first is weaker, and its old form is rightly kept as an expected failure, since the two cases give every process the same readings. The second is as strict as the check's
+own rule, which concerns a gatherer whose clock is correct. The third is as strict: the wait is bounded, and a replica that stays stale fails the run.
 
 ## Tables of streams, and the lineage
 
