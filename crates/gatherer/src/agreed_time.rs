@@ -22,6 +22,8 @@ use tidemark_crdt::{LogId, TideNo};
 
 /// The most tides whose times are kept.
 const MAX_TIDES: usize = 4096;
+/// A wall clock that is behind seems to move by this much, because its reports differ in age.
+const MAX_JITTER: Duration = Duration::from_secs(2);
 
 pub(crate) struct AgreedTime {
     time: Duration,
@@ -31,7 +33,7 @@ pub(crate) struct AgreedTime {
     run_time: Duration,
     /// What `run_time` was at each tide since the tidemark.
     at_tide: BTreeMap<TideNo, Duration>,
-    /// Each log's last report since the last poll ended.
+    /// Each log's last report, until a poll ends without a newer one.
     reports: BTreeMap<LogId, Report>,
     /// The time that the uptime has yet to lose.
     excess_uptime: Duration,
@@ -66,18 +68,34 @@ impl AgreedTime {
         self.lowest += elapsed / 2;
     }
 
-    /// Notes a wall clock that was read after tide `after` was cut.
+    /// Notes a wall clock that was read after tide `after` was cut, and falls to it.
     pub fn report(&mut self, log: LogId, wall_ms: u64, after: TideNo) {
-        // The tide of an earlier term counts as cut when this term began.
-        let run_time = self.at_tide.get(&after).copied().unwrap_or_default();
-        let report = Report { wall: Duration::from_millis(wall_ms), after, run_time };
-        let latest = self.latest_by(report);
-        if wall_ms != 0 && is_credible(latest.as_millis() as u64, self.time.as_millis() as u64) {
-            self.reports.insert(log, report);
+        if let Some(latest) = self.note(log, wall_ms, after) {
             let fall = self.time.saturating_sub(latest.max(self.lowest));
             self.time -= fall;
             self.excess_uptime += fall;
         }
+    }
+
+    /// Keeps a report if it is credible, and then returns the most that its clock can show by now.
+    pub fn note(&mut self, log: LogId, wall_ms: u64, after: TideNo) -> Option<Duration> {
+        // The tide of an earlier term counts as cut when this term began, and the next one now.
+        let run_time = match self.at_tide.last_key_value() {
+            Some((&last, _)) if after > last => self.run_time,
+            _ => self.at_tide.get(&after).copied().unwrap_or_default(),
+        };
+        let report = Report { wall: Duration::from_millis(wall_ms), after, run_time };
+        let latest = self.latest_by(report);
+        if wall_ms == 0 || !is_credible(latest.as_millis() as u64, self.time.as_millis() as u64) {
+            return None;
+        }
+        self.reports.insert(log, report);
+        Some(latest)
+    }
+
+    /// Whether some replica's wall clock keeps the time well behind `confirmed`.
+    pub fn is_held_back(&self, confirmed: Duration) -> bool {
+        self.time + MAX_JITTER < confirmed
     }
 
     /// The most that the wall clock of `report` can show by now. It counts from the report's tide,
@@ -89,8 +107,8 @@ impl AgreedTime {
     /// Rises to the slowest wall clock from after tide `after`. `step` is how far the poll has
     /// raised the confirmed time, which counts if no replica has reported.
     pub fn end_poll(&mut self, after: TideNo, step: Duration) {
-        let reports = std::mem::take(&mut self.reports);
-        let fresh = || reports.values().filter(|it| it.after >= after);
+        self.reports.retain(|_, it| it.after >= after);
+        let fresh = || self.reports.values();
         let Some(slowest) = fresh().map(|&it| self.latest_by(it)).min() else {
             self.time += step;
             return;

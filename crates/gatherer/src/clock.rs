@@ -102,17 +102,25 @@ struct Poll {
     slowest_ms: u64,
     /// The end of a step that waits for this poll.
     target_ms: Option<u64>,
+    /// Whether it lasts until the deadline even if every live log has reported.
+    is_full: bool,
 }
 
 impl Poll {
     fn start(header: &TideHeader, timeout: Duration, target_ms: Option<u64>) -> Self {
         let deadline = header.keys.uptime + timeout;
-        Self { after: header.tide, deadline, slowest_ms: u64::MAX, target_ms }
+        Self { after: header.tide, deadline, slowest_ms: u64::MAX, target_ms, is_full: false }
+    }
+
+    /// A replica that holds the agreed time back may be the only correct one. So it keeps its say
+    /// for the whole timeout, although it restarts or is slow to follow a takeover.
+    fn start_full(header: &TideHeader, target_ms: Option<u64>) -> Self {
+        Self { is_full: true, ..Self::start(header, REPORT_TIMEOUT, target_ms) }
     }
 
     fn is_over(&self, header: &TideHeader) -> bool {
         // The tidemark is the lowest floor, so it shows that every live log has reported.
-        header.tidemark >= self.after || header.keys.uptime >= self.deadline
+        header.tidemark >= self.after && !self.is_full || header.keys.uptime >= self.deadline
     }
 }
 
@@ -157,12 +165,13 @@ impl DatabaseClock {
     /// Notes a wall clock that the owner of `log` read after tide `after` was cut.
     pub fn report(&mut self, log: LogId, wall_ms: u64, after: TideNo) {
         self.agreed.report(log, wall_ms, after);
-        self.report_join(wall_ms, after);
+        self.reports.push(Report { wall_ms, after });
     }
 
     /// Notes the wall clock in a join request that tide `after` admits. It may be of any age, so it
     /// does not lower the agreed time.
-    pub fn report_join(&mut self, wall_ms: u64, after: TideNo) {
+    pub fn report_join(&mut self, log: LogId, wall_ms: u64, after: TideNo) {
+        self.agreed.note(log, wall_ms, after);
         self.reports.push(Report { wall_ms, after });
     }
 
@@ -176,7 +185,11 @@ impl DatabaseClock {
         if !self.try_step_to(target_ms) {
             self.poll_for_step(target_ms, now, header);
         }
-        let poll = self.poll.take().unwrap_or_else(|| Poll::start(header, REPORT_TIMEOUT, None));
+        let poll =
+            self.poll.take().unwrap_or_else(|| match self.agreed.is_held_back(self.confirmed) {
+                true => Poll::start_full(header, None),
+                false => Poll::start(header, REPORT_TIMEOUT, None),
+            });
         self.poll = self.continue_poll(poll, &reports, now, header);
         self.confirmed = self.confirmed.min(self.time);
 
@@ -209,7 +222,10 @@ impl DatabaseClock {
         // If this machine's clock has jumped too, all machines may have been suspended.
         self.is_current &= now.wall_ms <= self.ms() + MAX_SMALL_STEP_MS;
         let timeout = if is_after_outage { REPORT_TIMEOUT_AFTER_OUTAGE } else { REPORT_TIMEOUT };
-        self.poll = Some(Poll::start(header, timeout, Some(target_ms)));
+        self.poll = Some(match self.agreed.is_held_back(self.confirmed) && !is_large {
+            true => Poll::start_full(header, Some(target_ms)),
+            false => Poll::start(header, timeout, Some(target_ms)),
+        });
     }
 
     /// Adds `reports` to `poll`, and makes its step once that is allowed. Returns the poll unless

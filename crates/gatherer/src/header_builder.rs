@@ -102,7 +102,7 @@ impl HeaderBuilder {
         self.floor_age.insert(log, None);
         // A replica that has just started answers nothing until this drain is over.
         self.next.drain_asked = self.next.tide;
-        self.clock.report_join(wall_clock_ms, self.next.tide);
+        self.clock.report_join(log, wall_clock_ms, self.next.tide);
         Some(log)
     }
 

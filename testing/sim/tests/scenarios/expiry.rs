@@ -501,6 +501,83 @@ fn one_correct_replica_keeps_all_else_that_runs_fast_from_deleting_a_row_early()
     }
 }
 
+/// Runs all else fast for 100 s, and checks that `fault` does not make the time of expiry leap.
+fn assert_sydney_holds_expiry_back_through(fault: impl AsyncFn(&World) + Sync) {
+    for is_busy in [false, true] {
+        run_scenario(expiring(), async |world| {
+            lose_ten_seconds_of_uptime(world).await?;
+            let _writers = is_busy.then(|| keep_writing(world, set("busy", "booked")));
+            let first = world.true_time_ms() / 1000 + 90;
+            let rows = (first..first + 90).flat_map(|at| expires_at(&format!("S{at}"), at));
+            // The oracle checks when they are deleted.
+            world.client().write(&world.replicas[0], rows.collect()).await.unwrap();
+            let check = async |_| {
+                let lead_ms =
+                    world.newest_tide().confirmed_clock_ms().saturating_sub(world.true_time_ms());
+                assert!(lead_ms < 12_000, "the time of expiry is {lead_ms} ms ahead");
+            };
+            let end_ms = world.true_time_ms() + 170_000;
+            tokio::join!(run_fast_except_in_sydney(world, 30, end_ms, check), async {
+                sleep(secs(100) + world.rng().millis(0..=20_000)).await;
+                fault(world).await;
+            });
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn the_only_correct_replica_holds_expiry_back_through_its_restart() {
+    assert_sydney_holds_expiry_back_through(async |world| {
+        let [_, _, sydney] = regions(world);
+        sydney.shut_down().await;
+        sleep(secs(3)).await;
+        sydney.start();
+    });
+}
+
+#[test]
+fn the_only_correct_replica_holds_expiry_back_although_it_is_paused_during_a_takeover() {
+    assert_sydney_holds_expiry_back_through(async |world| {
+        let [_, _, sydney] = regions(world);
+        sydney.pause();
+        crate::gatherer(world).restart();
+        sleep(secs(9)).await;
+        sydney.resume();
+    });
+}
+
+#[test]
+fn a_replica_that_is_steadily_behind_costs_rows_and_the_uptime_no_more_than_its_lag() {
+    for (lag_ms, is_busy) in [(500, false), (1_500, true), (4_000, true), (10_000, false)] {
+        run_scenario(expiring(), async |world| {
+            let [us_east, london, sydney] = regions(world);
+            us_east.skew_clock(-lag_ms);
+            all_ready(world).await?;
+            let _clients = is_busy.then(|| Workload::default().start(world));
+            sleep(secs(50)).await;
+            let before = world.newest_tide().keys.uptime;
+            for round in 0..2 {
+                let ops = expires_at("due", world.true_time_ms() / 1000);
+                world.client().write(sydney, ops).await.unwrap();
+                let paused = [london, us_east][round];
+                paused.pause();
+                sleep(secs(8)).await;
+                paused.resume();
+                sleep(secs(52)).await;
+                assert!(!shows(world, sydney, "due").await);
+                let behind_ms = world.true_time_ms() - world.newest_tide().confirmed_clock_ms();
+                assert!(behind_ms < lag_ms as u64 + 2_500, "{behind_ms} ms");
+            }
+            let uptime = world.newest_tide().keys.uptime - before;
+            // The first report after a pause looks as much later, so the time rises and falls once.
+            let least = secs(if lag_ms < 8_000 { 116 } else { 116 - 8 });
+            assert!(uptime > least, "{uptime:?} in two minutes, at a lag of {lag_ms} ms");
+            Ok(())
+        });
+    }
+}
+
 /// A known issue: the horizon runs with the gatherer between two reports of the correct replica.
 #[test]
 #[should_panic(expected = "a key has expired early")]
