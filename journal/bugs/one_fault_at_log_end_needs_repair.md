@@ -5,15 +5,16 @@ No saved write was gone, but strong reads failed, and the log held the tidemark 
 
 **The cause.** The gatherer asked whether the slot had been filled. What matters is whether its writes were saved, and for that the next slot must have been filled too.
 
-**The fix** is in rule X8 of [the protocol](../../docs/protocol.md). A log may end at a lost or damaged segment if a seal has won the next slot. One damaged object with nothing behind it
+**The fix** is in rule X8 of [the protocol](../../docs/protocol.md). A log may end at a lost or damaged segment if a seal has won the next slot. One damaged object of a seal's size, with nothing behind it,
 counts as a free slot, and as one of the two seals. Each raises an alarm.
 
-**The tests** are the scenarios `log_ends::a_dead_owners_log_ends_…` and `log_ends::a_sealed_log_ends_…`.
+**The tests** are the scenarios `log_ends::a_sealed_log_ends_…`.
 
-**The cost.** Two faults, a damaged last segment and a lost carrier or the reverse, now end the log with an alarm, as two losses always did. Before, they waited for `repair`, which lost the same writes.
-Until a log with a damaged end is retired, each drain sends 32 HEADs for it.
+**The cost.** Until a log with a damaged seal is retired, each drain sends 32 HEADs for it.
 
-**What is left.** Slot *n* is lost, the PUT of *n* + 1 never landed, a later segment says that *n* was stored, and the owner is dead (script `lost_segment_before_gap_needs_repair`).
+**What is left.** A dead replica's damaged last segment, with no seal behind it, [must wait for `repair`](damaged_segment_is_skipped.md).
+
+So must this case. Slot *n* is lost, the PUT of *n* + 1 never landed, a later segment says that *n* was stored, and the owner is dead (script `lost_segment_before_gap_needs_repair`).
 The bucket is byte for byte the same as if *n* + 1 had landed and both were lost. The later segments then hold saved writes, and ending the log would drop them. So this waits for `repair`.
 
 If the owner is dead, the loss of a quiet write's segment raises no alarm. Its carrier was sent at the same time, so it cannot say that the segment was stored, and a replica that is killed

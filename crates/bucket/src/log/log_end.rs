@@ -5,7 +5,8 @@
 //! too, only the `evidence` in later slots shows the difference (rule X2).
 //!
 //! A segment's writes are saved only if the next slot was filled too. So a log may end at a lost or
-//! damaged segment if a seal has won the next slot, and at a damaged one with nothing behind it.
+//! damaged segment if a seal has won the next slot. It may not end at a damaged segment beside a free
+//! slot, since that slot may have been lost.
 
 use std::time::Duration;
 
@@ -210,7 +211,15 @@ impl SeemingEnd<'_> {
                 }
                 stored > slot
             }
+            // The free slot may have been lost. Only a damaged seal has no part in a saved write.
             (NoSegment::Damaged, NextSlot::Free) | (NoSegment::Free, NextSlot::Damaged(_)) => {
+                let damaged = match next {
+                    NextSlot::Free => self.position,
+                    _ => self.position.next(),
+                };
+                if self.bucket.head(ObjectKey::Segment(damaged)).await? != Some(Seal::SIZE) {
+                    return Ok(true);
+                }
                 later.probe_more((1..=EVIDENCE_WINDOW).collect()).await?;
                 later.found().last().is_some_and(|&(last, _)| last > slot + 1)
             }
