@@ -5,11 +5,13 @@
 
 use std::sync::Arc;
 
-use tidemark_bucket::format::Seal;
+use futures::FutureExt;
+use futures::future::{OptionFuture, Shared};
+use tidemark_bucket::format::{Seal, TideHeader};
 use tidemark_bucket::log::{LogEnd, NoSegment, Search, examine_log_end};
 use tidemark_bucket::{Bucket, ObjectKey, Result, Task};
 use tidemark_crdt::Position;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 
 /// Runs one step at a time for one log.
 pub(crate) struct LogEnding {
@@ -17,11 +19,29 @@ pub(crate) struct LogEnding {
     /// Limits the steps of all logs. Each takes one permit.
     permits: Arc<Semaphore>,
     step: Option<Task<Result<LogEnd>>>,
+    /// Every step waits for this first. See [`Self::wait_for_tide`].
+    gathering: Option<Shared<Task<Option<()>>>>,
 }
 
 impl LogEnding {
     pub fn new(bucket: Bucket, permits: Arc<Semaphore>) -> Self {
-        Self { bucket, permits, step: None }
+        Self { bucket, permits, step: None, gathering: None }
+    }
+
+    /// Delays the seals until a stored tide includes `carrier`.
+    ///
+    /// A seal shows that the slots up to two before it were filled. The slot before a carrier may
+    /// never have been. If the carrier were then lost, the next gatherer would find a hole there.
+    pub fn wait_for_tide(
+        &mut self,
+        carrier: Position,
+        mut last_cut: watch::Receiver<Arc<TideHeader>>,
+    ) {
+        let stored = async move {
+            let tide = last_cut.wait_for(|header| header.vector.includes(carrier)).await.ok()?.tide;
+            last_cut.wait_for(|header| header.acknowledged >= tide).await.ok().map(drop)
+        };
+        self.gathering = Some(self.bucket.env().spawn(stored).shared());
     }
 
     pub fn is_busy(&self) -> bool {
@@ -31,7 +51,9 @@ impl LogEnding {
     /// Begins to examine `slot`, which has no segment for this `reason`, and to seal the log there.
     pub fn start(&mut self, slot: Position, reason: NoSegment) {
         let (bucket, permits) = (self.bucket.clone(), self.permits.clone());
+        let gathering = OptionFuture::from(self.gathering.clone());
         let step = async move {
+            gathering.await;
             let _permit = permits.acquire().await;
             let examine = async || {
                 examine_log_end(&bucket, slot, reason, Search::Thorough).await.map(|it| it.found)

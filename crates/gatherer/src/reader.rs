@@ -394,6 +394,10 @@ impl ReaderTask {
             self.tail.skip_to(slot + 1);
             self.on_segment(segment, events).await?;
         }
+        if self.tail.head() == slot + 2 {
+            let carrier = Position { log: self.log, seq: slot + 1 };
+            self.ending.wait_for_tide(carrier, self.last_cut.clone());
+        }
         self.search_again();
         if self.drain.is_active() {
             self.drain.examine(self.head(), self.at_head);
