@@ -813,14 +813,24 @@ A second reader's verdicts on these changes:
 
 ## A log that ends at a damaged object
 
-These changes to the oracle have had no second reader.
-
 | Change | Reason |
 |---|---|
 | A damaged object may stand in for one of a retired log's two seals. No saved write may lie there or behind. | [The fix](bugs/one_fault_at_log_end_needs_repair.md). |
 | `verify` need not name a lost segment whose only witness is lost too. | Nothing in the bucket shows it (`loss` 8102007). |
 | `repair` may empty a slot that was never filled, and whose carrier is lost. It must report that, as for any other. | The oracle took `repair` for a second owner (`loss` 8101034). |
 | A live log's `copies/saved-LOG` may stay in the bucket. | [The fix](bugs/strong_read_misses_behind_long_hole.md). |
+
+A second reader's verdicts:
+
+| Change | Verdict |
+|---|---|
+| A damaged object for a seal | Weaker, and safe: the same check demands that no saved write lies there. It rejected [a real bug](bugs/damaged_segment_is_skipped.md) that no run had tried. |
+| The lost witness, the slot that was never filled, the mark | As strict about saved writes. Each excuses only what the bucket cannot show, and the mark of a retired log must still go. |
+| The check of a starting replica | It was **weaker than stated above**: any damage, or any loss outside the logs, switched it off. Now that takes two slots in a row, two objects outside the logs, or damaged answers. |
+| `a_hole_in_a_dead_owners_log_is_not_sealed…` | As strict. It still demands an exact count of remedies, and one forfeited write. |
+| The compactor's `LogWriter::seal` | As strict: both seals must stay, and nothing else. Its segments carry nothing, which a fold does not look at. |
+
+`a_dead_owners_log_ends_although_its_last_segment_is_damaged` is now expected to fail, with its demands unchanged. No rule can pass it and also [refuse to skip a saved write](bugs/damaged_segment_is_skipped.md).
 
 ## The benchmark's checker and a write that fails over
 
@@ -833,6 +843,8 @@ It now demands what D12 does: all that the replica had shown, and all that the t
 |---|---|---|
 | A segment that no snapshot covers must not be deleted | It may be if its slot had a seal and was deleted before, its log is retired, and its carrier has not been deleted. | `restore` 1000000312, `faults` 1000004079: the owner's PUT and its DELETE of the seal both landed twice. The log was read without that object. |
 | `verify` must name a lost segment that the bucket proves, and no log may end there | If the carrier is lost too, the proof must be a tide, or a segment that is still in the bucket. | `loss` 1000004123, `keyed-mixed` 1000005619: the only evidence was the lost carrier. |
+
+A second reader finds both weaker only where they were wrong. The first needs a retired log and a carrier that is still there, and the second two losses.
 
 ## Takeovers
 

@@ -36,6 +36,8 @@ use crate::store::Objects;
 pub(super) struct Losses {
     /// The objects that are lost, and have not been stored again.
     pub missing: BTreeSet<ObjectKey>,
+    /// The objects that have ever been lost or damaged.
+    struck: BTreeSet<ObjectKey>,
     /// The slots of the tides whose copies have ever been lost.
     pub lost_copies: BTreeSet<ObjectKey>,
     /// Every lost segment that no tide included, and when it was stored again.
@@ -58,17 +60,15 @@ impl Oracle {
     /// Records that the bucket has lost `key`.
     pub fn lost(&mut self, key: ObjectKey) {
         self.losses.missing.insert(key);
-        let mut is_single = false;
         if let ObjectKey::Segment(at) = key {
             let is_included = self.newest_tide().vector.includes(at);
             let log = self.logs.entry(at.log).or_default();
             log.lost.insert(at.seq);
-            is_single = !log.lost_both(at.seq) && !log.lost_both(at.seq - 1);
             if !is_included && log.first.contains_key(&at.seq) {
                 self.losses.holes.insert(at, None);
             }
         }
-        self.may_hide_writes |= !is_single;
+        self.note_fault(key);
         if let ObjectKey::TideCopy(tide, term) = key {
             self.losses.lost_copies.insert(ObjectKey::Tide(term, tide));
         }
@@ -85,10 +85,23 @@ impl Oracle {
 
     /// Records that the object at `key` is damaged.
     pub fn damaged_object(&mut self, key: ObjectKey) {
-        self.damaged();
+        self.damage_done = true;
+        self.note_fault(key);
         if let ObjectKey::Segment(at) = key {
             self.logs.entry(at.log).or_default().damaged.insert(at.seq);
         }
+    }
+
+    /// A starting replica may miss a saved write only once two slots in a row have been lost or
+    /// damaged, or two objects outside the logs.
+    fn note_fault(&mut self, key: ObjectKey) {
+        let is_pair = |other: &ObjectKey| match (key, *other) {
+            (ObjectKey::Segment(a), ObjectKey::Segment(b)) => a.next() == b || b.next() == a,
+            (ObjectKey::Segment(_), _) | (_, ObjectKey::Segment(_)) => false,
+            (a, b) => a != b,
+        };
+        self.may_hide_writes |= self.losses.struck.iter().any(is_pair);
+        self.losses.struck.insert(key);
     }
 
     /// Records that an operator has put `key` back as it was.

@@ -153,7 +153,7 @@ impl Oracle {
     }
 
     /// Checks that `writes`, which `process` has shown or stamped a write with, include all that
-    /// was saved before it started. Damage, or two lost segments, may hide the rest of a log.
+    /// was saved before it started. Two faults, or damaged answers, may hide the rest of a log.
     pub fn check_caught_up(&self, process: &Process, writes: &WriteSet) -> Result<(), Violation> {
         let saved = self.saved_when(|at| at < process.started).without(&self.forfeited);
         let missed = saved.missing_from(writes).filter(|_| !self.may_hide_writes);
