@@ -7,14 +7,18 @@
 //! If LIST fails, the manifest's own copy decides. That is swept as soon as a newer manifest has a
 //! copy, and the tides after it only later.
 
+use std::time::Duration;
+
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::manifest_copy::LIST_TIMEOUT;
 use crate::{Backoff, Bucket, Error, ObjectKey, Result};
 
 const RETRY_BACKOFF: Backoff = Backoff::from_millis(5000);
+/// How long to wait for a listing if nothing else can confirm the manifest.
+const LAST_LIST_TIMEOUT: Duration = Duration::from_secs(5);
 /// A publisher can die before it stores its copy, so this many generations are tried.
 const MAX_GENERATIONS_WITHOUT_COPY: usize = 8;
 
@@ -100,6 +104,11 @@ impl Bucket {
         if self.read_manifest().await?.value.generation > known.generation {
             return Ok(());
         }
+        // Nothing else lists in a command, before the manifest is opened, or while the store throttles.
+        if let Ok(Ok(())) = timeout(LAST_LIST_TIMEOUT, Box::pin(self.list_if_pending())).await {
+            return Ok(());
+        }
+        self.check_not_halted()?;
         let why = "the manifest has no copy, and a listing must show that it is the newest";
         tracing::warn!(why, "waiting for LIST");
         Err(Error::Unreachable(why.into()))

@@ -303,6 +303,20 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn many_generations_without_a_copy_block_neither_a_command_nor_the_first_start() {
+        let store = Arc::new(InMemory::new());
+        let connect = || Bucket::new(store.clone(), Env::system(0));
+        crate::init(&connect(), Default::default()).await.unwrap();
+        // Each import that fails has claimed the manifest, and stored no copy.
+        for _ in 0..12 {
+            let import = connect();
+            let old = import.manifest().await.unwrap();
+            import.swap_manifest(&old, Manifest::clone(&old.value)).await.unwrap().unwrap();
+        }
+        timeout(Duration::from_secs(10), start(connect())).await.unwrap().unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_copy_that_is_stored_late_stops_nobody_and_hides_no_newer_one() {
         let ([_, second], connect) = database().await;
         connect().store_manifest_copy(&second).await.unwrap();
