@@ -12,4 +12,4 @@ Only `age_ms` and `stale` change. No read waits, no write is refused, and no fol
 **Cost.** About one HEAD a second from each replica of an idle database, three from a far one, and none under load or throttling. If a gatherer dies between a copy and its slot, or takes long to
 upload a tide, answers are marked stale after a second, until the slot is filled.
 
-**Left.** A throttled replica does not look, and a far one learns a few tenths of a second late.
+**Later.** A throttled replica did not look: see [throttled_age_is_wrong_after_last_tide_is_lost](throttled_age_is_wrong_after_last_tide_is_lost.md).

@@ -36,6 +36,11 @@ impl CutTimeBound {
         *known = free_at.max(*known);
     }
 
+    /// Forgets the free slots after `slot`.
+    pub fn forget_after(&mut self, slot: TideNo) {
+        self.free_slots.retain(|&free, _| free <= slot);
+    }
+
     /// Makes all times earlier by `missed`, which the reader's timer has not counted.
     pub fn move_back(&mut self, missed: Duration) {
         self.cut_after = self.cut_after.and_then(|at| at.checked_sub(missed));

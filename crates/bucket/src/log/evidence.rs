@@ -100,6 +100,12 @@ impl<'a, K: Fn(u64) -> ObjectKey> LaterObjects<'a, K> {
         self.probed.iter().filter_map(|&(slot, size)| Some((slot, size?))).collect()
     }
 
+    /// The first slot that was found free behind all the objects that were found.
+    pub fn first_free(&self) -> Option<u64> {
+        let free = self.probed.iter().rev().take_while(|(_, size)| size.is_none());
+        free.last().map(|&(slot, _)| slot)
+    }
+
     /// Whether the later objects show that the slot held an entry.
     pub async fn show_stored(&mut self) -> Result<bool> {
         Ok(self.last_stored().await? >= self.slot)

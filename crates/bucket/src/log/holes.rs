@@ -56,18 +56,22 @@ pub async fn examine_busy_slot(
     term: Nonce,
 ) -> Result<FreeSlot> {
     let bucket = &bucket.persistent();
-    let check = FreeSlotCheck { expects_copies: true, ..FreeSlotCheck::new(bucket, last, term) };
+    let mut check =
+        FreeSlotCheck { expects_copies: true, ..FreeSlotCheck::new(bucket, last, term) };
     check.run(EVIDENCE_WINDOW).await
 }
 
 /// As [`examine_free_slot`], for a reader that will not seal the slot. It does not look for later
-/// copies, which nearly every gatherer leaves when it dies.
+/// copies, which nearly every gatherer leaves when it dies. It also returns a later slot of `term`
+/// that it has found free, if any.
 pub(super) async fn examine_as_reader(
     bucket: &Bucket,
     last: &TideHeader,
     term: Nonce,
-) -> Result<FreeSlot> {
-    FreeSlotCheck::new(&bucket.persistent(), last, term).run(0).await
+) -> Result<(FreeSlot, Option<TideId>)> {
+    let bucket = &bucket.persistent();
+    let mut check = FreeSlotCheck::new(bucket, last, term);
+    Ok((check.run(0).await?, check.free_later))
 }
 
 /// Puts the copy into the damaged `slot`, unless the later slots contradict that copy.
@@ -113,20 +117,23 @@ struct FreeSlotCheck<'a> {
     last: &'a TideHeader,
     slot: TideId,
     expects_copies: bool,
+    /// A later slot that was found free.
+    free_later: Option<TideId>,
 }
 
 impl<'a> FreeSlotCheck<'a> {
     fn new(bucket: &'a Bucket, last: &'a TideHeader, term: Nonce) -> Self {
-        Self { bucket, last, slot: TideId { term, tide: last.tide + 1 }, expects_copies: false }
+        let slot = TideId { term, tide: last.tide + 1 };
+        Self { bucket, last, slot, expects_copies: false, free_later: None }
     }
 
     /// If the slot has a tide's copy, this also probes the copies of `later_copies` more slots.
-    async fn run(&self, later_copies: u64) -> Result<FreeSlot> {
+    async fn run(&mut self, later_copies: u64) -> Result<FreeSlot> {
         self.examine(later_copies).await.inspect_err(|error| self.bucket.halt_if_fatal(error))
     }
 
-    async fn examine(&self, later_copies: u64) -> Result<FreeSlot> {
-        let Self { bucket, last, slot, expects_copies } = *self;
+    async fn examine(&mut self, later_copies: u64) -> Result<FreeSlot> {
+        let Self { bucket, last, slot, expects_copies, .. } = *self;
         let key_of = |tide| ObjectKey::TideCopy(tide, slot.term);
         // Any of the copies may be missing, and probing them one by one would delay a takeover.
         let in_flight = |is_wanted: bool| Vec::from_iter((1..=later_copies).filter(|_| is_wanted));
@@ -141,6 +148,7 @@ impl<'a> FreeSlotCheck<'a> {
         if manifest.header.tide >= slot.tide {
             return Ok(FreeSlot::Covered(manifest));
         }
+        self.free_later = later.first_free().map(|tide| TideId { tide, ..slot });
         if size.is_some() {
             return Ok(FreeSlot::Filled);
         }

@@ -13,6 +13,7 @@
 //! A [`Tail`] reads one log in order. A [`TideReader`] reads the tides, from term to term.
 
 mod chain;
+mod confirmed;
 mod copies;
 mod cut_time;
 mod delay;

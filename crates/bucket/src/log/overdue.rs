@@ -43,9 +43,7 @@ impl OverdueCheck {
         verified_at: Option<Instant>,
         timing: SendTiming,
     ) -> bool {
-        let gap = Duration::from_millis(timing.gap_ms.into());
-        let limit = if timing.steady { OVERDUE_AFTER + 2 * gap } else { VERIFY_404_AFTER };
-        if verified_at.max(self.cleared_at).is_some_and(|at| sent_at - at <= limit) {
+        if self.is_on_time(sent_at, verified_at, timing) {
             return true;
         }
         self.doubted_at = self.doubted_at.max(Some(sent_at));
@@ -61,6 +59,18 @@ impl OverdueCheck {
             (slot, search.boxed())
         });
         false
+    }
+
+    /// As [`Self::counts`], but starts no search.
+    pub fn is_on_time(
+        &self,
+        sent_at: Instant,
+        verified_at: Option<Instant>,
+        timing: SendTiming,
+    ) -> bool {
+        let gap = Duration::from_millis(timing.gap_ms.into());
+        let limit = if timing.steady { OVERDUE_AFTER + 2 * gap } else { VERIFY_404_AFTER };
+        verified_at.max(self.cleared_at).is_some_and(|at| sent_at - at <= limit)
     }
 
     /// Ends the search, because its slot has been filled or passed.

@@ -23,6 +23,7 @@ use tidemark_crdt::{LogId, TideNo};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use super::confirmed::Confirmed;
 use super::cut_time::CutTimeBound;
 use super::holes::{check_same_chain, examine_as_reader, examine_damaged_slot};
 use super::overdue::OverdueCheck;
@@ -116,6 +117,9 @@ pub struct CatchUp {
 enum ManifestCheck {
     /// The 404 is verified: the next slot had never been filled at this time.
     NotYet(Instant),
+    /// As `NotYet`, but `slot` has been filled since, so it may have been lost and put back. The
+    /// slot `free_later` was still free after that.
+    Filled { slot: TideId, free_at: Instant, free_later: Option<TideId> },
     /// The next slot has been filled, and the snapshot already covers this many tides from it on.
     /// That leaves the 404 unverified, since the slot may have been filled at any time.
     Overtaken(u64),
@@ -149,6 +153,7 @@ pub struct TideReader {
     /// How long the last probe that found a free slot took.
     last_miss_took: Duration,
     cut_time: CutTimeBound,
+    confirmed: Confirmed,
     /// A free slot that the reader has not reached yet.
     free_ahead: Option<VerifiedFreeSlot>,
     /// A slot whose tide the bucket has lost. A 404 for it does not mean that nothing is new.
@@ -201,6 +206,7 @@ impl TideReader {
             verified_at: None,
             last_miss_took: Duration::ZERO,
             cut_time: CutTimeBound::default(),
+            confirmed: Confirmed::default(),
             free_ahead: None,
             lost: None,
             overdue: OverdueCheck::default(),
@@ -229,6 +235,11 @@ impl TideReader {
         self.progress.borrow().current_at.max(self.overdue.doubted_at)
     }
 
+    /// As [`Progress::current_at`], but without the 404s that a lost tide or seal may have caused.
+    pub fn confirmed_at(&self) -> Option<Instant> {
+        self.confirmed.at()
+    }
+
     /// Subscribes to the reader's progress.
     pub fn progress(&self) -> watch::Receiver<Progress> {
         self.progress.subscribe()
@@ -239,6 +250,7 @@ impl TideReader {
     pub fn note_suspend(&mut self, missed: Duration) {
         let earlier = |at: Option<Instant>| at?.checked_sub(missed);
         self.cut_time.move_back(missed);
+        self.confirmed.move_back(missed);
         self.verified_at = earlier(self.verified_at);
         self.progress.send_modify(|progress| progress.current_at = earlier(progress.current_at));
         // The requests in flight, and the estimate that times them, are from before the suspend.
@@ -267,6 +279,10 @@ impl TideReader {
 
     fn next_slot(&self) -> ObjectKey {
         ObjectKey::Tide(self.progress.borrow().term, self.tail.head())
+    }
+
+    fn head(&self) -> TideId {
+        TideId { term: self.progress.borrow().term, tide: self.tail.head() }
     }
 
     fn is_behind(&self) -> bool {
@@ -339,6 +355,7 @@ impl TideReader {
                 self.check_invariants(&tide.header)?;
                 let sent_ms = tide.announcements.send_timing.at_ms;
                 let certain = self.cut_time.on_tide(&tide.header, sent_ms, Instant::now());
+                self.confirmed.on_tide(&tide.header, sent_ms, Instant::now());
                 self.check_estimate(newest_until, certain);
                 self.keep_fresh(tide.announcements.send_timing);
                 // A throttled reader calibrates rarely, and would wait seconds for a 404 to verify.
@@ -367,6 +384,7 @@ impl TideReader {
             }
             // A false seal leads to a term that has no tides. The 404 there then leads to a resync.
             Found::Seal(seal) => {
+                self.confirmed.on_new_term(self.tail.head());
                 let next =
                     tail(&self.bucket, seal.successor, self.tail.head(), &self.prefetch_budget);
                 self.tail = match self.is_behind() {
@@ -397,6 +415,10 @@ impl TideReader {
                 let trusted = unverified_for <= TRUST_404_FOR && self.counts_at_once(sent_at);
                 if trusted {
                     self.cut_time.on_free_slot(self.tail.head(), sent_at);
+                    let send_timing = self.progress.borrow().send_timing;
+                    if self.overdue.is_on_time(sent_at, self.verified_at, send_timing) {
+                        self.confirmed.on_free_slot(self.head(), sent_at, self.head());
+                    }
                 }
                 // A pause or an outage delays only the probes before it. A slow store delays all.
                 let took = sent_at.elapsed();
@@ -436,6 +458,7 @@ impl TideReader {
     /// Counts a 404 for `slot`, now that nothing has shown that the slot was ever filled.
     fn on_cleared(&mut self, slot: TideId, free_at: Instant) -> Option<Step> {
         self.cut_time.on_free_slot(slot.tide, free_at);
+        self.confirmed.on_free_slot(slot, free_at, self.head());
         self.progress.send_modify(|at| at.current_at = at.current_at.max(Some(free_at)));
         Some(Step::Current)
     }
@@ -459,8 +482,9 @@ impl TideReader {
         // If the log skips ticks, the usual probes find a free slot between its tides.
         let since_ms = send_timing.at_ms.saturating_sub(self.progress.borrow().send_timing.at_ms);
         let is_quiet = !send_timing.steady && since_ms >= 2 * u64::from(send_timing.gap_ms);
-        let may_probe =
-            self.verified_at.is_some() && self.next_probe_ahead.is_some_and(|at| at <= now);
+        // Not `verified_at`: a reader that has dropped its estimate needs the 404 most.
+        let was_current = self.progress.borrow().current_at.is_some();
+        let may_probe = was_current && self.next_probe_ahead.is_some_and(|at| at <= now);
         if may_probe && !stays_fresh && !is_quiet {
             self.next_probe_ahead = Some(now + MIN_PROBE_AHEAD_INTERVAL);
             self.tail.probe_ahead();
@@ -558,12 +582,18 @@ impl TideReader {
 
     fn on_check_done(&mut self, result: ManifestCheck) -> Option<Step> {
         (self.check, self.examined) = (None, None);
+        let head = self.head();
         match result {
-            ManifestCheck::NotYet(sent_at) => {
-                self.cut_time.on_free_slot(self.tail.head(), sent_at);
-                self.verified_at = self.verified_at.max(Some(sent_at));
-                self.progress.send_modify(|at| at.current_at = at.current_at.max(Some(sent_at)));
-                Some(Step::Current)
+            ManifestCheck::NotYet(free_at) => {
+                self.confirmed.on_free_slot(head, free_at, head);
+                self.on_verified(free_at)
+            }
+            ManifestCheck::Filled { slot, free_at, free_later } => {
+                self.confirmed.on_filled(slot);
+                if let Some(later) = free_later {
+                    self.confirmed.on_free_slot(later, free_at, head);
+                }
+                self.on_verified(free_at)
             }
             // If snapshots are published about once in a round trip, every check can be overtaken.
             // So probe a slot that is far enough ahead that the snapshot will not have reached it.
@@ -576,6 +606,8 @@ impl TideReader {
             }
             ManifestCheck::FreeAhead(free) => {
                 self.cut_time.on_free_slot(free.slot, free.free_at);
+                let slot = TideId { term: free.term, tide: free.slot };
+                self.confirmed.on_free_slot(slot, free.free_at, head);
                 self.free_ahead = Some(free);
                 None
             }
@@ -589,6 +621,9 @@ impl TideReader {
                     (self.progress.borrow().header.clone(), manifest.header.clone());
                 self.check_history(&last)?;
                 self.overdue.cancel();
+                if header.term != head.term {
+                    self.confirmed.on_new_term(head.tide);
+                }
                 if header.term == self.progress.borrow().term && self.verified_at.is_some() {
                     self.tail.skip_to(header.tide + 1);
                 } else {
@@ -602,6 +637,14 @@ impl TideReader {
             | ManifestCheck::Resync(_)
             | ManifestCheck::Inconclusive => None,
         }
+    }
+
+    /// Counts a 404 for the next slot, or for an earlier one, that a check has verified.
+    fn on_verified(&mut self, free_at: Instant) -> Option<Step> {
+        self.cut_time.on_free_slot(self.tail.head(), free_at);
+        self.verified_at = self.verified_at.max(Some(free_at));
+        self.progress.send_modify(|at| at.current_at = at.current_at.max(Some(free_at)));
+        Some(Step::Current)
     }
 
     fn move_to(
@@ -635,7 +678,8 @@ async fn explain_free(bucket: Bucket, at: Progress, free_at: Instant) -> Result<
         let bucket = bucket.persistent();
         return explain_covered(&bucket, slot, tide, bucket.manifest().await?.value).await;
     }
-    match examine_as_reader(&bucket.in_background(), &last, term).await? {
+    let (found, free_later) = examine_as_reader(&bucket.in_background(), &last, term).await?;
+    match found {
         FreeSlot::Filled if bucket.limits_reads() => {
             explain_filled(bucket, TideId { term, tide }, free_at, term, send_timing.gap_ms).await
         }
@@ -644,8 +688,9 @@ async fn explain_free(bucket: Bucket, at: Progress, free_at: Instant) -> Result<
         FreeSlot::End if current_at.is_some() => {
             bucket.confirm_manifest().await.map(|()| ManifestCheck::NotYet(free_at))
         }
-        FreeSlot::End | FreeSlot::Filled | FreeSlot::Unconfirmed(_) => {
-            Ok(ManifestCheck::NotYet(free_at))
+        FreeSlot::End | FreeSlot::Unconfirmed(_) => Ok(ManifestCheck::NotYet(free_at)),
+        FreeSlot::Filled => {
+            Ok(ManifestCheck::Filled { slot: TideId { term, tide }, free_at, free_later })
         }
         FreeSlot::Restored => Ok(ManifestCheck::Inconclusive),
         FreeSlot::Lost => Ok(ManifestCheck::Lost(slot)),
@@ -667,13 +712,15 @@ async fn explain_filled(
 ) -> Result<ManifestCheck> {
     let elapsed_ms = (free_at.elapsed() + bucket.round_trip()).as_millis() as u64;
     let grown = elapsed_ms.checked_div(gap_ms.into()).unwrap_or(0);
-    let beyond = ObjectKey::Tide(term, slot.tide + grown + LATE_TIDES);
+    let beyond = TideId { term, tide: slot.tide + grown + LATE_TIDES };
     let patient = bucket.persistent();
-    let (size_beyond, manifest) = futures::try_join!(patient.head(beyond), patient.manifest())?;
+    let (size_beyond, manifest) =
+        futures::try_join!(patient.head(beyond.key()), patient.manifest())?;
     if manifest.value.header.tide >= slot.tide {
         return explain_covered(&bucket, slot.key(), slot.tide, manifest.value).await;
     }
-    Ok(size_beyond.map_or(ManifestCheck::NotYet(free_at), |_| ManifestCheck::Inconclusive))
+    let filled = ManifestCheck::Filled { slot, free_at, free_later: Some(beyond) };
+    Ok(size_beyond.map_or(filled, |_| ManifestCheck::Inconclusive))
 }
 
 /// Restores the damaged `slot` from its copy, or else resyncs if the snapshot covers the slot.

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use tidemark_bucket::format::TideId;
 use tidemark_bucket::log::{Progress, may_be_seal};
+use tidemark_bucket::timing::MAX_FRESH_AGE;
 use tidemark_bucket::{Bucket, Result};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -25,18 +26,32 @@ const INTERVAL: Duration = Duration::from_millis(600);
 const MIN_INTERVAL: Duration = Duration::from_millis(300);
 /// A gatherer that is alive fills a slot within this time after its copy.
 const FILL_TIME: Duration = Duration::from_millis(250);
+/// In an idle database, even a far replica gets a tide or finds no copy within this time.
+const TRUST_TIME: Duration = Duration::from_millis(1500);
+
+/// For how long after a tide the 404s for the next one count for the age that answers report.
+pub(super) fn trust_404s_for(bucket: &Bucket) -> Duration {
+    if bucket.limits_reads() {
+        // No look will follow, and the replica may be well behind.
+        Duration::ZERO
+    } else if bucket.is_fleet_throttled() {
+        // No look will follow.
+        MAX_FRESH_AGE
+    } else {
+        TRUST_TIME
+    }
+}
 
 /// Looks at the next slot's copy whenever no tide comes, unless the store throttles.
 pub(crate) async fn watch_next_slot(shared: Arc<Shared>, progress: watch::Receiver<Progress>) {
     let bucket = &shared.bucket;
     loop {
-        let (applied, mut unfilled_at) = (shared.lock().header().tide, Instant::now());
-        let mut looked_at = unfilled_at;
+        let (applied, mut looked_at) = (shared.lock().header().tide, Instant::now());
         let interval = INTERVAL.saturating_sub(2 * bucket.min_rtt()).max(MIN_INTERVAL);
         while shared.next_tide(applied, looked_at + interval).await.is_none() {
             looked_at = Instant::now();
             let Progress { term, silence, .. } = *progress.borrow();
-            if silence.is_none() || bucket.limits_reads() || bucket.is_fleet_throttled() {
+            if silence.is_none() || bucket.is_throttled() {
                 continue;
             }
             let found = tokio::select! {
@@ -45,9 +60,11 @@ pub(crate) async fn watch_next_slot(shared: Arc<Shared>, progress: watch::Receiv
                 found = look(bucket, TideId { term, tide: applied + 1 }) => found,
             };
             match found {
-                Ok(Found::NoCopy) => unfilled_at = looked_at,
+                Ok(Found::NoCopy) => {
+                    shared.lock().reported_age_mut().record_no_copy(applied, looked_at, TRUST_TIME)
+                }
                 Ok(Found::OnlyCopy) => {
-                    shared.lock().doubt_age(applied, unfilled_at);
+                    shared.lock().reported_age_mut().record_only_copy(applied);
                     wait_for_tide(&shared, applied).await;
                 }
                 Ok(Found::Filled) | Err(_) => {}

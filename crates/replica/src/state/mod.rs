@@ -29,6 +29,7 @@ mod overlay;
 mod own_log;
 mod recent_keys;
 mod recent_rows;
+mod reported_age;
 mod row_cache;
 mod stamp_clock;
 mod tide_steps;
@@ -56,6 +57,7 @@ use self::own_log::EndedSegments;
 pub(crate) use self::own_log::{CutSegment, OwnLog, Stamped, StoredSegment, WriteOutcome};
 use self::recent_keys::RecentKeys;
 use self::recent_rows::RecentRows;
+use self::reported_age::ReportedAge;
 pub(crate) use self::row_cache::CachedRow;
 use self::row_cache::RowCache;
 pub(crate) use self::stamp_clock::ClockReadings;
@@ -97,8 +99,7 @@ pub(crate) struct State {
     keys: RecentKeys,
     recent_rows: RecentRows,
     health: Health,
-    /// A tide whose successor may have been lost, and when that had last certainly not been stored.
-    doubted: Option<(TideNo, Instant)>,
+    reported_age: ReportedAge,
     /// The newest manifest seen. It may be ahead of `header`, or behind `layers`.
     manifest: Arc<Manifest>,
     manifest_read_at: Instant,
@@ -149,7 +150,7 @@ impl State {
             keys: RecentKeys::default(),
             recent_rows: RecentRows::default(),
             health: Health::new(now),
-            doubted: None,
+            reported_age: ReportedAge::default(),
             manifest,
             manifest_read_at: now,
             overruled_writes: 0,
@@ -250,15 +251,15 @@ impl State {
             .filter(|_| self.admitted_in.is_some_and(|it| self.header.caught_up >= it))
     }
 
-    /// The age that an answer reports: [`Self::age`], unless the next tide may have been lost.
+    /// The age that an answer reports: [`Self::age`], or more if that is not confirmed.
     pub fn reported_age(&self, now: Instant) -> Option<Duration> {
-        let doubted = self.doubted.filter(|&(tide, _)| tide == self.header.tide);
-        Some(self.age(now)?.max(doubted.map_or(Duration::ZERO, |(_, since)| now - since)))
+        let missed = self.health.missed_by_timer().unwrap_or_default();
+        let confirmed = self.reported_age.at(now).unwrap_or_default() + missed;
+        Some(self.age(now)?.max(confirmed))
     }
 
-    /// Records that the tide after `tide` may have been stored at any time after `since`, and lost.
-    pub fn doubt_age(&mut self, tide: TideNo, since: Instant) {
-        self.doubted = Some((tide, since));
+    pub fn reported_age_mut(&mut self) -> &mut ReportedAge {
+        &mut self.reported_age
     }
 
     /// See [`Health::has_pulled_lately`].

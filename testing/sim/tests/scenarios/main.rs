@@ -4,6 +4,7 @@
 //! to it.
 
 mod absences;
+mod ages;
 mod clocks;
 mod cold_reads;
 mod compactors;

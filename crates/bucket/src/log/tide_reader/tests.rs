@@ -229,6 +229,45 @@ async fn a_slot_that_is_filled_again_far_before_the_end_of_the_log_verifies_no_4
         }
         let slot = TideId { term, tide: 2 };
         let check = explain_filled(bucket, slot, Instant::now(), term, GAP_MS).await.unwrap();
-        assert_eq!(matches!(check, ManifestCheck::NotYet(_)), is_verified);
+        assert_eq!(matches!(check, ManifestCheck::Filled { .. }), is_verified);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_far_reader_whose_gets_all_hit_looks_ahead_although_it_has_dropped_its_estimate() {
+    let gap_ms = 320;
+    let (store, env) = (InMemory::new(), Env::system(1));
+    let near = Bucket::new(Arc::new(store.clone()), env.clone());
+    crate::init(&near, Settings::default()).await.unwrap();
+    let first = near.manifest().await.unwrap().value.header.clone();
+    let wait_get_per_call = Duration::from_millis(150);
+    let config = ThrottleConfig { wait_get_per_call, ..Default::default() };
+    let far = Bucket::new(Arc::new(ThrottledStore::new(store, config)), env.clone());
+    let mut reader = TideReader::new(far, first.clone()).keeping_fresh();
+    // The reader learns its delay from tides that are stored 300 ms late.
+    let (start, last_late) = (Instant::now(), 200);
+    let cut_at = move |tide: u64| start + Duration::from_millis(tide * u64::from(gap_ms));
+    let _gathering = env.spawn(async move {
+        for tide in 2.. {
+            let late_ms = if tide <= last_late { 300 } else { 0 };
+            sleep_until(cut_at(tide) + Duration::from_millis(late_ms)).await;
+            let header = TideHeader { tide, acknowledged: tide - 1, ..(*first).clone() };
+            let at_ms = tide * u64::from(gap_ms);
+            let timing =
+                SendTiming { at_ms, gap_ms, jitter_ms: 40, steady: true, ..Default::default() };
+            let bytes = Tide::encode(&header, timing, [].into_iter());
+            near.put(header.id().key(), bytes).await.unwrap();
+        }
+    });
+    read_for(&mut reader, cut_at(last_late + 3) - start).await;
+
+    // This is how `check_estimate` leaves a reader whose last 404 is old.
+    let (dropped_at, old) = (Instant::now(), Duration::from_secs(3));
+    reader.cut_time.move_back(old);
+    reader.progress.send_modify(|at| at.current_at = Some(dropped_at - old));
+    reader.verified_at = None;
+    while reader.pulled_at() < Some(dropped_at) && dropped_at.elapsed() < 10 * old {
+        reader.next().await;
+    }
+    assert!(dropped_at.elapsed() < Duration::from_secs(2), "{:?}", dropped_at.elapsed());
 }
