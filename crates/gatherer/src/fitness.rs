@@ -64,8 +64,8 @@ pub(crate) struct Fitness {
     busy_at: Option<Instant>,
     /// When most replicas last reported that the store throttles them.
     throttled_at: Option<Instant>,
-    /// While this process's writes are throttled: since when segments have been coming in.
-    others_served_since: Option<Instant>,
+    /// Present while this process's writes are throttled.
+    own_throttling: Option<OwnThrottling>,
     /// The time before this does not count against the gatherer's reads.
     excused_until: Instant,
     /// When the first and the latest of a series of refusals of tides were noted.
@@ -78,6 +78,14 @@ pub(crate) struct Fitness {
     is_offering: bool,
 }
 
+/// A time in which the store has kept answering some of a gatherer's writes with 503.
+struct OwnThrottling {
+    noted_at: Instant,
+    /// For how much of that time segments have been coming in. A quiet fleet leaves gaps.
+    others_served_for: Duration,
+    has_held_up_tide: bool,
+}
+
 impl Fitness {
     pub fn new(env: &Env) -> Self {
         let now = Instant::now();
@@ -87,7 +95,7 @@ impl Fitness {
             running_since: now,
             busy_at: None,
             throttled_at: None,
-            others_served_since: None,
+            own_throttling: None,
             excused_until: now,
             refused: None,
             partly_refused_since: None,
@@ -110,21 +118,44 @@ impl Fitness {
 
     /// Notes that most replicas report throttling. Then every gatherer would have trouble.
     pub fn note_throttled_fleet(&mut self) {
-        self.throttled_at = Some(Instant::now());
+        (self.throttled_at, self.own_throttling) = (Some(Instant::now()), None);
         self.excuse();
     }
 
     /// Notes whether the store throttles this process's writes, and whether segments are coming in.
     pub fn on_throttling(&mut self, is_throttled: bool, are_others_served: bool) {
-        let since = self.others_served_since.filter(|_| are_others_served);
-        self.others_served_since = is_throttled.then(|| since.unwrap_or_else(Instant::now));
+        if !is_throttled {
+            return self.own_throttling = None;
+        }
+        let now = Instant::now();
+        let own = self.own_throttling.get_or_insert(OwnThrottling {
+            noted_at: now,
+            others_served_for: Duration::ZERO,
+            has_held_up_tide: false,
+        });
+        let since = std::mem::replace(&mut own.noted_at, now).max(self.running_since);
+        if are_others_served {
+            own.others_served_for += now - since;
+        }
+    }
+
+    /// Notes that a refused tide has kept the readers waiting.
+    pub fn note_held_up_tide(&mut self) {
+        if let Some(own) = &mut self.own_throttling {
+            own.has_held_up_tide = true;
+        }
+    }
+
+    /// Whether the present series of 503s has held up a tide.
+    pub fn has_held_up_tide(&self) -> bool {
+        self.own_throttling.as_ref().is_some_and(|own| own.has_held_up_tide)
     }
 
     /// Whether this process's trouble may be a shortage that the whole fleet shares. A 503 counts
     /// against it only once the replicas have had time to report the same, and have not.
     pub fn may_be_shared(&self) -> bool {
         self.is_fleet_throttled()
-            || self.others_served_since.is_some_and(|since| since.elapsed() < REPORT_DELAY)
+            || self.own_throttling.as_ref().is_some_and(|own| own.others_served_for < REPORT_DELAY)
     }
 
     /// Excuses the trouble so far, because it may be an outage of the whole store.
@@ -293,6 +324,16 @@ mod tests {
     use tokio::time::sleep;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_gatherers_503s_count_against_it_although_a_quiet_fleet_reports_with_gaps() {
+        let mut fitness = Fitness::new(&Env::system(0));
+        for second in 0..9 {
+            fitness.on_throttling(true, second % 2 == 0);
+            assert_eq!(fitness.may_be_shared(), second < 8, "at {second} s");
+            sleep(Duration::from_secs(1)).await;
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_process_stays_out_for_longer_after_each_failure_until_it_has_been_well() {

@@ -278,7 +278,10 @@ impl<'a> Term<'a> {
             Some(Ending::voluntary("a compactor asked for a handover"))
         } else if self.read_silence() > READ_TIMEOUT {
             Some(Ending::voluntary("the bucket cannot be read"))
-        } else if self.is_held_up() {
+        } else if self.is_refused()
+            && (self.is_held_up() || self.fitness.has_held_up_tide())
+            && !self.fitness.may_be_shared()
+        {
             // Each tide that got through by luck would make the standbys wait anew.
             Some(Ending { has_failed: true, ..Ending::voluntary("most PUTs of tides fail") })
         } else {
@@ -347,6 +350,9 @@ impl<'a> Term<'a> {
         if self.is_refused() {
             self.heartbeats = None;
         }
+        if self.is_held_up() {
+            self.fitness.note_held_up_tide();
+        }
     }
 
     /// Whether the oldest tide in flight is refused, and not just slow. It then gets no heartbeats.
@@ -359,9 +365,7 @@ impl<'a> Term<'a> {
         let Some(since) = self.fitness.partly_refused_since() else { return false };
         let since = since.max(self.last_stored).max(self.fitness.running_since);
         let is_late = |oldest: &Upload| oldest.began.max(since).elapsed() > HELD_UP_AFTER;
-        self.is_refused()
-            && !self.fitness.may_be_shared()
-            && self.uploads.front().is_some_and(is_late)
+        self.is_refused() && self.uploads.front().is_some_and(is_late)
     }
 
     /// The logs to name in an offer, if the next tide should be one. See [`crate::fitness`].
