@@ -240,6 +240,7 @@ impl Standby {
             // Silence lasts from the first probe that found the slot free to the last. So a
             // standby that is cut off from the bucket sees no silence.
             if let Some((first, last)) = at.silence
+                && let first = self.start_of_wait(&at, first)
                 && last - first >= self.silence_before_preparing(usual_timeout)
             {
                 return Occasion::Silence(Silence { at, since: first, stagger, has_asked });
@@ -247,8 +248,8 @@ impl Standby {
             if self.accepts_offer(&at, stagger, watch).await {
                 return Occasion::Offer(at);
             }
-            // A standby that died between its seal's two PUTs has left the seal in the copy. The wait
-            // for the term that it names begins only once the seal is in its slot.
+            // A standby that died between its seal's two PUTs has left the seal in the copy. The term
+            // that it names can be sealed only once the seal is in its slot.
             if self.finds_seal_in_copy(&at).await {
                 self.find_end(at.clone()).await;
             }
@@ -585,6 +586,16 @@ impl Standby {
             Role::Compactor => timeout + idle_time,
             Role::Replica => REPLICA_TAKEOVER_TIMEOUT.max(timeout + COMPACTOR_HEAD_START) + stagger,
         }
+    }
+
+    /// When the wait for a tide began, if the slot after `at` was `first` found free then.
+    ///
+    /// A standby that died halfway through its seal has been silent since it stored the copy. A
+    /// replica has no time for a second timeout, but it still waits for its stagger.
+    fn start_of_wait(&self, at: &Progress, first: Instant) -> Instant {
+        let counts = self.rank() == Role::Replica && !self.bucket.limits_reads();
+        let begun_at = at.seal_begun_at.filter(|_| counts).unwrap_or(first);
+        first - (first - begun_at).min(REPLICA_TAKEOVER_TIMEOUT)
     }
 
     /// How long a silence must last before this process prepares to take over at `timeout`.

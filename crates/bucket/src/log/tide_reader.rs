@@ -98,6 +98,8 @@ pub struct Progress {
     pub offer: Option<Vec<LogId>>,
     /// The term whose seal led to `term`, until `term` has a tide.
     pub sealed_term: Option<Nonce>,
+    /// About when that seal was found in its copy, if its slot was still free then.
+    pub seal_begun_at: Option<Instant>,
 }
 
 /// How a [`TideReader`] that is behind catches up. It may resync although its next tides are still
@@ -116,6 +118,8 @@ pub struct CatchUp {
 enum ManifestCheck {
     /// The 404 is verified: the next slot had never been filled at this time.
     NotYet(Instant),
+    /// The same, but this slot has a copy.
+    OnlyCopy(TideId, Instant),
     /// The next slot has been filled, and the snapshot already covers this many tides from it on.
     /// That leaves the 404 unverified, since the slot may have been filled at any time.
     Overtaken(u64),
@@ -158,6 +162,8 @@ pub struct TideReader {
     check: Option<BoxFuture<'static, ManifestCheck>>,
     /// If that check examines a free slot, the slot and when it was found free.
     examined: Option<(TideId, Instant)>,
+    /// The latest free slot that had a copy, and when it was first found so.
+    only_copy: Option<(TideId, Instant)>,
     next_check: Instant,
     /// When the reader may next look for a free slot, if it is [keeping fresh](Self::keeping_fresh).
     next_probe_ahead: Option<Instant>,
@@ -191,6 +197,7 @@ impl TideReader {
             silence: None,
             offer: None,
             sealed_term: None,
+            seal_begun_at: None,
         });
         Self {
             tail,
@@ -206,6 +213,7 @@ impl TideReader {
             overdue: OverdueCheck::default(),
             check: None,
             examined: None,
+            only_copy: None,
             next_check: Instant::now(),
             next_probe_ahead: None,
             fence_check: None,
@@ -367,6 +375,8 @@ impl TideReader {
             }
             // A false seal leads to a term that has no tides. The 404 there then leads to a resync.
             Found::Seal(seal) => {
+                let slot = self.next_slot();
+                let begun_at = self.only_copy.filter(|it| it.0.key() == slot).map(|it| it.1);
                 let next =
                     tail(&self.bucket, seal.successor, self.tail.head(), &self.prefetch_budget);
                 self.tail = match self.is_behind() {
@@ -376,7 +386,7 @@ impl TideReader {
                 self.progress.send_modify(|progress| {
                     (progress.silence, progress.sealed_term) = (None, Some(progress.term));
                     (progress.term, progress.send_timing.steady) = (seal.successor, false);
-                    progress.offer = None;
+                    (progress.offer, progress.seal_begun_at) = (None, begun_at);
                 });
                 None
             }
@@ -565,6 +575,10 @@ impl TideReader {
                 self.progress.send_modify(|at| at.current_at = at.current_at.max(Some(sent_at)));
                 Some(Step::Current)
             }
+            ManifestCheck::OnlyCopy(slot, free_at) => {
+                self.only_copy = self.only_copy.filter(|it| it.0 == slot).or(Some((slot, free_at)));
+                self.on_check_done(ManifestCheck::NotYet(free_at))
+            }
             // If snapshots are published about once in a round trip, every check can be overtaken.
             // So probe a slot that is far enough ahead that the snapshot will not have reached it.
             ManifestCheck::Overtaken(by)
@@ -614,9 +628,16 @@ impl TideReader {
         self.bucket.observe_tide_clock(header.confirmed_clock_ms());
         self.progress.send_modify(|progress| {
             let (term, current_at) = (header.term, progress.current_at.max(current_at));
-            let (silence, offer, sealed_term) = (None, None, None);
-            *progress =
-                Progress { header, term, send_timing, current_at, silence, offer, sealed_term };
+            *progress = Progress {
+                header,
+                term,
+                send_timing,
+                current_at,
+                silence: None,
+                offer: None,
+                sealed_term: None,
+                seal_begun_at: None,
+            };
         });
     }
 }
@@ -644,9 +665,8 @@ async fn explain_free(bucket: Bucket, at: Progress, free_at: Instant) -> Result<
         FreeSlot::End if current_at.is_some() => {
             bucket.confirm_manifest().await.map(|()| ManifestCheck::NotYet(free_at))
         }
-        FreeSlot::End | FreeSlot::Filled | FreeSlot::Unconfirmed(_) => {
-            Ok(ManifestCheck::NotYet(free_at))
-        }
+        FreeSlot::End | FreeSlot::Filled => Ok(ManifestCheck::NotYet(free_at)),
+        FreeSlot::Unconfirmed(_) => Ok(ManifestCheck::OnlyCopy(TideId { term, tide }, free_at)),
         FreeSlot::Restored => Ok(ManifestCheck::Inconclusive),
         FreeSlot::Lost => Ok(ManifestCheck::Lost(slot)),
         FreeSlot::Covered(manifest) => explain_covered(&bucket, slot, tide, manifest).await,

@@ -461,9 +461,8 @@ fn a_standby_that_dies_between_its_seals_two_puts_does_not_double_the_wait() {
     });
 }
 
-/// A known issue: it waits one timeout for the sealed term, and another for the term that the seal names.
+/// There is no time for one timeout in the sealed term, and another in the term that the seal names.
 #[test]
-#[should_panic(expected = "all are ready")]
 fn a_far_replica_that_starts_behind_half_a_seal_takes_writes_within_ten_seconds() {
     let replicas = vec![ReplicaPlan::roomy(Region::Sydney, Hold::Hot)];
     run_scenario(Plan { replicas, ..Plan::default() }, async |world| {
