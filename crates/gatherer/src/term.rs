@@ -338,7 +338,10 @@ impl<'a> Term<'a> {
         if self.schedule.backpressure.are_most_replicas_throttled() {
             self.fitness.note_throttled_fleet();
         }
-        let are_others_served = self.schedule.backpressure.has_reports();
+        // A store that takes tides and serves reads would also pass segments on, if there were any.
+        let is_quiet = self.last_stored.elapsed() < HEARTBEAT_TIDE_INTERVAL
+            && !self.standby.bucket.limits_reads();
+        let are_others_served = self.schedule.backpressure.has_reports() || is_quiet;
         self.fitness.on_throttling(self.standby.bucket.was_write_throttled(), are_others_served);
         // The whole store may be out of reach, or large tides may be filling the link.
         let is_outage = self.has_failed_put() && self.read_silence() > SLOW_READ;
