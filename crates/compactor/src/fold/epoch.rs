@@ -234,12 +234,16 @@ impl<'a> Epoch<'a> {
             return false;
         }
         let bucket = &self.process.background_bucket;
+        // Such a process reads tides more slowly than they come, although each manifest covers some.
+        let is_throttled_alone = self.process.bucket.has_confirmed_shortage()
+            && !self.process.bucket.is_fleet_throttled();
         let is_writing = self.tree.is_folding() || self.tree.is_merging();
         self.tree.merge_has_failed()
             || is_writing && bucket.are_file_puts_slow()
             || self.tree.is_merging() && bucket.are_fetches_slow()
             || self.sweeper.has_failed()
             || bucket.are_deletes_slow()
+            || is_throttled_alone
     }
 
     /// Retries until `new` is known to be published, or another compactor's manifest is found.

@@ -81,6 +81,41 @@ fn compactors_that_cannot_read_the_logs_give_way_to_a_far_replica_and_leave_it_a
 }
 
 #[test]
+fn compactors_that_alone_get_503s_for_most_requests_stop_neither_writes_nor_sweeping() {
+    let denied = PartialFault::denying(RequestKind::Get, "");
+    for kind in [RequestKind::Get, RequestKind::Put] {
+        for share in [0.7, 0.9] {
+            run_scenario(short_timers(), async |world| {
+                let clients = Workload::default().start(world);
+                all_ready(world).await?;
+                sleep(secs(3)).await;
+                let fault =
+                    PartialFault { kind: Some(kind), share, effect: Effect::Unavailable, ..denied };
+                compacting(world).impair(fault);
+                for _ in 0..30 {
+                    world.flows_within(secs(10)).await?;
+                }
+                drop(clients);
+                world.converge().await?;
+                world.sweep().await
+            });
+        }
+    }
+}
+
+#[test]
+fn a_gatherer_that_alone_gets_503s_gives_way_although_no_replica_reports_anything() {
+    run_scenario(Plan { compactors: 1, ..Plan::default() }, async |world| {
+        all_ready(world).await?;
+        sleep(secs(3)).await;
+        let (sick, denied) = (&world.compactors[0], PartialFault::denying(RequestKind::Put, ""));
+        sick.impair(PartialFault { share: 0.85, effect: Effect::Unavailable, ..denied });
+        expect(world, secs(15), "it has given way", || !is_gathering(&sick)).await?;
+        world.flows_within(secs(10)).await
+    });
+}
+
+#[test]
 fn a_gatherer_that_cannot_read_one_log_gives_way() {
     run_scenario(Plan::default(), async |world| {
         all_ready(world).await?;
