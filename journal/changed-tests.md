@@ -842,6 +842,19 @@ It now demands what D12 does: all that the replica had shown, and all that the t
 | The lab's `paused_replica` | It allowed any one missed object to stay. It now allows only objects of a seal's size: two in the paused log, and those among the tides and their copies. | The test was wrong. A takeover leaves a seal and its copy for good (rule L5), and a replica's log ends at two seals. No other object may stay now. |
 | `gatherers_that_die_during_a_long_upload…` | If a large tide is in its slot, and the standby has not read it, the 2 s grow by the time of one download. Such a round does not count as one that was held to 2 s. | In seed 47 the upload ends 0.2 s before the kill. The standby needs 0.7 s to download that tide before it can find the end of the log, and then 1.5 s of silence, since the last tide is empty. |
 
+A second reader's verdicts on these, and on the new tests of handovers and throttling:
+
+| Test | Verdict |
+|---|---|
+| `sydney_follows_a_takeover…` | Stricter: the tighter limit, on eight times the seeds. |
+| The lab's `paused_replica` | Stricter about all but seals. Slightly **weaker** about those: it allows any number among the tides, and does not compare that with the takeovers. Read, and not run. |
+| `gatherers_that_die_during_a_long_upload…`, the faster download | **Weaker.** The old link is back as an expected failure, `…_after_a_slow_download_…`. |
+| The same, the time for an unread tide | Weaker only in rounds in which the standby cannot know the end of the log without that download. Some round of every seed is still held to 2 s. Accepted. |
+| `a_handover_in_an_idle_database…` | It bounds the pause at 1.9 s on 24 seeds. Despite its name, it compares with no busy handover. |
+| `a_fleet_that_restarts_on_a_small_store…`, from 7.5 s to 8 s | **Weaker** than when it was written, and within the promise's 10 s. Five seeds take 5.6 to 6.3 s, and one 7.8 s, so 7.5 s fails and 8 s has little margin. |
+| `strong_reads_on_a_throttled_store…`, from 35 listings to 80 | **Weaker** than when it was written. The seeds need 39 to 58. No promise sets that number. |
+| The two expected failures in `throttled_recovery.rs` | They accepted any violation, even a wrong answer. They now accept only lateness. |
+
 ## Wrong clocks
 
 | Test | Change | Why |

@@ -139,10 +139,22 @@ fn a_gatherer_that_dies_after_others_stalled_in_their_computation_is_replaced_in
 
 #[test]
 fn gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any() {
+    // Each write is downloaded twice: in its segment, and in the next.
+    gatherers_die_during_a_long_upload(3_000);
+}
+
+/// Still open. Both downloads together take so long that the gatherer offers its place.
+#[test]
+#[should_panic(expected = "a compactor gathers")]
+fn gatherers_that_die_during_a_long_upload_after_a_slow_download_are_replaced_as_fast_as_any() {
+    gatherers_die_during_a_long_upload(1_500);
+}
+
+/// The compactors `download` so many bytes in a millisecond.
+fn gatherers_die_during_a_long_upload(download: u64) {
     run_large_with_seeds(48, 2, async |world| {
         world.compactors.iter().for_each(|node| node.set_bandwidth(Some(1_500_000)));
-        // Each write is downloaded twice: in its segment, and in the next.
-        world.compactors.iter().for_each(|node| node.set_download_bandwidth(3_000_000));
+        world.compactors.iter().for_each(|node| node.set_download_bandwidth(1_000 * download));
         let _clients = Workload::default().start(world);
         save(world, &world.replicas[0], 4_000_000).await;
         world.catches_up_within(secs(60)).await?;
@@ -171,7 +183,7 @@ fn gatherers_that_die_during_a_long_upload_are_replaced_as_fast_as_any() {
             let size = |tide| world.size_of(ObjectKey::Tide(last.term, tide));
             let unread: u64 =
                 (read + 1..=last.tide).filter_map(size).filter(|&it| it > 1 << 20).sum();
-            let transfers = millis((large + unread) / 3_000 + large / 1_500);
+            let transfers = millis((large + unread) / download + large / 1_500);
             expect(world, limit + transfers, "the term is sealed", is_sealed).await?;
             rounds_without_copy += u32::from(large + unread == 0);
             if large > 0 {

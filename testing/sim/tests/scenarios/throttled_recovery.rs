@@ -8,8 +8,8 @@ use futures::future::join_all;
 use tidemark_bucket::ObjectKey;
 use tidemark_replica::{Hold, Pull};
 use tidemark_sim::{
-    FaultRates, Level, Node, Partition, Plan, Region, ReplicaPlan, Request, Violation, World,
-    simulate,
+    FaultRates, Level, Node, Partition, Plan, Promise, Region, ReplicaPlan, Request, Violation,
+    World, simulate,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -162,12 +162,16 @@ fn a_log_that_no_tide_takes_from_stores_fewer_segments() {
 /// Runs `fault` on thirty replicas with a small store, with so many seeds that one is too slow.
 fn recovers_with_every_seed(fault: impl Fn(&World) + Sync) {
     check_each(0..200, |seed| {
-        simulate(seed, thirty_replicas(), Level::INFO, async |world: &World| {
+        let report = simulate(seed, thirty_replicas(), Level::INFO, async |world: &World| {
             write_everywhere(world, Partition { writes: 100, reads: 300 }, millis(19_800)).await;
             fault(world);
             let (recovered, ready) = tokio::join!(recovers(world), all_ready(world));
             recovered.and(ready)
-        })
+        });
+        // Only lateness is expected, so any other violation must fail with another message.
+        let is_late = |it: &Violation| matches!(it.promise, Promise::Available | Promise::Progress);
+        assert!(report.violation.as_ref().is_none_or(is_late), "{report}");
+        report
     });
 }
 
