@@ -278,7 +278,10 @@ impl<'a> Term<'a> {
             Some(Ending::voluntary("a compactor asked for a handover"))
         } else if self.read_silence() > READ_TIMEOUT {
             Some(Ending::voluntary("the bucket cannot be read"))
-        } else if self.is_held_up() {
+        } else if self.is_refused()
+            && (self.is_held_up() || self.fitness.has_held_up_tide())
+            && !self.fitness.may_be_shared()
+        {
             // Each tide that got through by luck would make the standbys wait anew.
             Some(Ending { has_failed: true, ..Ending::voluntary("most PUTs of tides fail") })
         } else {
@@ -335,7 +338,10 @@ impl<'a> Term<'a> {
         if self.schedule.backpressure.are_most_replicas_throttled() {
             self.fitness.note_throttled_fleet();
         }
-        let are_others_served = self.schedule.backpressure.has_reports();
+        // A store that takes tides and serves reads would also pass segments on, if there were any.
+        let is_quiet = self.last_stored.elapsed() < HEARTBEAT_TIDE_INTERVAL
+            && !self.standby.bucket.limits_reads();
+        let are_others_served = self.schedule.backpressure.has_reports() || is_quiet;
         self.fitness.on_throttling(self.standby.bucket.was_write_throttled(), are_others_served);
         // The whole store may be out of reach, or large tides may be filling the link.
         let is_outage = self.has_failed_put() && self.read_silence() > SLOW_READ;
@@ -346,6 +352,9 @@ impl<'a> Term<'a> {
         self.fitness.on_writes(self.is_refused(), self.standby.bucket.last_write());
         if self.is_refused() {
             self.heartbeats = None;
+        }
+        if self.is_held_up() {
+            self.fitness.note_held_up_tide();
         }
     }
 
@@ -359,9 +368,7 @@ impl<'a> Term<'a> {
         let Some(since) = self.fitness.partly_refused_since() else { return false };
         let since = since.max(self.last_stored).max(self.fitness.running_since);
         let is_late = |oldest: &Upload| oldest.began.max(since).elapsed() > HELD_UP_AFTER;
-        self.is_refused()
-            && !self.fitness.may_be_shared()
-            && self.uploads.front().is_some_and(is_late)
+        self.is_refused() && self.uploads.front().is_some_and(is_late)
     }
 
     /// The logs to name in an offer, if the next tide should be one. See [`crate::fitness`].

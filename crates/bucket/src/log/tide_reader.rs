@@ -99,6 +99,8 @@ pub struct Progress {
     pub offer: Option<Vec<LogId>>,
     /// The term whose seal led to `term`, until `term` has a tide.
     pub sealed_term: Option<Nonce>,
+    /// About when that seal was found in its copy, if its slot was still free then.
+    pub seal_begun_at: Option<Instant>,
 }
 
 /// How a [`TideReader`] that is behind catches up. It may resync although its next tides are still
@@ -120,6 +122,8 @@ enum ManifestCheck {
     /// As `NotYet`, but `slot` has been filled since, so it may have been lost and put back. The
     /// slot `free_later` was still free after that.
     Filled { slot: TideId, free_at: Instant, free_later: Option<TideId> },
+    /// As `NotYet`, but this slot has a copy.
+    OnlyCopy(TideId, Instant),
     /// The next slot has been filled, and the snapshot already covers this many tides from it on.
     /// That leaves the 404 unverified, since the slot may have been filled at any time.
     Overtaken(u64),
@@ -163,6 +167,8 @@ pub struct TideReader {
     check: Option<BoxFuture<'static, ManifestCheck>>,
     /// If that check examines a free slot, the slot and when it was found free.
     examined: Option<(TideId, Instant)>,
+    /// The latest free slot that had a copy, and when it was first found so.
+    only_copy: Option<(TideId, Instant)>,
     next_check: Instant,
     /// When the reader may next look for a free slot, if it is [keeping fresh](Self::keeping_fresh).
     next_probe_ahead: Option<Instant>,
@@ -196,6 +202,7 @@ impl TideReader {
             silence: None,
             offer: None,
             sealed_term: None,
+            seal_begun_at: None,
         });
         Self {
             tail,
@@ -212,6 +219,7 @@ impl TideReader {
             overdue: OverdueCheck::default(),
             check: None,
             examined: None,
+            only_copy: None,
             next_check: Instant::now(),
             next_probe_ahead: None,
             fence_check: None,
@@ -385,6 +393,8 @@ impl TideReader {
             // A false seal leads to a term that has no tides. The 404 there then leads to a resync.
             Found::Seal(seal) => {
                 self.confirmed.on_new_term(self.tail.head());
+                let slot = self.next_slot();
+                let begun_at = self.only_copy.filter(|it| it.0.key() == slot).map(|it| it.1);
                 let next =
                     tail(&self.bucket, seal.successor, self.tail.head(), &self.prefetch_budget);
                 self.tail = match self.is_behind() {
@@ -394,7 +404,7 @@ impl TideReader {
                 self.progress.send_modify(|progress| {
                     (progress.silence, progress.sealed_term) = (None, Some(progress.term));
                     (progress.term, progress.send_timing.steady) = (seal.successor, false);
-                    progress.offer = None;
+                    (progress.offer, progress.seal_begun_at) = (None, begun_at);
                 });
                 None
             }
@@ -595,6 +605,10 @@ impl TideReader {
                 }
                 self.on_verified(free_at)
             }
+            ManifestCheck::OnlyCopy(slot, free_at) => {
+                self.only_copy = self.only_copy.filter(|it| it.0 == slot).or(Some((slot, free_at)));
+                self.on_check_done(ManifestCheck::NotYet(free_at))
+            }
             // If snapshots are published about once in a round trip, every check can be overtaken.
             // So probe a slot that is far enough ahead that the snapshot will not have reached it.
             ManifestCheck::Overtaken(by)
@@ -657,9 +671,16 @@ impl TideReader {
         self.bucket.observe_tide_clock(header.confirmed_clock_ms());
         self.progress.send_modify(|progress| {
             let (term, current_at) = (header.term, progress.current_at.max(current_at));
-            let (silence, offer, sealed_term) = (None, None, None);
-            *progress =
-                Progress { header, term, send_timing, current_at, silence, offer, sealed_term };
+            *progress = Progress {
+                header,
+                term,
+                send_timing,
+                current_at,
+                silence: None,
+                offer: None,
+                sealed_term: None,
+                seal_begun_at: None,
+            };
         });
     }
 }
@@ -688,10 +709,11 @@ async fn explain_free(bucket: Bucket, at: Progress, free_at: Instant) -> Result<
         FreeSlot::End if current_at.is_some() => {
             bucket.confirm_manifest().await.map(|()| ManifestCheck::NotYet(free_at))
         }
-        FreeSlot::End | FreeSlot::Unconfirmed(_) => Ok(ManifestCheck::NotYet(free_at)),
+        FreeSlot::End => Ok(ManifestCheck::NotYet(free_at)),
         FreeSlot::Filled => {
             Ok(ManifestCheck::Filled { slot: TideId { term, tide }, free_at, free_later })
         }
+        FreeSlot::Unconfirmed(_) => Ok(ManifestCheck::OnlyCopy(TideId { term, tide }, free_at)),
         FreeSlot::Restored => Ok(ManifestCheck::Inconclusive),
         FreeSlot::Lost => Ok(ManifestCheck::Lost(slot)),
         FreeSlot::Covered(manifest) => explain_covered(&bucket, slot, tide, manifest).await,
