@@ -48,3 +48,31 @@ This compares `8234eb5` with `ee3f044`, with the same command as [the peak](#the
 Visible p99 is worse in each pair, as a tide's extra PUT would make it, but the ranges overlap. The snapshot takes twice the bytes, which these dollars hardly show.
 
 The text of the eight wrong answers was not kept. They were probably [a mistake of the checker](bugs/benchmark_checker_blames_waiting_write.md).
+
+## Overlap, and the fixes that came with it
+
+This compares `05b88af` with `89e2a15`, with the same command as [the peak](#the-peak) above. The machine had no spare core: 28 to 31 were busy. No write was lost.
+
+| Commit | Visible p50 / p99 | Saved p99: us-east / London / Sydney | Refused attempts | Failed reads | PUTs a second | $ a million |
+|---|---|---|--:|--:|--:|--:|
+| Before | 1,098 / 3,162 | 635 / 758 / 897 | 122 | 7,540 | 2,303 | 0.819 |
+| After | 963 / 2,179 | 688 / 774 / 909 | 0 | 4,474 | 3,601 | 1.047 |
+| Before | 963 / 1,540 | 473 / 586 / 664 | 0 | 5,907 | 2,456 | 0.848 |
+| After | 4,915 / **13,500** | 6,291 / 6,849 / 10,682 | **317,566** | 370,448 | 1,937 | 0.785 |
+| Before | 1,196 / 2,056 | 573 / 721 / 811 | 0 | 6,683 | 1,835 | 0.689 |
+| After | 2,343 / 5,898 | 1,548 / 1,876 / 3,097 | **224,017** | 290,286 | 2,608 | 0.830 |
+
+Two runs of the later commit were overloaded from the warm-up on. [Late pushes doubled the PUTs](bugs/late_pushes_double_the_puts.md), which was fixed afterwards.
+
+The last run of the earlier commit reported one wrong answer: a much-written row had a member that the checker took to be removed.
+That commit has the old checker, and [its mistake](bugs/benchmark_checker_blames_waiting_write.md) would look like this.
+
+With `REPLICAS=200`, three of the six runs were no result, because the host kept the machine waiting and the load generator fell behind. One of those, of the later commit, was overloaded in the same way. The others:
+
+| Commit | Visible p50 / p99 | Saved p99: us-east / London / Sydney | Failed requests | PUTs a second | $ a million | A replica's MiB |
+|---|---|---|--:|--:|--:|--:|
+| Before | 573 / 680 | 214 / 289 / 383 | 0 | 2,111 | 0.978 | 95 |
+| After | 578 / 692 | 328 / 401 / 463 | 0 | 2,115 | 0.982 | 96 |
+| After | 594 / 1,004 | 340 / 414 / 483 | 0 | 2,152 | 0.992 | 96 |
+
+So with CPU to spare, a busy fleet saves 80 to 125 ms later, and costs the same.

@@ -209,3 +209,22 @@ Over 10,000 runs from the seeds 910000000 and 920000000, on several versions of 
 
 `a_wrong_date_does_not_let_a_fast_timer_raise_a_timestamp` once failed with a lead of 1,099 ms. It passes 300 seeds, also without these fixes. By the code, a late answer [raised the lower bound](bugs/wrong_date_frees_fast_timer.md)
 on the store's clock that far, and timestamps followed it [until `0c91c40`](bugs/lone_fast_timer_stamps_ahead.md).
+
+## After segments overlapped
+
+Of 61,000 runs from seed 1000000000, on the first code with overlap, 56 failed.
+
+| Runs | What the traces show |
+|---|---|
+| 12 of `restore` and `keyed-mixed` | An age was too low [after the manifest's repair](bugs/age_too_low_after_manifest_repair.md). Fixed. |
+| 3 of `loss` | An age was too low after a lost tide, on a store that throttled. Fixed by reporting only an age that is confirmed. |
+| 13 of several kinds | Only far replicas were left, behind a seal that had reached only its copy. Fixed. |
+| 6 of several kinds | [A slow handover](bugs/slow_handover.md). Shortened. |
+| 5 of several kinds | [The oracle was wrong](changed-tests.md#the-oracle-and-overlapping-segments) about carriers. |
+| `keyed` 1000005840 | A replica stopped because a seal had been replaced. Probably [a damaged copy](bugs/damaged_copy_replaces_a_seal.md), but that is not confirmed. |
+| `loss` 1000001488 and 1000004409 | A carrier behind a seal was lost, and strong reads failed until `repair`. A gatherer no longer seals so early, but the simulator's stray seals still do. |
+| `clocks` 1000005572 | **Open.** Two writes resolved in the wrong order. It was not traced, and its seed has shifted. |
+| The others | **Open.** A half-working gatherer gives way late, or a lone far replica needs over 10 s to take over and start. Two were not traced. |
+
+At `6ae2bc7`, 17,000 runs from seed 1100000000 had 20 failures: 18 missed a deadline for reads or writes, and two one for compaction. In `loss` 1200002864 a strong read missed a write whose segment and carrier were both lost.
+That is [a limit](../docs/lost-objects.md#limits), but why the oracle did not excuse it is not known.
