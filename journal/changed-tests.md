@@ -831,6 +831,8 @@ A second reader's verdicts:
 | The compactor's `LogWriter::seal` | As strict: both seals must stay, and nothing else. Its segments carry nothing, which a fold does not look at. |
 
 `a_dead_owners_log_ends_although_its_last_segment_is_damaged` is now expected to fail, with its demands unchanged. No rule can pass it and also [refuse to skip a saved write](bugs/damaged_segment_is_skipped.md).
+A second reader finds that weaker, and justified. Its case of a truncation is now a test of its own, since the first case ended it.
+The same reader finds the oracle's check of a starting replica stricter than before, although one pair of faults turns it off for the rest of a run.
 
 ## The benchmark's checker and a write that fails over
 

@@ -25,6 +25,7 @@ script that first showed them on real processes. Such a script gives way to a re
 | [compactor_with_late_snapshot_puts_stays](compactor_with_late_snapshot_puts_stays.md) | A compactor whose files were stored late kept its epoch |
 | [compactor_without_manifest_displaces_gatherer](compactor_without_manifest_displaces_gatherer.md) | A compactor that could not store the manifest kept others from gathering |
 | [correct_replica_loses_its_say](correct_replica_loses_its_say.md) | The one correct replica lost its say in a restart or a takeover |
+| [corrected_wall_clock_stamps_early](corrected_wall_clock_stamps_early.md) | A replica whose clock had just been corrected stamped a write 4 s early |
 | [cut_off_replica_floods_store](cut_off_replica_floods_store.md) | A cut-off replica flooded the store with connections |
 | [damaged_copy_replaces_a_seal](damaged_copy_replaces_a_seal.md) | An old copy of a tide was put over the seal that had won its slot |
 | [damaged_segment_is_skipped](damaged_segment_is_skipped.md) | A strong read skipped a damaged segment that held a saved write |

@@ -11,3 +11,6 @@ The log was then retired and the damaged object swept, so that neither `verify` 
 
 **The cost.** If a dead replica's last segment is damaged before a tide has it, strong reads fail until `repair`, although no saved write is gone. The two buckets are the same,
 so one of the two cases must suffer, and a wait is the lesser harm. The scenario `a_dead_owners_log_ends_although_its_last_segment_is_damaged` is expected to fail.
+
+**A second case.** A segment that was cut to exactly a seal's 22 bytes was still taken for a seal. Its tag is now read too, by a GET in place of the HEAD.
+The test is `a_log_does_not_end_at_a_segment_that_was_cut_to_the_size_of_a_seal`.

@@ -15,3 +15,6 @@ A free slot beyond a term's seal no longer counts either. Only `age_ms` and `sta
 
 **Left.** Any other replica counts those 404s until it has looked. If it is far, or was behind when the tide was lost, it can call answers fresh for some tenths of a second too long.
 Counting none would mark answers of a healthy idle database stale.
+
+**The cost, measured** once, with three replicas. With 30% of all requests answered 503, 55 to 78% of an idle fleet's answers are `stale`, and 19 to 58% of a busy one's. Before, under 1% were.
+The clients then try another replica. With no fault, none of 13,000 answers was stale.

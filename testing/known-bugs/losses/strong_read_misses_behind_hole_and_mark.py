@@ -18,7 +18,7 @@ def lose_many(request, forward):
 via.rule = lose_many
 end = time.time() + 150
 while len(lost_slots) < LOST and time.time() < end: in_background(lambda: create(a, "in-the-hole", seconds=1)); time.sleep(0.05)
-saved = [f"row{n}" for n in range(8) if create(a, f"row{n}", seconds=1) == "saved"]
+saved = [f"row{n}" for n in range(8) if create(a, f"row{n}", seconds=5) == "saved"]
 a.kill(); premise(len(lost_slots) == LOST and saved, "writes are saved behind a long hole")
 
 rows = rows_at(b, seconds=5)

@@ -73,8 +73,9 @@ impl StoreClock {
     /// See [`crate::Bucket::store_time_during_jump_ms`].
     pub(super) fn during_jump_ms(&self) -> Option<u64> {
         let State { believed, jump } = (*self.state.lock())?;
-        let passed_ms = self.env.wall_clock_ms().saturating_sub(believed.wall_ms);
-        let date_ms = jump?.1.date_ms.min(believed.date_ms + passed_ms);
+        // A wall clock that has been set back says nothing about the time that has passed.
+        let passed_ms = self.env.wall_clock_ms().checked_sub(believed.wall_ms);
+        let date_ms = jump?.1.date_ms.min(passed_ms.map_or(u64::MAX, |it| believed.date_ms + it));
         Some(believed.earliest_ms(self.env.timer()).min(date_ms + 1000))
     }
 
@@ -306,6 +307,16 @@ mod tests {
         clock.observe(Instant::now(), 1_001 + 55);
         sleep(Duration::from_millis(2 * 400)).await;
         assert!(*clock.now_ms().unwrap().start() <= 1_001_400 + 1_000);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn time_passes_during_a_jump_although_the_wall_clock_has_been_set_back() {
+        let clock = StoreClock::new(Env::system(0));
+        clock.observe(Instant::now(), 1_000);
+        clock.state.lock().as_mut().unwrap().believed.wall_ms += 86_400_000;
+        sleep(Duration::from_secs(9)).await;
+        clock.observe(Instant::now(), 1_009 + 55);
+        assert!((1_008_000..=1_009_000).contains(&clock.during_jump_ms().unwrap()));
     }
 
     #[tokio::test(start_paused = true)]

@@ -17,6 +17,7 @@ use tokio::time::{sleep, timeout};
 use super::evidence::LaterObjects;
 use super::saved_mark::read_saved_mark;
 use super::{Carried, Log, read_confirmed};
+use crate::format::frame::Kind;
 use crate::format::{Seal, Segment, Slot};
 use crate::timing::EVIDENCE_WINDOW;
 use crate::{Backoff, Bucket, Error, ObjectKey, Prefix, Result};
@@ -217,7 +218,7 @@ impl SeemingEnd<'_> {
                     NextSlot::Free => self.position,
                     _ => self.position.next(),
                 };
-                if self.bucket.head(ObjectKey::Segment(damaged)).await? != Some(Seal::SIZE) {
+                if !self.is_damaged_seal(damaged).await? {
                     return Ok(true);
                 }
                 later.probe_more((1..=EVIDENCE_WINDOW).collect()).await?;
@@ -226,6 +227,12 @@ impl SeemingEnd<'_> {
             (NoSegment::Damaged, _) => true,
             _ => later.show_stored().await?,
         })
+    }
+
+    /// A segment may have been cut to a seal's size, but it then still has its tag.
+    async fn is_damaged_seal(&self, slot: Position) -> Result<bool> {
+        let held = self.bucket.get(ObjectKey::Segment(slot)).await?;
+        Ok(held.is_some_and(|it| it.len() as u64 == Seal::SIZE && !Kind::Segment.is_tag_of(&it)))
     }
 
     async fn read_next(&self) -> Result<NextSlot> {
@@ -382,4 +389,26 @@ async fn list_after(bucket: &Bucket, position: Position) -> Result<Occupied> {
         _ => None,
     });
     Ok(slots.collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use object_store::memory::InMemory;
+
+    use super::*;
+    use crate::Env;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_log_does_not_end_at_a_segment_that_was_cut_to_the_size_of_a_seal() {
+        let bucket = Bucket::new(Arc::new(InMemory::new()), Env::system(0));
+        crate::init(&bucket, Default::default()).await.unwrap();
+        let first = bucket.manifest().await.unwrap().value.header.id();
+        let at = Position { log: 1, seq: 1 };
+        let cut = Segment::empty(first).encode(at).slice(..Seal::SIZE as usize);
+        bucket.put(ObjectKey::Segment(at), cut).await.unwrap();
+        let examined = examine_log_end(&bucket, at, NoSegment::Damaged, Search::Thorough).await;
+        assert!(matches!(examined.unwrap().found, LogEnd::Lost(_)));
+    }
 }

@@ -53,6 +53,12 @@ fn log_ends_by_itself(sealed: &'static [u64], struck: u64, fault: Option<Damage>
 #[should_panic(expected = "the strong read fails")]
 fn a_dead_owners_log_ends_although_its_last_segment_is_damaged() {
     log_ends_by_itself(&[], 0, Some(Damage::FlippedBit));
+}
+
+/// The same open bug.
+#[test]
+#[should_panic(expected = "the strong read fails")]
+fn a_dead_owners_log_ends_although_its_last_segment_is_cut_short() {
     log_ends_by_itself(&[], 0, Some(Damage::Truncation));
 }
 
