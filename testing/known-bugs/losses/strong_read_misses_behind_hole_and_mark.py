@@ -3,7 +3,7 @@
 The store loses 270 segments of one replica, and each mark of how far that log is saved. The replica saves more writes and dies. Without LIST a
 drain probes no further than 256 slots, or fewer in a larger fleet. No number of probes can be enough. CONTROL=1 lets LIST work."""
 from losing import *
-rig = Rig(19000, limit=240); rig.init()
+rig = Rig(19000, limit=240); rig.init("--retire-after", "10m")
 def no_list(request, forward):
     return BUSY if request.is_list and "logs" in request.path and not os.environ.get("CONTROL") else forward()
 c = rig.compactor("c", env=Proxy(rig, no_list).env)
